@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(nudge VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+option(NUDGE_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+
+include(cmake/dependencies.cmake)
+add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
+
+# Tests lie beside their source as *_test.cpp. Code that only tests use lies in testing/ directories.
+file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS src/*.cpp)
+list(FILTER library_sources EXCLUDE REGEX "(_test\\.cpp|/testing/[^/]*)$")
+add_library(nudge ${library_sources})
+add_library(nudge::nudge ALIAS nudge)
+target_include_directories(nudge PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> PRIVATE src)
+target_compile_features(nudge PUBLIC cxx_std_20)
+# Contraction into FMA would make results depend on inlining decisions.
+target_compile_options(nudge PUBLIC -ffp-contract=off)
+target_link_libraries(nudge PRIVATE ${NUDGE_DEPENDENCIES})
+
+if(NUDGE_BUILD_TESTS)
+  enable_testing()
+  include(cmake/unit_tests.cmake)
+endif()

@@ -1,0 +1,12 @@
+# Finds the libraries that the runtime links, and lists their targets in NUDGE_DEPENDENCIES.
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(OpenSSL REQUIRED)
+pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL hwloc libxxhash raft>=0.22)
+
+set(NUDGE_DEPENDENCIES
+    Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector fmt::fmt spdlog::spdlog
+    OpenSSL::Crypto PkgConfig::nudge_system)

@@ -1,0 +1,18 @@
+# Builds one GoogleTest program, <component>_test, for each directory of src/ that has tests.
+find_package(GTest REQUIRED)
+
+file(GLOB testing_sources CONFIGURE_DEPENDS src/*/testing/*.cpp)
+add_library(nudge_testing STATIC ${testing_sources})
+target_include_directories(nudge_testing PUBLIC src)
+target_link_libraries(nudge_testing PUBLIC nudge ${NUDGE_DEPENDENCIES} GTest::gmock GTest::gtest_main)
+
+file(GLOB components CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src src/*)
+foreach(component ${components})
+  file(GLOB test_sources CONFIGURE_DEPENDS src/${component}/*_test.cpp)
+  if(test_sources)
+    add_executable(${component}_test ${test_sources})
+    target_link_libraries(${component}_test PRIVATE nudge_testing)
+    add_test(NAME ${component} COMMAND ${component}_test)
+    set_tests_properties(${component} PROPERTIES LABELS unit)
+  endif()
+endforeach()

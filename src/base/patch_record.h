@@ -1,0 +1,45 @@
+// A patch's state after one step, as it is hashed, stored and exported.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/codec.h"
+#include "base/hash.h"
+#include "base/ids.h"
+
+namespace nudge {
+
+/// Blocks are hashed and stored in chunks of this size; the last chunk of a block may be shorter.
+inline constexpr std::uint64_t kChunkSizeBytes = 64 * 1024;
+
+[[nodiscard]] constexpr std::uint64_t count_chunks(std::uint64_t size_bytes) {
+  return (size_bytes + kChunkSizeBytes - 1) / kChunkSizeBytes;
+}
+
+struct Chunk {
+  Hash128 hash;  ///< hash_bytes of the content.
+  Buffer data;   ///< Empty if the chunk is unchanged since this node's previous record of the patch or its parent.
+  NUDGE_FIELDS(hash, data)
+};
+
+struct PatchRecord {
+  Step step;
+  PatchId patch;
+  Token token;
+  Buffer descriptor;
+  std::vector<std::uint64_t> block_sizes;  ///< By BlockId, without trailing empty blocks.
+  std::vector<Chunk> chunks;               ///< Of all blocks, in order.
+  Hash128 hash;                            ///< compute_patch_hash of the fields above.
+  NUDGE_FIELDS(step, patch, token, descriptor, block_sizes, chunks, hash)
+};
+
+/// Hashes the patch id, descriptor, block sizes and chunk hashes. A step's digest is the sum over its patches.
+[[nodiscard]] Hash128 compute_patch_hash(const PatchRecord& record);
+
+/// The record's part of a raw export: patch id, descriptor size, descriptor, block count, block sizes, block bytes.
+/// All numbers are 64-bit little-endian. Every chunk must have its data.
+[[nodiscard]] BufferChain encode_raw_export(const PatchRecord& record);
+
+}  // namespace nudge

@@ -1,0 +1,106 @@
+// The hard state of a run as one node sees it: membership epochs, commits and the run's state.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/commit_record.h"
+#include "collective/view.h"
+#include "platform/platform.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+/// Settings of an invocation. A resumed run takes the new values.
+struct RunSettings {
+  Step final_step;
+  std::uint64_t commit_interval = 1;
+  std::uint64_t keep_last = 0;   ///< With keep_every also zero, every step is kept.
+  std::uint64_t keep_every = 0;  ///< Zero is off.
+  friend bool operator==(const RunSettings&, const RunSettings&) = default;
+  NUDGE_FIELDS(final_step, commit_interval, keep_last, keep_every)
+};
+
+struct ControlOptions {
+  std::string name;
+  Address address;  ///< Where the other nodes reach this one.
+  std::string failure_domain;
+  /// Where to find the cluster. A new run is founded by the first of these; all of its nodes get the same list.
+  std::vector<Address> join_addresses;
+  /// The first epoch of an invocation waits for this many nodes, or for a timeout with at least 3.
+  std::uint32_t expected_node_count = 3;
+  /// Build id, numerical fingerprint and application configuration. A node that differs from the run is refused.
+  std::map<std::string, std::string> run_identity;
+  RunSettings settings;
+};
+
+enum class RunState : std::uint8_t { kRunning, kRecovering, kPaused, kFinished, kFailed };
+
+struct RunStatus {
+  RunState state = RunState::kPaused;
+  std::string reason;
+  Step committed_step;
+  std::string coordinator;  ///< Its name, or empty.
+  NUDGE_FIELDS(state, reason, committed_step, coordinator)
+};
+
+/// Called in log order, never from inside a ControlPlane method.
+class ControlObserver {
+ public:
+  /// An epoch with this node as a member, and at least 3 members, begins. Epochs may be skipped. The commits of the
+  /// last kMaxReductionLag steps up to the view's base step have been delivered.
+  virtual void on_view(const ViewPointer& view) = 0;
+  /// The step is acknowledged. Steps increase, and have no gaps after this incarnation's first view.
+  virtual void on_commit(const CommitRecord& commit) = 0;
+  /// The status, the settings or the variables changed.
+  virtual void on_status_change() = 0;
+
+ protected:
+  ~ControlObserver() = default;
+};
+
+/// Detects failures, and starts a new epoch whenever members change or a link between members fails. On eviction it
+/// calls Process::restart, and on refusal Process::exit. Requests are retried until they take effect or are void.
+class ControlPlane {
+ public:
+  virtual ~ControlPlane() = default;
+
+  virtual void start(ControlObserver& observer) = 0;
+
+  [[nodiscard]] virtual DiskId get_disk_id() const = 0;
+  /// Never kRunning on a node that has lost contact with the coordinator.
+  [[nodiscard]] virtual RunStatus get_status() const = 0;
+  /// Valid from the first view, and constant within an epoch.
+  [[nodiscard]] virtual const RunSettings& get_settings() const = 0;
+  /// Passes the acknowledged commits from `first_step` on, at most `max_count`, without gaps. Passes none if this
+  /// node does not have them yet.
+  virtual void read_commits(Step first_step, std::size_t max_count,
+                            std::function<void(std::vector<CommitRecord>)> callback) = 0;
+
+  /// From the tree root, in step order: the step is on 3 disks of `epoch`'s members. Void if the epoch has changed.
+  virtual void propose_commit(Epoch epoch, CommitRecord commit) = 0;
+  /// From the tree root: the epoch's census is complete, so the state changes from kRecovering to kRunning.
+  virtual void report_recovered(Epoch epoch) = 0;
+  /// Shows the run as paused on every node until the epoch ends or `source` reports an empty `reason`.
+  virtual void report_pause(Epoch epoch, const std::string& source, const std::string& reason) = 0;
+  /// Ends this invocation as failed on every node. Saved steps stay intact.
+  virtual void report_failure(const std::string& reason) = 0;
+  /// Ends this invocation at a committed step: the state becomes kFinished, and nothing more is committed.
+  virtual void request_stop(const std::string& reason) = 0;
+  virtual void request_drain(const std::string& node_name) = 0;
+
+  /// A small replicated map for other components: consumer positions, archive progress, repair results.
+  [[nodiscard]] virtual const std::map<std::string, std::string>& get_variables() const = 0;
+  /// An empty `value` erases. With a nonzero `epoch` the request is void once that epoch has ended.
+  virtual void set_variable(const std::string& key, const std::string& value, Epoch epoch = {}) = 0;
+};
+
+/// Reads this node's control files. Throws Error if they are of another run identity or a newer format.
+[[nodiscard]] std::unique_ptr<ControlPlane> create_control_plane(const Platform& platform, Messenger& messenger,
+                                                                 ControlOptions options);
+
+}  // namespace nudge

@@ -1,0 +1,59 @@
+// One incarnation of a node. It wires the components together and routes events between them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/counters.h"
+#include "membership/control_plane.h"
+#include "nudge/core.h"
+#include "platform/platform.h"
+#include "stealing/policy.h"
+#include "storage/storage.h"
+
+namespace nudge {
+
+struct NodeOptions {
+  ControlOptions control;
+  std::string policy = kDefaultPolicyName;
+  double audit_fraction = 0;  ///< Share of tasks that another node runs again, to find nondeterministic kernels.
+};
+
+/// For the services that run beside a node, and the simulator's checkers.
+class NodeObserver : public ControlObserver {
+ public:
+  void on_view(const ViewPointer& /*view*/) override {}
+  void on_commit(const CommitRecord& /*commit*/) override {}
+  void on_status_change() override {}
+  /// See StorageCallbacks::on_step_stored.
+  virtual void on_step_stored(Step /*step*/, const AppliedWork& /*work*/) {}
+
+ protected:
+  ~NodeObserver() = default;
+};
+
+/// The node does not exit when the run ends: its owner decides that.
+class Node {
+ public:
+  /// Throws Error if the data directory or the options are unusable.
+  Node(const Platform& platform, const Application& application, const NodeOptions& options);
+  ~Node();
+
+  /// Before start. Observers are called after the node's own components.
+  void add_observer(NodeObserver& observer);
+  void start();
+
+  [[nodiscard]] Messenger& get_messenger();
+  [[nodiscard]] ControlPlane& get_control();
+  [[nodiscard]] Storage& get_storage();
+  [[nodiscard]] const NodeCounters& get_counters();
+  /// Names a few of the oldest waiting tasks and what each waits for.
+  [[nodiscard]] std::string describe_waiting_tasks() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace nudge

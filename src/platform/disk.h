@@ -1,0 +1,45 @@
+// The files of one directory.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <system_error>
+#include <vector>
+
+#include "base/buffer.h"
+
+namespace nudge {
+
+struct FileInfo {
+  std::string name;
+  std::uint64_t size_bytes = 0;
+};
+
+/// Operations on one file take effect in call order. Callbacks run on the event loop, never inside the call.
+/// After a power loss, an unfinished write may be missing, torn or partly garbage; finished ones are intact.
+class Disk {
+ public:
+  using WriteCallback = std::function<void(std::error_code)>;
+  using ReadCallback = std::function<void(std::error_code, Buffer)>;
+
+  virtual ~Disk() = default;
+
+  /// Blocking, for start-up and offline tools. Sorted by name.
+  [[nodiscard]] virtual std::vector<FileInfo> list_files() = 0;
+  /// Blocking, for start-up and offline tools. Returns fewer bytes at the end of the file. Throws Error.
+  [[nodiscard]] virtual Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
+
+  /// Returns fewer bytes at the end of the file.
+  virtual void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) = 0;
+  /// Creates the file if needed. On success the bytes and the directory entry are synced. Queued writes share a sync.
+  virtual void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) = 0;
+  /// Replaces the whole file atomically and durably.
+  virtual void replace(const std::string& name, BufferChain data, WriteCallback callback) = 0;
+  virtual void remove(const std::string& name, WriteCallback callback) = 0;
+
+  /// As of a recent operation.
+  [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;
+};
+
+}  // namespace nudge

@@ -1,0 +1,47 @@
+// The workers that run application code.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "base/ids.h"
+
+namespace nudge {
+
+class Job {
+ public:
+  /// Called on a worker without the node lock. Does not throw.
+  virtual void run() = 0;
+  /// True if the executor must measure run()'s CPU time.
+  [[nodiscard]] virtual bool is_measured() const = 0;
+  /// Writes which task this is, for a fatal-signal report. Async-signal-safe. Returns the length.
+  virtual std::size_t describe(char* output, std::size_t capacity) const = 0;
+
+ protected:
+  ~Job() = default;
+};
+
+/// Workers call these themselves, under the node lock, so that a task costs no context switch.
+class JobSource {
+ public:
+  /// Returns null if nothing is ready. The worker then sleeps until Executor::wake_worker.
+  [[nodiscard]] virtual Job* acquire_job(std::size_t worker_index) = 0;
+  /// `cpu_time` is the thread CPU time of run(), or zero if the job is not measured.
+  virtual void complete_job(std::size_t worker_index, Duration cpu_time) = 0;
+
+ protected:
+  ~JobSource() = default;
+};
+
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  [[nodiscard]] virtual std::size_t get_worker_count() const = 0;
+  /// Workers start asleep.
+  virtual void set_job_source(JobSource& source) = 0;
+  /// Makes one sleeping worker, if there is one, call acquire_job later. Cheap when none sleeps.
+  virtual void wake_worker() = 0;
+};
+
+}  // namespace nudge

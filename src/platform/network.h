@@ -1,0 +1,72 @@
+// Authenticated, reliable messages between incarnations.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+
+namespace nudge {
+
+/// Priority on a link, highest first. A message of a higher lane overtakes a partly sent one of a lower lane.
+enum class Lane : std::uint8_t {
+  kControl,  ///< Heartbeats, consensus, reductions, steal tickets.
+  kHalo,     ///< Messages between patches, and small migrations.
+  kBulk,     ///< Replication, repair, exports, large migrations.
+};
+inline constexpr std::size_t kLaneCount = 3;
+
+using MessageType = std::uint16_t;
+
+/// HOST:PORT.
+using Address = std::string;
+
+enum class LinkFailure : std::uint8_t {
+  kReset,    ///< The peer's process is probably gone: refused, reset, or another incarnation has its address.
+  kTimeout,  ///< No progress: a partition or a dead machine.
+  kRefused,  ///< The handshake failed: wrong secret or wire version.
+};
+
+class NetworkHandler {
+ public:
+  virtual void on_message(NodeId source, MessageType type, BufferChain payload) = 0;
+  /// Messages to or from the peer may have been lost. `peer` is zero for a failed send_to_address, and `address` is
+  /// empty for a peer that connected to this node. A later send opens a new link.
+  virtual void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) = 0;
+  /// Where `peer` listens. Asked only when no link to it is open. Without an address the message is dropped.
+  [[nodiscard]] virtual std::optional<Address> find_address(NodeId peer) const = 0;
+
+ protected:
+  ~NetworkHandler() = default;
+};
+
+/// Estimates for pricing, measured on this node's links.
+struct LinkEstimate {
+  Duration round_trip{};
+  Duration message_cpu_time{};  ///< Per message and end.
+  double bytes_per_second = 0;
+  double cpu_seconds_per_byte = 0;  ///< Per end.
+};
+
+/// Messages from one sender to one receiver in one lane arrive once and in order, or the sender gets on_link_failure.
+/// Links open on first use, and idle ones close without loss. The handler is never called from inside a send.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual void set_handler(NetworkHandler& handler) = 0;
+  /// `destination` is not this node. The payload may have any size.
+  virtual void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) = 0;
+  /// Sends to whichever incarnation listens on `address`, which may be this node. For discovery and clients.
+  virtual void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) = 0;
+  /// Closes the link to an evicted peer and drops what is queued, without on_link_failure.
+  virtual void disconnect(NodeId peer) = 0;
+
+  [[nodiscard]] virtual std::uint64_t get_queued_bytes(NodeId peer) const = 0;
+  [[nodiscard]] virtual std::size_t get_peer_count() const = 0;
+  [[nodiscard]] virtual LinkEstimate get_link_estimate() const = 0;
+};
+
+}  // namespace nudge

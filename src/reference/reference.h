@@ -1,0 +1,30 @@
+// The single-node reference: a plain loop over stages and patches, without scheduler, transport or storage.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/commit_record.h"
+#include "base/counters.h"
+#include "base/patch_record.h"
+#include "nudge/core.h"
+
+namespace nudge {
+
+struct ReferenceOptions {
+  Step final_step;
+  std::uint64_t commit_interval = 1;
+  std::size_t thread_count = 1;
+  /// Runs each task twice, with different garbage in its message payloads and stack, and compares the effects.
+  bool check_determinism = false;
+  /// True for the steps whose records are passed to on_step. By default none.
+  std::function<bool(Step)> needs_records;
+  /// Called for each commit step. The records are in patch order and have all their chunks.
+  std::function<void(const CommitRecord&, const std::vector<PatchRecord>&)> on_step;
+};
+
+/// Throws Error that names the task if application code throws, or if no task can run although the step is unfinished.
+AppliedWork run_reference(const Application& application, const ReferenceOptions& options);
+
+}  // namespace nudge

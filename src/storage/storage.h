@@ -1,0 +1,77 @@
+// The records of one node: replication to 3 disks, completion reports, retention, repair and the archive.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/commit_record.h"
+#include "base/counters.h"
+#include "base/patch_record.h"
+#include "membership/control_plane.h"
+
+namespace nudge {
+
+struct RecordSummary {
+  PatchId patch;
+  Token token;
+  Hash128 hash;
+  /// 0 on the disk of the node that computed the record, and higher on other copies. The lowest is read.
+  std::uint8_t copy_index = 0;
+};
+
+/// Ids from `first` to `last`, both included.
+struct PatchRange {
+  PatchId first;
+  PatchId last;
+};
+
+struct StorageCallbacks {
+  /// Storage::is_congested changed.
+  std::function<void()> on_congestion_change;
+  /// On the tree root, just before the commit is proposed: the work of all nodes since the previous commit.
+  std::function<void(Step, const AppliedWork&)> on_step_stored;
+};
+
+/// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  virtual void on_view(const ViewPointer& view) = 0;
+  virtual void on_commit(const CommitRecord& commit) = 0;
+  virtual void on_status_change() = 0;
+
+  /// Takes a record that this incarnation computed, once. Storage replicates and reports it, again in every new
+  /// epoch, until its step commits.
+  virtual void write_record(PatchRecord record) = 0;
+  /// This node has no unfinished activation up to the commit step `step`, so batches should be flushed now. It may
+  /// steal more of the step, and then calls again. `work` is what it finished since its previous call. `reductions`
+  /// are the step's persistent results: the step is not proposed before some node has passed them.
+  virtual void finish_step(Step step, const AppliedWork& work,
+                           std::optional<std::vector<ReductionResult>> reductions) = 0;
+  /// When this changes, the next record of every patch must carry all of its chunks. May be called by any thread.
+  [[nodiscard]] virtual std::uint64_t get_chunk_generation() const = 0;
+  /// True while too many bytes are unreplicated. Only the oldest uncommitted step is then computed.
+  [[nodiscard]] virtual bool is_congested() const = 0;
+
+  /// Lists the records of the committed `step` on this node's disk, and those of `home_range` in the archive.
+  virtual void list_records(Step step, std::optional<PatchRange> home_range,
+                            std::function<void(std::vector<RecordSummary>)> callback) = 0;
+  /// Passes a listed record with all its chunks verified, from another copy if this one is corrupt, or nothing if no
+  /// reachable copy is intact.
+  virtual void read_record(Step step, PatchId patch, std::function<void(std::optional<PatchRecord>)> callback) = 0;
+
+  /// On the tree root: the fewest copies that any saved step has among the members, once it is known.
+  [[nodiscard]] virtual std::optional<std::uint32_t> get_min_copies() const = 0;
+  /// After the run has finished or stopped: calls back when this node may exit, with the archive complete.
+  virtual void prepare_exit(std::function<void()> callback) = 0;
+};
+
+/// Indexes this node's segment files.
+[[nodiscard]] std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger,
+                                                      ControlPlane& control, NodeCounters& counters,
+                                                      StorageCallbacks callbacks);
+
+}  // namespace nudge

@@ -1,0 +1,72 @@
+#include "transport/messenger.h"
+
+namespace nudge {
+
+Messenger::Messenger(Clock& clock, Network& network, Process& process)
+    : network_(network),
+      process_(process),
+      self_(process.get_node_id()),
+      loopback_timer_(clock, [this] { deliver_all(loopback_); }) {
+  network.set_handler(*this);
+}
+
+void Messenger::begin_epoch(Epoch epoch, const std::function<void()>& notify_components) {
+  NUDGE_CHECK(epoch > epoch_);
+  epoch_ = epoch;
+  notify_components();
+  deliver_all(deferred_);
+}
+
+void Messenger::on_message(NodeId source, MessageType type, BufferChain payload) {
+  const auto subscription = subscriptions_.find(type);
+  if (subscription == subscriptions_.end() || get_size_bytes(payload) < sizeof(Epoch)) {
+    process_.log(LogLevel::kWarning, fmt::format("dropped an invalid message of type {:#x} from {:x}", type, source));
+    return;
+  }
+  Decoder decoder(payload);
+  Epoch epoch;
+  decoder(epoch);
+  if (subscription->second.scope == MessageScope::kAlways || epoch == epoch_) {
+    subscription->second.handler(source, decoder);
+  } else if (epoch > epoch_) {
+    deferred_.push_back({source, type, std::move(payload)});
+  }
+}
+
+void Messenger::on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+  for (const LinkFailureHandler& handler : link_failure_handlers_) handler(peer, address, failure, detail);
+}
+
+std::optional<Address> Messenger::find_address(NodeId peer) const { return resolver_ ? resolver_(peer) : std::nullopt; }
+
+void Messenger::add_subscription(const MessageTraits& traits, std::function<void(NodeId, Decoder&)> handler) {
+  const bool is_new = subscriptions_.emplace(traits.get_type(), Subscription{traits.scope, std::move(handler)}).second;
+  NUDGE_CHECK(is_new);
+}
+
+bool Messenger::decode_message(NodeId source, const MessageTraits& traits, Decoder& decoder,
+                               const std::function<void()>& read_fields) {
+  try {
+    read_fields();
+    decoder.require_end();
+    return true;
+  } catch (const Error& error) {
+    process_.log(LogLevel::kWarning,
+                 fmt::format("dropped a message of type {:#x} from {:x}: {}", traits.get_type(), source, error.what()));
+    return false;
+  }
+}
+
+void Messenger::send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
+  if (destination != self_) return network_.send(destination, lane, type, std::move(payload));
+  loopback_.push_back({self_, type, std::move(payload)});
+  loopback_timer_.start_unless_pending(Duration::zero());
+}
+
+void Messenger::deliver_all(std::vector<Envelope>& envelopes) {
+  for (Envelope& envelope : std::exchange(envelopes, {})) {
+    on_message(envelope.source, envelope.type, std::move(envelope.payload));
+  }
+}
+
+}  // namespace nudge

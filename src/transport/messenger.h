@@ -1,0 +1,123 @@
+// Typed messages between the components of different nodes.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/codec.h"
+#include "platform/platform.h"
+
+namespace nudge {
+
+/// The high byte of a MessageType.
+enum class Protocol : std::uint8_t {
+  kConsensus = 1,
+  kMembership,
+  kStorage,
+  kRouting,
+  kReduction,
+  kRecovery,
+  kMigration,
+  kStealing,
+  kClient,
+  kTelemetry,
+};
+
+enum class MessageScope : std::uint8_t {
+  kEpoch,  ///< Delivered only in the sender's epoch: dropped after it, and deferred until it.
+  kAlways,
+};
+
+/// A message is a struct with NUDGE_FIELDS and a `static constexpr MessageTraits kTraits`.
+struct MessageTraits {
+  Protocol protocol;
+  std::uint8_t index;  ///< Unique within the protocol.
+  Lane lane = Lane::kControl;
+  MessageScope scope = MessageScope::kEpoch;
+
+  [[nodiscard]] constexpr MessageType get_type() const {
+    return static_cast<MessageType>(static_cast<unsigned>(protocol) << 8U | index);
+  }
+};
+
+/// Encodes, dispatches and filters messages by epoch. Within an epoch, delivery between its members is reliable and
+/// ordered per lane, because a link failure between members ends the epoch. Malformed messages are logged and dropped.
+class Messenger final : private NetworkHandler {
+ public:
+  using LinkFailureHandler = std::function<void(NodeId, const Address&, LinkFailure, const std::string& detail)>;
+  using AddressResolver = std::function<std::optional<Address>(NodeId)>;
+
+  Messenger(Clock& clock, Network& network, Process& process);
+
+  /// `handler(NodeId source, Message message)`. One handler per message type.
+  template <typename Message, typename Handler>
+  void subscribe(Handler handler) {
+    add_subscription(Message::kTraits, [this, handler](NodeId source, Decoder& decoder) {
+      Message message{};
+      if (decode_message(source, Message::kTraits, decoder, [&] { decoder(message); })) {
+        handler(source, std::move(message));
+      }
+    });
+  }
+
+  /// `destination` may be this node. The handler never runs inside this call.
+  template <typename Message>
+  void send(NodeId destination, const Message& message, Lane lane = Message::kTraits.lane) {
+    send_payload(destination, lane, Message::kTraits.get_type(), encode(epoch_, message));
+  }
+  /// Encodes once.
+  template <typename Message>
+  void send_to_all(const std::vector<NodeId>& destinations, const Message& message) {
+    if (destinations.empty()) return;
+    const BufferChain payload = encode(epoch_, message);
+    for (const NodeId id : destinations) send_payload(id, Message::kTraits.lane, Message::kTraits.get_type(), payload);
+  }
+  template <typename Message>
+  void send_to_address(const Address& address, const Message& message) {
+    static_assert(Message::kTraits.scope == MessageScope::kAlways);
+    network_.send_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(), encode(epoch_, message));
+  }
+
+  void set_address_resolver(AddressResolver resolver) { resolver_ = std::move(resolver); }
+  void add_link_failure_handler(LinkFailureHandler handler) { link_failure_handlers_.push_back(std::move(handler)); }
+
+  /// Switches to `epoch`, calls `notify_components`, then delivers the messages that were deferred until it.
+  void begin_epoch(Epoch epoch, const std::function<void()>& notify_components);
+  [[nodiscard]] NodeId get_self() const { return self_; }
+
+ private:
+  struct Subscription {
+    MessageScope scope;
+    std::function<void(NodeId, Decoder&)> handler;
+  };
+  struct Envelope {
+    NodeId source;
+    MessageType type;
+    BufferChain payload;
+  };
+
+  void on_message(NodeId source, MessageType type, BufferChain payload) override;
+  void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) override;
+  [[nodiscard]] std::optional<Address> find_address(NodeId peer) const override;
+
+  void add_subscription(const MessageTraits& traits, std::function<void(NodeId, Decoder&)> handler);
+  bool decode_message(NodeId source, const MessageTraits& traits, Decoder& decoder,
+                      const std::function<void()>& read_fields);
+  void send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload);
+  void deliver_all(std::vector<Envelope>& envelopes);
+
+  Network& network_;
+  Process& process_;
+  NodeId self_;
+  Epoch epoch_;
+  std::map<MessageType, Subscription> subscriptions_;
+  std::vector<Envelope> deferred_;
+  std::vector<Envelope> loopback_;
+  Timer loopback_timer_;
+  AddressResolver resolver_;
+  std::vector<LinkFailureHandler> link_failure_handlers_;
+};
+
+}  // namespace nudge
