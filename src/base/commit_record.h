@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/counters.h"
 #include "base/hash.h"
 #include "base/ids.h"
 #include "nudge/core.h"
@@ -24,7 +25,8 @@ struct CommitRecord {
   std::uint64_t patch_count = 0;
   std::uint64_t size_bytes = 0;             ///< Of all blocks, one copy.
   std::vector<ReductionResult> reductions;  ///< The persistent reductions after previous_step up to step, by key.
-  NUDGE_FIELDS(step, previous_step, digest, patch_count, size_bytes, reductions)
+  AppliedWork work;  ///< Of all nodes, after previous_step up to step. Measured, so it differs between runs.
+  NUDGE_FIELDS(step, previous_step, digest, patch_count, size_bytes, reductions, work)
 };
 
 /// True if `step` is stored and committed in a run that ends at `final_step`.
