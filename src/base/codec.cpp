@@ -25,7 +25,8 @@ BufferChain Encoder::take_chain() {
 
 void Encoder::grow_scratch(std::size_t size_bytes) {
   close_piece();
-  scratch_ = Buffer::allocate(std::max(size_bytes, std::clamp(4 * scratch_.size(), kMinScratchBytes, kMaxScratchBytes)));
+  scratch_ =
+      Buffer::allocate(std::max(size_bytes, std::clamp(4 * scratch_.size(), kMinScratchBytes, kMaxScratchBytes)));
   begin_offset_ = 0;
   end_offset_ = 0;
 }

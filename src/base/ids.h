@@ -1,7 +1,7 @@
 // Identifiers and time types of the runtime.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <chrono>
 #include <cstdint>

@@ -1,0 +1,60 @@
+#include "base/partial_reduction.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace nudge {
+namespace {
+
+double select_minimum(double left, double right) {
+  if (std::isnan(left) || std::isnan(right)) return std::numeric_limits<double>::quiet_NaN();
+  return left < right || (left == right && std::signbit(left)) ? left : right;
+}
+
+double select_maximum(double left, double right) {
+  const double negated = select_minimum(-left, -right);
+  return std::isnan(negated) ? negated : -negated;
+}
+
+}  // namespace
+
+void PartialReduction::add_contribution(const Contribution& contribution, const Token& token) {
+  require_declaration(contribution.op, contribution.lifetime);
+  token_sum_ += token;
+  if (op_ != ReductionOperator::kSum) return add_extrema(contribution.values);
+  sums_.resize(std::max(sums_.size(), contribution.values.size()));
+  for (std::size_t i = 0; i < contribution.values.size(); ++i) sums_[i].add_term(contribution.values[i]);
+}
+
+void PartialReduction::merge_partial(const PartialReduction& other) {
+  require_declaration(other.op_, other.lifetime_);
+  token_sum_ += other.token_sum_;
+  add_extrema(other.extrema_);
+  sums_.resize(std::max(sums_.size(), other.sums_.size()));
+  for (std::size_t i = 0; i < other.sums_.size(); ++i) sums_[i].merge_sum(other.sums_[i]);
+}
+
+std::vector<double> PartialReduction::compute_values() const {
+  std::vector<double> values = extrema_;
+  for (const ExactSum& sum : sums_) values.push_back(sum.round_to_double());
+  return values;
+}
+
+void PartialReduction::require_declaration(ReductionOperator op, Lifetime lifetime) const {
+  if (op != op_ || lifetime != lifetime_) {
+    throw_error("patches declare different operators or lifetimes for reduction round {} of step {}", key_.round,
+                key_.step);
+  }
+}
+
+void PartialReduction::add_extrema(std::span<const double> values) {
+  const bool is_minimum = op_ == ReductionOperator::kMin;
+  const double infinity = std::numeric_limits<double>::infinity();
+  extrema_.resize(std::max(extrema_.size(), values.size()), is_minimum ? infinity : -infinity);
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    extrema_[i] = is_minimum ? select_minimum(extrema_[i], values[i]) : select_maximum(extrema_[i], values[i]);
+  }
+}
+
+}  // namespace nudge

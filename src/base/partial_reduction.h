@@ -1,0 +1,52 @@
+// The combined contributions of some patches to one reduction.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/exact_sum.h"
+#include "base/hash.h"
+#include "base/ids.h"
+#include "nudge/core.h"
+
+namespace nudge {
+
+/// One patch's share of a reduction.
+struct Contribution {
+  ReductionKey key;
+  ReductionOperator op = ReductionOperator::kSum;
+  Lifetime lifetime = Lifetime::kStep;
+  std::vector<double> values;
+  NUDGE_FIELDS(key, op, lifetime, values)
+};
+
+/// Adding and merging are associative and commutative, bit for bit. Both throw Error if operators or lifetimes differ.
+class PartialReduction {
+ public:
+  PartialReduction() = default;
+  explicit PartialReduction(const Contribution& first) : key_(first.key), op_(first.op), lifetime_(first.lifetime) {}
+
+  void add_contribution(const Contribution& contribution, const Token& token);
+  void merge_partial(const PartialReduction& other);
+
+  [[nodiscard]] ReductionKey get_key() const { return key_; }
+  [[nodiscard]] Lifetime get_lifetime() const { return lifetime_; }
+  /// True if every patch of the step is included once.
+  [[nodiscard]] bool is_complete() const { return token_sum_ == kTotalToken; }
+  [[nodiscard]] std::vector<double> compute_values() const;
+
+  NUDGE_FIELDS(key_, op_, lifetime_, token_sum_, sums_, extrema_)
+
+ private:
+  void require_declaration(ReductionOperator op, Lifetime lifetime) const;
+  void add_extrema(std::span<const double> values);
+
+  ReductionKey key_;
+  ReductionOperator op_ = ReductionOperator::kSum;
+  Lifetime lifetime_ = Lifetime::kStep;
+  Token token_sum_;
+  std::vector<ExactSum> sums_;
+  std::vector<double> extrema_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,45 @@
+#include "graph/finishing_stage.h"
+
+#include <array>
+
+namespace nudge {
+namespace {
+
+/// Far above any solver's need. It turns a finish_stage that never ends the step into an error.
+constexpr std::uint32_t kMaxStageCount = 1'000'000;
+
+}  // namespace
+
+std::span<const double> FinishingStage::get_reduction(ReductionKey key) const {
+  return execution_.find_reduction(key, {0, static_cast<std::uint32_t>(execution_.reductions_.size())});
+}
+
+std::optional<StepEnd> FinishingStage::take_step_end() {
+  if (decision_ == Decision::kNextStage) {
+    if (!spawned_.empty()) throw_error("spawn was called without end_step or retire");
+    if (stage_.stage_index + 1 >= kMaxStageCount) throw_error("end_step was not called in {} stages", kMaxStageCount);
+    return std::nullopt;
+  }
+  StepEnd step_end{decision_ == Decision::kEndStep,
+                   {std::make_move_iterator(spawned_.begin()), std::make_move_iterator(spawned_.end())}};
+  const bool has_successor = step_end.continues || !step_end.spawned.empty();
+  if (has_successor && execution_.has_heir_) throw_error("after sends_to_heir, a patch must retire and spawn nothing");
+  if (!has_successor && !execution_.has_heir_) throw_error("retire needs a spawned patch or a sends_to_heir message");
+  if (!has_successor) return step_end;
+
+  // Spawned patches get pseudorandom tokens, and the first successor gets the remainder.
+  Token remainder = execution_.output_token_;
+  PatchState& first = step_end.continues ? execution_.state_ : step_end.spawned.front();
+  for (PatchState& child : step_end.spawned) {
+    if (&child == &first) continue;
+    const std::array words{child.get_id().value, stage_.patch.value};
+    child.set_token(hash_bytes(as_bytes(std::span(words)), stage_.step.value));
+    child.discard_step_blocks();
+    remainder -= child.get_token();
+  }
+  first.set_token(remainder);
+  first.discard_step_blocks();
+  return step_end;
+}
+
+}  // namespace nudge

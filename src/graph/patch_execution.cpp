@@ -1,0 +1,241 @@
+#include "graph/patch_execution.h"
+
+#include <algorithm>
+
+#include "graph/finishing_stage.h"
+#include "graph/running_task.h"
+
+namespace nudge {
+
+void PatchExecution::begin_step(Step step) {
+  step_ = step;
+  stage_index_ = 0;
+  output_token_ = state_.get_token();
+  has_heir_ = false;
+  has_stage_ = false;
+}
+
+void PatchExecution::begin_stage(const Application& application) {
+  build_graph(application);
+  has_stage_ = true;
+  is_task_done_.assign(graph_.get_tasks().size(), 0);
+  is_scratch_allocated_.assign(graph_.get_scratch_blocks().size(), 0);
+  messages_.clear();
+  messages_.resize(graph_.get_receives().size());
+  reductions_.clear();
+  reductions_.resize(graph_.get_awaits().size());
+  for (const StageGraph::Scratch& scratch : graph_.get_scratch_blocks()) state_.clear_block(scratch.block);
+  count_blockers();
+  prepare_writes();
+}
+
+void PatchExecution::adopt_decoded(const Application& application) {
+  state_.adopt_decoded();
+  if (!has_stage_) return;
+  build_graph(application);
+  if (is_task_done_.size() != graph_.get_tasks().size() || messages_.size() != graph_.get_receives().size() ||
+      reductions_.size() != graph_.get_awaits().size() ||
+      is_scratch_allocated_.size() != graph_.get_scratch_blocks().size()) {
+    throw_stage_error("build_stage", Error("it is nondeterministic: two calls declared different tasks"));
+  }
+  for (Input& input : reductions_) align_buffer(input.payload, alignof(double));
+  count_blockers();
+  prepare_writes();
+}
+
+void PatchExecution::prepare_writes() {
+  for (const StageGraph::Access& access : graph_.get_accesses()) {
+    if (access.mode != AccessMode::kRead && !is_task_done(access.task))
+      state_.prepare_write(access.block, access.range);
+  }
+}
+
+std::optional<StepEnd> PatchExecution::finish_stage(const Application& application) {
+  try {
+    settle_tokens();
+    FinishingStage stage(*this);
+    application.finish_stage(stage);
+    std::optional<StepEnd> step_end = stage.take_step_end();
+    has_stage_ = false;
+    ++stage_index_;
+    return step_end;
+  } catch (const std::exception& error) {
+    throw_stage_error("finish_stage", error);
+  }
+}
+
+bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks) {
+  bool is_received = false;
+  const std::vector<StageGraph::Port>& ports = graph_.get_receives();
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    if (ports[index].peer != message.source || ports[index].tag != message.tag) continue;
+    is_received = true;
+    Input& input = messages_[index];
+    if (!input.is_filled) {
+      input = {true, message.token, message.payload};
+      release_blocker(ports[index].task, ready_tasks);
+    } else if (blocker_counts_[ports[index].task] > 0 && input.payload != message.payload) {
+      throw_error("two executions of patch {} in step {} disagree: they sent different bytes to patch {} with tag {}",
+                  message.source, step_, state_.get_id(), message.tag);
+    }
+  }
+  return is_received;
+}
+
+void PatchExecution::deliver_reduction(std::size_t await_index, const Buffer& values,
+                                       std::vector<TaskIndex>& ready_tasks) {
+  reductions_[await_index] = {.is_filled = true, .payload = values};
+  release_blocker(graph_.get_awaits()[await_index].task, ready_tasks);
+}
+
+void PatchExecution::prepare_task(TaskIndex task) {
+  const IndexRange accesses = graph_.get_tasks()[task].accesses;
+  for (std::size_t index = 0; index < is_scratch_allocated_.size(); ++index) {
+    const StageGraph::Scratch& scratch = graph_.get_scratch_blocks()[index];
+    for (std::uint32_t access = accesses.begin; access < accesses.end && is_scratch_allocated_[index] == 0; ++access) {
+      if (graph_.get_accesses()[access].block != scratch.block) continue;
+      state_.resize_block(scratch.block, scratch.size_bytes, Lifetime::kStep);
+      is_scratch_allocated_[index] = 1;
+    }
+  }
+}
+
+void PatchExecution::run_task(const Application& application, TaskIndex task, TaskOutputs& outputs,
+                              std::optional<std::byte> poison) {
+  try {
+    RunningTask context(*this, task, outputs, poison);
+    application.run_task(context);
+  } catch (const std::exception& error) {
+    throw_error("{} failed: {}", describe_task(application, task), error.what());
+  } catch (...) {
+    throw_error("{} threw an exception that is not a std::exception", describe_task(application, task));
+  }
+}
+
+void PatchExecution::complete_task(TaskIndex task, std::vector<TaskIndex>& ready_tasks) {
+  is_task_done_[task] = 1;
+  --unfinished_task_count_;
+  const IndexRange receives = graph_.get_tasks()[task].receives;
+  for (std::uint32_t index = receives.begin; index < receives.end; ++index) messages_[index].payload = {};
+  graph_.visit_successors(task, [&](TaskIndex successor) { release_blocker(successor, ready_tasks); });
+}
+
+Hash128 PatchExecution::hash_task_effects(TaskIndex task, const TaskOutputs& outputs) const {
+  Hash128 hash;
+  std::uint64_t seed = 0;
+  for (const StageGraph::Access& access : graph_.get_accesses()) {
+    if (access.task == task && access.mode != AccessMode::kRead) {
+      hash += hash_bytes(state_.read_block(access.block), ++seed);
+    }
+  }
+  for (const PatchMessage& message : outputs.messages) hash += hash_bytes(message.payload.get_bytes(), ++seed);
+  for (const Contribution& part : outputs.contributions) hash += hash_bytes(as_bytes(std::span(part.values)), ++seed);
+  return hash;
+}
+
+std::string PatchExecution::describe_task(const Application& application, TaskIndex task) const {
+  const StageGraph::Task& spec = graph_.get_tasks()[task];
+  return fmt::format("task {}({}) of patch {} in step {}, stage {}", application.get_kernel_name(spec.kernel),
+                     spec.argument, state_.get_id(), step_, stage_index_);
+}
+
+std::string PatchExecution::describe_missing_inputs(const Application& application) const {
+  for (TaskIndex task = 0; has_stage_ && task < graph_.get_tasks().size(); ++task) {
+    const StageGraph::Task& spec = graph_.get_tasks()[task];
+    std::string inputs;
+    for (std::uint32_t index = spec.receives.begin; index < spec.receives.end; ++index) {
+      const StageGraph::Port& port = graph_.get_receives()[index];
+      if (!messages_[index].is_filled)
+        inputs += fmt::format(", the message with tag {} from patch {}", port.tag, port.peer);
+    }
+    for (std::uint32_t index = spec.awaits.begin; index < spec.awaits.end; ++index) {
+      const ReductionKey key = graph_.get_awaits()[index].key;
+      if (!has_reduction(index)) inputs += fmt::format(", reduction round {} of step {}", key.round, key.step);
+    }
+    if (!inputs.empty()) return fmt::format("{} waits for{}", describe_task(application, task), inputs.substr(1));
+  }
+  return {};
+}
+
+bool PatchExecution::is_awaiting_reduction() const {
+  return has_stage_ && !std::ranges::all_of(reductions_, &Input::is_filled);
+}
+
+std::uint64_t PatchExecution::count_input_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const Input& input : messages_) size_bytes += input.payload.size();
+  return size_bytes;
+}
+
+void PatchExecution::build_graph(const Application& application) {
+  try {
+    graph_.clear();
+    application.build_stage(get_stage_info(), graph_);
+    for (const StageGraph::Access& access : graph_.get_accesses()) state_.reserve_block(access.block);
+    for (const StageGraph::Scratch& scratch : graph_.get_scratch_blocks()) state_.reserve_block(scratch.block);
+    for (const auto& [task, key] : graph_.get_awaits()) {
+      if (key.step > step_ || key.step == Step{} || key.step + kMaxReductionLag < step_) {
+        throw_error(
+            "it awaits a reduction of step {}, but only this step and the {} before it, from step 1, are allowed",
+            key.step, kMaxReductionLag);
+      }
+    }
+  } catch (const std::exception& error) {
+    throw_stage_error("build_stage", error);
+  }
+}
+
+void PatchExecution::count_blockers() {
+  const std::vector<StageGraph::Task>& tasks = graph_.get_tasks();
+  blocker_counts_.resize(tasks.size());
+  for (TaskIndex task = 0; task < tasks.size(); ++task) blocker_counts_[task] = tasks[task].predecessor_count;
+  unfinished_task_count_ = 0;
+  for (TaskIndex task = 0; task < tasks.size(); ++task) {
+    if (is_task_done(task)) {
+      graph_.visit_successors(task, [this](TaskIndex successor) { --blocker_counts_[successor]; });
+    } else {
+      ++unfinished_task_count_;
+    }
+  }
+  for (std::size_t index = 0; index < messages_.size(); ++index) {
+    if (!messages_[index].is_filled) ++blocker_counts_[graph_.get_receives()[index].task];
+  }
+  for (std::size_t index = 0; index < reductions_.size(); ++index) {
+    if (!reductions_[index].is_filled) ++blocker_counts_[graph_.get_awaits()[index].task];
+  }
+}
+
+void PatchExecution::release_blocker(TaskIndex task, std::vector<TaskIndex>& ready_tasks) {
+  if (--blocker_counts_[task] == 0) ready_tasks.push_back(task);
+}
+
+void PatchExecution::settle_tokens() {
+  const auto heir_count = std::ranges::count_if(graph_.get_sends(), &StageGraph::Port::is_to_heir);
+  if (heir_count > (has_heir_ ? 0 : 1)) throw_error("sends_to_heir was declared twice in one step");
+  if (heir_count > 0) {
+    has_heir_ = true;
+    output_token_ = {};
+  }
+  for (auto input = messages_.begin(); input != messages_.end(); ++input) {
+    // Several tasks may have received the same message.
+    if (input->token == Token{} || std::ranges::find(messages_.begin(), input, input->token, &Input::token) != input) {
+      continue;
+    }
+    if (has_heir_) throw_error("the patch became an heir in or after the stage in which it used sends_to_heir");
+    output_token_ += input->token;
+  }
+}
+
+std::span<const double> PatchExecution::find_reduction(ReductionKey key, IndexRange awaits) const {
+  for (std::uint32_t index = awaits.begin; index < awaits.end; ++index) {
+    if (graph_.get_awaits()[index].key == key) return view_as<double>(reductions_[index].payload.get_bytes());
+  }
+  throw_error("undeclared access: reduction round {} of step {} was not declared with awaits", key.round, key.step);
+}
+
+void PatchExecution::throw_stage_error(const char* function_name, const std::exception& error) const {
+  throw_error("{} of patch {} in step {}, stage {} failed: {}", function_name, state_.get_id(), step_, stage_index_,
+              error.what());
+}
+
+}  // namespace nudge

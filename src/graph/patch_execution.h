@@ -1,0 +1,115 @@
+// One patch's progress through the stages of a step. It knows nothing of where inputs come from or outputs go.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/partial_reduction.h"
+#include "base/patch_message.h"
+#include "graph/patch_state.h"
+#include "graph/stage_graph.h"
+
+namespace nudge {
+
+/// What a finished task produced.
+struct TaskOutputs {
+  std::vector<PatchMessage> messages;
+  std::vector<Contribution> contributions;
+};
+
+struct StepEnd {
+  bool continues = false;  ///< False if the patch retired.
+  std::vector<PatchState> spawned;
+};
+
+/// Methods that call the application throw Error that names the patch, step and task. Only run_task is thread-safe:
+/// for different tasks, and concurrently with the methods that deliver inputs or prepare and complete other tasks.
+class PatchExecution {
+ public:
+  PatchExecution() = default;
+  explicit PatchExecution(PatchState state) : state_(std::move(state)) {}
+
+  [[nodiscard]] ActivationId get_id() const { return {state_.get_id(), step_}; }
+  [[nodiscard]] StageInfo get_stage_info() const {
+    return {state_.get_id(), step_, stage_index_, state_.get_descriptor()};
+  }
+  [[nodiscard]] PatchState& get_state() { return state_; }
+  [[nodiscard]] const PatchState& get_state() const { return state_; }
+  [[nodiscard]] const StageGraph& get_graph() const { return graph_; }
+  [[nodiscard]] bool has_stage() const { return has_stage_; }
+  [[nodiscard]] bool is_stage_done() const { return unfinished_task_count_ == 0; }
+  [[nodiscard]] bool is_task_done(TaskIndex task) const { return is_task_done_[task] != 0; }
+  [[nodiscard]] bool is_task_ready(TaskIndex task) const { return blocker_counts_[task] == 0 && !is_task_done(task); }
+  [[nodiscard]] bool has_reduction(std::size_t await_index) const { return reductions_[await_index].is_filled; }
+
+  void begin_step(Step step);
+  void begin_stage(const Application& application);
+  /// Makes a decoded execution usable, by building its stage again.
+  void adopt_decoded(const Application& application);
+  /// Unshares the blocks that unfinished tasks write. Needed after the execution was encoded.
+  void prepare_writes();
+  /// Returns nothing if another stage follows.
+  [[nodiscard]] std::optional<StepEnd> finish_stage(const Application& application);
+
+  /// Returns false if no task of this stage receives `message`. Appends the tasks that become ready.
+  /// A duplicate is ignored, but throws Error if it differs from an original that is still held.
+  bool deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks);
+  /// `values` holds doubles.
+  void deliver_reduction(std::size_t await_index, const Buffer& values, std::vector<TaskIndex>& ready_tasks);
+
+  /// Allocates the scratch blocks that `task` is the first to access.
+  void prepare_task(TaskIndex task);
+  /// Appends to `outputs`. With `poison`, unwritten payload bytes have that value.
+  void run_task(const Application& application, TaskIndex task, TaskOutputs& outputs,
+                std::optional<std::byte> poison = std::nullopt);
+  void complete_task(TaskIndex task, std::vector<TaskIndex>& ready_tasks);
+
+  /// Hashes what `task` declared as written, and its outputs.
+  [[nodiscard]] Hash128 hash_task_effects(TaskIndex task, const TaskOutputs& outputs) const;
+  [[nodiscard]] std::string describe_task(const Application& application, TaskIndex task) const;
+  /// Says which messages and reductions the first waiting task lacks. Empty if no task lacks any.
+  [[nodiscard]] std::string describe_missing_inputs(const Application& application) const;
+  [[nodiscard]] bool is_awaiting_reduction() const;
+  [[nodiscard]] std::uint64_t count_input_bytes() const;
+
+  NUDGE_FIELDS(state_, step_, stage_index_, output_token_, has_heir_, has_stage_, is_task_done_, is_scratch_allocated_,
+               messages_, reductions_)
+
+ private:
+  friend class RunningTask;
+  friend class FinishingStage;
+
+  struct Input {
+    bool is_filled = false;
+    Token token;
+    Buffer payload;  ///< Of a message, released when its task is done.
+    NUDGE_FIELDS(is_filled, token, payload)
+  };
+
+  void build_graph(const Application& application);
+  void count_blockers();
+  void release_blocker(TaskIndex task, std::vector<TaskIndex>& ready_tasks);
+  void settle_tokens();
+  [[nodiscard]] std::span<const double> find_reduction(ReductionKey key, IndexRange awaits) const;
+  [[noreturn]] void throw_stage_error(const char* function_name, const std::exception& error) const;
+
+  PatchState state_;
+  Step step_;
+  std::uint32_t stage_index_ = 0;
+  /// What this patch passes to its successors: its own token and inherited ones, less what it gave to an heir.
+  Token output_token_;
+  bool has_heir_ = false;
+  bool has_stage_ = false;
+  std::vector<std::uint8_t> is_task_done_;
+  std::vector<std::uint8_t> is_scratch_allocated_;
+  std::vector<Input> messages_;    ///< By index in StageGraph::get_receives.
+  std::vector<Input> reductions_;  ///< By index in StageGraph::get_awaits.
+
+  StageGraph graph_;
+  std::vector<std::uint32_t> blocker_counts_;  ///< Unfinished predecessors and missing inputs.
+  std::uint32_t unfinished_task_count_ = 0;
+};
+
+}  // namespace nudge

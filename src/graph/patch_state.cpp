@@ -1,0 +1,208 @@
+#include "graph/patch_state.h"
+
+#include <algorithm>
+#include <array>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kBlockAlignment = 16;
+/// Hashing speed that the simulator charges.
+constexpr std::uint64_t kHashedBytesPerNanosecond = 20;
+
+}  // namespace
+
+ByteRange resolve_range(BlockId block, ByteRange range, std::uint64_t size_bytes) {
+  if (range.size == ByteRange{}.size && range.offset <= size_bytes) range.size = size_bytes - range.offset;
+  if (range.offset > size_bytes || range.size > size_bytes - range.offset) {
+    throw_error("the range at offset {} with size {} exceeds the {} bytes of block {}", range.offset, range.size,
+                size_bytes, block);
+  }
+  return range;
+}
+
+void align_buffer(Buffer& buffer, std::size_t alignment) {
+  if (reinterpret_cast<std::uintptr_t>(buffer.data()) % alignment != 0) buffer = Buffer::copy_from(buffer.get_bytes());
+}
+
+PatchState::PatchState(const PatchRecord& record)
+    : id_(record.patch), token_(record.token), descriptor_(Buffer::copy_from(record.descriptor.get_bytes())) {
+  auto chunk = record.chunks.begin();
+  for (const std::uint64_t size_bytes : record.block_sizes) {
+    Block& block = blocks_.emplace_back(Block{.data = Buffer::allocate(size_bytes)});
+    for (std::uint64_t offset = 0; offset < size_bytes; offset += kChunkSizeBytes, ++chunk) {
+      NUDGE_CHECK(chunk != record.chunks.end() && chunk->data.size() == std::min(kChunkSizeBytes, size_bytes - offset));
+      std::ranges::copy(chunk->data.get_bytes(), block.data.get_mutable_bytes().data() + offset);
+      block.chunks.push_back({chunk->hash, ChunkStatus::kHashed});
+    }
+  }
+}
+
+PatchState PatchState::create_initial(const Application& application, std::uint64_t index) {
+  PatchState state(application.get_initial_patch_id(index),
+                   get_initial_token(index, application.get_initial_patch_count()));
+  try {
+    if (index > 0 && application.get_initial_patch_id(index - 1) >= state.id_) {
+      throw_error("get_initial_patch_id does not increase at index {}", index);
+    }
+    application.initialize_patch(state);
+  } catch (const std::exception& error) {
+    throw_error("the initialization of patch {} failed: {}", state.id_, error.what());
+  }
+  state.discard_step_blocks();
+  return state;
+}
+
+Token PatchState::get_initial_token(std::uint64_t index, std::uint64_t count) {
+  const auto get_prefix_sum = [count](std::uint64_t end) {
+    if (end == 0) return Token{};
+    return end == count ? kTotalToken : hash_bytes({}, end);
+  };
+  Token token = get_prefix_sum(index + 1);
+  return token -= get_prefix_sum(index);
+}
+
+void PatchState::set_descriptor(ConstBytes descriptor) {
+  if (descriptor.size() == descriptor_.size() && !descriptor_.is_shared() && !descriptor.empty()) {
+    std::memmove(descriptor_.get_mutable_bytes().data(), descriptor.data(), descriptor.size());
+  } else {
+    descriptor_ = Buffer::copy_from(descriptor);
+  }
+}
+
+ConstBytes PatchState::read_block(BlockId block) const {
+  return block < blocks_.size() ? blocks_[block].data.get_bytes() : ConstBytes{};
+}
+
+MutableBytes PatchState::write_block(BlockId block, ByteRange range) {
+  prepare_write(block, range);
+  return get_prepared_bytes(block, range);
+}
+
+MutableBytes PatchState::resize_block(BlockId block_id, std::uint64_t size_bytes, Lifetime lifetime) {
+  reserve_block(block_id);
+  Block& block = blocks_[block_id];
+  if (size_bytes != block.data.size() || block.data.is_shared()) {
+    Buffer resized = Buffer::allocate(size_bytes);
+    const MutableBytes bytes = resized.get_mutable_bytes();
+    const auto prefix_end = std::copy_n(block.data.data(), std::min(size_bytes, block.data.size()), bytes.begin());
+    std::fill(prefix_end, bytes.end(), std::byte{0});
+    block.data = std::move(resized);
+  }
+  block.lifetime = lifetime;
+  block.chunks.clear();
+  return block.data.get_mutable_bytes();
+}
+
+void PatchState::move_block(BlockId block, Lifetime lifetime, PatchEditor& source, BlockId source_block) {
+  auto& source_state = static_cast<PatchState&>(source);
+  reserve_block(block);
+  source_state.reserve_block(source_block);
+  if (&source_state != this || source_block != block) {
+    std::swap(blocks_[block], source_state.blocks_[source_block]);
+    source_state.clear_block(source_block);
+  }
+  blocks_[block].lifetime = lifetime;
+}
+
+std::uint64_t PatchState::get_size_bytes() const {
+  std::uint64_t size_bytes = descriptor_.size();
+  for (const Block& block : blocks_) size_bytes += block.data.size();
+  return size_bytes;
+}
+
+std::uint64_t PatchState::count_stored_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const Block& block : blocks_) {
+    // A block of one chunk is assumed to change in every step.
+    if (block.chunks.size() < 2) continue;
+    size_bytes += kChunkSizeBytes * std::ranges::count(block.chunks, ChunkStatus::kStored, &ChunkState::status);
+  }
+  return size_bytes;
+}
+
+void PatchState::reserve_block(BlockId block) {
+  if (block >= kMaxBlockCount) throw_error("block id {} is not below kMaxBlockCount, {}", block, kMaxBlockCount);
+  if (block >= blocks_.size()) blocks_.resize(block + 1);
+}
+
+void PatchState::prepare_write(BlockId block_id, ByteRange range) {
+  reserve_block(block_id);
+  Block& block = blocks_[block_id];
+  if (range.offset >= block.data.size() || range.size == 0) return;
+  if (block.data.is_shared()) block.data = Buffer::copy_from(block.data.get_bytes());
+  const std::uint64_t end = range.offset + std::min(range.size, block.data.size() - range.offset);
+  const std::uint64_t end_index = std::min(count_chunks(end), block.chunks.size());
+  for (std::uint64_t index = range.offset / kChunkSizeBytes; index < end_index; ++index) {
+    block.chunks[index].status = ChunkStatus::kChanged;
+  }
+}
+
+MutableBytes PatchState::get_prepared_bytes(BlockId block, ByteRange range) {
+  const MutableBytes bytes = blocks_[block].data.get_mutable_bytes();
+  range = resolve_range(block, range, bytes.size());
+  return bytes.subspan(range.offset, range.size);
+}
+
+void PatchState::clear_block(BlockId block) {
+  blocks_[block].data = {};
+  blocks_[block].chunks.clear();
+}
+
+void PatchState::discard_step_blocks() {
+  for (BlockId block = 0; block < blocks_.size(); ++block) {
+    if (blocks_[block].lifetime == Lifetime::kStep) clear_block(block);
+  }
+}
+
+void PatchState::adopt_decoded() {
+  descriptor_ = Buffer::copy_from(descriptor_.get_bytes());
+  for (Block& block : blocks_) {
+    // A small slice must not keep a whole frame alive.
+    if (block.data.size() <= kChunkSizeBytes) block.data = Buffer::copy_from(block.data.get_bytes());
+    align_buffer(block.data, kBlockAlignment);
+  }
+  forget_stored_chunks();
+}
+
+void PatchState::forget_stored_chunks() {
+  for (Block& block : blocks_) {
+    for (ChunkState& chunk : block.chunks) chunk.status = std::min(chunk.status, ChunkStatus::kHashed);
+  }
+}
+
+PatchRecord PatchState::create_record(Step step) {
+  PatchRecord record{.step = step, .patch = id_, .token = token_, .descriptor = descriptor_};
+  std::size_t block_count = blocks_.size();
+  while (block_count > 0 && blocks_[block_count - 1].data.empty()) --block_count;
+  record.block_sizes.reserve(block_count);
+  for (Block& block : std::span(blocks_).first(block_count)) {
+    record.block_sizes.push_back(block.data.size());
+    append_chunks(block, record.chunks);
+  }
+  record.hash = compute_patch_hash(record);
+  return record;
+}
+
+void PatchState::append_chunks(Block& block, std::vector<Chunk>& chunks) {
+  block.chunks.resize(count_chunks(block.data.size()));
+  // Sharing a few chunks would make the next write copy the whole block.
+  const bool shares_block = std::ranges::count(block.chunks, ChunkStatus::kStored, &ChunkState::status) == 0;
+  std::uint64_t offset = 0;
+  for (ChunkState& state : block.chunks) {
+    Chunk& chunk = chunks.emplace_back();
+    if (state.status != ChunkStatus::kStored) {
+      chunk.data = block.data.slice(offset, std::min(kChunkSizeBytes, block.data.size() - offset));
+      if (!shares_block) chunk.data = Buffer::copy_from(chunk.data.get_bytes());
+    }
+    if (state.status == ChunkStatus::kChanged) {
+      state.hash = hash_bytes(chunk.data.get_bytes());
+      charge_simulated_time(Duration(chunk.data.size() / kHashedBytesPerNanosecond));
+    }
+    state.status = ChunkStatus::kStored;
+    chunk.hash = state.hash;
+    offset += kChunkSizeBytes;
+  }
+}
+
+}  // namespace nudge

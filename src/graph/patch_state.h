@@ -1,0 +1,84 @@
+// A patch's descriptor and blocks, with the change tracking that keeps records small.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/patch_record.h"
+#include "nudge/core.h"
+
+namespace nudge {
+
+/// Blocks are copy-on-write: records and migrations share their bytes.
+class PatchState final : public PatchEditor {
+ public:
+  PatchState() = default;
+  PatchState(PatchId id, const Token& token) : id_(id), token_(token) {}
+  /// Every chunk of `record` has its data.
+  explicit PatchState(const PatchRecord& record);
+
+  /// Runs the application's initializer for the initial patch `index`.
+  [[nodiscard]] static PatchState create_initial(const Application& application, std::uint64_t index);
+  /// The tokens of the `count` initial patches sum to kTotalToken.
+  [[nodiscard]] static Token get_initial_token(std::uint64_t index, std::uint64_t count);
+
+  [[nodiscard]] PatchId get_id() const override { return id_; }
+  void set_descriptor(ConstBytes descriptor) override;
+  [[nodiscard]] ConstBytes read_block(BlockId block) const override;
+  [[nodiscard]] MutableBytes write_block(BlockId block, ByteRange range) override;
+  MutableBytes resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) override;
+  void move_block(BlockId block, Lifetime lifetime, PatchEditor& source, BlockId source_block) override;
+
+  [[nodiscard]] const Token& get_token() const { return token_; }
+  void set_token(const Token& token) { token_ = token; }
+  [[nodiscard]] ConstBytes get_descriptor() const { return descriptor_.get_bytes(); }
+  [[nodiscard]] std::uint64_t get_size_bytes() const;
+  /// Bytes that the next record would not have to store again.
+  [[nodiscard]] std::uint64_t count_stored_bytes() const;
+
+  /// After this, tasks may use different blocks up to `block` concurrently.
+  void reserve_block(BlockId block);
+  /// Unshares the block and marks the part of `range` that lies within it as changed.
+  void prepare_write(BlockId block, ByteRange range);
+  /// For a range on which prepare_write was called. Changes no bookkeeping, so tasks may call it concurrently.
+  [[nodiscard]] MutableBytes get_prepared_bytes(BlockId block, ByteRange range);
+  void clear_block(BlockId block);
+  void discard_step_blocks();
+
+  /// Makes a decoded state usable on this node, whose disks have none of its chunks.
+  void adopt_decoded();
+  void forget_stored_chunks();
+  /// Hashes the changed chunks. The record has the data of the chunks that are not stored, which then count as stored.
+  [[nodiscard]] PatchRecord create_record(Step step);
+
+  NUDGE_FIELDS(id_, token_, descriptor_, blocks_)
+
+ private:
+  enum class ChunkStatus : std::uint8_t { kChanged, kHashed, kStored };
+  struct ChunkState {
+    Hash128 hash;
+    ChunkStatus status = ChunkStatus::kChanged;
+    NUDGE_FIELDS(hash, status)
+  };
+  struct Block {
+    Buffer data;
+    Lifetime lifetime = Lifetime::kPersistent;
+    std::vector<ChunkState> chunks;  ///< Empty if all have changed.
+    NUDGE_FIELDS(data, lifetime, chunks)
+  };
+
+  static void append_chunks(Block& block, std::vector<Chunk>& chunks);
+
+  PatchId id_;
+  Token token_;
+  Buffer descriptor_;
+  std::vector<Block> blocks_;
+};
+
+/// Throws Error if `range` exceeds a block of `size_bytes`. Resolves the default size.
+[[nodiscard]] ByteRange resolve_range(BlockId block, ByteRange range, std::uint64_t size_bytes);
+
+/// Copies `buffer` if its address is not a multiple of `alignment`.
+void align_buffer(Buffer& buffer, std::size_t alignment);
+
+}  // namespace nudge

@@ -1,0 +1,93 @@
+#include "graph/running_task.h"
+
+#include <algorithm>
+
+namespace nudge {
+
+RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs& outputs,
+                         std::optional<std::byte> poison)
+    : execution_(execution),
+      task_(execution.graph_.get_tasks()[task]),
+      stage_(execution.get_stage_info()),
+      poison_(poison) {
+  for (std::uint32_t index = task_.receives.begin; index < task_.receives.end; ++index) {
+    align_buffer(execution.messages_[index].payload, alignof(double));
+  }
+  for (std::uint32_t index = task_.sends.begin; index < task_.sends.end; ++index) {
+    const StageGraph::Port& port = execution.graph_.get_sends()[index];
+    outputs.messages.push_back(
+        {{port.peer, stage_.step}, stage_.patch, port.tag, port.is_to_heir ? execution.output_token_ : Token{}, {}});
+  }
+  for (std::uint32_t index = task_.contributions.begin; index < task_.contributions.end; ++index) {
+    const StageGraph::ContributionSpec& spec = execution.graph_.get_contributions()[index];
+    outputs.contributions.push_back({{stage_.step, spec.round}, spec.op, spec.lifetime, {}});
+  }
+  messages_ = std::span(outputs.messages).last(task_.sends.end - task_.sends.begin);
+  contributions_ = std::span(outputs.contributions).last(task_.contributions.end - task_.contributions.begin);
+}
+
+ConstBytes RunningTask::read_block(BlockId block, ByteRange range) const {
+  range = require_access(block, range, false);
+  return execution_.state_.read_block(block).subspan(range.offset, range.size);
+}
+
+MutableBytes RunningTask::write_block(BlockId block, ByteRange range) {
+  return execution_.state_.get_prepared_bytes(block, require_access(block, range, true));
+}
+
+MutableBytes RunningTask::resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) {
+  const bool is_declared = std::ranges::any_of(get_accesses(), [block](const StageGraph::Access& access) {
+    return access.block == block && access.mode == AccessMode::kWrite && access.range.offset == 0 &&
+           access.range.size == ByteRange{}.size;
+  });
+  if (!is_declared) throw_error("undeclared access: resize_block needs writes on the whole of block {}", block);
+  return execution_.state_.resize_block(block, size_bytes, lifetime);
+}
+
+ConstBytes RunningTask::receive(PatchId source, MessageTag tag) const {
+  for (std::uint32_t index = task_.receives.begin; index < task_.receives.end; ++index) {
+    const StageGraph::Port& port = execution_.graph_.get_receives()[index];
+    if (port.peer == source && port.tag == tag) return execution_.messages_[index].payload.get_bytes();
+  }
+  throw_error("undeclared access: the message with tag {} from patch {} was not declared with receives", tag, source);
+}
+
+MutableBytes RunningTask::send(PatchId destination, MessageTag tag, std::uint64_t size_bytes) {
+  for (PatchMessage& message : messages_) {
+    if (message.destination.patch != destination || message.tag != tag) continue;
+    message.payload = Buffer::allocate(size_bytes);
+    if (poison_) std::ranges::fill(message.payload.get_mutable_bytes(), *poison_);
+    return message.payload.get_mutable_bytes();
+  }
+  throw_error("undeclared access: the message with tag {} to patch {} was not declared with sends", tag, destination);
+}
+
+std::span<const double> RunningTask::get_reduction(ReductionKey key) const {
+  return execution_.find_reduction(key, task_.awaits);
+}
+
+void RunningTask::contribute(std::uint64_t round, std::span<const double> values) {
+  for (Contribution& contribution : contributions_) {
+    if (contribution.key.round == round) return contribution.values.assign(values.begin(), values.end());
+  }
+  throw_error("undeclared access: reduction round {} was not declared with contributes", round);
+}
+
+std::span<const StageGraph::Access> RunningTask::get_accesses() const {
+  return std::span(execution_.graph_.get_accesses())
+      .subspan(task_.accesses.begin, task_.accesses.end - task_.accesses.begin);
+}
+
+ByteRange RunningTask::require_access(BlockId block, ByteRange range, bool is_write) const {
+  for (const StageGraph::Access& access : get_accesses()) {
+    if (access.block != block || (is_write && access.mode == AccessMode::kRead)) continue;
+    const ByteRange resolved = resolve_range(block, range, execution_.state_.read_block(block).size());
+    if (access.range.offset <= resolved.offset && get_range_end(resolved) <= get_range_end(access.range)) {
+      return resolved;
+    }
+  }
+  throw_error("undeclared access: the range of block {} from offset {} was not declared with {}", block, range.offset,
+              is_write ? "writes" : "reads");
+}
+
+}  // namespace nudge

@@ -1,0 +1,40 @@
+// The TaskContext of one execution of one task. It checks every access against the task's declarations.
+#pragma once
+
+#include <optional>
+
+#include "graph/patch_execution.h"
+
+namespace nudge {
+
+class RunningTask final : public TaskContext {
+ public:
+  /// Appends the task's declared messages and contributions, still empty, to `outputs`.
+  RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs& outputs, std::optional<std::byte> poison);
+
+  [[nodiscard]] const StageInfo& get_stage() const override { return stage_; }
+  [[nodiscard]] std::uint32_t get_kernel() const override { return task_.kernel; }
+  [[nodiscard]] std::uint64_t get_argument() const override { return task_.argument; }
+
+  [[nodiscard]] ConstBytes read_block(BlockId block, ByteRange range) const override;
+  [[nodiscard]] MutableBytes write_block(BlockId block, ByteRange range) override;
+  MutableBytes resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) override;
+  [[nodiscard]] ConstBytes receive(PatchId source, MessageTag tag) const override;
+  [[nodiscard]] MutableBytes send(PatchId destination, MessageTag tag, std::uint64_t size_bytes) override;
+  [[nodiscard]] std::span<const double> get_reduction(ReductionKey key) const override;
+  void contribute(std::uint64_t round, std::span<const double> values) override;
+
+ private:
+  [[nodiscard]] std::span<const StageGraph::Access> get_accesses() const;
+  /// Returns `range` with its default size resolved.
+  [[nodiscard]] ByteRange require_access(BlockId block, ByteRange range, bool is_write) const;
+
+  PatchExecution& execution_;
+  const StageGraph::Task& task_;
+  StageInfo stage_;
+  std::span<PatchMessage> messages_;
+  std::span<Contribution> contributions_;
+  std::optional<std::byte> poison_;
+};
+
+}  // namespace nudge

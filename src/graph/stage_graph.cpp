@@ -1,0 +1,102 @@
+#include "graph/stage_graph.h"
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+template <typename T>
+IndexRange make_empty_range_at_end(const std::vector<T>& elements) {
+  const auto size = static_cast<std::uint32_t>(elements.size());
+  return {size, size};
+}
+
+}  // namespace
+
+void StageGraph::clear() {
+  tasks_.clear();
+  accesses_.clear();
+  receives_.clear();
+  sends_.clear();
+  awaits_.clear();
+  contributions_.clear();
+  scratch_blocks_.clear();
+  edges_.clear();
+  last_accesses_.clear();
+}
+
+StageBuilder& StageGraph::add_task(std::uint32_t kernel, std::uint64_t argument, TaskKind kind) {
+  tasks_.push_back({kernel, kind, argument, make_empty_range_at_end(accesses_), make_empty_range_at_end(receives_),
+                    make_empty_range_at_end(sends_), make_empty_range_at_end(awaits_),
+                    make_empty_range_at_end(contributions_)});
+  return *this;
+}
+
+StageBuilder& StageGraph::receives(PatchId source, MessageTag tag) {
+  const TaskIndex task = get_last_task();
+  receives_.push_back({task, false, source, tag});
+  ++tasks_[task].receives.end;
+  return *this;
+}
+
+StageBuilder& StageGraph::awaits(ReductionKey key) {
+  const TaskIndex task = get_last_task();
+  awaits_.push_back({task, key});
+  ++tasks_[task].awaits.end;
+  return *this;
+}
+
+StageBuilder& StageGraph::contributes(std::uint64_t round, ReductionOperator op, Lifetime lifetime) {
+  ++tasks_[get_last_task()].contributions.end;
+  contributions_.push_back({round, op, lifetime});
+  return *this;
+}
+
+void StageGraph::allocate_scratch(BlockId block, std::uint64_t size_bytes) {
+  scratch_blocks_.push_back({block, size_bytes});
+}
+
+TaskIndex StageGraph::get_last_task() const {
+  if (tasks_.empty()) throw_error("a declaration precedes the first add_task");
+  return static_cast<TaskIndex>(tasks_.size() - 1);
+}
+
+StageBuilder& StageGraph::add_access(BlockId block, ByteRange range, AccessMode mode) {
+  const TaskIndex task = get_last_task();
+  if (block >= kMaxBlockCount) throw_error("block id {} is not below kMaxBlockCount, {}", block, kMaxBlockCount);
+  while (block >= last_accesses_.size()) last_accesses_.push_back({kNoIndex, kNoIndex, kNoIndex});
+  auto& last_by_mode = last_accesses_[block];
+
+  for (const AccessMode other_mode : {AccessMode::kRead, AccessMode::kWrite, AccessMode::kWriteDisjoint}) {
+    if (other_mode == mode && mode != AccessMode::kWrite) continue;
+    for (std::uint32_t index = last_by_mode[static_cast<std::size_t>(other_mode)]; index != kNoIndex;) {
+      const Access& other = accesses_[index];
+      if (other.task != task && other.range.offset < get_range_end(range) &&
+          range.offset < get_range_end(other.range)) {
+        add_edge(other.task, task);
+      }
+      index = other.previous_index;
+    }
+  }
+  std::uint32_t& last_index = last_by_mode[static_cast<std::size_t>(mode)];
+  accesses_.push_back({task, block, mode, last_index, range});
+  last_index = tasks_[task].accesses.end++;
+  return *this;
+}
+
+StageBuilder& StageGraph::add_send(PatchId destination, MessageTag tag, bool is_to_heir) {
+  const TaskIndex task = get_last_task();
+  sends_.push_back({task, is_to_heir, destination, tag});
+  ++tasks_[task].sends.end;
+  return *this;
+}
+
+void StageGraph::add_edge(TaskIndex predecessor, TaskIndex successor) {
+  std::uint32_t& last_edge = tasks_[predecessor].last_edge;
+  if (last_edge != kNoIndex && edges_[last_edge].successor == successor) return;
+  edges_.push_back({successor, last_edge});
+  last_edge = static_cast<std::uint32_t>(edges_.size() - 1);
+  ++tasks_[successor].predecessor_count;
+}
+
+}  // namespace nudge

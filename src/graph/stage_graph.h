@@ -1,0 +1,122 @@
+// The tasks of one stage of one patch, as the application declared them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "nudge/core.h"
+
+namespace nudge {
+
+using TaskIndex = std::uint32_t;
+
+/// The indices from `begin` up to but excluding `end`.
+struct IndexRange {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+};
+
+enum class AccessMode : std::uint8_t { kRead, kWrite, kWriteDisjoint };
+
+/// Reused from stage to stage, so that building allocates nothing. Edges lead from earlier to later tasks.
+class StageGraph final : public StageBuilder {
+ public:
+  static constexpr std::uint32_t kNoIndex = ~0U;
+
+  struct Task {
+    std::uint32_t kernel;
+    TaskKind kind;
+    std::uint64_t argument;
+    IndexRange accesses, receives, sends, awaits, contributions;
+    std::uint32_t predecessor_count = 0;
+    std::uint32_t last_edge = kNoIndex;
+  };
+  struct Access {
+    TaskIndex task;
+    BlockId block;
+    AccessMode mode;
+    std::uint32_t previous_index;  ///< Of the same block and mode.
+    ByteRange range;
+  };
+  /// A message to or from `peer`.
+  struct Port {
+    TaskIndex task;
+    bool is_to_heir;
+    PatchId peer;
+    MessageTag tag;
+  };
+  struct Await {
+    TaskIndex task;
+    ReductionKey key;
+  };
+  struct ContributionSpec {
+    std::uint64_t round;
+    ReductionOperator op;
+    Lifetime lifetime;
+  };
+  struct Scratch {
+    BlockId block;
+    std::uint64_t size_bytes;
+  };
+
+  void clear();
+
+  StageBuilder& add_task(std::uint32_t kernel, std::uint64_t argument, TaskKind kind) override;
+  StageBuilder& reads(BlockId block, ByteRange range) override { return add_access(block, range, AccessMode::kRead); }
+  StageBuilder& writes(BlockId block, ByteRange range) override { return add_access(block, range, AccessMode::kWrite); }
+  StageBuilder& writes_disjoint(BlockId block, ByteRange range) override {
+    return add_access(block, range, AccessMode::kWriteDisjoint);
+  }
+  StageBuilder& receives(PatchId source, MessageTag tag) override;
+  StageBuilder& sends(PatchId destination, MessageTag tag) override { return add_send(destination, tag, false); }
+  StageBuilder& sends_to_heir(PatchId heir, MessageTag tag) override { return add_send(heir, tag, true); }
+  StageBuilder& awaits(ReductionKey key) override;
+  StageBuilder& contributes(std::uint64_t round, ReductionOperator op, Lifetime lifetime) override;
+  void allocate_scratch(BlockId block, std::uint64_t size_bytes) override;
+
+  [[nodiscard]] const std::vector<Task>& get_tasks() const { return tasks_; }
+  [[nodiscard]] const std::vector<Access>& get_accesses() const { return accesses_; }
+  [[nodiscard]] const std::vector<Port>& get_receives() const { return receives_; }
+  [[nodiscard]] const std::vector<Port>& get_sends() const { return sends_; }
+  [[nodiscard]] const std::vector<Await>& get_awaits() const { return awaits_; }
+  [[nodiscard]] const std::vector<ContributionSpec>& get_contributions() const { return contributions_; }
+  [[nodiscard]] const std::vector<Scratch>& get_scratch_blocks() const { return scratch_blocks_; }
+
+  /// Calls `visit(successor)` once for each edge that predecessor_count counts.
+  template <typename Visitor>
+  void visit_successors(TaskIndex task, Visitor visit) const {
+    for (std::uint32_t edge = tasks_[task].last_edge; edge != kNoIndex; edge = edges_[edge].previous_index) {
+      visit(edges_[edge].successor);
+    }
+  }
+
+ private:
+  struct Edge {
+    TaskIndex successor;
+    std::uint32_t previous_index;  ///< Of the same predecessor.
+  };
+
+  [[nodiscard]] TaskIndex get_last_task() const;
+  StageBuilder& add_access(BlockId block, ByteRange range, AccessMode mode);
+  StageBuilder& add_send(PatchId destination, MessageTag tag, bool is_to_heir);
+  void add_edge(TaskIndex predecessor, TaskIndex successor);
+
+  std::vector<Task> tasks_;
+  std::vector<Access> accesses_;
+  std::vector<Port> receives_;
+  std::vector<Port> sends_;
+  std::vector<Await> awaits_;
+  std::vector<ContributionSpec> contributions_;
+  std::vector<Scratch> scratch_blocks_;
+  std::vector<Edge> edges_;
+  /// By block and AccessMode.
+  std::vector<std::array<std::uint32_t, 3>> last_accesses_;
+};
+
+/// One past the last byte of `range`, saturated.
+[[nodiscard]] constexpr std::uint64_t get_range_end(ByteRange range) {
+  return range.size > ByteRange{}.size - range.offset ? ByteRange{}.size : range.offset + range.size;
+}
+
+}  // namespace nudge

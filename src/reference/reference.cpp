@@ -1,0 +1,261 @@
+#include "reference/reference.h"
+
+#include <algorithm>
+#include <atomic>
+#include <ctime>
+#include <exception>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "graph/patch_execution.h"
+#include "graph/task_replay.h"
+
+namespace nudge {
+namespace {
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+/// Calls `body` for each index below `count`, and rethrows the exception of the lowest index.
+void run_in_parallel(std::size_t thread_count, std::size_t count, const std::function<void(std::size_t)>& body) {
+  std::atomic<std::size_t> next_index = 0;
+  std::mutex mutex;
+  std::map<std::size_t, std::exception_ptr> errors;
+  const auto run_indices = [&] {
+    for (std::size_t index = next_index++; index < count; index = next_index++) {
+      try {
+        body(index);
+      } catch (...) {
+        const std::lock_guard lock(mutex);
+        errors[index] = std::current_exception();
+        next_index = count;
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    while (threads.size() + 1 < std::min(thread_count, count)) threads.emplace_back(run_indices);
+    run_indices();
+  }
+  if (!errors.empty()) std::rethrow_exception(errors.begin()->second);
+}
+
+struct ReferencePatch {
+  PatchExecution execution;
+  std::optional<StepEnd> step_end;
+  Token token;  ///< At the start of the step.
+  std::vector<PatchMessage> inbox;
+  TaskOutputs outputs;
+  AppliedWork work;
+  bool has_progressed = false;
+};
+
+class ReferenceRun {
+ public:
+  ReferenceRun(const Application& application, const ReferenceOptions& options)
+      : application_(application), options_(options), patches_(application.get_initial_patch_count()) {
+    if (patches_.empty()) throw_error("the application has no initial patch");
+    visit_patches([&](ReferencePatch& patch) {
+      patch.execution = PatchExecution(PatchState::create_initial(application, &patch - patches_.data()));
+    });
+  }
+
+  AppliedWork run_steps() {
+    for (Step step{1}; step <= options_.final_step; step = step + 1) {
+      compute_step(step);
+      replace_patches(step);
+      if (is_commit_step(step, options_.commit_interval, options_.final_step)) report_step(step);
+      std::erase_if(results_, [&](const auto& entry) {
+        return entry.second.lifetime == Lifetime::kStep || entry.first.step + kMaxReductionLag <= step;
+      });
+    }
+    return work_;
+  }
+
+ private:
+  struct Result {
+    Lifetime lifetime;
+    Buffer values;
+  };
+  struct OpenReduction {
+    PartialReduction partial;
+    std::vector<bool> has_contributed;  ///< By patch index.
+  };
+
+  void visit_patches(const std::function<void(ReferencePatch&)>& visit) {
+    run_in_parallel(options_.thread_count, patches_.size(), [&](std::size_t index) { visit(patches_[index]); });
+  }
+
+  void compute_step(Step step) {
+    ids_.clear();
+    for (ReferencePatch& patch : patches_) {
+      ids_.push_back(patch.execution.get_id().patch);
+      patch.execution.begin_step(step);
+      patch.token = patch.execution.get_state().get_token();
+    }
+    while (!std::ranges::all_of(patches_, [](const ReferencePatch& patch) { return patch.step_end.has_value(); })) {
+      visit_patches([this](ReferencePatch& patch) { advance_patch(patch); });
+      if (std::ranges::none_of(patches_, &ReferencePatch::has_progressed)) throw_deadlock_error(step);
+      for (std::size_t index = 0; index < patches_.size(); ++index) distribute_outputs(index);
+    }
+    if (!open_reductions_.empty()) throw_error("step {} ended, but {}", step, describe_open_reduction());
+  }
+
+  /// Runs every task whose inputs are present, in the order of declaration.
+  void advance_patch(ReferencePatch& patch) const {
+    PatchExecution& execution = patch.execution;
+    std::vector<TaskIndex> ready_tasks;
+    patch.has_progressed = false;
+    while (!patch.step_end) {
+      if (!execution.has_stage()) execution.begin_stage(application_);
+      std::erase_if(patch.inbox, [&](const auto& message) { return execution.deliver_message(message, ready_tasks); });
+      const std::vector<StageGraph::Await>& awaits = execution.get_graph().get_awaits();
+      for (std::size_t index = 0; index < awaits.size(); ++index) {
+        const auto result = results_.find(awaits[index].key);
+        if (result == results_.end() || execution.has_reduction(index)) continue;
+        execution.deliver_reduction(index, result->second.values, ready_tasks);
+      }
+      for (TaskIndex task = 0; task < execution.get_graph().get_tasks().size(); ++task) {
+        if (!execution.is_task_ready(task)) continue;
+        run_task(patch, task);
+        execution.complete_task(task, ready_tasks);
+        patch.has_progressed = true;
+      }
+      if (!execution.is_stage_done()) return;
+      patch.step_end = execution.finish_stage(application_);
+      patch.has_progressed = true;
+    }
+  }
+
+  void run_task(ReferencePatch& patch, TaskIndex task) const {
+    PatchExecution& execution = patch.execution;
+    if (options_.check_determinism) {
+      const BufferChain encoded = encode(execution);
+      if (replay_task(application_, encoded, task, std::byte{0x00}) !=
+          replay_task(application_, encoded, task, std::byte{0x7f})) {
+        throw_error("{} is nondeterministic: two executions with the same inputs gave different bytes",
+                    execution.describe_task(application_, task));
+      }
+    }
+    execution.prepare_task(task);
+    const bool is_compute = execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
+    const Duration start_time = is_compute ? get_thread_cpu_time() : Duration{};
+    execution.run_task(application_, task, patch.outputs);
+    if (is_compute) patch.work += {.task_count = 1, .task_cpu_time = get_thread_cpu_time() - start_time};
+  }
+
+  void distribute_outputs(std::size_t patch_index) {
+    ReferencePatch& patch = patches_[patch_index];
+    for (PatchMessage& message : patch.outputs.messages) {
+      const auto found = std::ranges::lower_bound(ids_, message.destination.patch);
+      if (found == ids_.end() || *found != message.destination.patch) {
+        throw_error("patch {} sends to patch {}, which does not exist in step {}", message.source,
+                    message.destination.patch, message.destination.step);
+      }
+      work_.halo_bytes += message.payload.size();
+      patches_[found - ids_.begin()].inbox.push_back(std::move(message));
+    }
+    for (const Contribution& contribution : patch.outputs.contributions) add_contribution(patch_index, contribution);
+    patch.outputs.messages.clear();
+    patch.outputs.contributions.clear();
+  }
+
+  void add_contribution(std::size_t patch_index, const Contribution& contribution) {
+    const ReductionKey key = contribution.key;
+    const auto [entry, is_new] = open_reductions_.try_emplace(key);
+    OpenReduction& reduction = entry->second;
+    if (is_new) reduction = {PartialReduction(contribution), std::vector<bool>(patches_.size())};
+    if (results_.contains(key) || reduction.has_contributed[patch_index]) {
+      throw_error("patch {} contributes twice to reduction round {} of step {}", ids_[patch_index], key.round,
+                  key.step);
+    }
+    reduction.has_contributed[patch_index] = true;
+    reduction.partial.add_contribution(contribution, patches_[patch_index].token);
+    if (!reduction.partial.is_complete()) return;
+    const std::vector<double> values = reduction.partial.compute_values();
+    results_[key] = {contribution.lifetime, Buffer::copy_from(as_bytes(std::span(values)))};
+    if (contribution.lifetime == Lifetime::kPersistent) commit_.reductions.push_back({key, values});
+    open_reductions_.erase(entry);
+  }
+
+  void replace_patches(Step step) {
+    std::vector<ReferencePatch> successors;
+    successors.reserve(patches_.size());
+    Token token_sum;
+    for (ReferencePatch& patch : patches_) {
+      work_ += patch.work;
+      for (PatchState& child : patch.step_end->spawned) successors.push_back({PatchExecution(std::move(child))});
+      if (patch.step_end->continues) successors.push_back({std::move(patch.execution)});
+    }
+    const auto get_id = [](const ReferencePatch& patch) { return patch.execution.get_id().patch; };
+    if (!std::ranges::is_sorted(successors, {}, get_id)) std::ranges::sort(successors, {}, get_id);
+    if (const auto twin = std::ranges::adjacent_find(successors, {}, get_id); twin != successors.end()) {
+      throw_error("two patches have the id {} after step {}", get_id(*twin), step);
+    }
+    for (const ReferencePatch& patch : successors) token_sum += patch.execution.get_state().get_token();
+    if (token_sum != kTotalToken) throw_error("an heir did not receive a sends_to_heir message in step {}", step);
+    patches_ = std::move(successors);
+  }
+
+  void report_step(Step step) {
+    const bool needs_records = options_.needs_records && options_.needs_records(step);
+    std::vector<PatchRecord> records(patches_.size());
+    visit_patches([&](ReferencePatch& patch) {
+      if (needs_records) patch.execution.get_state().forget_stored_chunks();
+      records[&patch - patches_.data()] = patch.execution.get_state().create_record(step);
+    });
+    commit_.step = step;
+    commit_.patch_count = records.size();
+    for (const PatchRecord& record : records) {
+      commit_.digest += record.hash;
+      for (const std::uint64_t size_bytes : record.block_sizes) commit_.size_bytes += size_bytes;
+    }
+    std::ranges::sort(commit_.reductions, {}, &ReductionResult::key);
+    if (!needs_records) records.clear();
+    if (options_.on_step) options_.on_step(commit_, records);
+    commit_ = {.previous_step = step};
+  }
+
+  [[nodiscard]] std::string describe_open_reduction() const {
+    const auto& [key, reduction] = *open_reductions_.begin();
+    const auto missing = std::find(reduction.has_contributed.begin(), reduction.has_contributed.end(), false);
+    return fmt::format("patch {} has not contributed to reduction round {} of step {}",
+                       ids_.at(missing - reduction.has_contributed.begin()), key.round, key.step);
+  }
+
+  [[noreturn]] void throw_deadlock_error(Step step) const {
+    constexpr int kMaxLineCount = 4;
+    std::string message =
+        fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.", step);
+    if (!open_reductions_.empty()) message += "\n" + describe_open_reduction();
+    int line_count = 0;
+    for (const ReferencePatch& patch : patches_) {
+      if (patch.step_end) continue;
+      if (++line_count > kMaxLineCount) break;
+      message += "\n" + patch.execution.describe_missing_inputs(application_);
+    }
+    throw Error(message);
+  }
+
+  const Application& application_;
+  const ReferenceOptions& options_;
+  std::vector<ReferencePatch> patches_;  ///< In id order.
+  std::vector<PatchId> ids_;
+  std::map<ReductionKey, OpenReduction> open_reductions_;
+  std::map<ReductionKey, Result> results_;
+  CommitRecord commit_;
+  AppliedWork work_;
+};
+
+}  // namespace
+
+AppliedWork run_reference(const Application& application, const ReferenceOptions& options) {
+  return ReferenceRun(application, options).run_steps();
+}
+
+}  // namespace nudge
