@@ -1,0 +1,49 @@
+#include "simulator/fabric.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "simulator/simulated_network.h"
+
+namespace nudge {
+
+MachineIndex Fabric::add_port(const Address& address, EventQueue& events) {
+  const bool is_new = machines_by_address_.emplace(address, ports_.size()).second;
+  NUDGE_CHECK(is_new);
+  ports_.push_back({address, &events});
+  return ports_.size() - 1;
+}
+
+std::optional<MachineIndex> Fabric::find_machine(const Address& address) const {
+  const auto entry = machines_by_address_.find(address);
+  return entry == machines_by_address_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void Fabric::partition(const std::vector<MachineIndex>& side) {
+  for (MachineIndex other = 0; other < ports_.size(); ++other) {
+    if (std::find(side.begin(), side.end(), other) != side.end()) continue;
+    for (const MachineIndex machine : side) {
+      block_direction(machine, other);
+      block_direction(other, machine);
+    }
+  }
+}
+
+void Fabric::deliver_packet(MachineIndex destination, Duration arrival_time, Packet packet) {
+  ports_[destination].events->schedule_at(arrival_time, [this, destination, packet = std::move(packet)]() mutable {
+    if (SimulatedNetwork* network = ports_[destination].network) {
+      network->receive_packet(std::move(packet));
+    } else if (packet.kind != Packet::Kind::kReset && packet.kind != Packet::Kind::kTimeout) {
+      abort_link(destination, packet.source_machine, get_other_end(packet.link));
+    }
+  });
+}
+
+void Fabric::abort_link(MachineIndex local, MachineIndex remote, LinkId remote_link, Duration earliest_time) {
+  const bool is_silent = !ports_[local].has_power || is_blocked(local, remote);
+  const Duration time = ports_[local].events->get_time() + (is_silent ? profile_.link_timeout : get_latency(local));
+  deliver_packet(remote, std::max(time, earliest_time),
+                 {is_silent ? Packet::Kind::kTimeout : Packet::Kind::kReset, remote_link, local});
+}
+
+}  // namespace nudge

@@ -1,0 +1,91 @@
+// The wires between simulated machines, and their faults.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "platform/network.h"
+#include "simulator/event_queue.h"
+#include "simulator/hardware_profile.h"
+
+namespace nudge {
+
+using MachineIndex = std::size_t;
+/// One connection. Both of its ends have the same id, apart from the lowest bit.
+using LinkId = Identifier<struct LinkIdTag>;
+
+class SimulatedNetwork;
+
+struct Packet {
+  enum class Kind : std::uint8_t { kConnect, kAccept, kData, kReset, kTimeout };
+  struct Message {
+    MessageType type;
+    BufferChain payload;
+  };
+
+  Kind kind = Kind::kData;
+  LinkId link;  ///< The receiver's end.
+  MachineIndex source_machine = 0;
+  NodeId source;
+  NodeId expected_destination;  ///< Of kConnect. Zero accepts any incarnation.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t credit_bytes = 0;  ///< Reopens the receiver's send window.
+  std::vector<Message> messages;   ///< Those whose last byte is in this packet.
+};
+
+/// Applied to what one machine sends. The links hide them as TCP does, so they cost only time.
+struct LinkConditions {
+  Duration delay{};
+  Duration jitter{};                   ///< A random extra delay of up to this much.
+  double loss_probability = 0;         ///< A lost packet stalls its link until it is retransmitted.
+  double duplication_probability = 0;  ///< A duplicate uses bandwidth and is discarded.
+};
+
+class Fabric {
+ public:
+  struct Port {
+    Address address;
+    EventQueue* events = nullptr;
+    SimulatedNetwork* network = nullptr;  ///< Null while no process runs.
+    bool has_power = true;
+    LinkConditions conditions;
+  };
+
+  explicit Fabric(const HardwareProfile& profile) : profile_(profile) {}
+
+  MachineIndex add_port(const Address& address, EventQueue& events);
+  [[nodiscard]] Port& get_port(MachineIndex machine) { return ports_.at(machine); }
+  [[nodiscard]] std::optional<MachineIndex> find_machine(const Address& address) const;
+
+  /// Drops what `source` sends to `destination`. Links stall, and fail after HardwareProfile::link_timeout.
+  void block_direction(MachineIndex source, MachineIndex destination) { blocked_.emplace(source, destination); }
+  /// Blocks both directions between the machines of `side` and all others.
+  void partition(const std::vector<MachineIndex>& side);
+  void heal() { blocked_.clear(); }
+  [[nodiscard]] bool is_blocked(MachineIndex source, MachineIndex destination) const {
+    return !blocked_.empty() && blocked_.contains({source, destination});
+  }
+
+  [[nodiscard]] Duration get_latency(MachineIndex source) const {
+    return profile_.link_latency + ports_[source].conditions.delay;
+  }
+  void deliver_packet(MachineIndex destination, Duration arrival_time, Packet packet);
+  /// Tells the end `remote_link` on `remote` that its other end on `local` is gone, no earlier than `earliest_time`:
+  /// by a reset, or by a timeout if no reset can get through.
+  void abort_link(MachineIndex local, MachineIndex remote, LinkId remote_link, Duration earliest_time = {});
+
+ private:
+  const HardwareProfile& profile_;
+  std::vector<Port> ports_;
+  absl::flat_hash_map<Address, MachineIndex> machines_by_address_;
+  std::set<std::pair<MachineIndex, MachineIndex>> blocked_;
+};
+
+[[nodiscard]] constexpr LinkId get_other_end(LinkId link) { return {link.value ^ 1U}; }
+
+}  // namespace nudge

@@ -1,0 +1,44 @@
+// What the simulator charges for messages, bytes, writes and jobs.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+#include "base/ids.h"
+
+namespace nudge {
+
+/// The defaults are the `fast` profile: processes on one host. CPU times are those of a machine of speed 1.
+struct HardwareProfile {
+  Duration link_latency = std::chrono::microseconds(25);  ///< One way.
+  double link_bytes_per_second = 1.6e9;                   ///< Per machine and direction, shared by its links.
+  /// A packet is one write to a socket: the messages queued for one peer, or a part of a large one.
+  std::uint64_t max_packet_bytes = 256 * 1024;
+  Duration packet_cpu_time = std::chrono::microseconds(10);  ///< Per end.
+  Duration message_cpu_time = Duration(500);                 ///< Per end, for each message of a packet.
+  double link_cpu_seconds_per_byte = 0.5e-9;                 ///< Per end.
+  Duration connect_time = std::chrono::microseconds(200);    ///< In addition to a round trip.
+  Duration link_timeout = std::chrono::seconds(5);           ///< A link without progress fails after this.
+
+  Duration sync_latency = std::chrono::milliseconds(1);
+  Duration read_latency = std::chrono::microseconds(100);
+  double disk_bytes_per_second = 1.6e9;
+  Duration sync_cpu_time = std::chrono::microseconds(50);
+  double disk_cpu_seconds_per_byte = 0.2e-9;
+
+  Duration callback_cpu_time = Duration(500);
+  Duration job_cpu_time = std::chrono::microseconds(2);         ///< The runtime's overhead per job.
+  Duration default_task_time = std::chrono::microseconds(100);  ///< Of a measured job that charges no time.
+  /// A worker runs consecutive unmeasured jobs in one event. False gives more interleavings, for fault tests.
+  bool batches_unmeasured_jobs = true;
+};
+
+/// `name` is "fast" or "slow" (1-core virtual machines). Throws Error otherwise.
+[[nodiscard]] HardwareProfile get_hardware_profile(const std::string& name);
+
+[[nodiscard]] constexpr Duration scale_duration(Duration duration, double factor) {
+  return Duration(static_cast<std::int64_t>(static_cast<double>(duration.count()) * factor));
+}
+
+}  // namespace nudge

@@ -1,0 +1,150 @@
+#include "simulator/machine.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "simulator/simulated_cpu.h"
+#include "simulator/simulated_disk.h"
+#include "simulator/simulated_network.h"
+#include "simulator/simulator.h"
+
+namespace nudge {
+namespace {
+
+constexpr Duration kRestartDelay = std::chrono::milliseconds(10);
+/// Clocks of different incarnations are unrelated, so that comparing them is a visible bug.
+constexpr Duration kMaxClockOffset = std::chrono::hours(1000);
+
+}  // namespace
+
+class Machine::Incarnation final : public Process {
+ public:
+  explicit Incarnation(Machine& owner)
+      : machine(owner),
+        id{owner.random_.draw_bits() | 1U},
+        random(owner.random_.draw_bits()),
+        cpu(owner.events_, owner.simulator_.get_profile(), owner.options_.worker_count, owner.options_.speed,
+            random.draw_duration(kMaxClockOffset)),
+        network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
+        disk(owner.events_, owner.simulator_.get_profile(), cpu, owner.volume_),
+        archive(owner.events_, owner.simulator_.get_profile(), cpu, owner.simulator_.get_archive()),
+        platform{cpu, network, disk, cpu, *this, owner.options_.has_archive ? &archive : nullptr} {}
+
+  [[nodiscard]] NodeId get_node_id() const override { return id; }
+  [[nodiscard]] std::uint64_t generate_random() override { return random.draw_bits(); }
+  [[nodiscard]] Duration get_cpu_time() const override { return cpu.get_cpu_time(); }
+  /// Memory is shared between simulated machines, so none is attributed.
+  [[nodiscard]] std::uint64_t get_peak_rss_bytes() const override { return 0; }
+  void log(LogLevel level, const std::string& message) override {
+    machine.simulator_.log(level, machine.events_.get_time(), machine.name_, message);
+  }
+
+  void restart() override {
+    if (cpu.is_halted()) return;
+    machine.terminate_process(Termination::kKill);
+    machine.events_.schedule_at(machine.events_.get_time() + kRestartDelay, [this] {
+      if (machine.incarnations_.back().get() == this && is_restart_pending) machine.restart();
+    });
+    is_restart_pending = true;
+  }
+
+  void exit(ExitCode code, const std::string& reason) override {
+    if (cpu.is_halted()) return;
+    log(code == ExitCode::kFailed ? LogLevel::kError : LogLevel::kInfo, "exited: " + reason);
+    machine.exit_status_ = ExitStatus{code, reason};
+    machine.terminate_process(Termination::kExit);
+  }
+
+  Machine& machine;
+  NodeId id;
+  SeededRandom random;
+  SimulatedCpu cpu;
+  SimulatedNetwork network;
+  SimulatedDisk disk;
+  SimulatedDisk archive;
+  Platform platform;
+  bool is_restart_pending = false;
+};
+
+Machine::Machine(Simulator& simulator, EventQueue& events, std::string name, const MachineOptions& options,
+                 std::uint64_t seed)
+    : simulator_(simulator),
+      events_(events),
+      name_(std::move(name)),
+      options_(options),
+      index_(simulator.get_fabric().add_port(get_address(), events)),
+      random_(seed) {}
+
+Machine::~Machine() {
+  if (current_ != nullptr) current_->cpu.halt();
+}
+
+void Machine::start(ProgramFactory factory) {
+  NUDGE_CHECK(!is_running());
+  factory_ = std::move(factory);
+  restart();
+}
+
+void Machine::restart() {
+  NUDGE_CHECK(incarnations_.empty() || !incarnations_.back()->cpu.is_executing());
+  kill();
+  program_.reset();
+  exit_status_.reset();
+  Incarnation& incarnation = *incarnations_.emplace_back(std::make_unique<Incarnation>(*this));
+  current_ = &incarnation;
+  Fabric::Port& port = simulator_.get_fabric().get_port(index_);
+  port.network = &incarnation.network;
+  port.has_power = true;
+  try {
+    program_ = factory_(incarnation.platform);
+  } catch (const Error& error) {
+    incarnation.exit(ExitCode::kFailed, error.what());
+  }
+}
+
+void Machine::kill() { terminate_process(Termination::kKill); }
+
+void Machine::cut_power() {
+  simulator_.get_fabric().get_port(index_).has_power = false;
+  terminate_process(Termination::kPowerLoss);
+}
+
+void Machine::terminate_process(Termination termination) {
+  if (!incarnations_.empty()) incarnations_.back()->is_restart_pending = false;
+  Incarnation* incarnation = std::exchange(current_, nullptr);
+  if (incarnation == nullptr) return;
+  simulator_.get_fabric().get_port(index_).network = nullptr;
+  incarnation->network.close_links(termination == Termination::kExit);
+  incarnation->cpu.halt();
+  incarnation->disk.interrupt(random_, termination == Termination::kPowerLoss);
+  incarnation->archive.interrupt(random_, termination == Termination::kPowerLoss);
+  // The program may be on the call stack.
+  events_.schedule_at(events_.get_time(), [this] {
+    if (!is_running()) program_.reset();
+  });
+}
+
+void Machine::pause() {
+  if (is_running()) current_->cpu.pause();
+}
+
+void Machine::resume() {
+  if (is_running()) current_->cpu.resume();
+}
+
+void Machine::jump_clock(Duration distance) {
+  if (is_running()) current_->cpu.jump_clock(distance);
+}
+
+void Machine::reset_links(const Machine& peer) {
+  if (is_running()) current_->network.reset_links(peer.index_);
+}
+
+const Platform& Machine::get_platform() const {
+  NUDGE_CHECK(is_running());
+  return current_->platform;
+}
+
+LinkConditions& Machine::get_link_conditions() { return simulator_.get_fabric().get_port(index_).conditions; }
+
+}  // namespace nudge

@@ -1,0 +1,95 @@
+// One simulated machine: a disk, an address, and at most one process at a time.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/platform.h"
+#include "simulator/fabric.h"
+#include "simulator/random.h"
+#include "simulator/volume.h"
+
+namespace nudge {
+
+struct MachineOptions {
+  std::size_t worker_count = 1;
+  double speed = 1;  ///< Divides all CPU times.
+  bool has_archive = false;
+};
+
+/// Creates the object that one incarnation runs. If it throws Error, the process exits with ExitCode::kFailed.
+using ProgramFactory = std::function<std::shared_ptr<void>(const Platform&)>;
+
+struct ExitStatus {
+  ExitCode code;
+  std::string reason;
+};
+
+class Simulator;
+
+/// The faults may be injected from anywhere, also from inside the machine's own callbacks. Once a process has ended,
+/// none of its callbacks runs and its program is destroyed.
+class Machine {
+ public:
+  Machine(Simulator& simulator, EventQueue& events, std::string name, const MachineOptions& options,
+          std::uint64_t seed);
+  ~Machine();
+
+  /// Starts a process, inside this call. None may be running. Process::restart uses `factory` again.
+  void start(ProgramFactory factory);
+  /// Kills any running process, restores power, and starts a new incarnation. Not from inside its own callbacks.
+  void restart();
+  /// As SIGKILL: peers see resets.
+  void kill();
+  /// Peers see silence, and unfinished writes are lost or torn.
+  void cut_power();
+  void pause();
+  void resume();
+  void jump_clock(Duration distance);
+  /// Resets the connections with `peer`, which loses the messages that are queued or in flight.
+  void reset_links(const Machine& peer);
+
+  [[nodiscard]] bool is_running() const { return current_ != nullptr; }
+  /// The running program, which the factory created as a `Program`, or null.
+  template <typename Program>
+  [[nodiscard]] Program* get_program() const {
+    return is_running() ? static_cast<Program*>(program_.get()) : nullptr;
+  }
+  /// Of the running process.
+  [[nodiscard]] const Platform& get_platform() const;
+  /// Set if the last process ended itself.
+  [[nodiscard]] const std::optional<ExitStatus>& get_exit_status() const { return exit_status_; }
+  [[nodiscard]] std::size_t get_incarnation_count() const { return incarnations_.size(); }
+
+  [[nodiscard]] MachineIndex get_index() const { return index_; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] Address get_address() const { return name_ + ":7000"; }
+  [[nodiscard]] const MachineOptions& get_options() const { return options_; }
+  [[nodiscard]] Volume& get_volume() { return volume_; }
+  [[nodiscard]] LinkConditions& get_link_conditions();
+
+ private:
+  class Incarnation;
+  enum class Termination : std::uint8_t { kExit, kKill, kPowerLoss };
+
+  void terminate_process(Termination termination);
+
+  Simulator& simulator_;
+  EventQueue& events_;
+  std::string name_;
+  MachineOptions options_;
+  MachineIndex index_;
+  SeededRandom random_;
+  Volume volume_;
+  ProgramFactory factory_;
+  /// Ended incarnations stay, emptied, because pending events refer to them.
+  std::vector<std::unique_ptr<Incarnation>> incarnations_;
+  Incarnation* current_ = nullptr;
+  std::shared_ptr<void> program_;
+  std::optional<ExitStatus> exit_status_;
+};
+
+}  // namespace nudge

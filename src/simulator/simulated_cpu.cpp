@@ -1,0 +1,167 @@
+#include "simulator/simulated_cpu.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/simulated_time.h"
+
+namespace nudge {
+
+SimulatedCpu::SimulatedCpu(EventQueue& events, const HardwareProfile& profile, std::size_t worker_count, double speed,
+                           Duration clock_offset)
+    : events_(events), profile_(profile), slowdown_(1 / speed), clock_offset_(clock_offset), workers_(worker_count) {}
+
+TimerId SimulatedCpu::start_timer(Duration delay, std::function<void()> callback) {
+  constexpr Duration kMaxDelay = Duration::max() / 4;
+  last_timer_id_ = last_timer_id_ + 1;
+  if (is_halted_) return last_timer_id_;
+  const TimePoint deadline = get_time() + std::clamp(delay, Duration::zero(), kMaxDelay);
+  timers_.emplace(last_timer_id_, PendingTimer{deadline, std::move(callback)});
+  schedule_timer(last_timer_id_, deadline);
+  return last_timer_id_;
+}
+
+void SimulatedCpu::schedule_timer(TimerId id, TimePoint deadline) {
+  events_.schedule_at(deadline.time_since_epoch() - clock_offset_, [this, id] {
+    if (timers_.contains(id)) dispatch_callback([this, id] { fire_timer(id); });
+  });
+}
+
+void SimulatedCpu::fire_timer(TimerId id) {
+  if (auto timer = timers_.extract(id)) timer.mapped().callback();
+}
+
+void SimulatedCpu::jump_clock(Duration distance) {
+  clock_offset_ += distance;
+  std::vector<std::pair<TimePoint, TimerId>> deadlines;
+  for (const auto& [id, timer] : timers_) deadlines.emplace_back(timer.deadline, id);
+  std::sort(deadlines.begin(), deadlines.end());
+  for (const auto& [deadline, id] : deadlines) schedule_timer(id, deadline);
+}
+
+void SimulatedCpu::post_callback(std::function<void()> callback) {
+  if (is_halted_) return;
+  ready_callbacks_.push_back(std::move(callback));
+  schedule_turn();
+}
+
+void SimulatedCpu::dispatch_callback(std::function<void()> callback) {
+  if (is_halted_) return;
+  ready_callbacks_.push_back(std::move(callback));
+  if (!is_turn_scheduled_) run_turn();
+}
+
+void SimulatedCpu::schedule_turn() {
+  if (std::exchange(is_turn_scheduled_, true)) return;
+  events_.schedule_at(loop_busy_until_, [this] {
+    is_turn_scheduled_ = false;
+    run_turn();
+  });
+}
+
+void SimulatedCpu::run_turn() {
+  if (pause_time_ || is_halted_) return;
+  if (loop_busy_until_ > events_.get_time()) return schedule_turn();
+  is_executing_ = true;
+  turn_callbacks_.swap(ready_callbacks_);
+  for (const std::function<void()>& callback : turn_callbacks_) {
+    const SimulatedTimeScope scope;
+    callback();
+    if (is_halted_) break;
+    charge_loop_time(profile_.callback_cpu_time + scope.get_charged_time());
+  }
+  turn_callbacks_.clear();
+  is_executing_ = false;
+}
+
+Duration SimulatedCpu::charge_loop_time(Duration cpu_time) {
+  const Duration duration = scale_duration(cpu_time, slowdown_);
+  cpu_time_ += duration;
+  loop_busy_until_ = std::max(loop_busy_until_, events_.get_time()) + duration;
+  if (awake_count_ == workers_.size()) workers_[preemption_count_++ % workers_.size()].busy_until += duration;
+  return loop_busy_until_;
+}
+
+void SimulatedCpu::wake_worker() {
+  if (awake_count_ == workers_.size()) return;
+  const auto worker = std::find_if(workers_.begin(), workers_.end(), [](const Worker& w) { return !w.is_awake; });
+  worker->is_awake = true;
+  const bool shares_core_with_loop = ++awake_count_ == workers_.size();
+  worker->busy_until = std::max({worker->busy_until, events_.get_time(),  //
+                                 shares_core_with_loop ? loop_busy_until_ : Duration::zero()});
+  schedule_worker(worker - workers_.begin());
+}
+
+void SimulatedCpu::schedule_worker(std::size_t worker_index) {
+  events_.schedule_at(workers_[worker_index].busy_until, [this, worker_index] { run_worker(worker_index); });
+}
+
+void SimulatedCpu::run_worker(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  if (is_halted_) return;
+  if (pause_time_) {
+    worker.is_suspended = true;
+    return;
+  }
+  if (worker.busy_until <= events_.get_time()) {
+    worker.busy_until = events_.get_time();
+    is_executing_ = true;
+    while (advance_worker(worker_index)) {
+    }
+    is_executing_ = false;
+    if (!worker.job_cpu_time) {
+      worker.is_awake = false;
+      --awake_count_;
+      return;
+    }
+  }
+  schedule_worker(worker_index);
+}
+
+bool SimulatedCpu::advance_worker(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  const SimulatedTimeScope overhead;
+  if (const auto cpu_time = std::exchange(worker.job_cpu_time, std::nullopt)) {
+    source_->complete_job(worker_index, *cpu_time);
+  }
+  Job* job = is_halted_ || source_ == nullptr ? nullptr : source_->acquire_job(worker_index);
+  Duration duration = scale_duration(overhead.get_charged_time(), slowdown_);
+  bool is_batched = false;
+  if (job != nullptr && !is_halted_) {
+    const bool is_measured = job->is_measured();
+    const SimulatedTimeScope body;
+    job->run();
+    const bool is_charged = body.get_charged_time() > Duration::zero();
+    const Duration body_time =
+        scale_duration(is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(), slowdown_);
+    worker.job_cpu_time = is_measured ? body_time : Duration::zero();
+    duration += body_time + scale_duration(profile_.job_cpu_time, slowdown_);
+    is_batched = !is_measured && profile_.batches_unmeasured_jobs && body_time < profile_.default_task_time;
+  }
+  cpu_time_ += duration;
+  worker.busy_until += duration;
+  return is_batched;
+}
+
+void SimulatedCpu::halt() {
+  is_halted_ = true;
+  ready_callbacks_.clear();
+  std::exchange(timers_, {});  // Destroying a callback may cancel a timer, so the member is emptied first.
+}
+
+void SimulatedCpu::pause() {
+  if (!pause_time_) pause_time_ = events_.get_time();
+}
+
+void SimulatedCpu::resume() {
+  if (!pause_time_) return;
+  const Duration pause_duration = events_.get_time() - *pause_time_;
+  pause_time_.reset();
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (workers_[index].is_awake) workers_[index].busy_until += pause_duration;
+    if (std::exchange(workers_[index].is_suspended, false)) schedule_worker(index);
+  }
+  schedule_turn();
+}
+
+}  // namespace nudge

@@ -1,0 +1,91 @@
+// The cores of one simulated process: its event loop, timers and workers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "platform/clock.h"
+#include "platform/executor.h"
+#include "simulator/event_queue.h"
+#include "simulator/hardware_profile.h"
+
+namespace nudge {
+
+/// There is one core per worker. The event loop is serial, and preempts a job whenever no core is idle. Callbacks and
+/// jobs may add to their own cost with charge_simulated_time. Must outlive the events that it schedules.
+class SimulatedCpu final : public Clock, public Executor {
+ public:
+  SimulatedCpu(EventQueue& events, const HardwareProfile& profile, std::size_t worker_count, double speed,
+               Duration clock_offset);
+
+  [[nodiscard]] TimePoint get_time() const override { return TimePoint(events_.get_time() + clock_offset_); }
+  TimerId start_timer(Duration delay, std::function<void()> callback) override;
+  void cancel_timer(TimerId id) override { timers_.erase(id); }
+
+  [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
+  void set_job_source(JobSource& source) override { source_ = &source; }
+  void wake_worker() override;
+
+  /// Runs `callback` in the event loop's next turn.
+  void post_callback(std::function<void()> callback);
+  /// As post_callback, but the turn starts inside this call if the loop is idle. Not for use inside a callback.
+  void dispatch_callback(std::function<void()> callback);
+  /// Occupies the event loop for `cpu_time` at speed 1. Returns the virtual time at which it is free again.
+  Duration charge_loop_time(Duration cpu_time);
+  [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
+
+  /// Nothing runs after the current callback.
+  void halt();
+  [[nodiscard]] bool is_halted() const { return is_halted_; }
+  /// True inside a callback, a job or a call to the job source.
+  [[nodiscard]] bool is_executing() const { return is_executing_; }
+  void pause();
+  void resume();
+  /// Advances the monotonic clock, so that pending timers fire early.
+  void jump_clock(Duration distance);
+
+ private:
+  struct PendingTimer {
+    TimePoint deadline;
+    std::function<void()> callback;
+  };
+  struct Worker {
+    bool is_awake = false;
+    bool is_suspended = false;             ///< Its event came due during a pause.
+    std::optional<Duration> job_cpu_time;  ///< Set while it has a job.
+    Duration busy_until{};
+  };
+
+  void schedule_timer(TimerId id, TimePoint deadline);
+  void fire_timer(TimerId id);
+  void schedule_turn();
+  void run_turn();
+  void schedule_worker(std::size_t worker_index);
+  void run_worker(std::size_t worker_index);
+  /// Completes the worker's job and starts the next. Returns true if that one may complete in the same event.
+  bool advance_worker(std::size_t worker_index);
+
+  EventQueue& events_;
+  const HardwareProfile& profile_;
+  double slowdown_;
+  Duration clock_offset_;
+  Duration cpu_time_{};
+  Duration loop_busy_until_{};
+  std::optional<Duration> pause_time_;
+  bool is_halted_ = false;
+  bool is_executing_ = false;
+  bool is_turn_scheduled_ = false;
+  std::vector<std::function<void()>> ready_callbacks_;
+  std::vector<std::function<void()>> turn_callbacks_;
+  absl::flat_hash_map<TimerId, PendingTimer> timers_;
+  TimerId last_timer_id_;
+  JobSource* source_ = nullptr;
+  std::vector<Worker> workers_;
+  std::size_t awake_count_ = 0;
+  std::size_t preemption_count_ = 0;
+};
+
+}  // namespace nudge

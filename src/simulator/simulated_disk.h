@@ -1,0 +1,58 @@
+// One simulated process's access to a Volume.
+#pragma once
+
+#include <vector>
+
+#include "platform/disk.h"
+#include "simulator/random.h"
+#include "simulator/simulated_cpu.h"
+#include "simulator/volume.h"
+
+namespace nudge {
+
+/// Runs all queued operations as one batch with one sync. They reach the volume when the batch ends.
+class SimulatedDisk final : public Disk {
+ public:
+  SimulatedDisk(EventQueue& events, const HardwareProfile& profile, SimulatedCpu& cpu, Volume& volume)
+      : events_(events), profile_(profile), cpu_(cpu), volume_(volume) {}
+
+  [[nodiscard]] std::vector<FileInfo> list_files() override;
+  [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
+  void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
+  void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
+  void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
+  void remove(const std::string& name, WriteCallback callback) override;
+  [[nodiscard]] std::uint64_t get_free_bytes() const override { return volume_.get_free_bytes(); }
+
+  /// Applies a random prefix of the running batch, whose last write may be short, and drops the other operations.
+  /// With `is_power_loss` any write of the prefix may be missing, torn or partly garbage.
+  void interrupt(SeededRandom& random, bool is_power_loss);
+
+ private:
+  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove };
+  struct Operation {
+    Kind kind;
+    std::string name;
+    std::uint64_t offset = 0;
+    std::uint64_t size_bytes = 0;
+    BufferChain data;
+    WriteCallback on_written;
+    ReadCallback on_read;
+  };
+
+  void enqueue_operation(Operation operation);
+  void start_batch();
+  void finish_batch();
+  void finish_read(Operation& operation);
+  std::error_code apply_mutation(const Operation& operation);
+
+  EventQueue& events_;
+  const HardwareProfile& profile_;
+  SimulatedCpu& cpu_;
+  Volume& volume_;
+  std::vector<Operation> queued_;
+  std::vector<Operation> batch_;
+  bool is_busy_ = false;
+};
+
+}  // namespace nudge

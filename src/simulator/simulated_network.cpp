@@ -1,0 +1,323 @@
+#include "simulator/simulated_network.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::uint64_t kMessageHeaderBytes = 16;
+constexpr std::uint64_t kMinWindowPackets = 4;
+/// Smaller packets do not queue behind other links' bulk data at the receiver, as flows share a link fairly.
+constexpr std::uint64_t kBulkPacketBytes = 32 * 1024;
+constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
+constexpr Duration kIdleLinkTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+SimulatedNetwork::SimulatedNetwork(Fabric& fabric, MachineIndex machine, const HardwareProfile& profile,
+                                   SimulatedCpu& cpu, NodeId self)
+    : fabric_(fabric),
+      machine_(machine),
+      events_(*fabric.get_port(machine).events),
+      profile_(profile),
+      cpu_(cpu),
+      self_(self),
+      random_(self.value) {}
+
+void SimulatedNetwork::send(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
+  NUDGE_CHECK(destination != self_);
+  if (cpu_.is_halted()) return;
+  Link* link = nullptr;
+  if (const auto entry = links_by_peer_.find(destination); entry != links_by_peer_.end()) {
+    link = entry->second;
+  } else if (const std::optional<Address> address = handler_->find_address(destination)) {
+    link = open_link(destination, *address);
+  }
+  if (link != nullptr) enqueue_message(*link, lane, type, std::move(payload));
+}
+
+void SimulatedNetwork::send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
+  if (cpu_.is_halted()) return;
+  const auto entry = links_by_address_.find(address);
+  Link* link = entry != links_by_address_.end() ? entry->second : open_link({}, address);
+  if (link != nullptr) enqueue_message(*link, lane, type, std::move(payload));
+}
+
+void SimulatedNetwork::disconnect(NodeId peer) {
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    const Link& link = (entry++)->second;
+    if (link.peer != peer) continue;
+    fabric_.abort_link(machine_, link.machine, get_other_end(link.id), link.last_arrival_time);
+    erase_link(link.id);
+  }
+}
+
+std::uint64_t SimulatedNetwork::get_queued_bytes(NodeId peer) const {
+  const auto entry = links_by_peer_.find(peer);
+  return entry == links_by_peer_.end() ? 0 : entry->second->queued_bytes;
+}
+
+std::size_t SimulatedNetwork::get_peer_count() const {
+  return std::count_if(links_by_peer_.begin(), links_by_peer_.end(), [this](const auto& entry) {
+    return events_.get_time() - entry.second->last_use_time < kIdleLinkTimeout;
+  });
+}
+
+LinkEstimate SimulatedNetwork::get_link_estimate() const {
+  return {2 * (fabric_.get_latency(machine_) + profile_.packet_cpu_time), profile_.packet_cpu_time,
+          profile_.link_bytes_per_second, profile_.link_cpu_seconds_per_byte};
+}
+
+void SimulatedNetwork::reset_links(MachineIndex machine) {
+  for (const auto& [id, link] : links_) {
+    if (link.machine != machine) continue;
+    fabric_.abort_link(machine_, machine, get_other_end(id));
+    fabric_.deliver_packet(machine_, events_.get_time(), {Packet::Kind::kReset, id, machine});
+  }
+}
+
+void SimulatedNetwork::close_links(bool flushes) {
+  for (auto& [id, link] : links_) {
+    while (flushes && link.is_open && link.queued_bytes > 0) send_data_packet(link);
+    const bool delivers_tail = flushes || random_.draw_boolean(0.5);
+    fabric_.abort_link(machine_, link.machine, get_other_end(id), delivers_tail ? link.last_arrival_time : Duration());
+  }
+  links_by_peer_.clear();
+  links_by_address_.clear();
+  links_.clear();
+}
+
+SimulatedNetwork::Link* SimulatedNetwork::find_link(LinkId id) {
+  const auto entry = links_.find(id);
+  return entry == links_.end() ? nullptr : &entry->second;
+}
+
+SimulatedNetwork::Link* SimulatedNetwork::open_link(NodeId peer, const Address& address) {
+  const std::optional<MachineIndex> machine = fabric_.find_machine(address);
+  if (!machine) {
+    cpu_.start_timer(profile_.connect_time, [this, peer, address] {
+      handler_->on_link_failure(peer, address, LinkFailure::kReset, "connection refused");
+    });
+    return nullptr;
+  }
+  const LinkId id{random_.draw_bits()};
+  Link& link = links_[id] = {id, *machine, peer, address};
+  if (peer == NodeId{}) {
+    links_by_address_[address] = &link;
+  } else {
+    links_by_peer_[peer] = &link;
+  }
+  link.stall_time = events_.get_time();
+  schedule_retransmission(link);
+  Packet packet{.kind = Packet::Kind::kConnect, .expected_destination = peer};
+  const Duration departure_time = charge_packet(packet) + profile_.connect_time;
+  transmit_packet(link, std::move(packet), departure_time);
+  return &link;
+}
+
+void SimulatedNetwork::accept_link(const Packet& packet) {
+  if (packet.expected_destination != NodeId{} && packet.expected_destination != self_) {
+    return fabric_.abort_link(machine_, packet.source_machine, get_other_end(packet.link));
+  }
+  Link& link = links_[packet.link] = {packet.link, packet.source_machine, packet.source, {}, true};
+  links_by_peer_.emplace(link.peer, &link);
+  transmit_packet(link, {Packet::Kind::kAccept}, charge_packet({}));
+}
+
+void SimulatedNetwork::erase_link(LinkId id) {
+  const auto removed = links_.extract(id);
+  const Link& link = removed.mapped();
+  if (const auto entry = links_by_address_.find(link.address);
+      entry != links_by_address_.end() && entry->second == &link) {
+    links_by_address_.erase(entry);
+  }
+  if (const auto entry = links_by_peer_.find(link.peer); entry != links_by_peer_.end() && entry->second == &link) {
+    links_by_peer_.erase(entry);
+    for (auto& [other_id, other] : links_) {
+      if (other.peer == link.peer) links_by_peer_.emplace(link.peer, &other);
+    }
+  }
+}
+
+void SimulatedNetwork::fail_link(Link& link, LinkFailure failure) {
+  const NodeId peer = link.peer;
+  const Address address = link.address;
+  erase_link(link.id);
+  if (handler_ == nullptr) return;
+  handler_->on_link_failure(peer, address, failure,
+                            failure == LinkFailure::kReset ? "connection reset" : "connection timed out");
+}
+
+void SimulatedNetwork::enqueue_message(Link& link, Lane lane, MessageType type, BufferChain payload) {
+  const std::uint64_t size_bytes = get_size_bytes(payload) + kMessageHeaderBytes;
+  link.lanes[static_cast<std::size_t>(lane)].push_back({{type, std::move(payload)}, size_bytes});
+  link.queued_bytes += size_bytes;
+  link.last_use_time = events_.get_time();
+  request_send(link);
+}
+
+void SimulatedNetwork::request_send(Link& link) {
+  if (!link.is_open || link.queued_bytes == 0 || link.unacknowledged_bytes >= get_window_bytes(link)) return;
+  std::size_t lane = 0;
+  while (link.lanes[lane].empty()) ++lane;
+  if (!std::exchange(link.is_waiting_to_send[lane], true)) waiting_links_[lane].push_back(link.id);
+  if (!std::exchange(is_send_scheduled_, true)) cpu_.post_callback([this] { send_waiting_packets(); });
+}
+
+void SimulatedNetwork::send_waiting_packets() {
+  while (egress_busy_until_ - events_.get_time() < get_wire_time(profile_.max_packet_bytes)) {
+    Link* link = take_waiting_link();
+    if (link == nullptr) {
+      is_send_scheduled_ = false;
+      return;
+    }
+    send_data_packet(*link);
+    request_send(*link);
+  }
+  events_.schedule_at(egress_busy_until_ - get_wire_time(profile_.max_packet_bytes) / 2,
+                      [this] { cpu_.dispatch_callback([this] { send_waiting_packets(); }); });
+}
+
+SimulatedNetwork::Link* SimulatedNetwork::take_waiting_link() {
+  for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+    while (!waiting_links_[lane].empty()) {
+      Link* link = find_link(waiting_links_[lane].front());
+      waiting_links_[lane].pop_front();
+      if (link == nullptr) continue;
+      link->is_waiting_to_send[lane] = false;
+      if (link->queued_bytes > 0 && link->unacknowledged_bytes < get_window_bytes(*link)) return link;
+    }
+  }
+  return nullptr;
+}
+
+void SimulatedNetwork::send_data_packet(Link& link) {
+  Packet packet;
+  for (std::list<QueuedMessage>& lane : link.lanes) {
+    while (!lane.empty() && packet.size_bytes < profile_.max_packet_bytes) {
+      QueuedMessage& queued = lane.front();
+      const std::uint64_t size_bytes = std::min(queued.unsent_bytes, profile_.max_packet_bytes - packet.size_bytes);
+      packet.size_bytes += size_bytes;
+      queued.unsent_bytes -= size_bytes;
+      if (queued.unsent_bytes > 0) break;
+      packet.messages.push_back(std::move(queued.message));
+      lane.pop_front();
+    }
+  }
+  link.queued_bytes -= packet.size_bytes;
+  link.unacknowledged_bytes += packet.size_bytes;
+  const bool is_duplicated = random_.draw_boolean(fabric_.get_port(machine_).conditions.duplication_probability);
+  egress_busy_until_ =
+      std::max(egress_busy_until_, events_.get_time()) + get_wire_time(packet.size_bytes * (is_duplicated ? 2 : 1));
+  const Duration departure_time = std::max(egress_busy_until_, charge_packet(packet));
+  transmit_packet(link, std::move(packet), departure_time);
+}
+
+void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration departure_time) {
+  const LinkConditions& conditions = fabric_.get_port(machine_).conditions;
+  const bool is_lost = !link.lost_packets.empty() || fabric_.is_blocked(machine_, link.machine) ||
+                       random_.draw_boolean(conditions.loss_probability);
+  if (!link.stall_time && (is_lost || fabric_.is_blocked(link.machine, machine_))) {
+    link.stall_time = events_.get_time();
+    schedule_retransmission(link);
+  }
+  if (is_lost) return link.lost_packets.push_back(std::move(packet));
+  packet.link = get_other_end(link.id);
+  packet.source_machine = machine_;
+  packet.source = self_;
+  const Duration jitter = conditions.jitter > Duration::zero() ? random_.draw_duration(conditions.jitter) : Duration();
+  link.last_arrival_time = std::max(link.last_arrival_time, departure_time + fabric_.get_latency(machine_) + jitter);
+  fabric_.deliver_packet(link.machine, link.last_arrival_time, std::move(packet));
+}
+
+void SimulatedNetwork::schedule_retransmission(const Link& link) {
+  events_.schedule_at(events_.get_time() + kRetransmissionTimeout, [this, id = link.id] { retransmit_packets(id); });
+}
+
+void SimulatedNetwork::retransmit_packets(LinkId id) {
+  Link* link = find_link(id);
+  if (link == nullptr || !link->stall_time) return;
+  std::vector<Packet> packets = std::exchange(link->lost_packets, {});
+  for (Packet& packet : packets) transmit_packet(*link, std::move(packet), events_.get_time());
+  const bool is_acknowledged = link->is_open && !fabric_.is_blocked(link->machine, machine_);
+  if (is_acknowledged && link->lost_packets.empty()) return link->stall_time.reset();
+  if (is_acknowledged && link->lost_packets.size() < packets.size()) link->stall_time = events_.get_time();
+  if (events_.get_time() - *link->stall_time < profile_.link_timeout) return schedule_retransmission(*link);
+  fabric_.abort_link(machine_, link->machine, get_other_end(id));
+  receive_packet({Packet::Kind::kTimeout, id});
+}
+
+void SimulatedNetwork::receive_packet(Packet packet) {
+  Duration time = events_.get_time();
+  if (packet.size_bytes >= kBulkPacketBytes) {
+    time = ingress_busy_until_ = std::max(time, ingress_busy_until_ + get_wire_time(packet.size_bytes));
+  }
+  bool must_queue = time > events_.get_time();
+  if (Link* link = find_link(packet.link)) {
+    must_queue |= link->last_receive_time >= time;
+    time = std::max(time, link->last_receive_time);
+    if (must_queue) link->last_receive_time = time;
+  }
+  auto process = [this, packet = std::move(packet)]() mutable { process_packet(packet); };
+  if (!must_queue) return cpu_.dispatch_callback(std::move(process));
+  events_.schedule_at(time,
+                      [this, process = std::move(process)]() mutable { cpu_.dispatch_callback(std::move(process)); });
+}
+
+void SimulatedNetwork::process_packet(Packet& packet) {
+  if (packet.kind == Packet::Kind::kConnect) return accept_link(packet);
+  Link* link = find_link(packet.link);
+  if (packet.kind == Packet::Kind::kReset || packet.kind == Packet::Kind::kTimeout) {
+    if (link != nullptr) {
+      fail_link(*link, packet.kind == Packet::Kind::kReset ? LinkFailure::kReset : LinkFailure::kTimeout);
+    }
+  } else if (link == nullptr) {
+    fabric_.abort_link(machine_, packet.source_machine, get_other_end(packet.link));
+  } else if (packet.kind == Packet::Kind::kAccept) {
+    charge_packet(packet);
+    link->is_open = true;
+    link->peer = packet.source;
+    links_by_peer_.emplace(link->peer, link);
+    request_send(*link);
+  } else {
+    process_data(*link, packet);
+  }
+}
+
+void SimulatedNetwork::process_data(Link& link, Packet& packet) {
+  if (packet.credit_bytes > 0) {
+    link.unacknowledged_bytes -= packet.credit_bytes;
+    return request_send(link);
+  }
+  const Duration read_time = charge_packet(packet);
+  link.last_use_time = events_.get_time();
+  link.uncredited_bytes += packet.size_bytes;
+  if (link.uncredited_bytes >= profile_.max_packet_bytes) {
+    transmit_packet(link, {.credit_bytes = std::exchange(link.uncredited_bytes, 0)}, read_time);
+  }
+  for (Packet::Message& message : packet.messages) {
+    if (handler_ == nullptr || cpu_.is_halted()) return;
+    handler_->on_message(packet.source, message.type, std::move(message.payload));
+    if (!links_.contains(packet.link)) return;
+  }
+}
+
+Duration SimulatedNetwork::charge_packet(const Packet& packet) {
+  return cpu_.charge_loop_time(profile_.packet_cpu_time + profile_.message_cpu_time * packet.messages.size() +
+                               from_seconds(packet.size_bytes * profile_.link_cpu_seconds_per_byte));
+}
+
+Duration SimulatedNetwork::get_wire_time(std::uint64_t size_bytes) const {
+  return from_seconds(static_cast<double>(size_bytes) / profile_.link_bytes_per_second);
+}
+
+std::uint64_t SimulatedNetwork::get_window_bytes(const Link& link) const {
+  const double round_trip_s = to_seconds(fabric_.get_latency(machine_) + fabric_.get_latency(link.machine));
+  return kMinWindowPackets * profile_.max_packet_bytes +
+         static_cast<std::uint64_t>(round_trip_s * profile_.link_bytes_per_second);
+}
+
+}  // namespace nudge

@@ -1,0 +1,101 @@
+// One simulated process's connections.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <list>
+#include <map>
+#include <optional>
+
+#include "platform/network.h"
+#include "simulator/fabric.h"
+#include "simulator/random.h"
+#include "simulator/simulated_cpu.h"
+
+namespace nudge {
+
+/// Models TCP connections with priority lanes and a send window. Payloads are shared, not copied. It affects other
+/// machines only through packets. Must outlive the events that it schedules.
+class SimulatedNetwork final : public Network {
+ public:
+  SimulatedNetwork(Fabric& fabric, MachineIndex machine, const HardwareProfile& profile, SimulatedCpu& cpu,
+                   NodeId self);
+
+  void set_handler(NetworkHandler& handler) override { handler_ = &handler; }
+  void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override;
+  void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
+  void disconnect(NodeId peer) override;
+  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override;
+  [[nodiscard]] std::size_t get_peer_count() const override;
+  [[nodiscard]] LinkEstimate get_link_estimate() const override;
+
+  void receive_packet(Packet packet);
+  /// Resets the links with `machine` at both ends. What is queued or in flight is lost.
+  void reset_links(MachineIndex machine);
+  /// Ends all links. With `flushes`, the messages queued on open links are sent first.
+  void close_links(bool flushes);
+
+ private:
+  struct QueuedMessage {
+    Packet::Message message;
+    std::uint64_t unsent_bytes;
+  };
+  struct Link {
+    LinkId id;
+    MachineIndex machine = 0;
+    NodeId peer;      ///< Zero until a link to an address is accepted.
+    Address address;  ///< Empty if the peer connected.
+    bool is_open = false;
+    std::array<std::list<QueuedMessage>, kLaneCount> lanes;
+    std::array<bool, kLaneCount> is_waiting_to_send{};  ///< Listed in `waiting_links_`.
+    std::uint64_t queued_bytes = 0;
+    std::uint64_t unacknowledged_bytes = 0;
+    std::uint64_t uncredited_bytes = 0;  ///< Received and not yet reported to the sender.
+    std::vector<Packet> lost_packets;    ///< Awaiting retransmission, with all later ones.
+    std::optional<Duration> stall_time;  ///< Since when nothing has been acknowledged.
+    Duration last_arrival_time{};        ///< Of sent packets, which keeps them in order.
+    Duration last_receive_time{};
+    Duration last_use_time{};
+  };
+
+  [[nodiscard]] Link* find_link(LinkId id);
+  /// Returns null, and reports a failure later, if no machine has `address`.
+  Link* open_link(NodeId peer, const Address& address);
+  void accept_link(const Packet& packet);
+  void erase_link(LinkId id);
+  void fail_link(Link& link, LinkFailure failure);
+
+  void enqueue_message(Link& link, Lane lane, MessageType type, BufferChain payload);
+  void request_send(Link& link);
+  void send_waiting_packets();
+  [[nodiscard]] Link* take_waiting_link();
+  void send_data_packet(Link& link);
+  void transmit_packet(Link& link, Packet packet, Duration departure_time);
+  void schedule_retransmission(const Link& link);
+  void retransmit_packets(LinkId id);
+  void process_packet(Packet& packet);
+  void process_data(Link& link, Packet& packet);
+  Duration charge_packet(const Packet& packet);
+  [[nodiscard]] Duration get_wire_time(std::uint64_t size_bytes) const;
+  [[nodiscard]] std::uint64_t get_window_bytes(const Link& link) const;
+
+  Fabric& fabric_;
+  MachineIndex machine_;
+  EventQueue& events_;
+  const HardwareProfile& profile_;
+  SimulatedCpu& cpu_;
+  NodeId self_;
+  SeededRandom random_;
+  NetworkHandler* handler_ = nullptr;
+  std::map<LinkId, Link> links_;
+  absl::flat_hash_map<NodeId, Link*> links_by_peer_;
+  absl::flat_hash_map<Address, Link*> links_by_address_;
+  std::array<std::deque<LinkId>, kLaneCount> waiting_links_;
+  bool is_send_scheduled_ = false;
+  Duration egress_busy_until_{};
+  Duration ingress_busy_until_{};
+};
+
+}  // namespace nudge

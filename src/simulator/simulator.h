@@ -1,0 +1,61 @@
+// Many machines in one process, in virtual time. A seed replays a run exactly.
+//
+//   Simulator simulator({.seed = 7});
+//   Machine& machine = simulator.add_machine();
+//   machine.start([](const Platform& platform) { return std::make_shared<Server>(platform); });
+//   simulator.run_until([&] { return machine.get_program<Server>()->is_ready(); }, std::chrono::seconds(10));
+//   machine.cut_power();
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "simulator/event_queue.h"
+#include "simulator/fabric.h"
+#include "simulator/hardware_profile.h"
+#include "simulator/machine.h"
+
+namespace nudge {
+
+struct SimulatorOptions {
+  std::uint64_t seed = 0;
+  HardwareProfile profile;
+  std::optional<LogLevel> log_level;  ///< Messages of at least this level go to stderr, with their virtual time.
+};
+
+class Simulator {
+ public:
+  explicit Simulator(const SimulatorOptions& options = {});
+
+  /// Machine i is named n00, n01 and so on. The reference stays valid.
+  Machine& add_machine(const MachineOptions& options = {});
+  [[nodiscard]] Machine& get_machine(MachineIndex index) { return machines_.at(index); }
+  [[nodiscard]] std::size_t get_machine_count() const { return machines_.size(); }
+
+  [[nodiscard]] Duration get_time() const { return events_.get_time(); }
+  [[nodiscard]] std::uint64_t get_event_count() const { return events_.get_scheduled_count(); }
+  /// Runs `callback` after `delay`, outside any machine.
+  void schedule(Duration delay, std::function<void()> callback);
+  void run_for(Duration duration);
+  /// Tests `condition` after every event. Returns false if it is still false after `timeout` of virtual time.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+
+  [[nodiscard]] const HardwareProfile& get_profile() const { return options_.profile; }
+  [[nodiscard]] Fabric& get_fabric() { return fabric_; }
+  /// Shared by the machines with MachineOptions::has_archive.
+  [[nodiscard]] Volume& get_archive() { return archive_; }
+  [[nodiscard]] SeededRandom& get_random() { return random_; }
+  void log(LogLevel level, Duration time, const std::string& source, const std::string& message) const;
+
+ private:
+  SimulatorOptions options_;
+  SeededRandom random_;
+  Fabric fabric_;
+  Volume archive_;
+  EventQueue events_;
+  std::deque<Machine> machines_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,40 @@
+// The durable contents and the condition of one simulated disk.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/buffer.h"
+
+namespace nudge {
+
+/// Shares the Buffers written to it, so replicas and snapshots take no extra memory. Holes read as zero.
+class SimulatedFile {
+ public:
+  [[nodiscard]] std::uint64_t get_size_bytes() const;
+  /// Returns fewer bytes at the end of the file.
+  [[nodiscard]] Buffer read(std::uint64_t offset, std::uint64_t size_bytes) const;
+  void write(std::uint64_t offset, const BufferChain& data);
+  /// Inverts the byte at `offset`, which is below the file's size.
+  void corrupt_byte(std::uint64_t offset);
+
+ private:
+  /// Makes `offset` the start of an extent if it lies inside one.
+  void split_extent(std::uint64_t offset);
+
+  std::map<std::uint64_t, Buffer> extents_;
+};
+
+/// Copy `files` for a snapshot, assign it for a stale disk and clear it for an empty one.
+struct Volume {
+  std::map<std::string, SimulatedFile> files;
+  std::uint64_t capacity_bytes = std::uint64_t{1} << 40U;  ///< A write beyond it fails with no_space_on_device.
+  double slowdown = 1;                                     ///< Multiplies the duration of every operation.
+  bool is_failing = false;                                 ///< Writes fail with io_error.
+
+  [[nodiscard]] std::uint64_t get_used_bytes() const;
+  [[nodiscard]] std::uint64_t get_free_bytes() const;
+};
+
+}  // namespace nudge
