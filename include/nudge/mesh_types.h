@@ -1,0 +1,94 @@
+// Indices, boxes, array views and handles of the mesh library. A 2D mesh has one layer of cells along axis 2.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "nudge/types.h"
+
+namespace nudge::mesh {
+
+/// A cell, face or patch index along each axis.
+using Index = std::array<int, 3>;
+using Point = std::array<double, 3>;
+
+/// Returns `index` moved by `distance` along `axis`.
+[[nodiscard]] constexpr Index shift_index(Index index, int axis, int distance) {
+  return {index[0] + (axis == 0 ? distance : 0), index[1] + (axis == 1 ? distance : 0),
+          index[2] + (axis == 2 ? distance : 0)};
+}
+
+/// The indices from `lower` up to, but excluding, `upper`.
+struct Box {
+  Index lower{};
+  Index upper{};
+
+  [[nodiscard]] constexpr int get_extent(int axis) const { return upper[axis] - lower[axis]; }
+  [[nodiscard]] constexpr bool is_empty() const {
+    return get_extent(0) <= 0 || get_extent(1) <= 0 || get_extent(2) <= 0;
+  }
+  [[nodiscard]] constexpr std::size_t count_indices() const {
+    return is_empty() ? 0 : static_cast<std::size_t>(get_extent(0)) * get_extent(1) * get_extent(2);
+  }
+  /// Calls function(Index) in memory order: axis 0 varies fastest.
+  template <typename Function>
+  void for_each_index(Function&& function) const {
+    for (int k = lower[2]; k < upper[2]; ++k) {
+      for (int j = lower[1]; j < upper[1]; ++j) {
+        for (int i = lower[0]; i < upper[0]; ++i) function(Index{i, j, k});
+      }
+    }
+  }
+  friend constexpr bool operator==(const Box&, const Box&) = default;
+};
+
+/// The values of a field on one patch. Cells are indexed from 0 to patch_cells - 1, and ghost cells lie outside that
+/// range. Face i is the lower face of cell i. Indices are not checked.
+template <typename Value>
+struct ArrayView {
+  Value* origin = nullptr;                  ///< Component 0 at index {0, 0, 0}.
+  std::array<std::ptrdiff_t, 3> strides{};  ///< In values; strides[0] is 1.
+  std::ptrdiff_t component_stride = 0;
+
+  [[nodiscard]] Value& operator()(const Index& index, int component = 0) const {
+    return origin[index[0] + index[1] * strides[1] + index[2] * strides[2] + component * component_stride];
+  }
+  [[nodiscard]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
+    return (*this)({i, j, k}, component);
+  }
+};
+using InputView = ArrayView<const double>;
+using OutputView = ArrayView<double>;
+
+/// Where a patch lies.
+struct PatchGeometry {
+  PatchId id;
+  int dimension_count = 0;
+  int patch_cells = 0;
+  int level = 0;
+  Index position{};   ///< In patches of this level, from the domain's lower corner.
+  Point lower{};      ///< The coordinates of the patch's lower corner.
+  Point cell_size{};  ///< 1 along axis 2 of a 2D mesh.
+
+  [[nodiscard]] double get_cell_volume() const { return cell_size[0] * cell_size[1] * cell_size[2]; }
+  [[nodiscard]] Point get_cell_center(const Index& cell) const {
+    return {lower[0] + (cell[0] + 0.5) * cell_size[0], lower[1] + (cell[1] + 0.5) * cell_size[1],
+            lower[2] + (cell[2] + 0.5) * cell_size[2]};
+  }
+};
+
+/// Handles, returned by the add_ functions of Simulation.
+struct Field {
+  std::uint32_t index = 0;
+  friend constexpr bool operator==(Field, Field) = default;
+};
+struct Reduction {
+  std::uint32_t index = 0;
+  friend constexpr bool operator==(Reduction, Reduction) = default;
+};
+struct Scalar {
+  std::uint32_t index = 0;
+};
+
+}  // namespace nudge::mesh
