@@ -1,0 +1,136 @@
+#include "platform/event_loop.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <atomic>
+#include <map>
+#include <utility>
+
+namespace nudge {
+
+/// A turn runs the due timers under the node lock, and then the turn handler and the system calls without it.
+class EventLoop::Implementation final : private Waker {
+ public:
+  void run() {
+    const auto work_guard = asio::make_work_guard(io_context_);
+    // Callbacks may have been scheduled before run(), without the lock. Its release delivers their wake-up.
+    lock_.lock();
+    lock_.unlock();
+    if (!is_stopped_) io_context_.run();
+  }
+
+  void stop() {
+    is_stopped_ = true;
+    io_context_.stop();
+  }
+
+  void post(std::function<void()> callback) {
+    asio::post(io_context_, [this, callback = std::move(callback)] {
+      const std::lock_guard guard(lock_);
+      if (!is_stopped_) callback();
+    });
+  }
+
+  TimerId start_timer(Duration delay, std::function<void()> callback) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    const TimePoint deadline = now + std::min(delay, TimePoint::max() - now);
+    last_timer_id_ = last_timer_id_ + 1;
+    timer_positions_.emplace(last_timer_id_,
+                             timers_.emplace(deadline, PendingTimer{last_timer_id_, std::move(callback)}));
+    if (deadline < armed_deadline_) request_turn();
+    return last_timer_id_;
+  }
+
+  void cancel_timer(TimerId id) {
+    if (const auto position = timer_positions_.extract(id)) timers_.erase(position.mapped());
+  }
+
+  void request_turn() {
+    if (!std::exchange(is_turn_requested_, true)) lock_.wake_after_unlock(*this);
+  }
+
+ private:
+  friend class EventLoop;
+
+  struct PendingTimer {
+    TimerId id;
+    std::function<void()> callback;
+  };
+  using TimerQueue = std::multimap<TimePoint, PendingTimer>;
+
+  void wake() override {
+    asio::post(io_context_, [this] { run_turn(); });
+  }
+
+  void run_turn() {
+    std::unique_lock guard(lock_);
+    is_turn_requested_ = true;
+    const TimePoint now = std::chrono::steady_clock::now();
+    run_due_timers(now);
+    is_turn_requested_ = false;
+    const TimePoint next_deadline = timers_.empty() ? TimePoint::max() : timers_.begin()->first;
+    const bool has_due_timer = next_deadline != TimePoint::max() && next_deadline <= std::chrono::steady_clock::now();
+    // A timer that is armed too early costs one empty turn, which is cheaper than arming it at every restart.
+    const bool must_arm = !has_due_timer && next_deadline < armed_deadline_;
+    if (has_due_timer) request_turn();
+    if (must_arm) armed_deadline_ = next_deadline;
+    guard.unlock();
+
+    if (must_arm) arm_system_timer(next_deadline);
+    if (turn_handler_) turn_handler_();
+  }
+
+  void run_due_timers(TimePoint now) {
+    if (armed_deadline_ <= now) armed_deadline_ = TimePoint::max();
+    while (!timers_.empty() && timers_.begin()->first <= now && !is_stopped_) {
+      const auto timer = timers_.extract(timers_.begin());
+      timer_positions_.erase(timer.mapped().id);
+      timer.mapped().callback();
+    }
+  }
+
+  void arm_system_timer(TimePoint deadline) {
+    system_timer_.expires_at(deadline);
+    system_timer_.async_wait([this](std::error_code error) {
+      if (!error) run_turn();
+    });
+  }
+
+  asio::io_context io_context_{1};
+  asio::steady_timer system_timer_{io_context_};
+  std::function<void()> turn_handler_;
+  std::atomic<bool> is_stopped_ = false;
+
+  NodeLock lock_;
+  TimerQueue timers_;
+  absl::flat_hash_map<TimerId, TimerQueue::iterator> timer_positions_;
+  TimerId last_timer_id_;
+  TimePoint armed_deadline_ = TimePoint::max();
+  bool is_turn_requested_ = false;
+};
+
+EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
+EventLoop::~EventLoop() = default;
+
+void EventLoop::run() { implementation_->run(); }
+void EventLoop::stop() { implementation_->stop(); }
+bool EventLoop::is_stopped() const { return implementation_->is_stopped_; }
+void EventLoop::post(std::function<void()> callback) { implementation_->post(std::move(callback)); }
+
+TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
+TimerId EventLoop::start_timer(Duration delay, std::function<void()> callback) {
+  return implementation_->start_timer(delay, std::move(callback));
+}
+void EventLoop::cancel_timer(TimerId id) { implementation_->cancel_timer(id); }
+
+void EventLoop::request_turn() { implementation_->request_turn(); }
+void EventLoop::set_turn_handler(std::function<void()> handler) { implementation_->turn_handler_ = std::move(handler); }
+
+NodeLock& EventLoop::get_lock() { return implementation_->lock_; }
+asio::io_context& EventLoop::get_io_context() { return implementation_->io_context_; }
+
+}  // namespace nudge

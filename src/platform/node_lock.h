@@ -1,0 +1,33 @@
+// The lock under which all of a node's protocol code runs.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+namespace nudge {
+
+/// Wakes a sleeping thread with a system call.
+class Waker {
+ public:
+  /// Called without the node lock, on any thread.
+  virtual void wake() = 0;
+
+ protected:
+  ~Waker() = default;
+};
+
+/// A mutex that postpones wake-ups until it is released. A thread that is woken under the lock would preempt the
+/// holder on a shared core, only to block on the lock.
+class NodeLock {
+ public:
+  void lock();
+  void unlock();
+  /// Under the lock. Calls `waker.wake()` once, after the next unlock.
+  void wake_after_unlock(Waker& waker) { pending_wakers_.push_back(&waker); }
+
+ private:
+  std::mutex mutex_;
+  std::vector<Waker*> pending_wakers_;
+};
+
+}  // namespace nudge
