@@ -1,0 +1,78 @@
+#include "cli/commands.h"
+
+#include <charconv>
+#include <cstdio>
+#include <exception>
+
+namespace nudge {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+constexpr std::int64_t kMaxNodeCount = 65536;
+constexpr std::int64_t kMaxWorkerCount = 1024;
+
+template <typename Number>
+CLI::Validator require_range(Number minimum, Number maximum, const char* noun) {
+  return {[=](const std::string& text) {
+            Number value{};
+            const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+            const bool is_number = error == std::errc() && end == text.data() + text.size();
+            if (is_number && value >= minimum && value <= maximum) return std::string();
+            return fmt::format("{} is not {} from {} to {}", text, noun, minimum, maximum);
+          },
+          ""};
+}
+
+}  // namespace
+
+CommandLine::CommandLine(const ApplicationFactory& create_application)
+    : create_application_(create_application),
+      parser_("Runs a simulation as a task graph on a cluster, and commits every step on 3 nodes.") {
+  parser_.require_subcommand(1);
+}
+
+int CommandLine::execute(int argc, char** argv) {
+  try {
+    parser_.parse(argc, argv);
+    return static_cast<int>(exit_code_);
+  } catch (const CLI::ParseError& error) {
+    return parser_.exit(error) == 0 ? 0 : kUsageExitCode;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return static_cast<int>(ExitCode::kFailed);
+  }
+}
+
+CLI::Validator require_integer(std::int64_t minimum, std::int64_t maximum) {
+  return require_range(minimum, maximum, "an integer");
+}
+
+CLI::Validator require_number(double minimum, double maximum) { return require_range(minimum, maximum, "a number"); }
+
+void add_workload_options(CLI::App& command, WorkloadOptions& options) {
+  command.add_option("WORKLOAD", options.path, "The application's input file");
+  command.add_option("--scale", options.scale, "Problem size; by default the initial node count")
+      ->check(require_integer(1));
+  command.add_option("--steps", options.step_count, "The last step to compute")->check(require_integer(1));
+  command.add_option("--cost-scale", options.cost_scale, "Multiplies injected costs; does not affect the output")
+      ->check(require_number(0, 1e6));
+  command.add_option("--commit-interval", options.commit_interval, "Store and acknowledge only every Kth step")
+      ->check(require_integer(1));
+  command.add_option("--report", options.report_path, "Write measurements to this JSON file");
+}
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  add_workload_options(command, options.workload);
+  command.add_option("--nodes", options.node_count, "Number of nodes")->check(require_integer(1, kMaxNodeCount));
+  command.add_option("--workers", options.worker_count, "Worker threads per node")
+      ->check(require_integer(1, kMaxWorkerCount));
+  command.add_option("--policy", options.policy, "Load balancing policy")->check(CLI::IsMember(list_policy_names()));
+  command.add_option("--keep-last", options.keep_last, "Keep the newest N steps; by default all steps are kept")
+      ->check(require_integer(1));
+  command.add_option("--keep-every", options.keep_every, "Keep every Mth step")->check(require_integer(1));
+  command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
+  command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
+      ->check(require_number(0, 1));
+}
+
+}  // namespace nudge

@@ -1,0 +1,49 @@
+// The subcommands. Each has one source file, with one function that declares its options and its action.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cli/options.h"
+
+namespace nudge {
+
+class CommandLine {
+ public:
+  explicit CommandLine(const ApplicationFactory& create_application);
+
+  /// Adds a subcommand. `bind` declares its options, and `execute` runs it and may throw Error.
+  template <typename Options>
+  void add_command(const std::string& name, const std::string& description, void (*bind)(CLI::App&, Options&),
+                   ExitCode (*execute)(const Options&, const ApplicationFactory&)) {
+    const auto options = std::make_shared<Options>();
+    CLI::App& command = *parser_.add_subcommand(name, description);
+    bind(command, *options);
+    command.callback([this, options, execute] { exit_code_ = execute(*options, create_application_); });
+  }
+
+  /// Reports errors on stderr, and returns the exit code.
+  [[nodiscard]] int execute(int argc, char** argv);
+
+ private:
+  const ApplicationFactory& create_application_;
+  CLI::App parser_;
+  ExitCode exit_code_ = ExitCode::kFinished;
+};
+
+/// Accepts an integer from `minimum` to `maximum`.
+[[nodiscard]] CLI::Validator require_integer(std::int64_t minimum, std::int64_t maximum = 1'000'000'000'000);
+/// Accepts a finite number from `minimum` to `maximum`.
+[[nodiscard]] CLI::Validator require_number(double minimum, double maximum);
+
+void add_workload_options(CLI::App& command, WorkloadOptions& options);
+/// Includes the workload options. --nodes is optional: see CLI::App::get_option.
+void add_run_options(CLI::App& command, RunOptions& options);
+
+void add_reference_command(CommandLine& command_line);
+
+}  // namespace nudge

@@ -1,0 +1,51 @@
+// The option values that several subcommands share.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "node/node.h"
+#include "nudge/main.h"
+
+namespace nudge {
+
+/// What to compute. For `reference` and every subcommand that starts nodes.
+struct WorkloadOptions {
+  std::filesystem::path path;
+  std::optional<std::uint64_t> scale;
+  std::optional<std::uint64_t> step_count;
+  double cost_scale = 1.0;
+  std::uint64_t commit_interval = 1;
+  std::filesystem::path report_path;
+};
+
+/// How nodes compute it. For `run`, `node` and `simulate`.
+struct RunOptions {
+  WorkloadOptions workload;
+  std::uint32_t node_count = 0;  ///< Zero if --nodes is absent.
+  std::uint32_t worker_count = 1;
+  std::string policy = kDefaultPolicyName;
+  std::uint64_t keep_last = 0;
+  std::uint64_t keep_every = 0;
+  std::filesystem::path archive_directory;
+  double audit_fraction = 0;
+};
+
+/// An application and the values it was created from.
+struct Workload {
+  std::shared_ptr<const Application> application;
+  std::uint64_t scale = 1;
+  Step final_step;
+};
+
+/// `default_scale` applies without --scale. Throws Error if the workload is invalid.
+[[nodiscard]] Workload load_workload(const WorkloadOptions& options, std::uint64_t default_scale,
+                                     const ApplicationFactory& create_application);
+
+/// Sets everything but the node's name, address, failure domain and join addresses.
+[[nodiscard]] NodeOptions build_node_options(const RunOptions& options, const Workload& workload);
+
+}  // namespace nudge

@@ -1,0 +1,70 @@
+#include "cli/output.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+bool is_written_directly(const std::filesystem::path& path) {
+  const std::filesystem::file_status status = std::filesystem::symlink_status(path);
+  return std::filesystem::exists(status) && !std::filesystem::is_regular_file(status);
+}
+
+}  // namespace
+
+void print_step_line(Step step, std::string_view digest) {
+  const std::string line = fmt::format("step {} {}\n", step.value, digest);
+  if (std::fputs(line.c_str(), stdout) == EOF || std::fflush(stdout) == EOF) {
+    throw_error("cannot write step {} to stdout: {}", step.value, std::generic_category().message(errno));
+  }
+}
+
+OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
+  if (!is_written_directly(path_)) partial_path_ = fmt::format("{}.{}.partial", path_.string(), getpid());
+  stream_.open(partial_path_.empty() ? path_ : partial_path_, std::ios::binary);
+  check_stream();
+}
+
+OutputFile::~OutputFile() {
+  std::error_code ignored;
+  if (!partial_path_.empty()) std::filesystem::remove(partial_path_, ignored);
+}
+
+void OutputFile::write(std::string_view text) {
+  stream_.write(text.data(), static_cast<std::streamsize>(text.size()));
+  check_stream();
+}
+
+void OutputFile::write(const BufferChain& chain) {
+  for (const Buffer& piece : chain) write({reinterpret_cast<const char*>(piece.data()), piece.size()});
+}
+
+void OutputFile::commit() {
+  stream_.close();
+  check_stream();
+  if (!partial_path_.empty()) std::filesystem::rename(partial_path_, path_);
+}
+
+void OutputFile::check_stream() const {
+  if (!stream_) throw_error("cannot write {}: {}", path_.string(), std::generic_category().message(errno));
+}
+
+void write_text_file(const std::filesystem::path& path, std::string_view text) {
+  OutputFile file(path);
+  file.write(text);
+  file.commit();
+}
+
+void check_output_path(const std::filesystem::path& path) {
+  if (!path.empty() && (!is_written_directly(path) || std::filesystem::is_directory(path))) {
+    const OutputFile probe(path);
+  }
+}
+
+}  // namespace nudge

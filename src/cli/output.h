@@ -1,0 +1,44 @@
+// What the subcommands write: step lines, reports and exports.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <string_view>
+
+#include "base/buffer.h"
+
+namespace nudge {
+
+/// Prints and flushes `step STEP DIGEST` on stdout. Throws Error if stdout cannot be written.
+void print_step_line(Step step, std::string_view digest);
+
+/// A file that appears under its name only when it is complete. Open it before the work, to fail early.
+/// A path that exists and is not a regular file, such as a pipe, is written directly.
+class OutputFile {
+ public:
+  /// Throws Error if `path` cannot be written.
+  explicit OutputFile(std::filesystem::path path);
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  /// Removes the partial file unless commit was called.
+  ~OutputFile();
+
+  void write(std::string_view text);
+  void write(const BufferChain& chain);
+  void commit();
+
+ private:
+  void check_stream() const;
+
+  std::filesystem::path path_;
+  std::filesystem::path partial_path_;  ///< Empty if path_ is written directly.
+  std::ofstream stream_;
+};
+
+/// Replaces the file atomically.
+void write_text_file(const std::filesystem::path& path, std::string_view text);
+/// Throws Error if `path` is not empty and cannot be written. Leaves no file.
+void check_output_path(const std::filesystem::path& path);
+
+}  // namespace nudge

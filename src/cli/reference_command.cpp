@@ -1,0 +1,80 @@
+// `reference`: computes the run in this process, without scheduler, transport or storage.
+#include <sys/resource.h>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "reference/reference.h"
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+struct ReferenceCommandOptions {
+  WorkloadOptions workload;
+  std::size_t thread_count = 1;
+  bool check_determinism = false;
+  std::uint64_t export_step = 0;
+  std::filesystem::path output_path;
+};
+
+void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
+  add_workload_options(command, options.workload);
+  command.add_option("--threads", options.thread_count, "Threads; does not affect the output")
+      ->check(require_integer(1, 1024));
+  command.add_flag("--check", options.check_determinism, "Run each task twice, and name one that is nondeterministic");
+  CLI::Option* output = command.add_option("--output", options.output_path, "The file for --export-step");
+  output->needs(command.add_option("--export-step", options.export_step, "Write this step as `export` does")
+                    ->check(require_integer(1))
+                    ->needs(output));
+}
+
+void write_report(const ReferenceCommandOptions& options, RunTotals totals) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  totals.usage.peak_rss_bytes_max = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+  totals.usage.process_cpu_time = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  write_text_file(options.workload.report_path, build_report(totals).dump(2) + "\n");
+}
+
+ExitCode execute_reference(const ReferenceCommandOptions& options, const ApplicationFactory& create_application) {
+  const Workload workload = load_workload(options.workload, 1, create_application);
+  const Step export_step{options.export_step};
+  if (export_step > workload.final_step ||
+      !is_commit_step(export_step, options.workload.commit_interval, workload.final_step)) {
+    throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}", export_step,
+                workload.final_step, options.workload.commit_interval);
+  }
+  check_output_path(options.workload.report_path);
+  check_output_path(options.output_path);
+
+  RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  const auto on_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    if (totals.step_count > 0) totals.add_commit_gap(elapsed - totals.wall_time);
+    totals.wall_time = elapsed;
+    totals.add_commit(commit.step.value - commit.previous_step.value, commit.size_bytes, {});
+    if (commit.step == export_step) {
+      OutputFile file(options.output_path);
+      for (const PatchRecord& record : records) file.write(encode_raw_export(record));
+      file.commit();
+    }
+    print_step_line(commit.step, format_hex(commit.digest));
+  };
+  totals.work = run_reference(*workload.application, {.final_step = workload.final_step,
+                                                      .commit_interval = options.workload.commit_interval,
+                                                      .thread_count = options.thread_count,
+                                                      .check_determinism = options.check_determinism,
+                                                      .needs_records = [&](Step step) { return step == export_step; },
+                                                      .on_step = on_step});
+  if (!options.workload.report_path.empty()) write_report(options, totals);
+  return ExitCode::kFinished;
+}
+
+}  // namespace
+
+void add_reference_command(CommandLine& command_line) {
+  command_line.add_command("reference", "Compute the single-node reference", bind_options, execute_reference);
+}
+
+}  // namespace nudge

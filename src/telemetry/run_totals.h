@@ -1,0 +1,57 @@
+// What a whole cluster has done during a period. The totals of consecutive periods add up.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/counters.h"
+
+namespace nudge {
+
+/// The resource use of a set of nodes. Adding takes the sum of each field, or the maximum of those named *_max.
+struct ResourceUsage {
+  NodeCounters counters;
+  Duration process_cpu_time{};
+  Duration steal_cpu_time_max{};  ///< Of one node since it joined, divided by its worker count.
+  std::uint64_t peak_rss_bytes_max = 0;
+  std::uint64_t peer_count_max = 0;
+
+  ResourceUsage& operator+=(const ResourceUsage& other);
+  NUDGE_FIELDS(counters, process_cpu_time, steal_cpu_time_max, peak_rss_bytes_max, peer_count_max)
+};
+
+/// What the counters of one node gained between the readings `earlier` and `later`.
+[[nodiscard]] NodeCounters subtract_counters(NodeCounters later, const NodeCounters& earlier);
+
+/// The halo traffic of consecutive commits.
+struct HaloSample {
+  std::uint64_t commit_count = 0;
+  std::uint64_t halo_bytes = 0;
+  std::uint64_t remote_halo_bytes = 0;
+  NUDGE_FIELDS(commit_count, halo_bytes, remote_halo_bytes)
+};
+
+/// The size is bounded, however long the period.
+struct RunTotals {
+  Epoch first_epoch;               ///< Zero if the period is empty.
+  Duration startup_time{};         ///< Before first_epoch.
+  Duration wall_time{};            ///< Up to the last acknowledgement of the period.
+  std::uint64_t node_count = 0;    ///< Of the largest view.
+  std::uint64_t worker_count = 0;  ///< Of all nodes of the largest view.
+  std::uint64_t step_count = 0;
+  std::uint64_t committed_bytes = 0;  ///< One copy.
+  AppliedWork work;
+  std::map<Duration, std::uint64_t> commit_gap_counts;  ///< Gaps are rounded to 3 significant digits.
+  std::vector<HaloSample> halo_samples;                 ///< In step order.
+  ResourceUsage usage;
+
+  void add_commit(std::uint64_t committed_step_count, std::uint64_t size_bytes, const AppliedWork& commit_work);
+  void add_commit_gap(Duration gap);
+  /// `later` is the period that follows this one.
+  RunTotals& operator+=(const RunTotals& later);
+  NUDGE_FIELDS(first_epoch, startup_time, wall_time, node_count, worker_count, step_count, committed_bytes, work,
+               commit_gap_counts, halo_samples, usage)
+};
+
+}  // namespace nudge

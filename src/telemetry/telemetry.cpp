@@ -1,0 +1,172 @@
+#include "telemetry/telemetry.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr Duration kFlushInterval = std::chrono::seconds(1);
+/// After the run's end, the wait for nodes that may have died.
+constexpr Duration kFinalTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+/// To the parent. It is added wherever it arrives, so an epoch change loses nothing.
+struct Telemetry::UsageDelta {
+  static constexpr MessageTraits kTraits{Protocol::kTelemetry, 1, Lane::kHalo, MessageScope::kAlways};
+  ResourceUsage usage;
+  bool is_last = false;  ///< The sender's whole subtree has reported up to the run's end.
+  NUDGE_FIELDS(usage, is_last)
+};
+
+/// From the root down the tree.
+struct Telemetry::EpochUsage {
+  static constexpr MessageTraits kTraits{Protocol::kTelemetry, 2, Lane::kHalo};
+  ResourceUsage usage;
+  bool is_final = false;
+  NUDGE_FIELDS(usage, is_final)
+};
+
+/// To a tree neighbour that may lack the totals of earlier epochs.
+struct Telemetry::EarlierTotals {
+  static constexpr MessageTraits kTraits{Protocol::kTelemetry, 3, Lane::kHalo};
+  RunTotals totals;
+  Duration unaccounted_time{};  ///< From the end of totals.wall_time to the sending.
+  NUDGE_FIELDS(totals, unaccounted_time)
+};
+
+Telemetry::Telemetry(TelemetrySources sources)
+    : sources_(std::move(sources)),
+      start_time_(sources_.platform.clock.get_time()),
+      batch_timer_(sources_.platform.clock, [] {}),
+      flush_timer_(sources_.platform.clock,
+                   [this] {
+                     sample_usage();
+                     flush_usage(false);
+                     flush_timer_.start(kFlushInterval);
+                   }),
+      final_timer_(sources_.platform.clock, [this] { finalize(); }) {
+  Messenger& messenger = sources_.messenger;
+  messenger.subscribe<UsageDelta>([this](NodeId source, const UsageDelta& delta) { receive_delta(source, delta); });
+  messenger.subscribe<EpochUsage>([this](NodeId, const EpochUsage& message) { receive_epoch_usage(message); });
+  messenger.subscribe<EarlierTotals>(
+      [this](NodeId source, EarlierTotals message) { receive_earlier_totals(source, std::move(message)); });
+}
+
+RunTotals Telemetry::get_totals() const {
+  RunTotals totals = earlier_totals_;
+  totals += epoch_totals_;
+  return totals;
+}
+
+void Telemetry::on_view(const ViewPointer& view) {
+  if (has_run_ended_) return;
+  const TimePoint now = sources_.platform.clock.get_time();
+  const ViewPointer previous_view = std::exchange(view_, view);
+  position_ = find_tree_position(*view, sources_.messenger.get_self());
+  unfinished_children_ = {position_.children.begin(), position_.children.end()};
+  earlier_totals_ += epoch_totals_;
+  epoch_totals_ = {.first_epoch = view->get_epoch(), .startup_time = now - start_time_, .node_count = view->get_size()};
+  for (const Member& member : view->get_members()) epoch_totals_.worker_count += member.worker_count;
+
+  if (!previous_view) {
+    accounted_time_ = now;
+    sampled_counters_ = sources_.get_counters();
+    sampled_cpu_time_ = sources_.platform.process.get_cpu_time();
+    flush_timer_.start(kFlushInterval);
+    return;
+  }
+  sources_.messenger.send_to_all(list_tree_neighbors(), EarlierTotals{earlier_totals_, now - accounted_time_});
+}
+
+void Telemetry::on_commit(const CommitRecord& commit) {
+  if (!view_ || has_run_ended_) return;
+  if (!batch_timer_.is_pending()) {
+    batch_timer_.start(Duration::zero());
+    const TimePoint now = sources_.platform.clock.get_time();
+    const Duration gap = now - std::exchange(accounted_time_, now);
+    epoch_totals_.wall_time += gap;
+    if (earlier_totals_.step_count + epoch_totals_.step_count > 0) epoch_totals_.add_commit_gap(gap);
+  }
+  epoch_totals_.add_commit(commit.step.value - commit.previous_step.value, commit.size_bytes, commit.work);
+}
+
+void Telemetry::on_status_change() {
+  const RunState state = sources_.get_status().state;
+  if (has_run_ended_ || (state != RunState::kFinished && state != RunState::kFailed)) return;
+  has_run_ended_ = true;
+  flush_timer_.cancel();
+  final_timer_.start(view_ ? kFinalTimeout : Duration::zero());
+  if (!view_) return;
+  sample_usage();
+  flush_last_usage_if_complete();
+}
+
+void Telemetry::sample_usage() {
+  const Platform& platform = sources_.platform;
+  const NodeCounters& counters = sources_.get_counters();
+  const Duration cpu_time = platform.process.get_cpu_time();
+  unsent_usage_ +=
+      {.counters = subtract_counters(counters, sampled_counters_),
+       .process_cpu_time = cpu_time - sampled_cpu_time_,
+       .steal_cpu_time_max = counters.steal_cpu_time / static_cast<Duration::rep>(platform.executor.get_worker_count()),
+       .peak_rss_bytes_max = platform.process.get_peak_rss_bytes(),
+       .peer_count_max = platform.network.get_peer_count()};
+  sampled_counters_ = counters;
+  sampled_cpu_time_ = cpu_time;
+}
+
+void Telemetry::flush_usage(bool is_last) {
+  const ResourceUsage usage = std::exchange(unsent_usage_, {});
+  if (position_.parent) return sources_.messenger.send(*position_.parent, UsageDelta{usage, is_last});
+  epoch_totals_.usage += usage;
+  receive_epoch_usage({epoch_totals_.usage, is_last});
+}
+
+void Telemetry::flush_last_usage_if_complete() {
+  if (!has_run_ended_ || !view_ || !unfinished_children_.empty() || has_sent_last_usage_) return;
+  has_sent_last_usage_ = true;
+  flush_usage(true);
+}
+
+void Telemetry::receive_delta(NodeId source, const UsageDelta& message) {
+  unsent_usage_ += message.usage;
+  if (message.is_last) unfinished_children_.erase(source);
+  flush_last_usage_if_complete();
+}
+
+void Telemetry::receive_epoch_usage(const EpochUsage& message) {
+  epoch_totals_.usage = message.usage;
+  sources_.messenger.send_to_all(position_.children, message);
+  if (message.is_final) final_timer_.start(Duration::zero());
+}
+
+void Telemetry::receive_earlier_totals(NodeId source, EarlierTotals message) {
+  const bool has_totals = earlier_totals_.first_epoch != Epoch{};
+  if (has_totals && earlier_totals_.first_epoch <= message.totals.first_epoch) return;
+  std::vector<NodeId> neighbors = list_tree_neighbors();
+  std::erase(neighbors, source);
+  sources_.messenger.send_to_all(neighbors, message);
+  earlier_totals_ = std::move(message.totals);
+  if (epoch_totals_.step_count == 0) accounted_time_ = sources_.platform.clock.get_time() - message.unaccounted_time;
+}
+
+void Telemetry::finalize() {
+  if (std::exchange(is_final_, true)) return;
+  if (view_ && !position_.parent && !has_sent_last_usage_) flush_usage(true);
+  for (const std::function<void()>& callback : std::exchange(final_callbacks_, {})) callback();
+}
+
+std::vector<NodeId> Telemetry::list_tree_neighbors() const {
+  std::vector<NodeId> neighbors = position_.children;
+  if (position_.parent) neighbors.push_back(*position_.parent);
+  return neighbors;
+}
+
+Telemetry::Telemetry(const Platform& platform, Node& node)
+    : Telemetry({platform, node.get_messenger(), [&node]() -> const NodeCounters& { return node.get_counters(); },
+                 [&node] { return node.get_control().get_status(); }}) {
+  node.add_observer(*this);
+}
+
+}  // namespace nudge

@@ -1,0 +1,80 @@
+// Aggregates the counters of all nodes, so that every node knows the totals of the invocation.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "collective/tree.h"
+#include "node/node.h"
+#include "telemetry/run_totals.h"
+
+namespace nudge {
+
+/// What Telemetry reads from its node.
+struct TelemetrySources {
+  const Platform& platform;
+  Messenger& messenger;
+  std::function<const NodeCounters&()> get_counters;
+  std::function<RunStatus()> get_status;
+};
+
+/// Every node totals the commits itself. Once a second it sends its new resource use up the tree, and the root sends
+/// the sum down. A node that joins gets the earlier totals from its tree neighbours. So a failure, even of the root,
+/// loses only a few seconds of resource use, and no applied work.
+class Telemetry final : public NodeObserver {
+ public:
+  explicit Telemetry(TelemetrySources sources);
+  /// Adds itself to the observers of `node`, which has not started.
+  Telemetry(const Platform& platform, Node& node);
+
+  /// Exact as to commits. The resource use lags by a few seconds until is_final.
+  [[nodiscard]] RunTotals get_totals() const;
+  /// True once the run has ended, and all nodes have reported or the wait for them has timed out.
+  [[nodiscard]] bool is_final() const { return is_final_; }
+  /// `callback` runs once, when is_final becomes true.
+  void add_final_callback(std::function<void()> callback) { final_callbacks_.push_back(std::move(callback)); }
+
+  void on_view(const ViewPointer& view) override;
+  void on_commit(const CommitRecord& commit) override;
+  void on_status_change() override;
+
+ private:
+  struct UsageDelta;
+  struct EpochUsage;
+  struct EarlierTotals;
+
+  void sample_usage();
+  void flush_usage(bool is_last);
+  void flush_last_usage_if_complete();
+  void receive_delta(NodeId source, const UsageDelta& message);
+  void receive_epoch_usage(const EpochUsage& message);
+  void receive_earlier_totals(NodeId source, EarlierTotals message);
+  void finalize();
+  [[nodiscard]] std::vector<NodeId> list_tree_neighbors() const;
+
+  TelemetrySources sources_;
+  TimePoint start_time_;
+  ViewPointer view_;
+  TreePosition position_;
+  RunTotals earlier_totals_;  ///< Of the epochs before this one.
+  RunTotals epoch_totals_;
+
+  TimePoint accounted_time_;  ///< Where the totals' wall_time ends.
+  Timer batch_timer_;         ///< Pending while commits belong to one acknowledgement.
+
+  NodeCounters sampled_counters_;
+  Duration sampled_cpu_time_{};
+  ResourceUsage unsent_usage_;
+  Timer flush_timer_;
+
+  bool has_run_ended_ = false;
+  bool has_sent_last_usage_ = false;
+  bool is_final_ = false;
+  std::set<NodeId> unfinished_children_;
+  Timer final_timer_;
+  std::vector<std::function<void()>> final_callbacks_;
+};
+
+}  // namespace nudge
