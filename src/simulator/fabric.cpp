@@ -7,10 +7,10 @@
 
 namespace nudge {
 
-MachineIndex Fabric::add_port(const Address& address, EventQueue& events) {
+MachineIndex Fabric::add_port(const Address& address, Timeline& timeline) {
   const bool is_new = machines_by_address_.emplace(address, ports_.size()).second;
   NUDGE_CHECK(is_new);
-  ports_.push_back({address, &events});
+  ports_.push_back({address, &timeline});
   return ports_.size() - 1;
 }
 
@@ -30,18 +30,23 @@ void Fabric::partition(const std::vector<MachineIndex>& side) {
 }
 
 void Fabric::deliver_packet(MachineIndex destination, Duration arrival_time, Packet packet) {
-  ports_[destination].events->schedule_at(arrival_time, [this, destination, packet = std::move(packet)]() mutable {
-    if (SimulatedNetwork* network = ports_[destination].network) {
-      network->receive_packet(std::move(packet));
-    } else if (packet.kind != Packet::Kind::kReset && packet.kind != Packet::Kind::kTimeout) {
-      abort_link(destination, packet.source_machine, get_other_end(packet.link));
-    }
-  });
+  Timeline& source_timeline = *ports_[packet.source_machine].timeline;
+  source_timeline.schedule_on(
+      *ports_[destination].timeline, arrival_time,
+      [this, destination, packet = std::move(packet)]() mutable { receive_packet(destination, std::move(packet)); });
+}
+
+void Fabric::receive_packet(MachineIndex destination, Packet packet) {
+  if (SimulatedNetwork* network = ports_[destination].network) {
+    network->receive_packet(std::move(packet));
+  } else if (packet.kind != Packet::Kind::kReset && packet.kind != Packet::Kind::kTimeout) {
+    abort_link(destination, packet.source_machine, get_other_end(packet.link));
+  }
 }
 
 void Fabric::abort_link(MachineIndex local, MachineIndex remote, LinkId remote_link, Duration earliest_time) {
   const bool is_silent = !ports_[local].has_power || is_blocked(local, remote);
-  const Duration time = ports_[local].events->get_time() + (is_silent ? profile_.link_timeout : get_latency(local));
+  const Duration time = ports_[local].timeline->get_time() + (is_silent ? profile_.link_timeout : get_latency(local));
   deliver_packet(remote, std::max(time, earliest_time),
                  {is_silent ? Packet::Kind::kTimeout : Packet::Kind::kReset, remote_link, local});
 }

@@ -50,7 +50,7 @@ class Fabric {
  public:
   struct Port {
     Address address;
-    EventQueue* events = nullptr;
+    Timeline* timeline = nullptr;
     SimulatedNetwork* network = nullptr;  ///< Null while no process runs.
     bool has_power = true;
     LinkConditions conditions;
@@ -58,7 +58,7 @@ class Fabric {
 
   explicit Fabric(const HardwareProfile& profile) : profile_(profile) {}
 
-  MachineIndex add_port(const Address& address, EventQueue& events);
+  MachineIndex add_port(const Address& address, Timeline& timeline);
   [[nodiscard]] Port& get_port(MachineIndex machine) { return ports_.at(machine); }
   [[nodiscard]] std::optional<MachineIndex> find_machine(const Address& address) const;
 
@@ -80,6 +80,8 @@ class Fabric {
   void abort_link(MachineIndex local, MachineIndex remote, LinkId remote_link, Duration earliest_time = {});
 
  private:
+  void receive_packet(MachineIndex destination, Packet packet);
+
   const HardwareProfile& profile_;
   std::vector<Port> ports_;
   absl::flat_hash_map<Address, MachineIndex> machines_by_address_;

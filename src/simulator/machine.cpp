@@ -23,11 +23,11 @@ class Machine::Incarnation final : public Process {
       : machine(owner),
         id{owner.random_.draw_bits() | 1U},
         random(owner.random_.draw_bits()),
-        cpu(owner.events_, owner.simulator_.get_profile(), owner.options_.worker_count, owner.options_.speed,
+        cpu(owner.timeline_, owner.simulator_.get_profile(), owner.options_.worker_count, owner.options_.speed,
             random.draw_duration(kMaxClockOffset)),
         network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
-        disk(owner.events_, owner.simulator_.get_profile(), cpu, owner.volume_),
-        archive(owner.events_, owner.simulator_.get_profile(), cpu, owner.simulator_.get_archive()),
+        disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_),
+        archive(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.simulator_.get_archive()),
         platform{cpu, network, disk, cpu, *this, owner.options_.has_archive ? &archive : nullptr} {}
 
   [[nodiscard]] NodeId get_node_id() const override { return id; }
@@ -36,13 +36,13 @@ class Machine::Incarnation final : public Process {
   /// Memory is shared between simulated machines, so none is attributed.
   [[nodiscard]] std::uint64_t get_peak_rss_bytes() const override { return 0; }
   void log(LogLevel level, const std::string& message) override {
-    machine.simulator_.log(level, machine.events_.get_time(), machine.name_, message);
+    machine.simulator_.log(level, machine.timeline_.get_time(), machine.name_, message);
   }
 
   void restart() override {
     if (cpu.is_halted()) return;
     machine.terminate_process(Termination::kKill);
-    machine.events_.schedule_at(machine.events_.get_time() + kRestartDelay, [this] {
+    machine.timeline_.schedule_at(machine.timeline_.get_time() + kRestartDelay, [this] {
       if (machine.incarnations_.back().get() == this && is_restart_pending) machine.restart();
     });
     is_restart_pending = true;
@@ -66,13 +66,13 @@ class Machine::Incarnation final : public Process {
   bool is_restart_pending = false;
 };
 
-Machine::Machine(Simulator& simulator, EventQueue& events, std::string name, const MachineOptions& options,
+Machine::Machine(Simulator& simulator, const Timeline& timeline, std::string name, const MachineOptions& options,
                  std::uint64_t seed)
     : simulator_(simulator),
-      events_(events),
+      timeline_(timeline),
       name_(std::move(name)),
       options_(options),
-      index_(simulator.get_fabric().add_port(get_address(), events)),
+      index_(simulator.get_fabric().add_port(get_address(), timeline_)),
       random_(seed) {}
 
 Machine::~Machine() {
@@ -119,7 +119,7 @@ void Machine::terminate_process(Termination termination) {
   incarnation->disk.interrupt(random_, termination == Termination::kPowerLoss);
   incarnation->archive.interrupt(random_, termination == Termination::kPowerLoss);
   // The program may be on the call stack.
-  events_.schedule_at(events_.get_time(), [this] {
+  timeline_.schedule_at(timeline_.get_time(), [this] {
     if (!is_running()) program_.reset();
   });
 }

@@ -34,7 +34,7 @@ class Simulator;
 /// none of its callbacks runs and its program is destroyed.
 class Machine {
  public:
-  Machine(Simulator& simulator, EventQueue& events, std::string name, const MachineOptions& options,
+  Machine(Simulator& simulator, const Timeline& timeline, std::string name, const MachineOptions& options,
           std::uint64_t seed);
   ~Machine();
 
@@ -64,6 +64,8 @@ class Machine {
   [[nodiscard]] const std::optional<ExitStatus>& get_exit_status() const { return exit_status_; }
   [[nodiscard]] std::size_t get_incarnation_count() const { return incarnations_.size(); }
 
+  /// Virtual time. Unlike Simulator::get_time, it is exact inside this machine's callbacks on any thread.
+  [[nodiscard]] Duration get_time() const { return timeline_.get_time(); }
   [[nodiscard]] MachineIndex get_index() const { return index_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Address get_address() const { return name_ + ":7000"; }
@@ -78,7 +80,7 @@ class Machine {
   void terminate_process(Termination termination);
 
   Simulator& simulator_;
-  EventQueue& events_;
+  Timeline timeline_;
   std::string name_;
   MachineOptions options_;
   MachineIndex index_;

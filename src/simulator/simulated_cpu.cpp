@@ -7,9 +7,13 @@
 
 namespace nudge {
 
-SimulatedCpu::SimulatedCpu(EventQueue& events, const HardwareProfile& profile, std::size_t worker_count, double speed,
+SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
                            Duration clock_offset)
-    : events_(events), profile_(profile), slowdown_(1 / speed), clock_offset_(clock_offset), workers_(worker_count) {}
+    : timeline_(timeline),
+      profile_(profile),
+      slowdown_(1 / speed),
+      clock_offset_(clock_offset),
+      workers_(worker_count) {}
 
 TimerId SimulatedCpu::start_timer(Duration delay, std::function<void()> callback) {
   constexpr Duration kMaxDelay = Duration::max() / 4;
@@ -22,7 +26,7 @@ TimerId SimulatedCpu::start_timer(Duration delay, std::function<void()> callback
 }
 
 void SimulatedCpu::schedule_timer(TimerId id, TimePoint deadline) {
-  events_.schedule_at(deadline.time_since_epoch() - clock_offset_, [this, id] {
+  timeline_.schedule_at(deadline.time_since_epoch() - clock_offset_, [this, id] {
     if (timers_.contains(id)) dispatch_callback([this, id] { fire_timer(id); });
   });
 }
@@ -53,7 +57,7 @@ void SimulatedCpu::dispatch_callback(std::function<void()> callback) {
 
 void SimulatedCpu::schedule_turn() {
   if (std::exchange(is_turn_scheduled_, true)) return;
-  events_.schedule_at(loop_busy_until_, [this] {
+  timeline_.schedule_at(loop_busy_until_, [this] {
     is_turn_scheduled_ = false;
     run_turn();
   });
@@ -61,7 +65,7 @@ void SimulatedCpu::schedule_turn() {
 
 void SimulatedCpu::run_turn() {
   if (pause_time_ || is_halted_) return;
-  if (loop_busy_until_ > events_.get_time()) return schedule_turn();
+  if (loop_busy_until_ > timeline_.get_time()) return schedule_turn();
   is_executing_ = true;
   turn_callbacks_.swap(ready_callbacks_);
   for (const std::function<void()>& callback : turn_callbacks_) {
@@ -77,7 +81,7 @@ void SimulatedCpu::run_turn() {
 Duration SimulatedCpu::charge_loop_time(Duration cpu_time) {
   const Duration duration = scale_duration(cpu_time, slowdown_);
   cpu_time_ += duration;
-  loop_busy_until_ = std::max(loop_busy_until_, events_.get_time()) + duration;
+  loop_busy_until_ = std::max(loop_busy_until_, timeline_.get_time()) + duration;
   if (awake_count_ == workers_.size()) workers_[preemption_count_++ % workers_.size()].busy_until += duration;
   return loop_busy_until_;
 }
@@ -87,13 +91,13 @@ void SimulatedCpu::wake_worker() {
   const auto worker = std::find_if(workers_.begin(), workers_.end(), [](const Worker& w) { return !w.is_awake; });
   worker->is_awake = true;
   const bool shares_core_with_loop = ++awake_count_ == workers_.size();
-  worker->busy_until = std::max({worker->busy_until, events_.get_time(),  //
+  worker->busy_until = std::max({worker->busy_until, timeline_.get_time(),  //
                                  shares_core_with_loop ? loop_busy_until_ : Duration::zero()});
   schedule_worker(worker - workers_.begin());
 }
 
 void SimulatedCpu::schedule_worker(std::size_t worker_index) {
-  events_.schedule_at(workers_[worker_index].busy_until, [this, worker_index] { run_worker(worker_index); });
+  timeline_.schedule_at(workers_[worker_index].busy_until, [this, worker_index] { run_worker(worker_index); });
 }
 
 void SimulatedCpu::run_worker(std::size_t worker_index) {
@@ -103,8 +107,8 @@ void SimulatedCpu::run_worker(std::size_t worker_index) {
     worker.is_suspended = true;
     return;
   }
-  if (worker.busy_until <= events_.get_time()) {
-    worker.busy_until = events_.get_time();
+  if (worker.busy_until <= timeline_.get_time()) {
+    worker.busy_until = timeline_.get_time();
     is_executing_ = true;
     while (advance_worker(worker_index)) {
     }
@@ -150,12 +154,12 @@ void SimulatedCpu::halt() {
 }
 
 void SimulatedCpu::pause() {
-  if (!pause_time_) pause_time_ = events_.get_time();
+  if (!pause_time_) pause_time_ = timeline_.get_time();
 }
 
 void SimulatedCpu::resume() {
   if (!pause_time_) return;
-  const Duration pause_duration = events_.get_time() - *pause_time_;
+  const Duration pause_duration = timeline_.get_time() - *pause_time_;
   pause_time_.reset();
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (workers_[index].is_awake) workers_[index].busy_until += pause_duration;

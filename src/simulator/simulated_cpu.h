@@ -18,10 +18,10 @@ namespace nudge {
 /// jobs may add to their own cost with charge_simulated_time. Must outlive the events that it schedules.
 class SimulatedCpu final : public Clock, public Executor {
  public:
-  SimulatedCpu(EventQueue& events, const HardwareProfile& profile, std::size_t worker_count, double speed,
+  SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
                Duration clock_offset);
 
-  [[nodiscard]] TimePoint get_time() const override { return TimePoint(events_.get_time() + clock_offset_); }
+  [[nodiscard]] TimePoint get_time() const override { return TimePoint(timeline_.get_time() + clock_offset_); }
   TimerId start_timer(Duration delay, std::function<void()> callback) override;
   void cancel_timer(TimerId id) override { timers_.erase(id); }
 
@@ -68,7 +68,7 @@ class SimulatedCpu final : public Clock, public Executor {
   /// Completes the worker's job and starts the next. Returns true if that one may complete in the same event.
   bool advance_worker(std::size_t worker_index);
 
-  EventQueue& events_;
+  Timeline& timeline_;
   const HardwareProfile& profile_;
   double slowdown_;
   Duration clock_offset_;

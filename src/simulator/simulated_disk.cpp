@@ -55,7 +55,7 @@ void SimulatedDisk::remove(const std::string& name, WriteCallback callback) {
 void SimulatedDisk::enqueue_operation(Operation operation) {
   if (cpu_.is_halted()) return;
   queued_.push_back(std::move(operation));
-  if (!std::exchange(is_busy_, true)) events_.schedule_at(events_.get_time(), [this] { start_batch(); });
+  if (!std::exchange(is_busy_, true)) timeline_.schedule_at(timeline_.get_time(), [this] { start_batch(); });
 }
 
 void SimulatedDisk::start_batch() {
@@ -73,7 +73,7 @@ void SimulatedDisk::start_batch() {
   cpu_.charge_loop_time(profile_.sync_cpu_time + from_seconds(size_bytes * profile_.disk_cpu_seconds_per_byte));
   const Duration duration = (needs_sync ? profile_.sync_latency : profile_.read_latency) +
                             from_seconds(size_bytes / profile_.disk_bytes_per_second);
-  events_.schedule_at(events_.get_time() + scale_duration(duration, volume_.slowdown), [this] { finish_batch(); });
+  timeline_.schedule_at(timeline_.get_time() + scale_duration(duration, volume_.slowdown), [this] { finish_batch(); });
 }
 
 void SimulatedDisk::finish_batch() {

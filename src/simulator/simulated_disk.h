@@ -13,8 +13,8 @@ namespace nudge {
 /// Runs all queued operations as one batch with one sync. They reach the volume when the batch ends.
 class SimulatedDisk final : public Disk {
  public:
-  SimulatedDisk(EventQueue& events, const HardwareProfile& profile, SimulatedCpu& cpu, Volume& volume)
-      : events_(events), profile_(profile), cpu_(cpu), volume_(volume) {}
+  SimulatedDisk(Timeline& timeline, const HardwareProfile& profile, SimulatedCpu& cpu, Volume& volume)
+      : timeline_(timeline), profile_(profile), cpu_(cpu), volume_(volume) {}
 
   [[nodiscard]] std::vector<FileInfo> list_files() override;
   [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
@@ -46,7 +46,7 @@ class SimulatedDisk final : public Disk {
   void finish_read(Operation& operation);
   std::error_code apply_mutation(const Operation& operation);
 
-  EventQueue& events_;
+  Timeline& timeline_;
   const HardwareProfile& profile_;
   SimulatedCpu& cpu_;
   Volume& volume_;

@@ -21,7 +21,7 @@ SimulatedNetwork::SimulatedNetwork(Fabric& fabric, MachineIndex machine, const H
                                    SimulatedCpu& cpu, NodeId self)
     : fabric_(fabric),
       machine_(machine),
-      events_(*fabric.get_port(machine).events),
+      timeline_(*fabric.get_port(machine).timeline),
       profile_(profile),
       cpu_(cpu),
       self_(self),
@@ -62,7 +62,7 @@ std::uint64_t SimulatedNetwork::get_queued_bytes(NodeId peer) const {
 
 std::size_t SimulatedNetwork::get_peer_count() const {
   return std::count_if(links_by_peer_.begin(), links_by_peer_.end(), [this](const auto& entry) {
-    return events_.get_time() - entry.second->last_use_time < kIdleLinkTimeout;
+    return timeline_.get_time() - entry.second->last_use_time < kIdleLinkTimeout;
   });
 }
 
@@ -75,7 +75,7 @@ void SimulatedNetwork::reset_links(MachineIndex machine) {
   for (const auto& [id, link] : links_) {
     if (link.machine != machine) continue;
     fabric_.abort_link(machine_, machine, get_other_end(id));
-    fabric_.deliver_packet(machine_, events_.get_time(), {Packet::Kind::kReset, id, machine});
+    fabric_.deliver_packet(machine_, timeline_.get_time(), {Packet::Kind::kReset, id, machine_});
   }
 }
 
@@ -110,7 +110,7 @@ SimulatedNetwork::Link* SimulatedNetwork::open_link(NodeId peer, const Address& 
   } else {
     links_by_peer_[peer] = &link;
   }
-  link.stall_time = events_.get_time();
+  link.stall_time = timeline_.get_time();
   schedule_retransmission(link);
   Packet packet{.kind = Packet::Kind::kConnect, .expected_destination = peer};
   const Duration departure_time = charge_packet(packet) + profile_.connect_time;
@@ -155,7 +155,7 @@ void SimulatedNetwork::enqueue_message(Link& link, Lane lane, MessageType type, 
   const std::uint64_t size_bytes = get_size_bytes(payload) + kMessageHeaderBytes;
   link.lanes[static_cast<std::size_t>(lane)].push_back({{type, std::move(payload)}, size_bytes});
   link.queued_bytes += size_bytes;
-  link.last_use_time = events_.get_time();
+  link.last_use_time = timeline_.get_time();
   request_send(link);
 }
 
@@ -168,7 +168,7 @@ void SimulatedNetwork::request_send(Link& link) {
 }
 
 void SimulatedNetwork::send_waiting_packets() {
-  while (egress_busy_until_ - events_.get_time() < get_wire_time(profile_.max_packet_bytes)) {
+  while (egress_busy_until_ - timeline_.get_time() < get_wire_time(profile_.max_packet_bytes)) {
     Link* link = take_waiting_link();
     if (link == nullptr) {
       is_send_scheduled_ = false;
@@ -177,8 +177,8 @@ void SimulatedNetwork::send_waiting_packets() {
     send_data_packet(*link);
     request_send(*link);
   }
-  events_.schedule_at(egress_busy_until_ - get_wire_time(profile_.max_packet_bytes) / 2,
-                      [this] { cpu_.dispatch_callback([this] { send_waiting_packets(); }); });
+  timeline_.schedule_at(egress_busy_until_ - get_wire_time(profile_.max_packet_bytes) / 2,
+                        [this] { cpu_.dispatch_callback([this] { send_waiting_packets(); }); });
 }
 
 SimulatedNetwork::Link* SimulatedNetwork::take_waiting_link() {
@@ -211,7 +211,7 @@ void SimulatedNetwork::send_data_packet(Link& link) {
   link.unacknowledged_bytes += packet.size_bytes;
   const bool is_duplicated = random_.draw_boolean(fabric_.get_port(machine_).conditions.duplication_probability);
   egress_busy_until_ =
-      std::max(egress_busy_until_, events_.get_time()) + get_wire_time(packet.size_bytes * (is_duplicated ? 2 : 1));
+      std::max(egress_busy_until_, timeline_.get_time()) + get_wire_time(packet.size_bytes * (is_duplicated ? 2 : 1));
   const Duration departure_time = std::max(egress_busy_until_, charge_packet(packet));
   transmit_packet(link, std::move(packet), departure_time);
 }
@@ -221,7 +221,7 @@ void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration depar
   const bool is_lost = !link.lost_packets.empty() || fabric_.is_blocked(machine_, link.machine) ||
                        random_.draw_boolean(conditions.loss_probability);
   if (!link.stall_time && (is_lost || fabric_.is_blocked(link.machine, machine_))) {
-    link.stall_time = events_.get_time();
+    link.stall_time = timeline_.get_time();
     schedule_retransmission(link);
   }
   if (is_lost) return link.lost_packets.push_back(std::move(packet));
@@ -234,28 +234,29 @@ void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration depar
 }
 
 void SimulatedNetwork::schedule_retransmission(const Link& link) {
-  events_.schedule_at(events_.get_time() + kRetransmissionTimeout, [this, id = link.id] { retransmit_packets(id); });
+  timeline_.schedule_at(timeline_.get_time() + kRetransmissionTimeout,
+                        [this, id = link.id] { retransmit_packets(id); });
 }
 
 void SimulatedNetwork::retransmit_packets(LinkId id) {
   Link* link = find_link(id);
   if (link == nullptr || !link->stall_time) return;
   std::vector<Packet> packets = std::exchange(link->lost_packets, {});
-  for (Packet& packet : packets) transmit_packet(*link, std::move(packet), events_.get_time());
+  for (Packet& packet : packets) transmit_packet(*link, std::move(packet), timeline_.get_time());
   const bool is_acknowledged = link->is_open && !fabric_.is_blocked(link->machine, machine_);
   if (is_acknowledged && link->lost_packets.empty()) return link->stall_time.reset();
-  if (is_acknowledged && link->lost_packets.size() < packets.size()) link->stall_time = events_.get_time();
-  if (events_.get_time() - *link->stall_time < profile_.link_timeout) return schedule_retransmission(*link);
+  if (is_acknowledged && link->lost_packets.size() < packets.size()) link->stall_time = timeline_.get_time();
+  if (timeline_.get_time() - *link->stall_time < profile_.link_timeout) return schedule_retransmission(*link);
   fabric_.abort_link(machine_, link->machine, get_other_end(id));
   receive_packet({Packet::Kind::kTimeout, id});
 }
 
 void SimulatedNetwork::receive_packet(Packet packet) {
-  Duration time = events_.get_time();
+  Duration time = timeline_.get_time();
   if (packet.size_bytes >= kBulkPacketBytes) {
     time = ingress_busy_until_ = std::max(time, ingress_busy_until_ + get_wire_time(packet.size_bytes));
   }
-  bool must_queue = time > events_.get_time();
+  bool must_queue = time > timeline_.get_time();
   if (Link* link = find_link(packet.link)) {
     must_queue |= link->last_receive_time >= time;
     time = std::max(time, link->last_receive_time);
@@ -263,8 +264,8 @@ void SimulatedNetwork::receive_packet(Packet packet) {
   }
   auto process = [this, packet = std::move(packet)]() mutable { process_packet(packet); };
   if (!must_queue) return cpu_.dispatch_callback(std::move(process));
-  events_.schedule_at(time,
-                      [this, process = std::move(process)]() mutable { cpu_.dispatch_callback(std::move(process)); });
+  timeline_.schedule_at(time,
+                        [this, process = std::move(process)]() mutable { cpu_.dispatch_callback(std::move(process)); });
 }
 
 void SimulatedNetwork::process_packet(Packet& packet) {
@@ -293,7 +294,7 @@ void SimulatedNetwork::process_data(Link& link, Packet& packet) {
     return request_send(link);
   }
   const Duration read_time = charge_packet(packet);
-  link.last_use_time = events_.get_time();
+  link.last_use_time = timeline_.get_time();
   link.uncredited_bytes += packet.size_bytes;
   if (link.uncredited_bytes >= profile_.max_packet_bytes) {
     transmit_packet(link, {.credit_bytes = std::exchange(link.uncredited_bytes, 0)}, read_time);

@@ -83,7 +83,7 @@ class SimulatedNetwork final : public Network {
 
   Fabric& fabric_;
   MachineIndex machine_;
-  EventQueue& events_;
+  Timeline& timeline_;
   const HardwareProfile& profile_;
   SimulatedCpu& cpu_;
   NodeId self_;

@@ -9,6 +9,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -16,6 +17,7 @@
 #include "simulator/fabric.h"
 #include "simulator/hardware_profile.h"
 #include "simulator/machine.h"
+#include "simulator/shard_pool.h"
 
 namespace nudge {
 
@@ -23,6 +25,9 @@ struct SimulatorOptions {
   std::uint64_t seed = 0;
   HardwareProfile profile;
   std::optional<LogLevel> log_level;  ///< Messages of at least this level go to stderr, with their virtual time.
+  /// Does not change the result. Above 1, callbacks of different machines run concurrently: they must not share state,
+  /// inject faults or call the Simulator, and no machine may have the archive.
+  std::size_t thread_count = 1;
 };
 
 class Simulator {
@@ -35,11 +40,12 @@ class Simulator {
   [[nodiscard]] std::size_t get_machine_count() const { return machines_.size(); }
 
   [[nodiscard]] Duration get_time() const { return events_.get_time(); }
-  [[nodiscard]] std::uint64_t get_event_count() const { return events_.get_scheduled_count(); }
+  [[nodiscard]] std::uint64_t get_event_count() const;
   /// Runs `callback` after `delay`, outside any machine.
   void schedule(Duration delay, std::function<void()> callback);
   void run_for(Duration duration);
-  /// Tests `condition` after every event. Returns false if it is still false after `timeout` of virtual time.
+  /// Tests `condition` after every event, or every window with several threads. Returns
+  /// false if it is still false after `timeout` of virtual time.
   bool run_until(const std::function<bool()>& condition, Duration timeout);
 
   [[nodiscard]] const HardwareProfile& get_profile() const { return options_.profile; }
@@ -50,11 +56,16 @@ class Simulator {
   void log(LogLevel level, Duration time, const std::string& source, const std::string& message) const;
 
  private:
+  /// Returns false, at `deadline`, if no event is due by then.
+  bool run_next_window(Duration deadline);
+
   SimulatorOptions options_;
   SeededRandom random_;
   Fabric fabric_;
   Volume archive_;
-  EventQueue events_;
+  EventQueue events_;  ///< With one thread also those of the machines.
+  Timeline timeline_{events_, 0};
+  std::unique_ptr<ShardPool> shards_;
   std::deque<Machine> machines_;
 };
 

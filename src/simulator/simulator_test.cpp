@@ -181,6 +181,48 @@ TEST(SimulatedNetworkTest, MessagesArriveInOrderOrTheSenderSeesAFailure) {
   EXPECT_LE(failed_count, 150);
 }
 
+/// Forwards every message to a random machine, and hashes the order and times of arrivals.
+struct Gossiper final : NetworkHandler {
+  explicit Gossiper(const Platform& own_platform) : platform(own_platform) {
+    platform.network.set_handler(*this);
+    for (int index = 0; index < 4; ++index) forward_message();
+  }
+  void forward_message() const {
+    const Address address = fmt::format("n{:02}:7000", platform.process.generate_random() % 20);
+    platform.network.send_to_address(address, Lane::kHalo, 1, {});
+  }
+  void on_message(NodeId source, MessageType /*type*/, BufferChain /*payload*/) override {
+    history_hash = mix_bits(history_hash + source.value + platform.clock.get_time().time_since_epoch().count());
+    forward_message();
+  }
+  void on_link_failure(NodeId /*peer*/, const Address& /*address*/, LinkFailure /*failure*/,
+                       const std::string& /*detail*/) override {}
+  [[nodiscard]] std::optional<Address> find_address(NodeId /*peer*/) const override { return std::nullopt; }
+
+  Platform platform;
+  std::uint64_t history_hash = 0;
+};
+
+std::uint64_t hash_gossip_history(std::uint64_t seed, std::size_t thread_count) {
+  Simulator simulator({.seed = seed, .thread_count = thread_count});
+  for (int index = 0; index < 20; ++index) simulator.add_machine();
+  for (int index = 0; index < 20; ++index) {
+    simulator.get_machine(index).start([](const Platform& platform) { return std::make_shared<Gossiper>(platform); });
+  }
+  simulator.schedule(5ms, [&] { simulator.get_machine(3).restart(); });
+  simulator.run_for(20ms);
+  std::uint64_t hash = simulator.get_event_count();
+  for (int index = 0; index < 20; ++index) hash += simulator.get_machine(index).get_program<Gossiper>()->history_hash;
+  return hash;
+}
+
+TEST(SimulatorTest, HistoryDependsOnTheSeedAndNotOnTheThreadCount) {
+  const std::uint64_t expected = hash_gossip_history(1, 1);
+  EXPECT_EQ(hash_gossip_history(1, 2), expected);
+  EXPECT_EQ(hash_gossip_history(1, 3), expected);
+  EXPECT_NE(hash_gossip_history(2, 1), expected);
+}
+
 TEST(SimulatedDiskTest, PowerLossDamagesOnlyUnfinishedWrites) {
   std::set<std::string> outcomes;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
