@@ -19,12 +19,14 @@ struct RecordSummary {
   Hash128 hash;
   /// 0 on the disk of the node that computed the record, and higher on other copies. The lowest is read.
   std::uint8_t copy_index = 0;
+  NUDGE_FIELDS(patch, token, hash, copy_index)
 };
 
 /// Ids from `first` to `last`, both included.
 struct PatchRange {
   PatchId first;
   PatchId last;
+  NUDGE_FIELDS(first, last)
 };
 
 struct StorageCallbacks {

@@ -1,0 +1,23 @@
+// A directory of the Linux file system as a Disk.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "platform/disk.h"
+#include "platform/event_loop.h"
+
+namespace nudge {
+
+/// Creates `directory` with mode 0700 if needed, and locks it until the Disk is destroyed. Throws Error if it is not
+/// writable or another process has locked it. `loop` must outlive the Disk, and be stopped before its destruction.
+[[nodiscard]] std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const std::filesystem::path& directory);
+
+/// The same for a directory that several nodes share, so without the lock. If it cannot be created or disappears,
+/// operations fail until it exists again.
+[[nodiscard]] std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const std::filesystem::path& directory);
+
+/// For offline tools: only the blocking methods may be called. Throws Error if `directory` is not readable.
+[[nodiscard]] std::unique_ptr<Disk> open_directory_read_only(const std::filesystem::path& directory);
+
+}  // namespace nudge

@@ -1,0 +1,34 @@
+// Reads saved steps from the nodes of a running or paused cluster.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/storage.h"
+
+namespace nudge {
+
+/// For a client: subscribes to the replies on `messenger`, which must not be a node's. Needs no epoch and no quorum.
+class ClusterReader {
+ public:
+  using RecordConsumer = std::function<void(const PatchRecord&)>;
+  /// `error` is empty on success. It says so if retention dropped the step, and names the records that are lost.
+  using CompletionCallback = std::function<void(const std::string& error)>;
+
+  ClusterReader(Clock& clock, Messenger& messenger);
+  ~ClusterReader();
+
+  /// Passes the verified records of the step in patch order, with all chunk data, and holds a bounded number of bytes.
+  /// Asks `addresses`, and the members that they know. One call at a time.
+  void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
+                 CompletionCallback on_completion);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace nudge

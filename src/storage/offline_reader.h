@@ -1,0 +1,42 @@
+// Reads and verifies saved steps without a cluster. Uses only the blocking methods of Disk.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/storage.h"
+
+namespace nudge {
+
+struct StepVerification {
+  /// The fewest disks that hold an intact copy of any record, or 0 if a record is lost.
+  std::uint32_t min_copies = 0;
+  std::uint64_t corrupt_copy_count = 0;
+  /// Empty unless min_copies is 0. Names what is lost.
+  std::string loss;
+};
+
+/// `disks` are data directories or archives, and must outlive it. Files that change after its construction may be
+/// missed: read a running cluster with ClusterReader. Ask Retention first whether a step is saved.
+class OfflineReader {
+ public:
+  /// Indexes the segment files. Throws Error if they have a newer format.
+  explicit OfflineReader(const std::vector<Disk*>& disks);
+  ~OfflineReader();
+
+  /// Passes the verified records of the step in patch order, with all chunk data. Holds one record or a few MiB at a
+  /// time. Throws Error, naming what is lost, if the intact records do not match `commit`.
+  void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
+  /// Reads every copy of the step.
+  [[nodiscard]] StepVerification verify_step(const CommitRecord& commit);
+  /// The records of `step` whose chunks are intact on disks[disk_index], in patch order, each patch once.
+  [[nodiscard]] std::vector<RecordSummary> list_intact_records(std::size_t disk_index, Step step);
+
+ private:
+  class Source;
+  std::vector<std::unique_ptr<Source>> sources_;
+};
+
+}  // namespace nudge
