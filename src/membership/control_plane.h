@@ -5,24 +5,25 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/commit_record.h"
 #include "collective/view.h"
+#include "consensus/run_settings.h"
 #include "platform/platform.h"
 #include "transport/messenger.h"
 
 namespace nudge {
 
-/// Settings of an invocation. A resumed run takes the new values.
-struct RunSettings {
-  Step final_step;
-  std::uint64_t commit_interval = 1;
-  std::uint64_t keep_last = 0;   ///< With keep_every also zero, every step is kept.
-  std::uint64_t keep_every = 0;  ///< Zero is off.
-  friend bool operator==(const RunSettings&, const RunSettings&) = default;
-  NUDGE_FIELDS(final_step, commit_interval, keep_last, keep_every)
+/// An archived step from which a run without any stored state continues.
+struct ArchivedRun {
+  RunIdentity identity;
+  Step base_step;
+  std::map<std::string, std::string> variables;
+  /// Blocking. Returns one or more consecutive commits, from the first at or after `first_step`. Throws Error.
+  std::function<std::vector<CommitRecord>(Step first_step)> read_commits;
 };
 
 struct ControlOptions {
@@ -34,8 +35,10 @@ struct ControlOptions {
   /// The first epoch of an invocation waits for this many nodes, or for a timeout with at least 3.
   std::uint32_t expected_node_count = 3;
   /// Build id, numerical fingerprint and application configuration. A node that differs from the run is refused.
-  std::map<std::string, std::string> run_identity;
+  RunIdentity run_identity;
   RunSettings settings;
+  /// Optional. Called on the founder only, if no disk holds a run. Returns nothing for an empty archive. Throws Error.
+  std::function<std::optional<ArchivedRun>()> open_archive;
 };
 
 enum class RunState : std::uint8_t { kRunning, kRecovering, kPaused, kFinished, kFailed };

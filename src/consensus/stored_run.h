@@ -1,0 +1,36 @@
+// Offline access to the control files of one data directory. Blocking and read-only, so a node may be running on it.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/commit_record.h"
+#include "consensus/run_settings.h"
+#include "platform/disk.h"
+
+namespace nudge {
+
+struct StoredRun {
+  RunId run_id;
+  DiskId disk;
+  RunIdentity identity;
+  RunSettings settings;
+  std::map<std::string, std::string> variables;
+  /// The newest commit on this disk. Among several disks of a run, the highest holds.
+  Step committed_step;
+  bool is_finished = false;  ///< The last invocation reached its final step or was stopped.
+  bool is_failed = false;
+  std::string reason;  ///< Why it was stopped or failed.
+};
+
+/// Returns nothing if the disk holds no run. Throws Error on a newer format.
+[[nodiscard]] std::optional<StoredRun> read_stored_run(Disk& disk);
+
+/// Returns consecutive commits, from the first at or after `first_step`, at most `max_count` and possibly fewer than
+/// the disk holds. Returns none if this disk lacks that commit or its copy is corrupt: try another disk.
+[[nodiscard]] std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count);
+
+}  // namespace nudge
