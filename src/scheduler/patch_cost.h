@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,11 +20,63 @@ struct TaskIdentity {
   NUDGE_FIELDS(kernel, argument)
 };
 
+struct TaskHistory {
+  TaskIdentity identity;
+  float seconds = 0;              ///< Per run. Without samples: the parent patch's cost, or zero.
+  float runs_per_step = 0;        ///< A moving average.
+  std::uint32_t run_count = 0;    ///< Finished in this step.
+  std::uint8_t sample_count = 0;  ///< Saturates at the length of the moving average.
+  NUDGE_FIELDS(identity, seconds, runs_per_step, run_count, sample_count)
+};
+
+struct StageTask {
+  std::uint32_t history_index = 0;
+  bool is_finished = false;
+  std::optional<TimePoint> start_time;  ///< While it runs.
+  NUDGE_FIELDS(history_index, is_finished)
+};
+
 /// One patch's cost history. It travels with the patch and is never stored.
 struct PatchCost {
-  Duration remaining_work{};  ///< Estimate of the unfinished tasks of this step.
-  Duration step_work{};       ///< Estimate of a whole step.
-  NUDGE_FIELDS(remaining_work, step_work)
+  std::vector<TaskHistory> history;
+  std::vector<StageTask> stage_tasks;
+  float stage_seconds = 0;        ///< Estimate of the whole current stage, made when it began.
+  std::uint32_t probe_index = 0;  ///< The stage's cheapest task, which measures the patch early.
+  /// Sums over the tasks with history that ran for the first time in this step.
+  float measured_seconds = 0;
+  float predicted_seconds = 0;
+  float inferred_factor = 1;  ///< The cost change expected from nearby patches, until this one is measured.
+  bool is_measured = false;   ///< A task has finished in this step.
+
+  bool has_progressed = true;        ///< A task finished or a stage began since the last migration.
+  bool has_foreign_history = false;  ///< Migrated in this or the previous step, perhaps from a node of another speed.
+  float unpaid_price_seconds = 0;    ///< The last migration's price, less the work run since.
+  float overload_seconds = 0;        ///< Work run in consecutive steps on a node that could not shed its surplus.
+  NUDGE_FIELDS(history, stage_tasks, stage_seconds, probe_index, measured_seconds, predicted_seconds, inferred_factor,
+               is_measured, has_progressed, has_foreign_history, unpaid_price_seconds, overload_seconds)
+};
+
+struct WorkEstimate {
+  double remaining_seconds = 0;  ///< The unfinished part of the current step.
+  double step_seconds = 0;       ///< A whole step.
+};
+
+/// Predicts the first cost of a task from its parent patch's, by a moving linear regression. With uncorrelated costs
+/// it predicts the mean.
+class InheritedCostPredictor {
+ public:
+  /// `parent_seconds` is zero for a task without a parent.
+  void add_sample(float parent_seconds, float seconds);
+  [[nodiscard]] float predict_seconds(float parent_seconds) const;
+
+ private:
+  float sample_count_ = 0;
+  float mean_ = 0;
+  float pair_count_ = 0;
+  float parent_mean_ = 0;
+  float child_mean_ = 0;
+  float parent_variance_ = 0;
+  float covariance_ = 0;
 };
 
 /// One node's estimator. The engine reports the life of each activation to it. `task_index` counts the compute tasks
@@ -40,6 +94,22 @@ class CostModel {
   /// Orders the ready tasks of equal step, stage and urgency: the lowest runs first.
   [[nodiscard]] std::uint32_t get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index,
                                              bool has_remote_neighbors) const;
+
+  [[nodiscard]] WorkEstimate estimate_work(const PatchCost& cost, TimePoint now) const;
+  /// The ratio of this step's costs to the patch's history: 1 within the usual noise, and nothing without evidence.
+  /// A task that has run far longer than its estimate counts as evidence.
+  [[nodiscard]] std::optional<float> find_cost_change(const PatchCost& cost, TimePoint now) const;
+  /// The migrations to this node whose price the patch has since repaid in work.
+  [[nodiscard]] std::uint64_t get_repaid_migration_count() const { return repaid_migration_count_; }
+
+ private:
+  [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
+  [[nodiscard]] bool is_outlier(float measured_seconds, float predicted_seconds) const;
+  void update_history(TaskHistory& task, float seconds);
+
+  std::map<std::uint32_t, InheritedCostPredictor> predictors_by_kernel_;
+  float median_error_ = 0.1F;  ///< Of the relative prediction errors.
+  std::uint64_t repaid_migration_count_ = 0;
 };
 
 }  // namespace nudge

@@ -86,6 +86,7 @@ class Messenger final : private NetworkHandler {
   /// Switches to `epoch`, calls `notify_components`, then delivers the messages that were deferred until it.
   void begin_epoch(Epoch epoch, const std::function<void()>& notify_components);
   [[nodiscard]] NodeId get_self() const { return self_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
  private:
   struct Subscription {

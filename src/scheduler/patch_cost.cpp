@@ -1,0 +1,209 @@
+#include "scheduler/patch_cost.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/hash.h"
+
+namespace nudge {
+namespace {
+
+constexpr float kMinTaskSeconds = 1e-7F;
+/// The estimate for a kernel that this node has never run.
+constexpr float kUnknownTaskSeconds = 1e-3F;
+constexpr std::uint8_t kMaxSampleCount = 4;
+constexpr float kMaxPredictorSampleCount = 128;
+constexpr float kRunCountWeight = 0.25F;
+/// A task whose average falls below this is forgotten.
+constexpr float kMinRunsPerStep = 0.05F;
+/// A running task is late beyond this multiple of its estimate plus the slack, which covers preemption.
+constexpr float kLateTaskFactor = 3;
+constexpr float kLateTaskSlackSeconds = 2e-3F;
+
+/// The high bits of a task order.
+enum class OrderClass : std::uint8_t { kProbe, kRemote, kUnknown, kLocal };
+constexpr unsigned kOrderClassShift = 29;
+
+std::uint32_t make_order(OrderClass order_class, std::uint32_t key) {
+  return static_cast<std::uint32_t>(order_class) << kOrderClassShift | key >> (32 - kOrderClassShift);
+}
+
+float get_relative_error(float left, float right) { return std::max(left, right) / std::min(left, right) - 1; }
+
+float get_elapsed_seconds(const StageTask& task, TimePoint now) {
+  return task.start_time ? static_cast<float>(to_seconds(now - *task.start_time)) : 0;
+}
+
+/// Searches from `first_index` on, cyclically: tasks usually recur in the same order.
+std::uint32_t find_or_add_task(std::vector<TaskHistory>& history, TaskIdentity identity, std::size_t first_index) {
+  const auto matches = [&](const TaskHistory& task) { return task.identity == identity; };
+  const auto middle = history.begin() + static_cast<std::ptrdiff_t>(std::min(first_index, history.size()));
+  auto found = std::find_if(middle, history.end(), matches);
+  if (found == history.end() && (found = std::find_if(history.begin(), middle, matches)) == middle) {
+    found = history.insert(history.end(), {.identity = identity});
+  }
+  return static_cast<std::uint32_t>(found - history.begin());
+}
+
+}  // namespace
+
+void InheritedCostPredictor::add_sample(float parent_seconds, float seconds) {
+  sample_count_ = std::min(sample_count_ + 1, kMaxPredictorSampleCount);
+  mean_ += (seconds - mean_) / sample_count_;
+  if (parent_seconds == 0) return;
+  pair_count_ = std::min(pair_count_ + 1, kMaxPredictorSampleCount);
+  const float parent_deviation = parent_seconds - parent_mean_;
+  parent_mean_ += parent_deviation / pair_count_;
+  child_mean_ += (seconds - child_mean_) / pair_count_;
+  parent_variance_ += (parent_deviation * (parent_seconds - parent_mean_) - parent_variance_) / pair_count_;
+  covariance_ += (parent_deviation * (seconds - child_mean_) - covariance_) / pair_count_;
+}
+
+float InheritedCostPredictor::predict_seconds(float parent_seconds) const {
+  constexpr float kMinPairCount = 16;
+  if (parent_seconds == 0 || pair_count_ < kMinPairCount) return mean_;
+  const float slope = parent_variance_ > 0 ? std::clamp(covariance_ / parent_variance_, 0.0F, 1.0F) : 0;
+  return std::max(child_mean_ + slope * (parent_seconds - parent_mean_), kMinTaskSeconds);
+}
+
+PatchCost CostModel::create_cost(const PatchCost* parent) {
+  PatchCost cost;
+  if (parent == nullptr) return cost;
+  for (const TaskHistory& task : parent->history) {
+    const float runs_per_step = task.runs_per_step > 0 ? task.runs_per_step : static_cast<float>(task.run_count);
+    cost.history.push_back({.identity = task.identity, .seconds = task.seconds, .runs_per_step = runs_per_step});
+  }
+  return cost;
+}
+
+void CostModel::begin_step(PatchId /*patch*/, Step /*step*/, PatchCost& cost) {
+  cost.has_foreign_history = cost.has_foreign_history && !cost.is_measured;
+  cost.is_measured = false;
+  cost.measured_seconds = cost.predicted_seconds = 0;
+  cost.inferred_factor = 1;
+}
+
+void CostModel::begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks) {
+  cost.has_progressed = true;
+  std::size_t next_index = cost.stage_tasks.empty() ? 0 : cost.stage_tasks.back().history_index + 1;
+  cost.stage_tasks.clear();
+  cost.stage_seconds = 0;
+  float probe_seconds = 0;
+  for (const TaskIdentity& identity : tasks) {
+    const std::uint32_t history_index = find_or_add_task(cost.history, identity, next_index);
+    const float seconds = estimate_task_seconds(cost.history[history_index]);
+    if (cost.stage_tasks.empty() || seconds < probe_seconds) {
+      probe_seconds = seconds;
+      cost.probe_index = static_cast<std::uint32_t>(cost.stage_tasks.size());
+    }
+    cost.stage_seconds += seconds;
+    cost.stage_tasks.push_back({.history_index = history_index});
+    next_index = history_index + 1;
+  }
+}
+
+void CostModel::begin_task(PatchCost& cost, std::size_t task_index, TimePoint now) {
+  cost.stage_tasks.at(task_index).start_time = now;
+}
+
+void CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task_index, Duration cpu_time) {
+  const float seconds = std::max(static_cast<float>(to_seconds(cpu_time)), kMinTaskSeconds);
+  StageTask& stage_task = cost.stage_tasks.at(task_index);
+  stage_task.is_finished = true;
+  stage_task.start_time.reset();
+  TaskHistory& task = cost.history.at(stage_task.history_index);
+  if (task.run_count++ == 0 && task.sample_count > 0) {
+    cost.measured_seconds += seconds;
+    cost.predicted_seconds += task.seconds;
+  }
+  update_history(task, seconds);
+  cost.is_measured = cost.has_progressed = true;
+  if (cost.unpaid_price_seconds > 0 && (cost.unpaid_price_seconds -= seconds) <= 0) ++repaid_migration_count_;
+}
+
+void CostModel::finish_step(PatchCost& cost) {
+  cost.stage_tasks.clear();
+  for (TaskHistory& task : cost.history) {
+    const float weight = task.runs_per_step == 0 ? 1 : kRunCountWeight;
+    task.runs_per_step += weight * (static_cast<float>(std::exchange(task.run_count, 0)) - task.runs_per_step);
+  }
+  std::erase_if(cost.history, [](const TaskHistory& task) { return task.runs_per_step < kMinRunsPerStep; });
+}
+
+std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index,
+                                        bool has_remote_neighbors) const {
+  const auto random_key = static_cast<std::uint32_t>(mix_bits(patch.value));
+  if (!cost.is_measured && task_index == cost.probe_index) return make_order(OrderClass::kProbe, random_key);
+  // Non-negative floats order as their bits do. The low bits of the key keep the tasks of one patch together.
+  const std::uint32_t descending_key =
+      (~std::bit_cast<std::uint32_t>(cost.stage_seconds) << 1U & 0xffff0000U) | random_key >> 16U;
+  if (has_remote_neighbors) return make_order(OrderClass::kRemote, descending_key);
+  const bool is_known = cost.history.at(cost.stage_tasks.at(task_index).history_index).sample_count > 0;
+  return make_order(is_known ? OrderClass::kLocal : OrderClass::kUnknown, descending_key);
+}
+
+WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) const {
+  const float factor = find_cost_change(cost, now).value_or(cost.inferred_factor);
+  const auto estimate_seconds = [&](const TaskHistory& task) {
+    return estimate_task_seconds(task) * (task.run_count == 0 && task.sample_count > 0 ? factor : 1);
+  };
+  WorkEstimate work;
+  for (const TaskHistory& task : cost.history) {
+    const float seconds = estimate_seconds(task);
+    const auto run_count = static_cast<float>(task.run_count);
+    work.step_seconds += seconds * (task.runs_per_step > 0 ? task.runs_per_step : std::max(run_count, 1.0F));
+    work.remaining_seconds += seconds * std::max(task.runs_per_step - run_count, 0.0F);
+  }
+  // A pending task certainly runs, even if the step has exceeded its usual run count.
+  for (const StageTask& stage_task : cost.stage_tasks) {
+    if (stage_task.is_finished) continue;
+    const TaskHistory& task = cost.history.at(stage_task.history_index);
+    const float seconds = estimate_seconds(task);
+    const float counted_runs = std::clamp(task.runs_per_step - static_cast<float>(task.run_count), 0.0F, 1.0F);
+    work.remaining_seconds += seconds * (1 - counted_runs) - std::min(get_elapsed_seconds(stage_task, now), seconds);
+  }
+  work.remaining_seconds = std::max(work.remaining_seconds, 0.0);
+  return work;
+}
+
+std::optional<float> CostModel::find_cost_change(const PatchCost& cost, TimePoint now) const {
+  if (cost.predicted_seconds > 0) {
+    return is_outlier(cost.measured_seconds, cost.predicted_seconds) ? cost.measured_seconds / cost.predicted_seconds
+                                                                     : 1;
+  }
+  for (const StageTask& stage_task : cost.stage_tasks) {
+    if (!stage_task.start_time) continue;
+    const TaskHistory& task = cost.history.at(stage_task.history_index);
+    const float elapsed_seconds = get_elapsed_seconds(stage_task, now);
+    if (task.sample_count > 0 && elapsed_seconds > kLateTaskFactor * task.seconds + kLateTaskSlackSeconds) {
+      return std::max(2 * elapsed_seconds / task.seconds, cost.inferred_factor);
+    }
+  }
+  return std::nullopt;
+}
+
+float CostModel::estimate_task_seconds(const TaskHistory& task) const {
+  if (task.sample_count > 0) return task.seconds;
+  const auto predictor = predictors_by_kernel_.find(task.identity.kernel);
+  if (predictor != predictors_by_kernel_.end()) return predictor->second.predict_seconds(task.seconds);
+  return task.seconds > 0 ? task.seconds : kUnknownTaskSeconds;
+}
+
+bool CostModel::is_outlier(float measured_seconds, float predicted_seconds) const {
+  return get_relative_error(measured_seconds, predicted_seconds) > std::max(0.5F, 5 * median_error_);
+}
+
+void CostModel::update_history(TaskHistory& task, float seconds) {
+  if (task.sample_count == 0) {
+    predictors_by_kernel_[task.identity.kernel].add_sample(task.seconds, seconds);
+  } else {
+    if (is_outlier(seconds, task.seconds)) task.sample_count = 0;
+    constexpr float kMedianStep = 1.001F;
+    median_error_ *= get_relative_error(seconds, task.seconds) > median_error_ ? kMedianStep : 1 / kMedianStep;
+    median_error_ = std::max(median_error_, 0.01F);
+  }
+  task.sample_count = std::min<std::uint8_t>(task.sample_count + 1, kMaxSampleCount);
+  task.seconds += (seconds - task.seconds) / static_cast<float>(task.sample_count);
+}
+
+}  // namespace nudge

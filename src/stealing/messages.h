@@ -1,0 +1,21 @@
+// The message indices of Protocol::kStealing.
+#pragma once
+
+#include "transport/messenger.h"
+
+namespace nudge {
+
+enum class StealingMessage : std::uint8_t {
+  kBarrierArrival,
+  kBarrierRelease,
+  kLoadReport,
+  kPlan,
+  kPull,
+  kStealRequest,
+};
+
+[[nodiscard]] constexpr MessageTraits make_traits(StealingMessage message) {
+  return {.protocol = Protocol::kStealing, .index = static_cast<std::uint8_t>(message)};
+}
+
+}  // namespace nudge
