@@ -45,5 +45,6 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options);
 void add_run_options(CLI::App& command, RunOptions& options);
 
 void add_reference_command(CommandLine& command_line);
+void add_simulate_command(CommandLine& command_line);
 
 }  // namespace nudge

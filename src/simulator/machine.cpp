@@ -132,6 +132,8 @@ void Machine::resume() {
   if (is_running()) current_->cpu.resume();
 }
 
+bool Machine::is_paused() const { return is_running() && current_->cpu.is_paused(); }
+
 void Machine::jump_clock(Duration distance) {
   if (is_running()) current_->cpu.jump_clock(distance);
 }

@@ -52,6 +52,7 @@ class Machine {
   /// Resets the connections with `peer`, which loses the messages that are queued or in flight.
   void reset_links(const Machine& peer);
 
+  [[nodiscard]] bool is_paused() const;
   [[nodiscard]] bool is_running() const { return current_ != nullptr; }
   /// The running program, which the factory created as a `Program`, or null.
   template <typename Program>

@@ -44,6 +44,7 @@ class SimulatedCpu final : public Clock, public Executor {
   [[nodiscard]] bool is_executing() const { return is_executing_; }
   void pause();
   void resume();
+  [[nodiscard]] bool is_paused() const { return pause_time_.has_value(); }
   /// Advances the monotonic clock, so that pending timers fire early.
   void jump_clock(Duration distance);
 

@@ -1,0 +1,143 @@
+// `simulate`: runs the production node code on simulated machines, in virtual time.
+#include <algorithm>
+#include <optional>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "simulator/lower_bound.h"
+#include "simulator/simulation_run.h"
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kDefaultFaultCount = 8;
+/// Fewer nodes per thread leave too little work in a window of the parallel simulation.
+constexpr std::size_t kNodesPerThread = 128;
+constexpr std::size_t kMaxDefaultThreadCount = 8;
+
+struct SimulateOptions {
+  RunOptions run;
+  std::string network = "fast";
+  std::uint64_t seed = 0;
+  std::size_t thread_count = 0;
+  bool has_faults = false;
+  std::size_t fault_count = kDefaultFaultCount;
+  std::vector<std::string> fault_names;
+  bool checks_promises = false;
+  double speed_ratio = 1;
+  double link_delay_ms = 0;
+  std::optional<double> link_megabytes_per_second;
+  std::size_t added_node_count = 0;
+  std::uint64_t added_node_step = 1;
+  bool is_verbose = false;
+};
+
+class StepPrinter final : public ClusterObserver {
+ public:
+  void on_commit(Machine& /*machine*/, const CommitRecord& commit) override {
+    if (commit.previous_step != last_step_) return;
+    last_step_ = commit.step;
+    print_step_line(commit.step, format_hex(commit.digest));
+  }
+
+ private:
+  Step last_step_;
+};
+
+void bind_options(CLI::App& command, SimulateOptions& options) {
+  add_run_options(command, options.run);
+  command.get_option("--nodes")->required();
+  command.get_option("--archive")->description("Simulate an archive; nothing is written to this directory");
+  command.add_option("--network", options.network, "fast (one host) or slow (1-core virtual machines)");
+  command.add_option("--seed", options.seed, "The same seed replays a run exactly");
+  command.add_option("--threads", options.thread_count, "Simulator threads; does not affect the result")
+      ->check(require_integer(1, 256));
+  CLI::Option* faults = command.add_flag("--faults", options.has_faults, "Inject random faults; implies --check");
+  command.add_option("--fault-count", options.fault_count, "The most faults to inject")
+      ->check(require_integer(1))
+      ->needs(faults);
+  command.add_option("--fault-kinds", options.fault_names, "Comma-separated; by default all")
+      ->delimiter(',')
+      ->check(CLI::IsMember(list_fault_names()))
+      ->needs(faults);
+  command.add_flag("--check", options.checks_promises, "Check the run against the reference and the promises");
+  command.add_option("--speed-ratio", options.speed_ratio, "Speed of the fastest node over the slowest")
+      ->check(require_number(1, 100));
+  command.add_option("--link-delay-ms", options.link_delay_ms, "Added one-way delay")->check(require_number(0, 1000));
+  command.add_option("--link-mb-s", options.link_megabytes_per_second, "Replaces each node's link bandwidth, in MB/s")
+      ->check(require_number(1, 1e6));
+  CLI::Option* added =
+      command.add_option("--add-nodes", options.added_node_count, "Nodes that join the running cluster")
+          ->check(require_integer(1, 65536));
+  command.add_option("--add-at-step", options.added_node_step, "They join after this step")
+      ->check(require_integer(1))
+      ->needs(added);
+  command.add_flag("--verbose", options.is_verbose, "Print the nodes' logs, with virtual time");
+}
+
+std::size_t choose_thread_count(const SimulateOptions& options) {
+  if (options.has_faults || options.checks_promises || !options.run.archive_directory.empty()) return 1;
+  if (options.thread_count > 0) return options.thread_count;
+  const std::size_t limit = std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxDefaultThreadCount);
+  return std::clamp<std::size_t>(options.run.node_count / kNodesPerThread, 1, limit);
+}
+
+SimulationOptions build_simulation_options(const SimulateOptions& options, const Workload& workload) {
+  SimulationOptions simulation{.added_node_count = options.added_node_count,
+                               .added_node_step = {options.added_node_step}};
+  simulation.cluster = {
+      .simulator = {.seed = options.seed,
+                    .profile = get_hardware_profile(options.network),
+                    .log_level = options.is_verbose ? LogLevel::kDebug : LogLevel::kWarning,
+                    .thread_count = choose_thread_count(options)},
+      .node_count = options.run.node_count,
+      .machine = {.worker_count = options.run.worker_count, .has_archive = !options.run.archive_directory.empty()},
+      .speed_ratio = options.speed_ratio,
+      .link_delay = from_seconds(options.link_delay_ms / 1000),
+      .node = build_node_options(options.run, workload)};
+  if (options.link_megabytes_per_second) {
+    simulation.cluster.simulator.profile.link_bytes_per_second = *options.link_megabytes_per_second * 1e6;
+  }
+  if (options.has_faults) simulation.faults.fault_count = options.fault_count;
+  for (const std::string& name : options.fault_names) simulation.faults.kinds.push_back(parse_fault_name(name));
+  return simulation;
+}
+
+ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFactory& create_application) {
+  const Workload workload = load_workload(options.run.workload, options.run.node_count, create_application);
+  const SimulationOptions simulation = build_simulation_options(options, workload);
+  check_output_path(options.run.workload.report_path);
+
+  ExpectedRun expected;
+  StepPrinter printer;
+  SimulationRun run(*workload.application, simulation);
+  if (options.has_faults || options.checks_promises) {
+    expected = compute_expected_run(*workload.application, workload.final_step, options.run.workload.commit_interval);
+    run.add_checkers(expected);
+  }
+  run.get_cluster().add_observer(printer);
+  run.start();
+  run.run_until_finished();
+
+  const RunTotals totals = run.collect_totals();
+  const double bound = compute_lost_fraction_bound(totals, simulation.cluster.simulator.profile);
+  fmt::print(stderr, "simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
+             totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
+  if (options.run.workload.report_path.empty()) return ExitCode::kFinished;
+  Json report = build_report(totals);
+  report["is_simulated"] = true;
+  report["lost_fraction_lower_bound"] = bound;
+  report["simulated_events"] = run.get_cluster().get_simulator().get_event_count();
+  write_text_file(options.run.workload.report_path, report.dump(2) + "\n");
+  return ExitCode::kFinished;
+}
+
+}  // namespace
+
+void add_simulate_command(CommandLine& command_line) {
+  command_line.add_command("simulate", "Run the nodes in one process, in virtual time", bind_options, execute_simulate);
+}
+
+}  // namespace nudge

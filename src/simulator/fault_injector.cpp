@@ -1,0 +1,272 @@
+#include "simulator/fault_injector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array kFaultNames{
+    "kill",         "power-loss",        "cluster-power-loss", "node-shortage", "pause",
+    "partition",    "one-way-partition", "partial-partition",  "link-reset",    "bad-link",
+    "clock-jump",   "slow-disk",         "full-disk",          "empty-disk",    "stale-disk",
+    "corrupt-disk", "replaced-machine",  "added-node"};
+static_assert(kFaultNames.size() == static_cast<std::size_t>(FaultKind::kAddedNode) + 1);
+
+constexpr Duration kMaxFaultDuration = 15s;
+constexpr Duration kShortageDuration = 25s;
+/// A trigger that has not fired by then fires anyway.
+constexpr Duration kTriggerTimeout = 20s;
+
+}  // namespace
+
+std::vector<std::string> list_fault_names() { return {kFaultNames.begin(), kFaultNames.end()}; }
+
+FaultKind parse_fault_name(const std::string& name) {
+  const auto* entry = std::find(kFaultNames.begin(), kFaultNames.end(), name);
+  if (entry == kFaultNames.end())
+    throw_error("unknown fault '{}': the valid names are {}", name, fmt::join(kFaultNames, ", "));
+  return static_cast<FaultKind>(entry - kFaultNames.begin());
+}
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, std::uint64_t seed)
+    : cluster_(cluster),
+      simulator_(cluster.get_simulator()),
+      options_(std::move(options)),
+      random_(seed),
+      remaining_count_(options_.fault_count) {
+  for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
+    machines_.push_back(&simulator_.get_machine(index));
+  }
+  expendable_machines_ = choose_machines(2);
+}
+
+void FaultInjector::start() { choose_next_trigger(); }
+
+void FaultInjector::choose_next_trigger() {
+  if (remaining_count_ == 0) return;
+  const bool is_first = remaining_count_ == options_.fault_count;
+  const double choice = random_.draw_fraction();
+  if (choice < (is_first ? 0.05 : 0.3)) return trigger_after(draw_log_uniform(10us, 3s));
+  if (choice < (is_first ? 0.1 : 0.5)) {
+    triggers_on_view_ = true;
+  } else {
+    const Step step = cluster_.get_acknowledged_step();
+    const std::uint64_t step_count = cluster_.get_options().node.control.settings.final_step.value - step.value;
+    trigger_step_ = step + random_.draw_index(1 + step_count / (remaining_count_ + 1));
+  }
+  simulator_.schedule(kTriggerTimeout, [this, count = trigger_count_] {
+    if (count == trigger_count_) trigger_after({});
+  });
+}
+
+void FaultInjector::trigger_after(Duration max_delay) {
+  ++trigger_count_;
+  trigger_step_.reset();
+  triggers_on_view_ = false;
+  simulator_.schedule(random_.draw_duration(max_delay), [this] { inject_next_fault(); });
+}
+
+void FaultInjector::on_view(Machine& machine, const ViewPointer& view) {
+  if (view->get_epoch() <= newest_epoch_) return;
+  newest_epoch_ = view->get_epoch();
+  last_commit_time_ = machine.get_time();
+  if (triggers_on_view_) trigger_after(draw_log_uniform(10us, 30ms));
+}
+
+void FaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
+  const Duration commit_gap = machine.get_time() - std::exchange(last_commit_time_, machine.get_time());
+  if (commit.step == cluster_.get_options().node.control.settings.final_step) remaining_count_ = 0;
+  if (trigger_step_ && commit.step >= *trigger_step_) trigger_after(random_.draw_boolean(0.2) ? 100us : commit_gap);
+  for (Machine* expendable : expendable_machines_) {
+    if (random_.draw_boolean(0.2)) stale_volumes_[expendable->get_index()] = expendable->get_volume();
+  }
+}
+
+void FaultInjector::inject_next_fault() {
+  if (remaining_count_ == 0) return;
+  const FaultKind kind = options_.kinds.empty() ? static_cast<FaultKind>(random_.draw_index(kFaultNames.size()))
+                                                : random_.draw_element(options_.kinds);
+  const Duration duration =
+      kind == FaultKind::kNodeShortage ? kShortageDuration : draw_log_uniform(1ms, kMaxFaultDuration);
+  const char* name = kFaultNames.at(static_cast<std::size_t>(kind));
+  log_fault(fmt::format("{} for {:.3f} s", name, to_seconds(duration)));
+  ++active_count_;
+  simulator_.schedule(duration, [this, name, undo = inject_fault(kind)] {
+    log_fault(fmt::format("{} ends", name));
+    if (undo) undo();
+    --active_count_;
+  });
+  --remaining_count_;
+  choose_next_trigger();
+}
+
+FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
+  const auto choose_side = [this] { return choose_machines(random_.draw_integer(1, (machines_.size() + 1) / 2)); };
+  switch (kind) {
+    case FaultKind::kKill:
+    case FaultKind::kPowerLoss:
+      return stop_machines(choose_machines(random_.draw_integer(1, 2)), kind == FaultKind::kPowerLoss);
+    case FaultKind::kClusterPowerLoss:
+      return stop_machines(machines_, true);
+    case FaultKind::kNodeShortage:
+      return stop_machines(choose_machines(machines_.size() - random_.draw_integer(1, 2)), random_.draw_boolean(0.5));
+    case FaultKind::kPause: {
+      Machine* machine = choose_machines(1).front();
+      machine->pause();
+      return [machine] { machine->resume(); };
+    }
+    case FaultKind::kPartition:
+      return block_directions(choose_side(), true, true);
+    case FaultKind::kOneWayPartition: {
+      const bool blocks_inbound = random_.draw_boolean(0.5);
+      return block_directions(choose_side(), blocks_inbound, !blocks_inbound);
+    }
+    case FaultKind::kPartialPartition: {
+      const std::vector<Machine*> pair = choose_machines(2);
+      simulator_.get_fabric().block_direction(pair[0]->get_index(), pair[1]->get_index());
+      simulator_.get_fabric().block_direction(pair[1]->get_index(), pair[0]->get_index());
+      return [this] { simulator_.get_fabric().heal(); };
+    }
+    case FaultKind::kLinkReset: {
+      const std::vector<Machine*> machines = choose_machines(random_.draw_integer(2, 3));
+      for (std::size_t index = 1; index < machines.size(); ++index) machines[0]->reset_links(*machines[index]);
+      return {};
+    }
+    case FaultKind::kBadLink: {
+      const std::vector<Machine*> machines = choose_side();
+      const LinkConditions conditions{draw_log_uniform(10us, 300ms), draw_log_uniform(10us, 100ms),
+                                      0.3 * std::pow(random_.draw_fraction(), 3), 0.3 * random_.draw_fraction()};
+      for (Machine* machine : machines) machine->get_link_conditions() = conditions;
+      return [this, machines] {
+        for (Machine* machine : machines) machine->get_link_conditions() = {cluster_.get_options().link_delay};
+      };
+    }
+    case FaultKind::kClockJump:
+      choose_machines(1).front()->jump_clock(draw_log_uniform(10ms, 10h));
+      return {};
+    case FaultKind::kSlowDisk:
+    case FaultKind::kFullDisk:
+      return degrade_disk(kind);
+    case FaultKind::kAddedNode:
+      machines_.push_back(&cluster_.add_node());
+      return {};
+    default:
+      return damage_disk(kind);
+  }
+}
+
+FaultInjector::Undo FaultInjector::stop_machines(const std::vector<Machine*>& machines, bool cuts_power) {
+  for (Machine* machine : machines) cuts_power ? machine->cut_power() : machine->kill();
+  return [this, machines] {
+    const Duration max_delay = draw_log_uniform(100us, 2s);
+    for (Machine* machine : machines) {
+      ++active_count_;
+      simulator_.schedule(random_.draw_duration(max_delay), [this, machine] {
+        if (!machine->is_running() && std::count(machines_.begin(), machines_.end(), machine) > 0)
+          cluster_.start_node(*machine);
+        --active_count_;
+      });
+    }
+  };
+}
+
+FaultInjector::Undo FaultInjector::block_directions(const std::vector<Machine*>& side, bool blocks_inbound,
+                                                    bool blocks_outbound) {
+  for (const Machine* other : machines_) {
+    if (std::count(side.begin(), side.end(), other) > 0) continue;
+    for (const Machine* machine : side) {
+      if (blocks_inbound) simulator_.get_fabric().block_direction(other->get_index(), machine->get_index());
+      if (blocks_outbound) simulator_.get_fabric().block_direction(machine->get_index(), other->get_index());
+    }
+  }
+  return [this] { simulator_.get_fabric().heal(); };
+}
+
+FaultInjector::Undo FaultInjector::degrade_disk(FaultKind kind) {
+  const std::vector<Machine*> machines =
+      choose_machines(random_.draw_boolean(0.2) ? machines_.size() : random_.draw_integer(1, 2));
+  for (Machine* machine : machines) {
+    Volume& volume = machine->get_volume();
+    if (kind == FaultKind::kSlowDisk) {
+      volume.slowdown = std::pow(1000, random_.draw_fraction());
+    } else if (random_.draw_boolean(0.2)) {
+      volume.is_failing = true;
+    } else {
+      volume.capacity_bytes = volume.get_used_bytes() + random_.draw_index(20'000);
+    }
+  }
+  return [machines] {
+    for (Machine* machine : machines) machine->get_volume() = {.files = std::move(machine->get_volume().files)};
+  };
+}
+
+FaultInjector::Undo FaultInjector::damage_disk(FaultKind kind) {
+  std::vector<Machine*> machines = expendable_machines_;
+  if (machines.size() == 2 && random_.draw_boolean(0.6)) machines.erase(machines.begin() + random_.draw_index(2));
+  const bool keeps_running = kind == FaultKind::kCorruptDisk && random_.draw_boolean(0.5);
+  Undo undo = keeps_running ? Undo() : stop_machines(machines, random_.draw_boolean(0.5));
+  for (Machine* machine : machines) {
+    log_fault("the disk of " + machine->get_name());
+    if (data_loss_handler_) data_loss_handler_(*machine);
+    Volume& volume = machine->get_volume();
+    if (kind == FaultKind::kCorruptDisk) {
+      corrupt_files(volume);
+    } else {
+      volume.files = kind == FaultKind::kStaleDisk ? stale_volumes_[machine->get_index()].files : Volume().files;
+    }
+  }
+  if (kind != FaultKind::kReplacedMachine) return undo;
+  for (Machine* machine : machines) {
+    std::erase(machines_, machine);
+    std::erase(expendable_machines_, machine);
+    machines_.push_back(&cluster_.add_node());
+  }
+  return {};
+}
+
+void FaultInjector::corrupt_files(Volume& volume) {
+  for (auto& [name, file] : volume.files) {
+    if (file.get_size_bytes() == 0 || random_.draw_boolean(0.5)) continue;
+    for (std::uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+      const std::uint64_t offset = random_.draw_index(file.get_size_bytes());
+      log_fault(fmt::format("byte {} of {} in {}", offset, file.get_size_bytes(), name));
+      file.corrupt_byte(offset);
+    }
+  }
+}
+
+std::vector<Machine*> FaultInjector::choose_machines(std::size_t count) {
+  std::vector<Machine*> candidates = machines_;
+  std::vector<Machine*> chosen;
+  std::string names;
+  while (chosen.size() < count && !candidates.empty()) {
+    // The first machines are favored, as they are likely to be the coordinator, the tree root and the voters.
+    const std::size_t limit =
+        random_.draw_boolean(0.3) ? std::min<std::size_t>(2, candidates.size()) : candidates.size();
+    const auto candidate = candidates.begin() + random_.draw_index(limit);
+    chosen.push_back(*candidate);
+    candidates.erase(candidate);
+    names += " " + chosen.back()->get_name();
+  }
+  if (active_count_ > 0) log_fault("machines" + names);
+  return chosen;
+}
+
+Duration FaultInjector::draw_log_uniform(Duration minimum, Duration maximum) {
+  return scale_duration(minimum, std::pow(to_seconds(maximum) / to_seconds(minimum), random_.draw_fraction()));
+}
+
+void FaultInjector::log_fault(const std::string& message) {
+  simulator_.log(LogLevel::kWarning, simulator_.get_time(), "fault", message);
+}
+
+}  // namespace nudge

@@ -1,0 +1,96 @@
+// Random faults for a simulated cluster.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulator/simulated_cluster.h"
+
+namespace nudge {
+
+enum class FaultKind : std::uint8_t {
+  kKill,
+  kPowerLoss,
+  kClusterPowerLoss,
+  kNodeShortage,  ///< All but one or two nodes are down for long enough that the run must pause.
+  kPause,
+  kPartition,
+  kOneWayPartition,
+  kPartialPartition,  ///< Two nodes cannot reach each other, and both reach the rest.
+  kLinkReset,
+  kBadLink,  ///< Loss, duplication and delay.
+  kClockJump,
+  kSlowDisk,
+  kFullDisk,
+  kEmptyDisk,
+  kStaleDisk,
+  kCorruptDisk,
+  kReplacedMachine,  ///< A machine and its disk are gone for good, and a new one joins.
+  kAddedNode,
+};
+
+[[nodiscard]] std::vector<std::string> list_fault_names();
+/// Throws Error, with the valid names, if `name` is unknown.
+[[nodiscard]] FaultKind parse_fault_name(const std::string& name);
+
+struct FaultOptions {
+  std::size_t fault_count = 0;
+  std::vector<FaultKind> kinds;  ///< Empty means all.
+};
+
+/// Injects faults at start-up, after commits, during recoveries and on top of other faults, and ends each after a
+/// random time. It stays within the promises: only two disks, fixed by the seed, ever lose synced data.
+class FaultInjector final : public ClusterObserver {
+ public:
+  FaultInjector(SimulatedCluster& cluster, FaultOptions options, std::uint64_t seed);
+
+  /// `handler` is called before a machine's disk loses synced data.
+  void set_data_loss_handler(std::function<void(Machine&)> handler) { data_loss_handler_ = std::move(handler); }
+  void start();
+  /// The machines whose disks may lose synced data.
+  [[nodiscard]] const std::vector<Machine*>& get_expendable_machines() const { return expendable_machines_; }
+  /// True once all faults have ended. None is injected after the last step is acknowledged.
+  [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
+
+  void on_view(Machine& machine, const ViewPointer& view) override;
+  void on_acknowledgement(Machine& machine, const CommitRecord& commit) override;
+
+ private:
+  using Undo = std::function<void()>;
+
+  void choose_next_trigger();
+  void trigger_after(Duration max_delay);
+  void inject_next_fault();
+  /// Returns what ends the fault.
+  Undo inject_fault(FaultKind kind);
+  Undo stop_machines(const std::vector<Machine*>& machines, bool cuts_power);
+  Undo block_directions(const std::vector<Machine*>& side, bool blocks_inbound, bool blocks_outbound);
+  Undo damage_disk(FaultKind kind);
+  Undo degrade_disk(FaultKind kind);
+  void corrupt_files(Volume& volume);
+
+  [[nodiscard]] std::vector<Machine*> choose_machines(std::size_t count);
+  [[nodiscard]] Duration draw_log_uniform(Duration minimum, Duration maximum);
+  void log_fault(const std::string& message);
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  FaultOptions options_;
+  SeededRandom random_;
+  std::function<void(Machine&)> data_loss_handler_;
+  std::size_t remaining_count_;
+  std::size_t active_count_ = 0;
+  std::vector<Machine*> machines_;  ///< Without those that are gone for good.
+  std::vector<Machine*> expendable_machines_;
+  std::map<MachineIndex, Volume> stale_volumes_;
+  std::optional<Step> trigger_step_;
+  bool triggers_on_view_ = false;
+  std::uint64_t trigger_count_ = 0;
+  Epoch newest_epoch_;
+  Duration last_commit_time_{};
+};
+
+}  // namespace nudge

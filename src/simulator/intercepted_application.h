@@ -1,0 +1,40 @@
+// An application decorator that intercepts task executions.
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "nudge/core.h"
+
+namespace nudge {
+
+class InterceptedApplication final : public Application {
+ public:
+  /// Replaces run_task. It is passed the decorated application.
+  using TaskInterceptor = std::function<void(const Application&, TaskContext&)>;
+
+  InterceptedApplication(const Application& inner, TaskInterceptor interceptor)
+      : inner_(inner), interceptor_(std::move(interceptor)) {}
+
+  [[nodiscard]] std::map<std::string, std::string> get_configuration() const override {
+    return inner_.get_configuration();
+  }
+  [[nodiscard]] std::uint64_t get_step_count() const override { return inner_.get_step_count(); }
+  [[nodiscard]] std::string get_kernel_name(std::uint32_t kernel) const override {
+    return inner_.get_kernel_name(kernel);
+  }
+  [[nodiscard]] std::uint64_t get_initial_patch_count() const override { return inner_.get_initial_patch_count(); }
+  [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override {
+    return inner_.get_initial_patch_id(index);
+  }
+  void initialize_patch(PatchEditor& patch) const override { inner_.initialize_patch(patch); }
+  void build_stage(const StageInfo& stage, StageBuilder& builder) const override { inner_.build_stage(stage, builder); }
+  void run_task(TaskContext& task) const override { interceptor_(inner_, task); }
+  void finish_stage(StageOutcome& outcome) const override { inner_.finish_stage(outcome); }
+
+ private:
+  const Application& inner_;
+  TaskInterceptor interceptor_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,20 @@
+// The least lost time that the simulator's cost model allows for a run.
+#pragma once
+
+#include <algorithm>
+
+#include "simulator/hardware_profile.h"
+#include "telemetry/run_totals.h"
+
+namespace nudge {
+
+/// The lost fraction of a run with perfect balance, no waits and no messages but replication: each task pays its job
+/// overhead, and each new byte is sent twice, received twice and written three times.
+[[nodiscard]] inline double compute_lost_fraction_bound(const RunTotals& totals, const HardwareProfile& profile) {
+  const auto new_bytes = static_cast<double>(std::min(totals.committed_bytes, totals.usage.counters.stored_bytes / 3));
+  const double overhead_s = static_cast<double>(totals.work.task_count) * to_seconds(profile.job_cpu_time) +
+                            new_bytes * (4 * profile.link_cpu_seconds_per_byte + 3 * profile.disk_cpu_seconds_per_byte);
+  return overhead_s > 0 ? overhead_s / (overhead_s + to_seconds(totals.work.task_cpu_time)) : 0;
+}
+
+}  // namespace nudge

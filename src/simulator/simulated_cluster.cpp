@@ -1,0 +1,160 @@
+#include "simulator/simulated_cluster.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kJoinAddressCount = 5;
+
+}  // namespace
+
+class SimulatedCluster::NodeProgram final : private NodeObserver {
+ public:
+  NodeProgram(SimulatedCluster& cluster, Machine& machine, const Platform& platform)
+      : cluster_(cluster),
+        machine_(machine),
+        environment_(create_environment(platform)),
+        platform_{*environment_.clock, *environment_.network, *environment_.disk,
+                  platform.executor,   platform.process,      platform.archive},
+        node_(platform_, *environment_.application, create_options()),
+        telemetry_(platform_, node_) {
+    node_.add_observer(*this);
+    node_.start();
+  }
+
+  [[nodiscard]] Node& get_node() { return node_; }
+  [[nodiscard]] Telemetry& get_telemetry() { return telemetry_; }
+
+ private:
+  NodeEnvironment create_environment(const Platform& platform) {
+    NodeEnvironment environment{&platform.clock, &platform.network, &platform.disk, &cluster_.application_};
+    notify_observers([&](ClusterObserver& observer) { observer.on_node_start(machine_, environment); });
+    return environment;
+  }
+
+  [[nodiscard]] NodeOptions create_options() const {
+    const ClusterOptions& cluster_options = cluster_.options_;
+    NodeOptions options = cluster_options.node;
+    options.control.name = machine_.get_name();
+    options.control.address = machine_.get_address();
+    options.control.failure_domain =
+        fmt::format("rack{}", machine_.get_index() / cluster_options.nodes_per_failure_domain);
+    options.control.expected_node_count = cluster_options.node_count;
+    for (MachineIndex index = 0; index < std::min(cluster_options.node_count, kJoinAddressCount); ++index) {
+      options.control.join_addresses.push_back(cluster_.simulator_.get_machine(index).get_address());
+    }
+    return options;
+  }
+
+  void on_view(const ViewPointer& view) override {
+    notify_observers([&](ClusterObserver& observer) { observer.on_view(machine_, view); });
+  }
+
+  void on_commit(const CommitRecord& commit) override {
+    const std::scoped_lock lock(cluster_.observer_mutex_);
+    if (commit.step > cluster_.acknowledged_step_) {
+      cluster_.acknowledged_step_ = commit.step;
+      for (ClusterObserver* observer : cluster_.observers_) observer->on_acknowledgement(machine_, commit);
+    }
+    for (ClusterObserver* observer : cluster_.observers_) observer->on_commit(machine_, commit);
+  }
+
+  void notify_observers(const std::function<void(ClusterObserver&)>& notify) {
+    const std::scoped_lock lock(cluster_.observer_mutex_);
+    for (ClusterObserver* observer : cluster_.observers_) notify(*observer);
+  }
+
+  SimulatedCluster& cluster_;
+  Machine& machine_;
+  NodeEnvironment environment_;
+  Platform platform_;
+  Node node_;
+  Telemetry telemetry_;
+};
+
+SimulatedCluster::SimulatedCluster(const Application& application, ClusterOptions options)
+    : application_(application), options_(std::move(options)), simulator_(options_.simulator) {
+  for (std::size_t index = 0; index < options_.node_count; ++index) add_machine();
+}
+
+void SimulatedCluster::start_nodes(Duration max_delay) {
+  for (MachineIndex index = 0; index < options_.node_count; ++index) {
+    Machine& machine = simulator_.get_machine(index);
+    simulator_.schedule(simulator_.get_random().draw_duration(max_delay), [this, &machine] {
+      if (!machine.is_running()) start_node(machine);
+    });
+  }
+}
+
+Machine& SimulatedCluster::add_node() {
+  Machine& machine = add_machine();
+  start_node(machine);
+  return machine;
+}
+
+Machine& SimulatedCluster::add_machine() {
+  MachineOptions options = options_.machine;
+  const double ratio = options_.speed_ratio;
+  options.speed *= 2 * (1 + (ratio - 1) * simulator_.get_random().draw_fraction()) / (1 + ratio);
+  Machine& machine = simulator_.add_machine(options);
+  machine.get_link_conditions().delay = options_.link_delay;
+  return machine;
+}
+
+void SimulatedCluster::start_node(Machine& machine) {
+  machine.start(
+      [this, &machine](const Platform& platform) { return std::make_shared<NodeProgram>(*this, machine, platform); });
+}
+
+Node* SimulatedCluster::find_node(const Machine& machine) {
+  auto* program = machine.get_program<NodeProgram>();
+  return program == nullptr ? nullptr : &program->get_node();
+}
+
+Telemetry* SimulatedCluster::find_telemetry(const Machine& machine) {
+  auto* program = machine.get_program<NodeProgram>();
+  return program == nullptr ? nullptr : &program->get_telemetry();
+}
+
+std::vector<Machine*> SimulatedCluster::list_running_machines() {
+  std::vector<Machine*> machines;
+  for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
+    if (simulator_.get_machine(index).is_running()) machines.push_back(&simulator_.get_machine(index));
+  }
+  return machines;
+}
+
+std::string SimulatedCluster::find_failure_reason() {
+  for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
+    const Machine& machine = simulator_.get_machine(index);
+    if (Node* node = find_node(machine)) {
+      const RunStatus status = node->get_control().get_status();
+      if (status.state == RunState::kFailed)
+        return fmt::format("{} reports a failure: {}", machine.get_name(), status.reason);
+    } else if (const auto& status = machine.get_exit_status(); status && status->code == ExitCode::kFailed) {
+      return fmt::format("{} exited: {}", machine.get_name(), status->reason);
+    }
+  }
+  return {};
+}
+
+std::string SimulatedCluster::describe_nodes(std::size_t max_node_count) {
+  std::string description;
+  for (MachineIndex index = 0; index < std::min(simulator_.get_machine_count(), max_node_count); ++index) {
+    const Machine& machine = simulator_.get_machine(index);
+    Node* node = find_node(machine);
+    if (node == nullptr) {
+      description += fmt::format("\n{}: down", machine.get_name());
+      continue;
+    }
+    const RunStatus status = node->get_control().get_status();
+    description += fmt::format("\n{}: state {} at step {}, coordinator '{}', reason '{}'. {}", machine.get_name(),
+                               static_cast<int>(status.state), status.committed_step, status.coordinator, status.reason,
+                               node->describe_waiting_tasks());
+  }
+  return description;
+}
+
+}  // namespace nudge

@@ -1,0 +1,85 @@
+// Production nodes on simulated machines.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "node/node.h"
+#include "simulator/simulator.h"
+#include "telemetry/telemetry.h"
+
+namespace nudge {
+
+struct ClusterOptions {
+  SimulatorOptions simulator;
+  std::size_t node_count = 3;
+  MachineOptions machine;
+  double speed_ratio = 1;  ///< Of the fastest machine to the slowest. Speeds are uniform in between, with mean 1.
+  Duration link_delay{};   ///< Added one way.
+  std::size_t nodes_per_failure_domain = 1;
+  NodeOptions node;  ///< The cluster fills in the name, addresses, failure domain and expected node count.
+};
+
+/// What a starting node is built on. An observer may replace any part by a decorator.
+struct NodeEnvironment {
+  Clock* clock;
+  Network* network;
+  Disk* disk;
+  const Application* application;
+  std::vector<std::shared_ptr<void>> decorators;  ///< Kept as long as the node.
+};
+
+/// Calls are serialized, also with several simulator threads.
+class ClusterObserver {
+ public:
+  virtual ~ClusterObserver() = default;
+
+  virtual void on_node_start(Machine& /*machine*/, NodeEnvironment& /*environment*/) {}
+  virtual void on_view(Machine& /*machine*/, const ViewPointer& /*view*/) {}
+  /// On every node that learns of the commit.
+  virtual void on_commit(Machine& /*machine*/, const CommitRecord& /*commit*/) {}
+  /// Once per step, when the first node learns of it, before on_commit.
+  virtual void on_acknowledgement(Machine& /*machine*/, const CommitRecord& /*commit*/) {}
+};
+
+class SimulatedCluster {
+ public:
+  SimulatedCluster(const Application& application, ClusterOptions options);
+
+  /// Before start_nodes. Observers are called in the order added.
+  void add_observer(ClusterObserver& observer) { observers_.push_back(&observer); }
+  /// Starts the initial nodes, each after a random delay of up to `max_delay`.
+  void start_nodes(Duration max_delay = {});
+  /// Nothing may be running on `machine`.
+  void start_node(Machine& machine);
+  /// Starts a node that joins the running cluster.
+  Machine& add_node();
+
+  [[nodiscard]] Simulator& get_simulator() { return simulator_; }
+  /// Changes apply to the nodes that start later.
+  [[nodiscard]] ClusterOptions& get_options() { return options_; }
+  /// Null unless a node runs on `machine`.
+  [[nodiscard]] static Node* find_node(const Machine& machine);
+  [[nodiscard]] static Telemetry* find_telemetry(const Machine& machine);
+  [[nodiscard]] std::vector<Machine*> list_running_machines();
+  [[nodiscard]] Step get_acknowledged_step() const { return acknowledged_step_; }
+  /// Empty unless a node has reported the run as failed, or has exited with a failure.
+  [[nodiscard]] std::string find_failure_reason();
+  /// One line per machine, with its status and the tasks that wait.
+  [[nodiscard]] std::string describe_nodes(std::size_t max_node_count);
+
+ private:
+  class NodeProgram;
+
+  Machine& add_machine();
+
+  const Application& application_;
+  ClusterOptions options_;
+  std::mutex observer_mutex_;
+  std::vector<ClusterObserver*> observers_;
+  Step acknowledged_step_;
+  Simulator simulator_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,106 @@
+#include "simulator/simulation_run.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "simulator/checkers/bit_identity_checker.h"
+#include "simulator/checkers/commit_order_checker.h"
+#include "simulator/checkers/exactly_once_checker.h"
+#include "simulator/checkers/pause_checker.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCheckInterval = 100ms;
+/// Without a fault, this long may pass without a task or a commit, and kCommitTimeout without a commit.
+constexpr Duration kTaskTimeout = 120s;
+constexpr Duration kCommitTimeout = 1h;
+constexpr Duration kTelemetryTimeout = 10s;
+constexpr std::size_t kDescribedNodeCount = 12;
+
+}  // namespace
+
+SimulationRun::SimulationRun(const Application& application, const SimulationOptions& options)
+    : options_(options),
+      cluster_(application, options.cluster),
+      injector_(cluster_, options.faults, mix_bits(options.cluster.simulator.seed + 1)) {
+  if (options.faults.fault_count == 0) return;
+  NUDGE_CHECK(options.cluster.simulator.thread_count == 1);
+  cluster_.add_observer(injector_);
+}
+
+void SimulationRun::add_checkers(const ExpectedRun& expected) {
+  NUDGE_CHECK(options_.cluster.simulator.thread_count == 1);
+  checkers_.push_back(std::make_unique<BitIdentityChecker>(expected));
+  checkers_.push_back(std::make_unique<ExactlyOnceChecker>(expected, options_.cluster.node.audit_fraction > 0));
+  checkers_.push_back(std::make_unique<CommitOrderChecker>(cluster_));
+  checkers_.push_back(std::make_unique<PauseChecker>(cluster_));
+  for (const auto& checker : checkers_) cluster_.add_observer(*checker);
+}
+
+void SimulationRun::start() {
+  cluster_.start_nodes(options_.max_start_delay);
+  injector_.start();
+}
+
+void SimulationRun::run_until_finished() {
+  Simulator& simulator = cluster_.get_simulator();
+  const Step final_step = cluster_.get_options().node.control.settings.final_step;
+  Step step;
+  std::uint64_t task_count = 0;
+  Duration commit_time = simulator.get_time();
+  Duration task_time = commit_time;
+  while (step < final_step || !injector_.is_healed()) {
+    simulator.run_for(kCheckInterval);
+    for (const auto& checker : checkers_) checker->check_state();
+    throw_on_violation();
+    const Duration now = simulator.get_time();
+    const Step previous_step = std::exchange(step, cluster_.get_acknowledged_step());
+    const std::uint64_t previous_task_count = std::exchange(task_count, count_executed_tasks());
+    if (step != previous_step || !injector_.is_healed()) commit_time = task_time = now;
+    if (task_count != previous_task_count) task_time = now;
+    if (now - task_time > kTaskTimeout || now - commit_time > kCommitTimeout) {
+      throw_error("progress: nothing was committed after step {} for {:.0f} s of virtual time without a fault{}", step,
+                  to_seconds(now - commit_time), cluster_.describe_nodes(kDescribedNodeCount));
+    }
+    for (; step >= options_.added_node_step && options_.added_node_count > 0; --options_.added_node_count)
+      cluster_.add_node();
+  }
+  for (const auto& checker : checkers_) checker->check_final_state();
+  throw_on_violation();
+}
+
+RunTotals SimulationRun::collect_totals() {
+  Simulator& simulator = cluster_.get_simulator();
+  const Duration deadline = simulator.get_time() + kTelemetryTimeout;
+  const auto is_final = [](const Machine* machine) { return SimulatedCluster::find_telemetry(*machine)->is_final(); };
+  while (simulator.get_time() < deadline && !std::ranges::all_of(cluster_.list_running_machines(), is_final)) {
+    simulator.run_for(kCheckInterval);
+  }
+  RunTotals best_totals;
+  for (const Machine* machine : cluster_.list_running_machines()) {
+    RunTotals totals = SimulatedCluster::find_telemetry(*machine)->get_totals();
+    if (totals.step_count > best_totals.step_count) best_totals = std::move(totals);
+  }
+  return best_totals;
+}
+
+void SimulationRun::throw_on_violation() {
+  for (const auto& checker : checkers_) {
+    if (!checker->get_violation().empty()) throw Error(checker->get_violation());
+  }
+  if (const std::string reason = cluster_.find_failure_reason(); !reason.empty()) throw Error(reason);
+}
+
+std::uint64_t SimulationRun::count_executed_tasks() {
+  std::uint64_t task_count = 0;
+  for (const Machine* machine : cluster_.list_running_machines()) {
+    task_count += SimulatedCluster::find_node(*machine)->get_counters().tasks_executed;
+  }
+  return task_count;
+}
+
+}  // namespace nudge

@@ -1,0 +1,48 @@
+// One run of an application on a simulated cluster, with optional faults and checkers.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulator/checkers/checker.h"
+#include "simulator/checkers/expected_run.h"
+#include "simulator/fault_injector.h"
+#include "simulator/simulated_cluster.h"
+
+namespace nudge {
+
+struct SimulationOptions {
+  ClusterOptions cluster;
+  FaultOptions faults;
+  Duration max_start_delay{};  ///< Of the initial nodes.
+  std::size_t added_node_count = 0;
+  Step added_node_step;  ///< The added nodes start when this step is acknowledged.
+};
+
+class SimulationRun {
+ public:
+  SimulationRun(const Application& application, const SimulationOptions& options);
+
+  /// Checks every promise against `expected`, which must outlive this. Before start, and needs one simulator thread.
+  void add_checkers(const ExpectedRun& expected);
+  void start();
+  /// Runs until the final step is acknowledged and all faults have ended. Throws Error if a checker reports a
+  /// violation, the run fails, or it makes no progress although no fault is active.
+  void run_until_finished();
+  /// Waits for the nodes' last telemetry, and returns the most complete totals that any node has.
+  [[nodiscard]] RunTotals collect_totals();
+
+  [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
+  [[nodiscard]] FaultInjector& get_fault_injector() { return injector_; }
+
+ private:
+  void throw_on_violation();
+  [[nodiscard]] std::uint64_t count_executed_tasks();
+
+  SimulationOptions options_;
+  std::vector<std::unique_ptr<Checker>> checkers_;
+  SimulatedCluster cluster_;
+  FaultInjector injector_;
+};
+
+}  // namespace nudge
