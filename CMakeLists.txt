@@ -22,6 +22,8 @@ target_compile_features(nudge PUBLIC cxx_std_20)
 target_compile_options(nudge PUBLIC -ffp-contract=off)
 target_link_libraries(nudge PRIVATE ${NUDGE_DEPENDENCIES})
 
+add_subdirectory(apps/stencil)
+
 if(NUDGE_BUILD_TESTS)
   enable_testing()
   include(cmake/unit_tests.cmake)

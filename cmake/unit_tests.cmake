@@ -4,7 +4,7 @@ find_package(GTest REQUIRED)
 file(GLOB testing_sources CONFIGURE_DEPENDS src/*/testing/*.cpp)
 add_library(nudge_testing STATIC ${testing_sources})
 target_include_directories(nudge_testing PUBLIC src)
-target_link_libraries(nudge_testing PUBLIC nudge ${NUDGE_DEPENDENCIES} GTest::gmock GTest::gtest_main)
+target_link_libraries(nudge_testing PUBLIC nudge nudge_stencil ${NUDGE_DEPENDENCIES} GTest::gmock GTest::gtest_main)
 
 file(GLOB components CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src src/*)
 foreach(component ${components})
