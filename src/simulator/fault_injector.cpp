@@ -51,6 +51,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, st
 
 void FaultInjector::start() { choose_next_trigger(); }
 
+void FaultInjector::restart_cluster() {
+  const Undo start_nodes = stop_machines(machines_, true);
+  if (random_.draw_boolean(0.5)) damage_disk(random_.draw_boolean(0.5) ? FaultKind::kEmptyDisk : FaultKind::kStaleDisk);
+  start_nodes();
+}
+
 void FaultInjector::choose_next_trigger() {
   if (remaining_count_ == 0) return;
   const bool is_first = remaining_count_ == options_.fault_count;

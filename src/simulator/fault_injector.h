@@ -50,8 +50,8 @@ class FaultInjector final : public ClusterObserver {
   /// `handler` is called before a machine's disk loses synced data.
   void set_data_loss_handler(std::function<void(Machine&)> handler) { data_loss_handler_ = std::move(handler); }
   void start();
-  /// The machines whose disks may lose synced data.
-  [[nodiscard]] const std::vector<Machine*>& get_expendable_machines() const { return expendable_machines_; }
+  /// Cuts the power of all machines, maybe empties or rolls back the two expendable disks, and starts the nodes again.
+  void restart_cluster();
   /// True once all faults have ended. None is injected after the last step is acknowledged.
   [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
-
 namespace nudge {
 namespace {
 
@@ -21,18 +19,6 @@ Buffer damage_range(const Buffer& data, SeededRandom& random) {
 }
 
 }  // namespace
-
-std::vector<FileInfo> SimulatedDisk::list_files() {
-  std::vector<FileInfo> files;
-  for (const auto& [name, file] : volume_.files) files.push_back({name, file.get_size_bytes()});
-  return files;
-}
-
-Buffer SimulatedDisk::read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) {
-  const auto file = volume_.files.find(name);
-  if (file == volume_.files.end()) throw_error("cannot read {}: no such file", name);
-  return file->second.read(offset, size);
-}
 
 void SimulatedDisk::read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) {
   enqueue_operation({Kind::kRead, name, offset, size, {}, {}, std::move(callback)});

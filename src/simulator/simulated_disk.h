@@ -6,23 +6,20 @@
 #include "platform/disk.h"
 #include "simulator/random.h"
 #include "simulator/simulated_cpu.h"
-#include "simulator/volume.h"
+#include "simulator/volume_reader.h"
 
 namespace nudge {
 
 /// Runs all queued operations as one batch with one sync. They reach the volume when the batch ends.
-class SimulatedDisk final : public Disk {
+class SimulatedDisk final : public VolumeReader {
  public:
   SimulatedDisk(Timeline& timeline, const HardwareProfile& profile, SimulatedCpu& cpu, Volume& volume)
-      : timeline_(timeline), profile_(profile), cpu_(cpu), volume_(volume) {}
+      : VolumeReader(volume), timeline_(timeline), profile_(profile), cpu_(cpu), volume_(volume) {}
 
-  [[nodiscard]] std::vector<FileInfo> list_files() override;
-  [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
   void remove(const std::string& name, WriteCallback callback) override;
-  [[nodiscard]] std::uint64_t get_free_bytes() const override { return volume_.get_free_bytes(); }
 
   /// Applies a random prefix of the running batch, whose last write may be short, and drops the other operations.
   /// With `is_power_loss` any write of the prefix may be missing, torn or partly garbage.

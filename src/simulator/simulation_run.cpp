@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "simulator/checkers/bit_identity_checker.h"
 #include "simulator/checkers/commit_order_checker.h"
+#include "simulator/checkers/durability_checker.h"
 #include "simulator/checkers/exactly_once_checker.h"
 #include "simulator/checkers/pause_checker.h"
 
@@ -35,6 +36,9 @@ SimulationRun::SimulationRun(const Application& application, const SimulationOpt
 void SimulationRun::add_checkers(const ExpectedRun& expected) {
   NUDGE_CHECK(options_.cluster.simulator.thread_count == 1);
   checkers_.push_back(std::make_unique<BitIdentityChecker>(expected));
+  auto durability = std::make_unique<DurabilityChecker>(cluster_, expected);
+  injector_.set_data_loss_handler([&checker = *durability](Machine& machine) { checker.record_data_loss(machine); });
+  checkers_.push_back(std::move(durability));
   checkers_.push_back(std::make_unique<ExactlyOnceChecker>(expected, options_.cluster.node.audit_fraction > 0));
   checkers_.push_back(std::make_unique<CommitOrderChecker>(cluster_));
   checkers_.push_back(std::make_unique<PauseChecker>(cluster_));

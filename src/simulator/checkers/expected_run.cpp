@@ -11,6 +11,10 @@ TaskKey get_task_key(const TaskContext& task) {
   return {stage.step, stage.patch, stage.stage_index, task.get_kernel(), task.get_argument()};
 }
 
+Hash128 extend_export_hash(const Hash128& hash, const PatchRecord& record) {
+  return hash_bytes(flatten_chain(encode_raw_export(record)).get_bytes(), hash.low);
+}
+
 ExpectedRun compute_expected_run(const Application& application, Step final_step, std::uint64_t commit_interval) {
   ExpectedRun expected;
   const InterceptedApplication counting_application(application, [&](const Application& inner, TaskContext& task) {
@@ -19,7 +23,10 @@ ExpectedRun compute_expected_run(const Application& application, Step final_step
   });
   const auto add_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
     ExpectedStep& step = expected.steps[commit.step] = {commit};
-    for (const PatchRecord& record : records) step.patch_hashes.emplace(record.patch, record.hash);
+    for (const PatchRecord& record : records) {
+      step.patch_hashes.emplace(record.patch, record.hash);
+      step.export_hash = extend_export_hash(step.export_hash, record);
+    }
   };
   const SimulatedTimeScope scope;
   const ReferenceOptions options{.final_step = final_step,

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/commit_record.h"
+#include "base/patch_record.h"
 #include "nudge/core.h"
 
 namespace nudge {
@@ -24,7 +25,11 @@ struct TaskKey {
 struct ExpectedStep {
   CommitRecord commit;
   std::map<PatchId, Hash128> patch_hashes;
+  Hash128 export_hash;
 };
+
+/// Continues `hash` over the bytes that `export` writes for `record`.
+[[nodiscard]] Hash128 extend_export_hash(const Hash128& hash, const PatchRecord& record);
 
 struct ExpectedRun {
   std::map<Step, ExpectedStep> steps;  ///< The commit steps.
