@@ -1,0 +1,107 @@
+#include "simulator/testing/fault_scenario.h"
+
+#include <array>
+#include <cmath>
+
+#include "stencil/application.h"
+#include "stencil/random_workload.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::size_t draw_node_count(SeededRandom& random) {
+  const double choice = random.draw_fraction();
+  return choice < 0.8    ? random.draw_integer(3, 7)
+         : choice < 0.98 ? random.draw_integer(8, 20)
+                         : random.draw_integer(21, 64);
+}
+
+HardwareProfile draw_profile(SeededRandom& random) {
+  HardwareProfile profile = get_hardware_profile(random.draw_boolean(0.7) ? "fast" : "slow");
+  profile.batches_unmeasured_jobs = random.draw_boolean(0.5);
+  profile.job_cpu_time = random.draw_element(std::array{2us, 2us, 100us});
+  profile.max_packet_bytes = random.draw_element(std::array{4096, 256 * 1024});
+  profile.sync_latency = random.draw_element(std::array<Duration, 4>{20us, 1ms, 1ms, 30ms});
+  profile.link_timeout = random.draw_element(std::array{2s, 5s, 20s});
+  return profile;
+}
+
+NodeOptions draw_node_options(SeededRandom& random, std::uint64_t step_count) {
+  const double choice = random.draw_fraction();
+  NodeOptions node{.policy = choice < 0.35  ? kDefaultPolicyName
+                             : choice < 0.7 ? "shuffle"
+                                            : random.draw_element(list_policy_names())};
+  node.audit_fraction = random.draw_boolean(0.05) ? 0.2 : 0;
+  RunSettings& settings = node.control.settings;
+  settings.commit_interval = random.draw_element(std::array{1, 1, 1, 1, 2, 3});
+  settings.final_step = {step_count};
+  settings.keep_last = random.draw_element(std::array{0, 0, 1, 2});
+  settings.keep_every = random.draw_element(std::array{0, 0, 0, 2, 3}) * settings.commit_interval;
+  return node;
+}
+
+}  // namespace
+
+FaultScenario generate_fault_scenario(std::uint64_t seed) {
+  SeededRandom random(~seed);
+  FaultScenario scenario{.workload = stencil::generate_workload(seed)};
+  // Virtual time is nearly free, and long steps let faults begin and end within a run.
+  scenario.cost_scale = std::pow(10, 3 * random.draw_fraction() - 1);
+  ClusterOptions& cluster = scenario.simulation.cluster;
+  cluster.simulator = {.seed = seed, .profile = draw_profile(random)};
+  cluster.node_count = draw_node_count(random);
+  cluster.machine.worker_count = random.draw_element(std::array{1, 1, 2, 4});
+  cluster.machine.has_archive = random.draw_boolean(0.15);
+  cluster.speed_ratio = random.draw_element(std::array{1, 2, 10});
+  cluster.link_delay = random.draw_element(std::array{0ms, 0ms, 0ms, 10ms});
+  cluster.nodes_per_failure_domain = random.draw_element(std::array{1, 1, 2, 1000});
+  cluster.node = draw_node_options(random, scenario.workload.steps.count);
+  scenario.simulation.max_start_delay = random.draw_element(std::array{0ms, 10ms, 2000ms});
+  scenario.simulation.faults.fault_count = random.draw_integer(1, 8);
+  if (random.draw_boolean(0.5)) {
+    // Repeating a few kinds reaches states that an even mix of all kinds rarely does.
+    for (std::uint64_t count = random.draw_integer(1, 4); count > 0; --count) {
+      scenario.simulation.faults.kinds.push_back(parse_fault_name(random.draw_element(list_fault_names())));
+    }
+  }
+  const RunSettings& settings = cluster.node.control.settings;
+  if (settings.final_step.value % settings.commit_interval == 0 && random.draw_boolean(0.3))
+    scenario.resumed_step_count = 2;
+  return scenario;
+}
+
+std::string describe_scenario(const FaultScenario& scenario) {
+  const ClusterOptions& cluster = scenario.simulation.cluster;
+  const RunSettings& settings = cluster.node.control.settings;
+  return fmt::format(
+      "{}\n{} nodes of {} workers, policy {}, {} + {} steps, commit interval {}, keep last {}, keep every {}, archive "
+      "{}, "
+      "audit fraction {}, cost scale {:.3}, {} faults",
+      stencil::format_workload(scenario.workload), cluster.node_count, cluster.machine.worker_count,
+      cluster.node.policy, settings.final_step, scenario.resumed_step_count, settings.commit_interval,
+      settings.keep_last, settings.keep_every, cluster.machine.has_archive, cluster.node.audit_fraction,
+      scenario.cost_scale, scenario.simulation.faults.fault_count);
+}
+
+std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver* observer) {
+  const auto application = stencil::create_application(scenario.workload, 1, scenario.cost_scale);
+  const RunSettings& settings = scenario.simulation.cluster.node.control.settings;
+  const Step final_step = settings.final_step + scenario.resumed_step_count;
+  const ExpectedRun expected = compute_expected_run(*application, final_step, settings.commit_interval);
+
+  SimulationRun run(*application, scenario.simulation);
+  run.add_checkers(expected);
+  if (observer != nullptr) run.get_cluster().add_observer(*observer);
+  run.start();
+  run.run_until_finished();
+  if (scenario.resumed_step_count > 0) {
+    run.get_cluster().get_options().node.control.settings.final_step = final_step;
+    run.get_fault_injector().restart_cluster();
+    run.run_until_finished();
+  }
+  return run.get_cluster().get_simulator().get_event_count();
+}
+
+}  // namespace nudge

@@ -1,0 +1,26 @@
+// A whole fault test from one seed: a workload, a cluster, its settings and its faults.
+#pragma once
+
+#include <string>
+
+#include "simulator/simulation_run.h"
+#include "stencil/workload.h"
+
+namespace nudge {
+
+struct FaultScenario {
+  stencil::Workload workload;
+  double cost_scale = 1;
+  SimulationOptions simulation;
+  /// If nonzero, the finished cluster loses power, and maybe two disks, and then resumes for this many more steps.
+  std::uint64_t resumed_step_count = 0;
+};
+
+[[nodiscard]] FaultScenario generate_fault_scenario(std::uint64_t seed);
+[[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
+
+/// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.
+/// Returns the number of simulated events, which identifies the run's history.
+std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver* observer = nullptr);
+
+}  // namespace nudge

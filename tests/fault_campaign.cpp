@@ -1,0 +1,108 @@
+// Runs the simulator's fault scenarios for a range of seeds, each in its own process, and lists those that fail.
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <map>
+#include <thread>
+
+#include "base/check.h"
+#include "simulator/testing/fault_scenario.h"
+
+namespace nudge {
+namespace {
+
+struct CampaignOptions {
+  std::uint64_t first_seed = 0;
+  std::uint64_t seed_count = 1000;
+  std::size_t process_count = std::thread::hardware_concurrency();
+  unsigned timeout_s = 120;
+  std::optional<std::uint64_t> replay_seed;
+  std::optional<std::size_t> fault_count;
+  std::vector<std::string> fault_names;
+};
+
+struct RunningSeed {
+  std::uint64_t seed;
+  int output_descriptor;
+};
+
+int run_seed(const CampaignOptions& options, std::uint64_t seed) {
+  FaultScenario scenario = generate_fault_scenario(seed);
+  FaultOptions& faults = scenario.simulation.faults;
+  faults.fault_count = options.fault_count.value_or(faults.fault_count);
+  if (!options.fault_names.empty()) faults.kinds.clear();
+  for (const std::string& name : options.fault_names) faults.kinds.push_back(parse_fault_name(name));
+  if (options.replay_seed) {
+    scenario.simulation.cluster.simulator.log_level = LogLevel::kDebug;
+    fmt::print(stderr, "{}\n", describe_scenario(scenario));
+  }
+  try {
+    run_fault_scenario(scenario);
+    return 0;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}
+
+std::pair<pid_t, RunningSeed> start_seed(const CampaignOptions& options, std::uint64_t seed) {
+  const int output_descriptor = memfd_create("stderr", 0);
+  const pid_t pid = fork();
+  NUDGE_CHECK(output_descriptor >= 0 && pid >= 0);
+  if (pid == 0) {
+    dup2(output_descriptor, STDERR_FILENO);
+    alarm(options.timeout_s);
+    _exit(run_seed(options, seed));
+  }
+  return {pid, {seed, output_descriptor}};
+}
+
+void print_failure(const RunningSeed& running, int status) {
+  std::string output(400, '\0');
+  output.resize(std::max<ssize_t>(pread(running.output_descriptor, output.data(), output.size(), 0), 0));
+  fmt::print("seed {}: {}{}\n", running.seed, output.substr(0, output.find('\n')),
+             WIFSIGNALED(status) ? fmt::format(" (SIG{})", sigabbrev_np(WTERMSIG(status))) : "");
+  std::fflush(stdout);
+}
+
+int run_campaign(const CampaignOptions& options) {
+  std::map<pid_t, RunningSeed> running;
+  std::uint64_t started_count = 0;
+  std::uint64_t failed_count = 0;
+  while (started_count < options.seed_count || !running.empty()) {
+    while (started_count < options.seed_count && running.size() < options.process_count) {
+      running.insert(start_seed(options, options.first_seed + started_count++));
+    }
+    int status = 0;
+    const RunningSeed finished = running.extract(wait(&status)).mapped();
+    if (status != 0) {
+      ++failed_count;
+      print_failure(finished, status);
+    }
+    close(finished.output_descriptor);
+  }
+  fmt::print("{} of {} seeds failed\n", failed_count, options.seed_count);
+  return failed_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace nudge
+
+int main(int argc, char** argv) {
+  nudge::CampaignOptions options;
+  CLI::App parser("Runs simulated fault scenarios and checks every promise.");
+  parser.add_option("--first-seed", options.first_seed);
+  parser.add_option("--seeds", options.seed_count, "Number of seeds");
+  parser.add_option("--processes", options.process_count)->check(CLI::PositiveNumber);
+  parser.add_option("--timeout", options.timeout_s, "Seconds of real time per seed");
+  parser.add_option("--replay", options.replay_seed, "Run one seed in this process, with its scenario and logs");
+  parser.add_option("--fault-count", options.fault_count, "Replaces the scenarios' number of faults");
+  parser.add_option("--fault-kinds", options.fault_names, "Replaces the scenarios' kinds of faults")
+      ->delimiter(',')
+      ->check(CLI::IsMember(nudge::list_fault_names()));
+  CLI11_PARSE(parser, argc, argv);
+  return options.replay_seed ? nudge::run_seed(options, *options.replay_seed) : nudge::run_campaign(options);
+}
