@@ -1,0 +1,66 @@
+// The small state of a mesh patch that its stages are built from. docs/mesh.md gives the stored layout.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "mesh/program.h"
+
+namespace nudge::mesh {
+
+inline constexpr std::uint32_t kDescriptorVersion = 1;
+
+/// A patch's position in the step's program. All zero between steps.
+struct Cursor {
+  std::uint16_t operation = 0;
+  /// 1 if the halos of the likely next exchange have been sent.
+  std::uint8_t has_prefetched = 0;
+  std::uint8_t has_regrid_plan = 0;
+  std::uint32_t branch_count = 0;    ///< With `operation`, identifies one execution of it on all patches.
+  std::uint32_t exchange_count = 0;  ///< Halo exchanges completed or abandoned. A whole subcycle counts as one.
+  std::uint32_t substep = 0;
+  std::uint32_t attempt = 0;
+  std::array<std::uint32_t, kMaxLoopDepth> iterations{};  ///< By loop depth - 1.
+};
+
+struct DescriptorHeader {
+  std::uint32_t version = kDescriptorVersion;
+  PatchLocation location;
+  std::uint8_t scalar_count = 0;
+  std::uint8_t reduction_count = 0;
+  std::uint16_t link_count = 0;
+  std::uint64_t payload_size_bytes = 0;
+  Cursor cursor;
+  std::uint32_t reserved = 0;
+};
+
+/// A decoded descriptor. It has a fixed capacity, so that decoding does not allocate.
+class Descriptor {
+ public:
+  /// The descriptor of a new root patch, without links.
+  Descriptor(const Program& program, const PatchLocation& location);
+  /// Throws Error if `bytes` are not a descriptor of this version.
+  explicit Descriptor(ConstBytes bytes);
+
+  void store_to(PatchEditor& patch) const;
+
+  [[nodiscard]] std::span<const Link> get_links() const { return {links_.elements.data(), header.link_count}; }
+  void set_links(std::span<const Link> links);
+  void reset_step_state();
+
+  DescriptorHeader header;
+  std::array<double, kMaxScalarCount> scalars;
+  /// By reduction: 1 + the round of this step's latest contribution, or 0.
+  std::array<std::uint64_t, kMaxReductionCount> reduction_rounds;
+
+ private:
+  /// A union, so that the unused links are not initialized.
+  union LinkStorage {
+    LinkStorage() {}
+    std::array<Link, kMaxLinkCount> elements;
+  };
+  LinkStorage links_;
+};
+
+}  // namespace nudge::mesh

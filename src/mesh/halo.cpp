@@ -1,0 +1,177 @@
+#include "mesh/halo.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace nudge::mesh {
+namespace {
+
+Box get_padded_box(const FieldSpec& field) {
+  Box box = field.owned_box;
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    box.lower[axis] -= field.halo_width;
+    box.upper[axis] += field.halo_width;
+  }
+  return box;
+}
+
+/// Sets edge and corner ghosts to NaN, so that a kernel which reads them by mistake is still deterministic.
+void invalidate_corners(const FieldSpec& field, const OutputView& padded) {
+  const Box padded_box = get_padded_box(field);
+  for (int first_axis = 0; first_axis < field.dimension_count; ++first_axis) {
+    for (int second_axis = 0; second_axis < first_axis; ++second_axis) {
+      for (int corner = 0; corner < 4; ++corner) {
+        Box edge = padded_box;
+        for (const auto& [axis, is_upper] : {std::pair{first_axis, corner >= 2}, {second_axis, corner % 2 == 1}}) {
+          if (is_upper) edge.lower[axis] = field.owned_box.upper[axis];
+          if (!is_upper) edge.upper[axis] = 0;
+        }
+        for (int component = 0; component < field.component_count; ++component) {
+          edge.for_each_index(
+              [&](const Index& index) { padded(index, component) = std::numeric_limits<double>::quiet_NaN(); });
+        }
+      }
+    }
+  }
+}
+
+void fill_wall(const PatchStage& stage, const FieldSpec& field, int axis, bool is_upper, const OutputView& padded) {
+  const Topology& topology = stage.program.topology;
+  const PatchGeometry geometry = topology.get_geometry(stage.id, stage.get_location());
+  const Box padded_box = get_padded_box(field);
+  Box ghosts = topology.get_options().corner_ghosts ? padded_box : field.owned_box;
+  ghosts.lower[axis] = is_upper ? field.owned_box.upper[axis] : padded_box.lower[axis];
+  ghosts.upper[axis] = is_upper ? padded_box.upper[axis] : 0;
+  const int index_sum = (is_upper ? 2 * geometry.patch_cells : 0) - (field.face_axis == axis ? 0 : 1);
+  ghosts.for_each_index([&](const Index& index) {
+    WallGhost ghost{.axis = axis, .is_upper = is_upper, .coordinates = geometry.get_cell_center(index)};
+    if (field.face_axis) ghost.coordinates[*field.face_axis] -= 0.5 * geometry.cell_size[*field.face_axis];
+    const Index mirror = shift_index(index, axis, index_sum - 2 * index[axis]);
+    for (; ghost.component < field.component_count; ++ghost.component) {
+      ghost.mirror_value = padded(mirror, ghost.component);
+      padded(index, ghost.component) = field.wall(ghost);
+    }
+  });
+}
+
+void fill_walls(const PatchStage& stage, const FieldSpec& field, const OutputView& padded) {
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    for (const bool is_upper : {false, true}) {
+      if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) {
+        fill_wall(stage, field, axis, is_upper, padded);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width) {
+  const MeshOptions& options = topology.get_options();
+  const int half_patch = options.patch_cells / 2;
+  Box box{{}, {1, 1, 1}};
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    const int margin = link.direction[axis] != 0 || options.corner_ghosts ? width : 0;
+    box.lower[axis] = std::max(link.offset[axis] * half_patch, -margin);
+    box.upper[axis] = std::min((link.offset[axis] + link.size) * half_patch, options.patch_cells + margin);
+  }
+  if (field.face_axis) ++box.upper[*field.face_axis];
+  return box;
+}
+
+double* pack_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width,
+                       const InputView& source, double* values) {
+  const Link reverse = link.get_reverse();
+  Box box = get_ghost_box(topology, field, reverse, width);
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    const int origin = reverse.offset[axis] * (topology.get_options().patch_cells / 2);
+    box.lower[axis] -= origin;
+    box.upper[axis] -= origin;
+  }
+  const auto transfer = link.is_finer() ? prolong_values : link.is_coarser() ? restrict_values : copy_values;
+  transfer(field, source, make_view(values, box), box);
+  return values + field.count_values(box);
+}
+
+std::vector<InputView>& get_source_list() {
+  thread_local std::vector<InputView> sources;
+  sources.clear();
+  return sources;
+}
+
+bool HaloExchange::is_receiver(const Link& link) const {
+  return receivers_ == HaloReceivers::kAll || link.is_finer() ||
+         (receivers_ == HaloReceivers::kNotCoarser && !link.is_coarser());
+}
+
+void HaloExchange::declare_sends(StageBuilder& builder) const {
+  for (const Link& link : stage_.get_links()) {
+    if (is_receiver(link)) builder.sends(link.id, channel_.get_send_tag(link));
+  }
+}
+
+void HaloExchange::declare_receives(StageBuilder& builder) const {
+  if (fields_.empty()) return;
+  for (const Link& link : stage_.get_links()) builder.receives(link.id, channel_.get_receive_tag(link));
+}
+
+void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sources) const {
+  const Program& program = stage_.program;
+  for (const Link& link : stage_.get_links()) {
+    if (!is_receiver(link)) continue;
+    const Link reverse = link.get_reverse();
+    std::size_t value_count = 0;
+    for (const Field field : fields_) {
+      const FieldSpec& spec = program.fields[field.index];
+      value_count += spec.count_values(get_ghost_box(program.topology, spec, reverse, spec.halo_width));
+    }
+    double* values =
+        view_as<double>(task.send(link.id, channel_.get_send_tag(link), value_count * sizeof(double))).data();
+    for (std::size_t index = 0; index < fields_.size(); ++index) {
+      const FieldSpec& spec = program.fields[fields_[index].index];
+      values = pack_ghost_box(program.topology, spec, link, spec.halo_width, sources[index], values);
+    }
+  }
+}
+
+void HaloExchange::send_current_halos(TaskContext& task) const {
+  std::vector<InputView>& sources = get_source_list();
+  for (const Field field : fields_) {
+    sources.push_back(view_field(stage_.program.fields[field.index], task.read_block(get_current_block(field))));
+  }
+  send_halos(task, sources);
+}
+
+std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const {
+  if (fields_.empty()) return {};
+  thread_local std::array<std::vector<double>, kMaxFieldCount> buffers;
+  thread_local std::array<InputView, kMaxFieldCount> views;
+  const Program& program = stage_.program;
+  const std::span<const Link> links = stage_.get_links();
+  std::array<const double*, kMaxLinkCount> unread_values;
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    unread_values[index] =
+        view_as<double>(task.receive(links[index].id, channel_.get_receive_tag(links[index]))).data();
+  }
+  for (std::size_t field_index = 0; field_index < fields_.size(); ++field_index) {
+    const FieldSpec& field = program.fields[fields_[field_index].index];
+    const Box padded_box = get_padded_box(field);
+    std::vector<double>& buffer = buffers[field_index];
+    buffer.resize(std::max(buffer.size(), field.count_values(padded_box)));
+    const OutputView padded = make_view(buffer.data(), padded_box);
+    invalidate_corners(field, padded);
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      const Box box = get_ghost_box(program.topology, field, links[index], field.halo_width);
+      copy_values(field, make_view(unread_values[index], box), padded, box);
+      unread_values[index] += field.count_values(box);
+    }
+    // After the halos, so that the patch keeps its own values on the faces that it shares.
+    const InputView owned = view_field(field, task.read_block(get_current_block(fields_[field_index])));
+    copy_values(field, owned, padded, field.owned_box);
+    fill_walls(stage_, field, padded);
+    views[field_index] = make_input_view(padded);
+  }
+  return std::span(views).first(fields_.size());
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,39 @@
+// Patch ids along a Hilbert curve, for any root grid.
+#pragma once
+
+#include <cstdint>
+
+#include "nudge/mesh_types.h"
+
+namespace nudge::mesh {
+
+inline constexpr int kMaxLevel = 15;
+
+struct PatchLocation {
+  int level = 0;
+  Index position{};  ///< In patches of this level.
+
+  friend constexpr auto operator<=>(const PatchLocation&, const PatchLocation&) = default;
+};
+
+/// An id is the patch's Hilbert index in the smallest power-of-two cube that holds the domain, scaled to the finest
+/// level, followed by its level. So a patch's descendants directly follow it in id order. It needs no table.
+class PatchNumbering {
+ public:
+  /// Throws Error if the ids do not fit 63 bits or the positions 30.
+  PatchNumbering(int dimension_count, const Index& root_patches, int max_level);
+
+  [[nodiscard]] PatchId get_id(const PatchLocation& location) const;
+  [[nodiscard]] PatchLocation get_location(PatchId id) const;
+  [[nodiscard]] std::uint64_t count_roots() const { return Box{{}, root_patches_}.count_indices(); }
+  /// The root patch with the `rank`-th smallest id.
+  [[nodiscard]] PatchId get_root_id(std::uint64_t rank) const;
+
+ private:
+  int dimension_count_;
+  Index root_patches_;
+  int root_bit_count_;
+  int max_level_;
+};
+
+}  // namespace nudge::mesh

@@ -1,0 +1,55 @@
+#include "mesh/testing/snapshot.h"
+
+#include <algorithm>
+
+#include "reference/reference.h"
+
+namespace nudge::mesh {
+namespace {
+
+PatchSnapshot decode_record(const PatchRecord& record) {
+  PatchSnapshot patch{record.patch, Descriptor(record.descriptor.get_bytes())};
+  auto chunk = record.chunks.begin();
+  for (const std::uint64_t size_bytes : record.block_sizes) {
+    std::vector<std::byte>& block = patch.blocks.emplace_back();
+    while (block.size() < size_bytes) {
+      const ConstBytes bytes = (chunk++)->data.get_bytes();
+      block.insert(block.end(), bytes.begin(), bytes.end());
+    }
+  }
+  return patch;
+}
+
+}  // namespace
+
+std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::uint64_t step_count,
+                                         bool check_determinism) {
+  std::vector<StepSnapshot> steps;
+  run_reference(simulation, {.final_step = {step_count},
+                             .check_determinism = check_determinism,
+                             .needs_records = [](Step) { return true; },
+                             .on_step =
+                                 [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+                                   steps.push_back({commit});
+                                   std::ranges::transform(records, std::back_inserter(steps.back().patches),
+                                                          decode_record);
+                                 }});
+  return steps;
+}
+
+double hash_to_unit(std::initializer_list<std::int64_t> words) {
+  return static_cast<double>(hash_bytes(as_bytes(std::span(words))).low >> 11) * 0x1p-53;
+}
+
+RefinementCriterion create_random_criterion(int seed) {
+  return [seed](const Region& region) {
+    const PatchGeometry& patch = region.get_geometry();
+    const auto step = static_cast<std::int64_t>(region.get_step().value);
+    const double refine_probability = (step % 8 < 4 ? 0.3 : 0.02) / (1 + (patch.dimension_count - 1) * patch.level);
+    const double sample = hash_to_unit({seed, step, static_cast<std::int64_t>(patch.id.value)});
+    if (sample < refine_probability) return Refinement::kRefine;
+    return sample < 0.96 ? Refinement::kCoarsen : Refinement::kKeep;
+  };
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,73 @@
+// Which patches touch, and how those links change in a regrid.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "mesh/numbering.h"
+#include "nudge/mesh.h"
+
+namespace nudge::mesh {
+
+/// A patch whose 26 surrounding cubes are all refined has 6 * 4 + 12 * 2 + 8 links.
+inline constexpr int kMaxLinkCount = 56;
+
+/// One periodic image of a neighbouring patch. Lengths are in half patches: the owner spans 0 to 2 along each axis.
+/// The neighbour has the reverse link. On a small periodic grid, several links lead to the same patch, or to the owner.
+struct Link {
+  PatchId id;
+  std::array<std::int8_t, 3> offset{};     ///< Of the neighbour's lower corner.
+  std::int8_t size = 2;                    ///< 1 if it is finer, 4 if it is coarser.
+  std::array<std::int8_t, 3> direction{};  ///< -1 or 1 along the axes on which it lies outside the owner, else 0.
+  std::int8_t level = 0;
+
+  [[nodiscard]] bool is_finer() const { return size == 1; }
+  [[nodiscard]] bool is_coarser() const { return size == 4; }
+  [[nodiscard]] bool is_face() const { return std::ranges::count(direction, 0) == 2; }
+  /// Below 27. Unique among the links to one patch.
+  [[nodiscard]] int get_direction_code() const { return 13 + direction[0] + 3 * direction[1] + 9 * direction[2]; }
+  /// The geometry of the neighbour's link to the owner, without id and level.
+  [[nodiscard]] Link get_reverse() const;
+
+  friend constexpr auto operator<=>(const Link&, const Link&) = default;
+};
+
+/// The forest of patches. Without corner ghosts, only patches that share a face are linked and balanced.
+class Topology {
+ public:
+  /// Throws Error if `options` are invalid.
+  Topology(int dimension_count, const MeshOptions& options);
+
+  [[nodiscard]] int get_dimension_count() const { return dimension_count_; }
+  [[nodiscard]] const MeshOptions& get_options() const { return options_; }
+  [[nodiscard]] const PatchNumbering& get_numbering() const { return numbering_; }
+  [[nodiscard]] const Box& get_cell_box() const { return cell_box_; }
+  [[nodiscard]] PatchGeometry get_geometry(PatchId id, const PatchLocation& location) const;
+  [[nodiscard]] bool touches_wall(const PatchLocation& location, int axis, bool is_upper) const;
+
+  /// The first child is the one at the parent's lower corner.
+  [[nodiscard]] std::vector<PatchLocation> list_children(const PatchLocation& parent) const;
+  /// The patches around a root in the unrefined mesh, at unwrapped positions.
+  [[nodiscard]] std::vector<PatchLocation> list_root_surroundings(const PatchLocation& root) const;
+  /// The patches that replace a patch and its neighbours in a regrid, at unwrapped positions.
+  [[nodiscard]] std::vector<PatchLocation> list_successors(const PatchLocation& location, Refinement change,
+                                                           std::span<const Link> links,
+                                                           std::span<const Refinement> link_changes) const;
+  /// The sorted links to those of `candidates` that touch `location`. Candidates may repeat.
+  [[nodiscard]] std::vector<Link> create_links(const PatchLocation& location,
+                                               std::span<const PatchLocation> candidates) const;
+
+ private:
+  int dimension_count_;
+  MeshOptions options_;
+  PatchNumbering numbering_;
+  Box cell_box_;
+  std::array<Point, kMaxLevel + 1> cell_sizes_{};
+};
+
+[[nodiscard]] PatchLocation get_parent(const PatchLocation& location);
+
+}  // namespace nudge::mesh

@@ -1,0 +1,49 @@
+// Copies, restricts and prolongs boxes of field values.
+#pragma once
+
+#include <string>
+
+#include "nudge/mesh.h"
+
+namespace nudge::mesh {
+
+/// A field and the shape of its array on one patch.
+struct FieldSpec : FieldOptions {
+  std::string name;
+  int dimension_count = 0;
+  Box owned_box;  ///< The patch's cells, or its faces including those on both edges.
+
+  [[nodiscard]] std::size_t count_values(const Box& box) const { return box.count_indices() * component_count; }
+  [[nodiscard]] std::size_t get_size_bytes() const { return count_values(owned_box) * sizeof(double); }
+};
+
+/// Views `values` as a dense array over `box`, one component after another.
+template <typename Value>
+[[nodiscard]] ArrayView<Value> make_view(Value* values, const Box& box) {
+  const std::ptrdiff_t row_size = box.get_extent(0);
+  const std::ptrdiff_t plane_size = row_size * box.get_extent(1);
+  return {values - (box.lower[0] + box.lower[1] * row_size + box.lower[2] * plane_size),
+          {1, row_size, plane_size},
+          plane_size * box.get_extent(2)};
+}
+
+[[nodiscard]] inline InputView make_input_view(const OutputView& view) {
+  return {view.origin, view.strides, view.component_stride};
+}
+
+/// Views a block that holds `field`. Throws Error if no kernel has written it.
+[[nodiscard]] InputView view_field(const FieldSpec& field, ConstBytes block);
+[[nodiscard]] inline OutputView view_field(const FieldSpec& field, MutableBytes block) {
+  return make_view(view_as<double>(block).data(), field.owned_box);
+}
+
+// Each function fills `box` of `target`. Index 0 of both views is the source patch's lower corner.
+
+void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+/// The target has half the resolution.
+void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+/// The target has twice the resolution. Reads only the source's owned_box: the coarse cells under `box`, one more on
+/// each side, and three at the patch's edge.
+void prolong_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+
+}  // namespace nudge::mesh
