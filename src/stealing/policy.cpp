@@ -18,10 +18,28 @@ std::unique_ptr<StealingPolicy> create_static_policy(const PolicyContext& /*cont
   return std::make_unique<StealingPolicy>();
 }
 
+template <VictimChoice kChoice>
+std::unique_ptr<StealingPolicy> create_probing_variant(const PolicyContext& context) {
+  return create_probing_policy(context, kChoice);
+}
+
+template <StealingRules kRules>
+std::unique_ptr<StealingPolicy> create_brokered_variant(const PolicyContext& context) {
+  return create_brokered_policy(context, kRules);
+}
+
 constexpr std::array kPolicies{
-    PolicyEntry{"brokered", create_static_policy},
+    PolicyEntry{"brokered", create_brokered_variant<StealingRules{}>},
     PolicyEntry{"none", create_static_policy},
     PolicyEntry{"barrier", create_barrier_policy},
+    PolicyEntry{"random", create_probing_variant<VictimChoice::kRandom>},
+    PolicyEntry{"hierarchical", create_probing_variant<VictimChoice::kHierarchical>},
+    PolicyEntry{"lifeline", create_probing_variant<VictimChoice::kLifeline>},
+    PolicyEntry{"targeted", create_probing_variant<VictimChoice::kTargeted>},
+    PolicyEntry{"brokered-no-pricing", create_brokered_variant<StealingRules{.prices_moves = false}>},
+    PolicyEntry{"brokered-no-inference", create_brokered_variant<StealingRules{.infers_cost_changes = false}>},
+    PolicyEntry{"brokered-no-cut", create_brokered_variant<StealingRules{.weighs_halo_cut = false}>},
+    PolicyEntry{"brokered-no-defragmentation", create_brokered_variant<StealingRules{.defragments = false}>},
     PolicyEntry{"shuffle", create_shuffle_policy},
 };
 

@@ -1,6 +1,7 @@
 // Decides which patches move where. Policies hold only soft state, and can never change a result.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <string>
 #include <vector>
@@ -74,6 +75,8 @@ struct PolicyContext {
   Messenger& messenger;
   PatchHost& host;
   NodeCounters& counters;
+  /// The node steals no patch that would take the size of its patches above this.
+  std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();
 };
 
 inline constexpr const char* kDefaultPolicyName = "brokered";

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "nudge/core.h"
 #include "stealing/pricing.h"
 
 namespace nudge {
@@ -41,7 +42,16 @@ void PolicyBase::migrate_patches(const std::vector<LocalPatch>& patches, NodeId 
     patch.cost->has_progressed = false;
     patch.cost->has_foreign_history = true;
   }
+  if (patches.empty()) count_message(thief);
+  const TimePoint start_time = get_time();
   get_host().migrate_patches(patches, thief, ticket);
+  scope_start_time_ += get_time() - start_time;
+}
+
+void PolicyBase::charge_patch_visits(std::size_t patch_count) {
+  constexpr Duration kVisitCpuTime{100};
+  const Duration cpu_time = kVisitCpuTime * patch_count;
+  if (charge_simulated_time(cpu_time)) context_.counters.steal_cpu_time += cpu_time;
 }
 
 void PolicyBase::count_message(NodeId peer) {

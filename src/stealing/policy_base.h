@@ -19,6 +19,18 @@ class PolicyBase : public StealingPolicy {
   void on_patches_arrived(NodeId victim, std::uint64_t ticket, std::size_t patch_count) final;
 
  protected:
+  /// Adds its lifetime, without the time in migrate_patches, to NodeCounters::steal_cpu_time. Scopes do not nest.
+  class CpuTimeScope {
+   public:
+    explicit CpuTimeScope(PolicyBase& policy) : policy_(policy) { policy_.scope_start_time_ = policy_.get_time(); }
+    CpuTimeScope(const CpuTimeScope&) = delete;
+    CpuTimeScope& operator=(const CpuTimeScope&) = delete;
+    ~CpuTimeScope() { policy_.context_.counters.steal_cpu_time += policy_.get_time() - policy_.scope_start_time_; }
+
+   private:
+    PolicyBase& policy_;
+  };
+
   /// Resets the policy's state for get_view().
   virtual void begin_view() {}
   /// Cancels the policy's timers.
@@ -34,6 +46,7 @@ class PolicyBase : public StealingPolicy {
         deferred_.emplace_back(context_.messenger.get_epoch(), [=] { handler(source, message); });
         return;
       }
+      const CpuTimeScope scope(*this);
       count_message(source);
       handler(source, message);
     });
@@ -43,6 +56,8 @@ class PolicyBase : public StealingPolicy {
     count_message(destination);
     context_.messenger.send(destination, message);
   }
+  /// Under `simulate`, where the clock stands still during a callback, charges the CPU time of surveying patches.
+  void charge_patch_visits(std::size_t patch_count);
   /// Records each patch's price for NodeCounters::unprofitable_migrations, and sends the patches.
   void migrate_patches(const std::vector<LocalPatch>& patches, NodeId thief, std::uint64_t ticket);
 
@@ -62,6 +77,7 @@ class PolicyBase : public StealingPolicy {
   PolicyContext context_;
   ViewPointer view_;  ///< Null between views.
   Rank rank_ = 0;
+  TimePoint scope_start_time_;
   std::vector<std::pair<Epoch, std::function<void()>>> deferred_;
   std::uint64_t arrived_patch_count_ = 0;
 };

@@ -1,0 +1,148 @@
+#include "stealing/broker.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/hash.h"
+
+namespace nudge {
+namespace {
+
+/// Runs one round over the whole broker tree, and applies the tickets.
+class Round {
+ public:
+  /// Assigns node ids: the rank plus 1.
+  explicit Round(std::vector<NodeLoad> loads) : nodes(std::move(loads)) {
+    const BrokerGroup root = list_enclosing_groups(nodes.size(), 0).back();
+    const LoadReport report = collect_report(root);
+    distribute_plan(root, {.level = root.level, .decision = RoundPacer().decide_round(report.load, {})});
+  }
+
+  [[nodiscard]] float get_max_finish_seconds() const {
+    float seconds = 0;
+    for (const NodeLoad& node : nodes) seconds = std::max(seconds, node.capacity > 0 ? node.work / node.capacity : 0);
+    return seconds;
+  }
+
+  std::vector<NodeLoad> nodes;
+  std::map<NodeId, std::size_t> pull_counts;  ///< By victim.
+  std::size_t max_report_size = 0;
+
+ private:
+  LoadReport collect_report(const BrokerGroup& group) {
+    if (group.level == 0) {
+      NodeLoad& node = nodes[group.begin];
+      node.node = NodeId{group.begin + 1U};
+      if (node.capacity == 0) return {.first_rank = group.begin};
+      return {.first_rank = group.begin,
+              .load = {.node_count = 1, .capacity = node.capacity, .work = node.work, .busiest_nodes = {node}}};
+    }
+    Broker& broker = brokers_.emplace(std::pair(group.level, group.begin), group).first->second;
+    LoadReport total;
+    for (const BrokerGroup& child : group.list_children())
+      total = broker.add_report(collect_report(child)).value_or(total);
+    max_report_size = std::max(max_report_size, total.load.busiest_nodes.size());
+    return total;
+  }
+
+  void distribute_plan(const BrokerGroup& group, const Plan& plan) {
+    if (group.level == 0) {
+      for (const Ticket& ticket : plan.transfers.imports) {
+        nodes[group.begin].work += ticket.work;
+        nodes.at(ticket.victim.value - 1).work -= ticket.work;
+        ++pull_counts[ticket.victim];
+      }
+      return;
+    }
+    const auto plans = brokers_.at({group.level, group.begin}).split_plan(plan);
+    const std::vector<BrokerGroup> children = group.list_children();
+    for (std::size_t index = 0; index < children.size(); ++index) distribute_plan(children[index], plans[index].second);
+  }
+
+  std::map<std::pair<std::uint32_t, Rank>, Broker> brokers_;
+};
+
+NodeLoad make_divisible_load(float work, float capacity = 1) {
+  return {.capacity = capacity, .work = work, .fine_work = work};
+}
+
+class ClusterSizeTest : public ::testing::TestWithParam<Rank> {};
+INSTANTIATE_TEST_SUITE_P(AroundEachFanOut, ClusterSizeTest, ::testing::Values(2, 3, 16, 17, 24, 256, 257, 2003, 4097));
+
+TEST_P(ClusterSizeTest, GroupsNestAndHaveBoundedFanOut) {
+  for (Rank rank = 0; rank < GetParam(); ++rank) {
+    const std::vector<BrokerGroup> groups = list_enclosing_groups(GetParam(), rank);
+    ASSERT_EQ(groups.front().get_broker(), rank);
+    ASSERT_EQ(groups.back().end - groups.back().begin, GetParam());
+    std::size_t role_count = 0;
+    for (std::size_t level = 1; level < groups.size(); ++level) {
+      ASSERT_LE(groups[level].list_children().size(), kMaxBrokerFanOut);
+      role_count += groups[level].get_broker() == rank ? 1 : 0;
+    }
+    ASSERT_LE(role_count, 1U);
+  }
+}
+
+TEST_P(ClusterSizeTest, OneRoundBalancesDivisibleWork) {
+  std::vector<NodeLoad> loads;
+  float total_work = 0;
+  for (Rank rank = 0; rank < GetParam(); ++rank) {
+    loads.push_back(make_divisible_load(rank % 41 == 0 ? 10 : 0.5F + static_cast<float>(mix_bits(rank) % 100) / 100));
+    total_work += loads.back().work;
+  }
+  const Round round(loads);
+  EXPECT_LT(round.get_max_finish_seconds(), 1.2F * total_work / static_cast<float>(GetParam()));
+  EXPECT_LE(round.max_report_size, kMaxReportedNodeCount);
+}
+
+TEST(BrokerTest, LeavesABalancedClusterAlone) {
+  std::vector<NodeLoad> loads(300, make_divisible_load(1));
+  loads[7] = make_divisible_load(1.05F);
+  EXPECT_TRUE(Round(loads).pull_counts.empty());
+}
+
+TEST(BrokerTest, PullsPerVictimDoNotGrowWithTheIdleNodes) {
+  for (const std::size_t node_count : {100, 2000}) {
+    std::vector<NodeLoad> loads(node_count, make_divisible_load(0));
+    loads[5] = {.capacity = 1, .work = 1, .grain = 0.04F, .coarse_work = 1};
+    const Round round(loads);
+    EXPECT_LE(round.pull_counts.at(NodeId{6}), 25U);
+    EXPECT_LT(round.get_max_finish_seconds(), 0.081F);
+  }
+}
+
+TEST(BrokerTest, SharesWorkByWorkerCount) {
+  const Round round({make_divisible_load(9, 1), make_divisible_load(0, 8)});
+  EXPECT_NEAR(round.nodes[1].work, 8, 0.01);
+}
+
+TEST(BrokerTest, FeedsAnEmptyNodeFromNodesWithinTheTolerance) {
+  std::vector<NodeLoad> loads(16, make_divisible_load(1));
+  loads[3] = make_divisible_load(0);
+  EXPECT_GT(Round(loads).nodes[3].work, 0.5F);
+}
+
+TEST(BrokerTest, GivesNothingToADrainingNode) {
+  const Round round({make_divisible_load(2), make_divisible_load(0, 0), make_divisible_load(0)});
+  EXPECT_EQ(round.nodes[1].work, 0);
+  EXPECT_NEAR(round.nodes[2].work, 1, 0.01);
+}
+
+TEST(BrokerTest, ExchangesALargePatchForSmallOnes) {
+  const Round round({{.capacity = 1, .work = 0.16F, .grain = 0.04F, .coarse_work = 0.16F}, make_divisible_load(0.14F)});
+  EXPECT_LT(round.get_max_finish_seconds(), 0.161F);
+  const Round uneven({{.capacity = 1, .work = 0.2F, .grain = 0.1F, .coarse_work = 0.2F}, make_divisible_load(0.12F)});
+  EXPECT_NEAR(uneven.get_max_finish_seconds(), 0.16F, 0.005F);
+}
+
+TEST(BrokerTest, ComparesNodesAtTheLatestHorizon) {
+  const std::vector<GroupLoad> loads{{.horizon = {3}, .work = 1, .step_work = 2}, {.horizon = {5}, .work = 1}};
+  const GroupLoad total = merge_loads(loads);
+  EXPECT_EQ(total.horizon, Step{5});
+  EXPECT_EQ(total.work, 6);
+}
+
+}  // namespace
+}  // namespace nudge

@@ -1,0 +1,227 @@
+// Brokered predictive pull: nodes report their remaining work up the broker tree, tickets come down, thieves pull.
+#include <algorithm>
+#include <map>
+
+#include "stealing/broker.h"
+#include "stealing/patch_selection.h"
+#include "stealing/policies.h"
+#include "stealing/policy_base.h"
+
+namespace nudge {
+namespace {
+
+/// Defragmentation pushes patches without asking, so it stops while any node is this close to its memory budget.
+constexpr float kMaxMemoryFractionForPush = 0.75F;
+/// A node whose steps take this much longer than the mean is overloaded.
+constexpr float kOverloadFactor = 1.1F;
+/// The ticket of a migration that nobody pulled.
+constexpr std::uint64_t kNoTicket = 0;
+
+struct Pull {
+  static constexpr MessageTraits kTraits = make_traits(StealingMessage::kPull);
+  std::uint64_t ticket_id = 0;
+  Step horizon;
+  Ticket ticket;
+  NodeLoad thief;
+  std::uint64_t max_size_bytes = 0;
+  NUDGE_FIELDS(ticket_id, horizon, ticket, thief, max_size_bytes)
+};
+
+class BrokeredPolicy final : public PolicyBase {
+ public:
+  BrokeredPolicy(const PolicyContext& context, const StealingRules& rules)
+      : PolicyBase(context), rules_(rules), report_timer_(context.platform.clock, [this] { send_report(); }) {
+    subscribe<LoadReport>([this](NodeId, const LoadReport& report) { handle_report(report); });
+    subscribe<Plan>([this](NodeId, const Plan& plan) { handle_plan(plan); });
+    subscribe<Pull>([this](NodeId thief, const Pull& pull) { handle_pull(thief, pull); });
+  }
+
+  void on_step_released(Step step) override {
+    horizon_ = std::max(horizon_, step);
+    if (step <= released_step_) return;
+    released_step_ = step;
+    if (rules_.defragments && decision_.max_memory_fraction < kMaxMemoryFractionForPush) defragment();
+  }
+  void on_task_finished() override { has_run_task_ = true; }
+
+ private:
+  void begin_view() override {
+    groups_ = list_enclosing_groups(get_view().get_size(), get_rank());
+    brokers_.clear();
+    for (const BrokerGroup& group : groups_) {
+      if (group.level > 0 && group.get_broker() == get_rank()) brokers_.emplace(group.level, Broker(group));
+    }
+    pulls_.clear();
+    decision_ = {};
+    released_step_ = horizon_ = get_view().get_base_step() + 1;
+    has_run_task_ = false;
+    if (get_view().get_size() > 1) report_timer_.start(Duration::zero());
+  }
+  void end_view() override { report_timer_.cancel(); }
+  void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t /*patch_count*/) override {
+    pulls_.erase(ticket);
+  }
+
+  [[nodiscard]] LoadSurvey survey(Step horizon) {
+    LoadSurvey result = survey_patches(get_host(), horizon, get_time(), get_link(), rules_);
+    charge_patch_visits(result.patches.size());
+    return result;
+  }
+
+  [[nodiscard]] float get_inbound_work(Step horizon) const {
+    float work = 0;
+    for (const auto& [id, pull] : pulls_) work += pull.horizon == horizon ? pull.ticket.work : 0;
+    return work;
+  }
+
+  void send_report() {
+    const CpuTimeScope scope(*this);
+    LoadReport report{.first_rank = get_rank(), .load = {.horizon = horizon_}};
+    if (get_member().is_draining) {
+      drain_patches();
+    } else {
+      const LoadSurvey local = survey(horizon_);
+      load_ = summarize_survey(local);
+      load_.node = get_self();
+      load_.capacity = static_cast<float>(get_member().worker_count);
+      // Work that has been blocked for a whole round must not keep the node from taking what blocks it.
+      if (!std::exchange(has_run_task_, false) && get_host().get_idle_worker_count() == get_member().worker_count) {
+        load_.work = load_.coarse_work = load_.fine_work = 0;
+      }
+      load_.work += get_inbound_work(horizon_);
+      reserved_bytes_ = local.size_bytes;
+      for (const auto& [id, pull] : pulls_) reserved_bytes_ += pull.max_size_bytes;
+      report.load = {
+          horizon_,        1,
+          load_.capacity,  load_.work,
+          load_.step_work, static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
+          {load_}};
+    }
+    forward_report(report);
+  }
+
+  void forward_report(const LoadReport& report) {
+    if (report.level + 1 == groups_.size()) {
+      return handle_plan({.level = report.level, .decision = pacer_.decide_round(report.load, get_link())});
+    }
+    send(get_view().get_id(groups_[report.level + 1].get_broker()), report);
+  }
+
+  void handle_report(const LoadReport& report) {
+    const auto broker = brokers_.find(report.level + 1);
+    if (broker == brokers_.end()) return;
+    if (const std::optional<LoadReport> total = broker->second.add_report(report)) forward_report(*total);
+  }
+
+  void handle_plan(const Plan& plan) {
+    if (plan.level == 0) return apply_plan(plan);
+    const auto broker = brokers_.find(plan.level);
+    if (broker == brokers_.end()) return;
+    for (const auto& [rank, child_plan] : broker->second.split_plan(plan)) send(get_view().get_id(rank), child_plan);
+  }
+
+  void apply_plan(const Plan& plan) {
+    if (plan.decision.horizon > decision_.horizon) charge_overload();
+    decision_ = plan.decision;
+    surplus_step_work_ = load_.step_work - kOverloadFactor * decision_.step_seconds * load_.capacity;
+    horizon_ = std::max(horizon_, decision_.horizon);
+    report_timer_.start(decision_.report_delay);
+
+    const std::uint64_t budget_bytes = get_context().memory_budget_bytes;
+    if (reserved_bytes_ >= budget_bytes) return;
+    for (const Ticket& ticket : plan.transfers.imports) {
+      if (ticket.victim == get_self() || !get_view().find_rank(ticket.victim)) continue;
+      const std::uint64_t max_size_bytes = (budget_bytes - reserved_bytes_) / (plan.transfers.imports.size() + 1);
+      const Pull pull{++last_ticket_id_, decision_.horizon, ticket, load_, max_size_bytes};
+      pulls_.emplace(pull.ticket_id, pull);
+      send(ticket.victim, pull);
+    }
+  }
+
+  void handle_pull(NodeId thief, const Pull& pull) {
+    const LoadSurvey local = survey(pull.horizon);
+    const auto capacity = static_cast<float>(get_member().worker_count);
+    // The ticket may be stale. The victim does not fall below the thief by more than a patch.
+    const float lead_work =
+        local.work + get_inbound_work(pull.horizon) - pull.thief.work * capacity / pull.thief.capacity;
+    const SelectionRequest request{
+        .victim = get_self(),
+        .thief = thief,
+        .work = std::min(pull.ticket.work, lead_work),
+        .min_patch_work = pull.ticket.grain / 4,
+        .max_expensive_step_work = (local.step_work * pull.thief.capacity - pull.thief.step_work * capacity) /
+                                   (capacity + pull.thief.capacity),
+        .max_size_bytes = pull.max_size_bytes,
+        .weighs_halo_cut = rules_.weighs_halo_cut};
+    migrate_patches(select_patches(local, get_host(), request), thief, pull.ticket_id);
+  }
+
+  /// Once per step: if the node ended the step overloaded, charges the loss to the patches that were too expensive to
+  /// move.
+  void charge_overload() {
+    if (surplus_step_work_ <= 0 && !std::exchange(was_overloaded_, false)) return;
+    was_overloaded_ = surplus_step_work_ > 0;
+    for (const SurveyedPatch& entry : survey(horizon_).patches) {
+      float& overload_seconds = entry.patch.cost->overload_seconds;
+      overload_seconds = was_overloaded_ ? overload_seconds + std::min(entry.step_work, surplus_step_work_) : 0;
+    }
+  }
+
+  void defragment() {
+    const CpuTimeScope scope(*this);
+    for (const auto& [node, patches] :
+         select_stray_patches(survey(released_step_), get_host(), get_self(), released_step_)) {
+      if (can_receive(node)) migrate_patches(patches, node, kNoTicket);
+    }
+  }
+
+  /// Deals the patches to the next members in rank order, in runs of close ids. The rounds then even out the load.
+  void drain_patches() {
+    std::vector<LocalPatch> patches = get_host().list_patches();
+    std::erase_if(patches, [](const LocalPatch& patch) { return !patch.is_movable; });
+    std::ranges::sort(patches, {}, &LocalPatch::id);
+    std::vector<NodeId> receivers;
+    for (Rank offset = 1;
+         offset < get_view().get_size() && receivers.size() < std::min<std::size_t>(patches.size(), kMaxBrokerFanOut);
+         ++offset) {
+      const NodeId node = get_view().get_id((get_rank() + offset) % get_view().get_size());
+      if (can_receive(node)) receivers.push_back(node);
+    }
+    const auto get_boundary = [&](std::size_t index) {
+      return patches.begin() + static_cast<std::ptrdiff_t>(index * patches.size() / receivers.size());
+    };
+    for (std::size_t index = 0; index < receivers.size(); ++index) {
+      migrate_patches({get_boundary(index), get_boundary(index + 1)}, receivers[index], kNoTicket);
+    }
+  }
+
+  [[nodiscard]] bool can_receive(NodeId node) const {
+    const std::optional<Rank> rank = get_view().find_rank(node);
+    return rank && !get_view().get_members()[*rank].is_draining;
+  }
+
+  StealingRules rules_;
+  std::vector<BrokerGroup> groups_;          ///< By level.
+  std::map<std::uint32_t, Broker> brokers_;  ///< This node's roles, by level.
+  RoundPacer pacer_;
+  Timer report_timer_;
+
+  Step horizon_;  ///< The newest step that is known to be released on any node.
+  Step released_step_;
+  bool has_run_task_ = false;         ///< Since the last report.
+  NodeLoad load_;                     ///< As last reported.
+  std::uint64_t reserved_bytes_ = 0;  ///< The patches and unanswered pulls at the last report.
+  RoundDecision decision_;
+  float surplus_step_work_ = 0;
+  bool was_overloaded_ = false;
+  std::map<std::uint64_t, Pull> pulls_;  ///< Unanswered, by ticket id.
+  std::uint64_t last_ticket_id_ = kNoTicket;
+};
+
+}  // namespace
+
+std::unique_ptr<StealingPolicy> create_brokered_policy(const PolicyContext& context, const StealingRules& rules) {
+  return std::make_unique<BrokeredPolicy>(context, rules);
+}
+
+}  // namespace nudge

@@ -1,0 +1,108 @@
+#include "stealing/load_survey.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "stealing/pricing.h"
+
+namespace nudge {
+namespace {
+
+/// A smaller change may be the speed difference between two nodes.
+constexpr float kMinInferredFactor = 2.5F;
+/// A patch is large from this share of the largest movable patch's work.
+constexpr float kCoarseFraction = 1.0F / 3;
+
+struct CostSample {
+  PatchId id;
+  float factor = 1;
+  double threshold_seconds = 0;  ///< The geometric mean of the step's work before and after the change.
+};
+
+/// A patch that is already on the far side of the sample's change does not change again.
+float get_applicable_factor(const CostSample& sample, double step_seconds) {
+  return (sample.factor > 1) == (step_seconds < sample.threshold_seconds) ? sample.factor : 1;
+}
+
+float interpolate_factor(const std::vector<CostSample>& samples, PatchId id, double step_seconds) {
+  const auto next = std::ranges::lower_bound(samples, id, {}, &CostSample::id);
+  const CostSample& right = next == samples.end() ? samples.back() : *next;
+  const CostSample& left = next == samples.begin() ? samples.front() : *std::prev(next);
+  if (left.id == right.id) return get_applicable_factor(left, step_seconds);
+  const float right_weight =
+      static_cast<float>(id.value - left.id.value) / static_cast<float>(right.id.value - left.id.value);
+  return std::lerp(get_applicable_factor(left, step_seconds), get_applicable_factor(right, step_seconds), right_weight);
+}
+
+}  // namespace
+
+void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model, TimePoint now) {
+  std::vector<CostSample> samples;
+  bool has_change = false;
+  std::erase_if(patches, [&](const LocalPatch& patch) {
+    const std::optional<float> factor = model.find_cost_change(*patch.cost, now);
+    if (!factor) {
+      // A patch that has just arrived keeps what its victim inferred.
+      if (patch.cost->has_progressed) patch.cost->inferred_factor = 1;
+      return !patch.cost->has_progressed;
+    }
+    CostSample& sample = samples.emplace_back(CostSample{.id = patch.id});
+    if (std::max(*factor, 1 / *factor) > kMinInferredFactor) {
+      sample.factor = *factor;
+      sample.threshold_seconds = model.estimate_work(*patch.cost, now).step_seconds / std::sqrt(*factor);
+      has_change = true;
+    }
+    return true;
+  });
+  if (!has_change) return;
+  std::ranges::sort(samples, {}, &CostSample::id);
+  for (const LocalPatch& patch : patches) {
+    const double step_seconds = model.estimate_work(*patch.cost, now).step_seconds;
+    patch.cost->inferred_factor = interpolate_factor(samples, patch.id, step_seconds);
+  }
+}
+
+LoadSurvey survey_patches(PatchHost& host, Step horizon, TimePoint now, const LinkEstimate& link,
+                          const StealingRules& rules) {
+  const std::vector<LocalPatch> patches = host.list_patches();
+  const CostModel& model = host.get_cost_model();
+  if (rules.infers_cost_changes) infer_cost_changes(patches, model, now);
+  LoadSurvey survey;
+  survey.patches.reserve(patches.size());
+  for (const LocalPatch& patch : patches) {
+    const WorkEstimate estimate = model.estimate_work(*patch.cost, now);
+    SurveyedPatch entry{.patch = patch, .step_work = static_cast<float>(estimate.step_seconds)};
+    if (patch.step <= horizon) {
+      entry.work = static_cast<float>(estimate.remaining_seconds) +
+                   static_cast<float>(horizon.value - patch.step.value) * entry.step_work;
+    }
+    if (rules.prices_moves) {
+      const MigrationPrice price = estimate_migration_price(patch, link);
+      entry.price_seconds = static_cast<float>(price.transfer_seconds + price.cpu_seconds);
+    }
+    survey.work += entry.work;
+    survey.step_work += entry.step_work;
+    survey.size_bytes += patch.size_bytes;
+    survey.patches.push_back(entry);
+  }
+  return survey;
+}
+
+NodeLoad summarize_survey(const LoadSurvey& survey) {
+  NodeLoad load{.work = survey.work, .step_work = survey.step_work};
+  float largest_work = 0;
+  for (const SurveyedPatch& entry : survey.patches) {
+    if (entry.is_worth_moving()) largest_work = std::max(largest_work, entry.work);
+  }
+  std::size_t coarse_count = 0;
+  for (const SurveyedPatch& entry : survey.patches) {
+    if (!entry.is_worth_moving()) continue;
+    const bool is_coarse = entry.work > kCoarseFraction * largest_work;
+    (is_coarse ? load.coarse_work : load.fine_work) += entry.work;
+    coarse_count += is_coarse ? 1 : 0;
+  }
+  load.grain = coarse_count > 0 ? load.coarse_work / static_cast<float>(coarse_count) : 0;
+  return load;
+}
+
+}  // namespace nudge

@@ -1,0 +1,43 @@
+// Turns a node's patches into a load: their work up to a horizon, and which of them are worth moving.
+#pragma once
+
+#include <vector>
+
+#include "stealing/matching.h"
+#include "stealing/policy.h"
+#include "stealing/rules.h"
+
+namespace nudge {
+
+struct SurveyedPatch {
+  LocalPatch patch;
+  float work = 0;  ///< Seconds up to the end of the horizon step.
+  float step_work = 0;
+  float price_seconds = 0;
+
+  /// The move repays its price within the horizon.
+  [[nodiscard]] bool is_cheap() const { return price_seconds < work; }
+  /// An expensive patch moves only once keeping it has cost more than its price.
+  [[nodiscard]] bool is_worth_moving() const {
+    return patch.is_movable && work > 0 && (is_cheap() || patch.cost->overload_seconds > price_seconds);
+  }
+};
+
+struct LoadSurvey {
+  std::vector<SurveyedPatch> patches;
+  float work = 0;
+  float step_work = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+[[nodiscard]] LoadSurvey survey_patches(PatchHost& host, Step horizon, TimePoint now, const LinkEstimate& link,
+                                        const StealingRules& rules);
+
+/// Fills in the work, the grain and the movable work.
+[[nodiscard]] NodeLoad summarize_survey(const LoadSurvey& survey);
+
+/// Sets PatchCost::inferred_factor of the patches that have not run in their step, from the measured cost changes of
+/// the nearest patches in id order.
+void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model, TimePoint now);
+
+}  // namespace nudge

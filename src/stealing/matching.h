@@ -1,0 +1,73 @@
+// Matches surplus to deficit, one level of the broker tree at a time. Pure functions.
+//
+// Work is in seconds of one worker, and a finish time is work divided by capacity. All loads count the work up to the
+// end of one step, the horizon.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/ids.h"
+
+namespace nudge {
+
+/// A group reports only this many of its nodes, so that a broker's work does not grow with the cluster.
+inline constexpr std::size_t kMaxReportedNodeCount = 32;
+
+struct NodeLoad {
+  NodeId node;
+  float capacity = 0;  ///< Workers.
+  float work = 0;
+  float step_work = 0;
+  float grain = 0;        ///< The mean work of the large movable patches.
+  float coarse_work = 0;  ///< Their sum.
+  float fine_work = 0;    ///< The sum of the other movable patches.
+  NUDGE_FIELDS(node, capacity, work, step_work, grain, coarse_work, fine_work)
+};
+
+struct GroupLoad {
+  Step horizon;
+  std::uint32_t node_count = 0;  ///< Without draining nodes, which have no capacity.
+  float capacity = 0;
+  float work = 0;
+  float step_work = 0;
+  float max_memory_fraction = 0;        ///< Of any node's budget.
+  std::vector<NodeLoad> busiest_nodes;  ///< Latest finish time first.
+  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, max_memory_fraction, busiest_nodes)
+};
+
+/// The right to pull `work` from `victim`.
+struct Ticket {
+  NodeId victim;
+  float work = 0;
+  float grain = 0;  ///< The ticket is split only into multiples of this. Zero means freely.
+  NUDGE_FIELDS(victim, work, grain)
+};
+
+/// The work that crosses a group's boundary in one round.
+struct Transfers {
+  std::vector<Ticket> imports;
+  std::vector<Ticket> exports;
+  NUDGE_FIELDS(imports, exports)
+};
+
+/// The whole cluster's aim in one round.
+struct BalanceTarget {
+  float finish_seconds = 0;   ///< The mean finish time.
+  float min_ticket_work = 0;  ///< A smaller move does not repay its messages.
+  NUDGE_FIELDS(finish_seconds, min_ticket_work)
+};
+
+/// Adds the work of the steps after `load.horizon`, up to `horizon`.
+void extend_horizon(GroupLoad& load, Step horizon);
+
+/// Sums `children` at the latest of their horizons.
+[[nodiscard]] GroupLoad merge_loads(std::span<const GroupLoad> children);
+
+/// Splits a group's `transfers` among its `children`, which have one horizon, and adds the transfers between them.
+/// Returns one entry per child.
+[[nodiscard]] std::vector<Transfers> match_loads(std::span<const GroupLoad> children, const Transfers& transfers,
+                                                 const BalanceTarget& target);
+
+}  // namespace nudge
