@@ -8,6 +8,14 @@ target_link_libraries(nudge_stencil PUBLIC nudge::nudge PRIVATE fmt::fmt tomlplu
 # Unrolls the loops over the stencil's neighbours.
 set_source_files_properties(kernels.cpp PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
 
-add_executable(nudge_program EXCLUDE_FROM_ALL main.cpp)
+add_executable(nudge_program main.cpp)
 set_target_properties(nudge_program PROPERTIES OUTPUT_NAME nudge)
 target_link_libraries(nudge_program PRIVATE nudge_stencil)
+
+if(NUDGE_BUILD_TESTS)
+  add_executable(stencil_test application_test.cpp model_test.cpp sensitivity_test.cpp workload_test.cpp)
+  target_compile_definitions(stencil_test PRIVATE NUDGE_WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/workloads")
+  target_link_libraries(stencil_test PRIVATE nudge_testing)
+  add_test(NAME stencil COMMAND stencil_test)
+  set_tests_properties(stencil PROPERTIES LABELS unit)
+endif()

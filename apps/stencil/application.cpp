@@ -125,24 +125,21 @@ class StencilProgram {
         .set_task_kind(is_small ? TaskKind::kCommunication : TaskKind::kCompute);
   }
 
-  [[nodiscard]] RandomKey get_payload_key(const mesh::PatchGeometry& geometry, Step step) const {
-    const RandomKey key(model_.get_workload().seed, RandomStream::kPayloadData);
-    return key.derive_from_patch(geometry.level, geometry.position).derive(step.value);
-  }
-
   void initialize_patch(mesh::Region& region) const {
-    const mesh::PatchGeometry& geometry = region.get_geometry();
-    model_.initialize_cells(geometry.position, region.write(state_));
-    if (model_.get_payload().is_owner(geometry.position)) {
-      scramble_bytes(get_payload_key(geometry, Step{0}), region.create_payload(model_.get_payload().get_size_bytes()));
+    const mesh::Index& position = region.get_geometry().position;
+    const PayloadModel& payload = model_.get_payload();
+    model_.initialize_cells(position, region.write(state_));
+    if (payload.is_owner(position)) {
+      payload.scramble_range(0, position, Step{0}, 0, region.create_payload(payload.get_size_bytes()));
     }
   }
 
   void rewrite_payload(mesh::Region& region) const {
     if (region.read_payload().empty()) return;
-    const RandomKey key = get_payload_key(region.get_geometry(), region.get_step());
+    const mesh::PatchGeometry& geometry = region.get_geometry();
     for (const ByteRange& range : model_.get_payload().get_window(region.get_step())) {
-      if (range.size > 0) scramble_bytes(key.derive(range.offset), region.write_payload(range));
+      model_.get_payload().scramble_range(geometry.level, geometry.position, region.get_step(), range.offset,
+                                          region.write_payload(range));
     }
   }
 

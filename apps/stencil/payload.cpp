@@ -7,7 +7,8 @@
 namespace nudge::stencil {
 
 PayloadModel::PayloadModel(const Workload& workload, int root_side)
-    : owner_key_(workload.seed, RandomStream::kPayloadOwner),
+    : data_key_(workload.seed, RandomStream::kPayloadData),
+      owner_key_(workload.seed, RandomStream::kPayloadOwner),
       size_bytes_(workload.payload.size_kib * 1024),
       window_bytes_(workload.payload.modified_kib * 1024) {
   const mesh::Box roots{.upper = {root_side, root_side, workload.mesh.dimensions == 3 ? root_side : 1}};
@@ -39,7 +40,9 @@ RandomKey PayloadModel::sample_bytes(RandomKey key, ConstBytes payload, Step ste
   return key.derive(words[key.get_bits() % words.size()]).derive(rewritten_word);
 }
 
-void scramble_bytes(RandomKey key, MutableBytes bytes) {
+void PayloadModel::scramble_range(int level, const mesh::Index& position, Step step, std::uint64_t offset,
+                                  MutableBytes bytes) const {
+  const RandomKey key = data_key_.derive_from_patch(level, position).derive(step.value).derive(offset);
   const auto words = view_as<std::uint64_t>(bytes);
   for (std::size_t index = 0; index < words.size(); ++index) words[index] += key.derive(index).get_bits();
 }

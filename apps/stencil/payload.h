@@ -24,16 +24,18 @@ class PayloadModel {
 
   /// Returns a key that depends on `key` and on a sample of `payload`, including the window of the previous step.
   [[nodiscard]] RandomKey sample_bytes(RandomKey key, ConstBytes payload, Step step) const;
+  /// Adds a pseudorandom number to each word of `bytes`, the part of a patch's payload from `offset`. So doing it twice
+  /// differs from doing it once. Step 0 fills a new payload.
+  void scramble_range(int level, const mesh::Index& position, Step step, std::uint64_t offset,
+                      MutableBytes bytes) const;
 
  private:
+  RandomKey data_key_;
   RandomKey owner_key_;
   bool has_owners_ = false;
   std::uint64_t max_owner_rank_ = 0;
   std::uint64_t size_bytes_;
   std::uint64_t window_bytes_;
 };
-
-/// Adds a pseudorandom number to each 64-bit word, so that doing it twice differs from doing it once.
-void scramble_bytes(RandomKey key, MutableBytes bytes);
 
 }  // namespace nudge::stencil
