@@ -67,6 +67,7 @@ class EventLoop::Implementation final : private Waker {
   }
 
   void run_turn() {
+    if (is_stopped_) return;
     std::unique_lock guard(lock_);
     is_turn_requested_ = true;
     const TimePoint now = std::chrono::steady_clock::now();

@@ -21,9 +21,11 @@ class Waker {
 class NodeLock {
  public:
   void lock();
+  [[nodiscard]] bool try_lock() { return mutex_.try_lock(); }
   void unlock();
   /// Under the lock. Calls `waker.wake()` once, after the next unlock.
   void wake_after_unlock(Waker& waker) { pending_wakers_.push_back(&waker); }
+  [[nodiscard]] bool has_pending_wake_ups() const { return !pending_wakers_.empty(); }
 
  private:
   std::mutex mutex_;

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "platform/event_loop.h"
+#include "platform/linux_process.h"
 #include "platform/platform.h"
 
 namespace nudge {
@@ -23,13 +24,6 @@ struct HostOptions {
   std::filesystem::path log_file;  ///< JSON lines are appended. Empty for no log.
   LogLevel log_level = LogLevel::kInfo;
   std::filesystem::path crash_report_file;  ///< Receives a line if a task raises a fatal signal. May be empty.
-};
-
-/// Why Host::run returned.
-struct HostOutcome {
-  bool is_restart = false;  ///< Process::restart: destroy the node, its disks and the Host, then build new ones.
-  ExitCode exit_code = ExitCode::kFinished;
-  std::string reason;
 };
 
 /// Construct the Host, then the disks and the node, start the node, and call run(). No other thread of the Host is

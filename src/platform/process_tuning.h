@@ -1,0 +1,18 @@
+// Operating system settings of a node's process and threads.
+#pragma once
+
+#include <cstddef>
+
+namespace nudge {
+
+/// Confines the process to `core_count` cores from `first_core_index` on, modulo the number of cores that it could use
+/// at the first call. Physical cores come before their additional hardware threads. Throws Error.
+void pin_process(std::size_t first_core_index, std::size_t core_count);
+
+/// Sets the allocator and the descriptor limit, and lets the calling thread and those it starts preempt workers.
+void tune_node_process();
+
+/// Lets the process's other threads preempt the calling thread.
+void lower_thread_priority();
+
+}  // namespace nudge

@@ -1,0 +1,98 @@
+#include "platform/thread_executor.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
+#include <semaphore.h>
+
+#include <thread>
+
+#include "platform/cpu_clock.h"
+#include "platform/process_tuning.h"
+
+namespace nudge {
+
+/// Sleeps on a POSIX semaphore, because std::binary_semaphore spins and yields first.
+class ThreadExecutor::Worker final : public Waker {
+ public:
+  explicit Worker(std::size_t index) : index_(index) { sem_init(&semaphore_, 0, 0); }
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() { sem_destroy(&semaphore_); }
+
+  [[nodiscard]] std::size_t get_index() const { return index_; }
+  void wake() override { sem_post(&semaphore_); }
+  void sleep() {
+    while (sem_wait(&semaphore_) != 0) continue;
+  }
+
+ private:
+  std::size_t index_;
+  sem_t semaphore_{};
+};
+
+ThreadExecutor::ThreadExecutor(EventLoop& loop, CrashReporter& crash_reporter, std::size_t worker_count)
+    : loop_(loop), crash_reporter_(crash_reporter) {
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    workers_.push_back(std::make_unique<Worker>(index));
+    sleeping_workers_.insert(sleeping_workers_.begin(), workers_.back().get());
+  }
+}
+
+ThreadExecutor::~ThreadExecutor() = default;
+
+void ThreadExecutor::wake_worker() {
+  if (sleeping_workers_.empty()) return;
+  loop_.get_lock().wake_after_unlock(*sleeping_workers_.back());
+  sleeping_workers_.pop_back();
+}
+
+void ThreadExecutor::run_with_loop() {
+  std::vector<std::jthread> threads;
+  const absl::Cleanup stop_workers = [this] {
+    loop_.stop();
+    for (const auto& worker : workers_) worker->wake();
+  };
+  threads.reserve(workers_.size());
+  for (const auto& worker : workers_) threads.emplace_back([this, &worker] { run_worker(*worker); });
+  loop_.run();
+}
+
+void ThreadExecutor::run_worker(Worker& worker) {
+  pthread_setname_np(pthread_self(), "nudge-worker");
+  lower_thread_priority();
+  CrashReporter::ThreadScope scope(crash_reporter_);
+  try {
+    while (!loop_.is_stopped()) {
+      worker.sleep();
+      run_jobs(worker, scope);
+    }
+  } catch (...) {
+    loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
+  }
+}
+
+void ThreadExecutor::run_jobs(Worker& worker, CrashReporter::ThreadScope& scope) {
+  const auto is_active = [this] { return !loop_.is_stopped() && !crash_reporter_.has_crashed(); };
+  NodeLock& lock = loop_.get_lock();
+  ThreadCpuClock cpu_clock;
+  std::unique_lock guard(lock);
+  while (is_active()) {
+    Job* job = source_->acquire_job(worker.get_index());
+    if (job == nullptr) return sleeping_workers_.push_back(&worker);
+    const bool is_measured = job->is_measured();
+    if (lock.has_pending_wake_ups()) cpu_clock.invalidate();
+    guard.unlock();
+
+    const Duration start_time = is_measured ? cpu_clock.get_time() : Duration{};
+    scope.run_job(*job);
+    const Duration cpu_time = is_measured ? std::max(cpu_clock.get_time() - start_time, Duration{}) : Duration{};
+
+    if (!guard.try_lock()) {
+      guard.lock();
+      cpu_clock.invalidate();
+    }
+    if (is_active()) source_->complete_job(worker.get_index(), cpu_time);
+  }
+}
+
+}  // namespace nudge

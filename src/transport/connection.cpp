@@ -1,0 +1,275 @@
+#include "transport/connection.h"
+
+#include <absl/container/inlined_vector.h>
+#include <sys/socket.h>
+
+#include <asio/connect.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <climits>
+
+#include "base/check.h"
+#include "transport/listener.h"
+#include "transport/tcp_options.h"
+
+namespace nudge {
+namespace {
+
+using asio::ip::tcp;
+
+/// The first close frame ends a direction, and the second confirms that the peer's first has arrived.
+constexpr std::size_t kCloseFrameCount = 2;
+/// Within a large message, only about the next frame's header is read ahead, so that its data is not copied.
+constexpr std::size_t kShortReadAheadBytes = 4096;
+constexpr std::size_t kThroughputSampleBytes = std::size_t{1} << 20U;
+constexpr std::size_t kMaxIovecCount = IOV_MAX;
+constexpr SecretProof kRefusalProof{};
+
+TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Connection::Connection(ConnectionContext& context)
+    : context_(context), socket_(context.io_context), activity_time_(get_monotonic_time()) {}
+
+auto Connection::continue_with(Continuation continuation) {
+  return [self = shared_from_this(), continuation](std::error_code error, auto&&... /*results*/) {
+    if (self->state_ == State::kClosed) return;
+    if (error) return self->fail_with_error(error);
+    (self.get()->*continuation)();
+  };
+}
+
+void Connection::abort() {
+  state_ = State::kClosed;
+  std::error_code ignored;
+  socket_.close(ignored);
+}
+
+void Connection::fail(LinkFailure failure, const std::string& detail) {
+  abort();
+  on_failure(failure, detail);
+}
+
+void Connection::fail_with_error(std::error_code error) {
+  if (error == asio::error::eof) return fail(LinkFailure::kReset, "the peer closed the connection");
+  const bool is_reset = error == asio::error::connection_refused || error == asio::error::connection_reset ||
+                        error == asio::error::broken_pipe;
+  fail(is_reset ? LinkFailure::kReset : LinkFailure::kTimeout, error.message());
+}
+
+void Connection::check_timeouts(TimePoint now) {
+  if (state_ == State::kClosed) return;
+  if (state_ == State::kHandshake) {
+    if (now - activity_time_ < context_.limits.handshake_timeout) return;
+    return fail(LinkFailure::kTimeout,
+                fmt::format("no handshake within {} s", to_seconds(context_.limits.handshake_timeout)));
+  }
+  // TCP_USER_TIMEOUT would also end a connection whose peer is alive but does not read.
+  const TcpStatus status = get_tcp_status(socket_.native_handle());
+  context_.estimator.add_round_trip_sample(status.min_round_trip);
+  if (!status.is_unanswered) return silence_start_time_.reset();
+  silence_start_time_ = std::max(silence_start_time_.value_or(now), now - status.time_since_acknowledgement);
+  if (now - *silence_start_time_ < context_.limits.silence_timeout) return;
+  fail(LinkFailure::kTimeout, fmt::format("no acknowledgement for {} s", to_seconds(context_.limits.silence_timeout)));
+}
+
+void Connection::start_as_connector(const Address& address, NodeId expected_peer) {
+  is_connector_ = true;
+  expected_peer_ = expected_peer;
+  HostAndPort target;
+  try {
+    target = split_address(address);
+  } catch (const Error& error) {
+    return fail(LinkFailure::kRefused, error.what());
+  }
+  const auto resolver = std::make_shared<tcp::resolver>(context_.io_context);
+  resolver->async_resolve(target.host, target.port,
+                          [this, self = shared_from_this(), resolver](std::error_code error, const auto& endpoints) {
+                            if (state_ == State::kClosed) return;
+                            if (error) return fail_with_error(error);
+                            asio::async_connect(socket_, endpoints, continue_with(&Connection::send_hello));
+                          });
+}
+
+void Connection::start_as_acceptor(tcp::socket socket) {
+  socket_ = std::move(socket);
+  send_hello();
+}
+
+void Connection::send_hello() {
+  configure_tcp_socket(socket_.native_handle());
+  own_hello_ = create_hello(context_.self);
+  asio::async_write(socket_, asio::buffer(&own_hello_, sizeof(Hello)), continue_with(&Connection::receive_hello));
+}
+
+void Connection::receive_hello() {
+  asio::async_read(socket_, asio::buffer(&peer_hello_, sizeof(Hello)), continue_with(&Connection::check_hello));
+}
+
+void Connection::check_hello() {
+  if (const std::string error = find_hello_error(peer_hello_); !error.empty()) {
+    return fail(LinkFailure::kRefused, error);
+  }
+  // TCP connects a socket to itself if nothing listens on a local port and the kernel picks it as the source port.
+  if (peer_hello_.nonce == own_hello_.nonce) return fail(LinkFailure::kReset, "no process listens on the address");
+  // Checked before the proof, so that the new incarnation does not see a link open and fail.
+  if (expected_peer_ != NodeId{} && peer_hello_.node_id != expected_peer_) {
+    return fail(LinkFailure::kReset, "another incarnation listens on the address");
+  }
+  if (!is_connector_) {
+    secrets_ = derive_session_secrets(context_.secret, peer_hello_, own_hello_);
+    return receive_proof();
+  }
+  secrets_ = derive_session_secrets(context_.secret, own_hello_, peer_hello_);
+  asio::async_write(socket_, asio::buffer(secrets_.connector_proof), continue_with(&Connection::receive_proof));
+}
+
+void Connection::receive_proof() {
+  asio::async_read(socket_, asio::buffer(peer_proof_), continue_with(&Connection::check_proof));
+}
+
+void Connection::check_proof() {
+  if (is_connector_) return are_proofs_equal(peer_proof_, secrets_.acceptor_proof) ? open_session() : refuse_peer();
+  if (are_proofs_equal(peer_proof_, secrets_.connector_proof)) {
+    asio::async_write(socket_, asio::buffer(secrets_.acceptor_proof), continue_with(&Connection::open_session));
+  } else {
+    asio::async_write(socket_, asio::buffer(kRefusalProof), continue_with(&Connection::refuse_peer));
+  }
+}
+
+void Connection::refuse_peer() {
+  fail(LinkFailure::kRefused, "authentication failed: the peer has a different cluster secret");
+}
+
+void Connection::open_session() {
+  write_authenticator_.emplace(is_connector_ ? secrets_.connector_key : secrets_.acceptor_key);
+  reader_.emplace(is_connector_ ? secrets_.acceptor_key : secrets_.connector_key);
+  state_ = State::kOpen;
+  activity_time_ = get_monotonic_time();
+  on_open(peer_hello_.node_id);
+  flush();
+  wait_for_input();
+}
+
+void Connection::wait_for_input() {
+  if (state_ != State::kClosed) socket_.async_wait(tcp::socket::wait_read, continue_with(&Connection::receive_frames));
+}
+
+void Connection::receive_frames() {
+  try {
+    if (!read_socket()) return;
+  } catch (const Error& error) {
+    return fail(LinkFailure::kReset, fmt::format("invalid input: {}", error.what()));
+  } catch (const std::bad_alloc&) {
+    return fail(LinkFailure::kReset, "not enough memory for an incoming message");
+  }
+  activity_time_ = get_monotonic_time();
+  if (std::vector<WireMessage>& messages = reader_->get_messages(); !messages.empty()) {
+    on_messages(messages);
+    messages.clear();
+  }
+  if (reader_->get_close_frame_count() > 0) {
+    begin_close();
+    finish_close_if_confirmed();
+  }
+  wait_for_input();
+}
+
+bool Connection::read_socket() {
+  const IovecQueue& destinations = reader_->get_destinations();
+  const std::size_t direct_bytes = destinations.get_remaining_bytes();
+  const bool is_large = direct_bytes >= context_.read_buffer.size();
+  absl::InlinedVector<iovec, 32> ranges(destinations.get_ranges().begin(), destinations.get_ranges().end());
+  ranges.push_back({context_.read_buffer.data(), is_large ? kShortReadAheadBytes : context_.read_buffer.size()});
+  msghdr header{.msg_iov = ranges.data(), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
+  const ssize_t result = recvmsg(socket_.native_handle(), &header, MSG_DONTWAIT);
+  if (result < 0 && errno == EAGAIN) return true;
+  if (result <= 0) {
+    fail_with_error(result == 0 ? asio::error::eof : std::error_code(errno, asio::system_category()));
+    return false;
+  }
+  const auto size_bytes = static_cast<std::size_t>(result);
+  reader_->commit_input(std::min(size_bytes, direct_bytes));
+  if (size_bytes > direct_bytes) reader_->copy_input(std::span(context_.read_buffer).first(size_bytes - direct_bytes));
+  return true;
+}
+
+void Connection::flush() {
+  if (state_ == State::kHandshake || state_ == State::kClosed || is_write_blocked_) return;
+  if (has_output() || is_close_frame_due()) write_socket();
+  if (is_write_blocked_) return;
+  if (has_output() || is_close_frame_due()) {
+    is_write_blocked_ = true;
+    socket_.async_wait(tcp::socket::wait_write, continue_with(&Connection::resume_writing));
+  } else if (state_ == State::kShuttingDown) {
+    shutdown(socket_.native_handle(), SHUT_WR);
+  } else {
+    finish_close_if_confirmed();
+  }
+}
+
+void Connection::resume_writing() {
+  is_write_blocked_ = false;
+  flush();
+}
+
+void Connection::write_socket() {
+  const TimePoint start_time = get_monotonic_time();
+  const bool is_new_frame = get_unsent_bytes() == 0;
+  if (is_new_frame) {
+    if (!writer_.has_messages()) ++sent_close_frame_count_;
+    framed_bytes_.store(get_framed_bytes() + writer_.build_frame(*write_authenticator_), std::memory_order_relaxed);
+  }
+  const std::span<const iovec> ranges = writer_.get_output().get_ranges();
+  const msghdr header{.msg_iov = const_cast<iovec*>(ranges.data()),
+                      .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
+  const ssize_t result = sendmsg(socket_.native_handle(), &header, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (result < 0) {
+    if (errno == EAGAIN) return;
+    // The read side reports the failure, after it has delivered the peer's last messages.
+    is_write_blocked_ = true;
+    shutdown(socket_.native_handle(), SHUT_RDWR);
+    return;
+  }
+  const auto size_bytes = static_cast<std::size_t>(result);
+  activity_time_ = get_monotonic_time();
+  writer_.consume_output(size_bytes);
+  if (is_new_frame) context_.estimator.add_write_sample(size_bytes, activity_time_ - start_time);
+  measure_throughput(size_bytes, start_time, activity_time_);
+}
+
+void Connection::measure_throughput(std::size_t written_bytes, TimePoint start_time, TimePoint end_time) {
+  if (backlog_bytes_ == 0) backlog_start_time_ = start_time;
+  backlog_bytes_ += written_bytes;
+  if (backlog_bytes_ >= kThroughputSampleBytes) {
+    context_.estimator.add_throughput_sample(std::exchange(backlog_bytes_, 0), end_time - backlog_start_time_);
+  }
+  if (!has_output()) backlog_bytes_ = 0;
+}
+
+void Connection::begin_close() {
+  if (state_ == State::kOpen) state_ = State::kClosing;
+  flush();
+}
+
+void Connection::begin_shutdown() {
+  if (state_ != State::kOpen) return;
+  state_ = State::kShuttingDown;
+  flush();
+}
+
+bool Connection::is_close_frame_due() const {
+  return is_closing() && sent_close_frame_count_ < std::min(reader_->get_close_frame_count() + 1, kCloseFrameCount);
+}
+
+void Connection::finish_close_if_confirmed() {
+  if (!is_closing() || has_output() || sent_close_frame_count_ < kCloseFrameCount ||
+      reader_->get_close_frame_count() < kCloseFrameCount) {
+    return;
+  }
+  abort();
+  on_closed();
+}
+
+}  // namespace nudge

@@ -1,0 +1,117 @@
+// One authenticated TCP connection: its handshake, its frames and its lossless close.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transport/frame_reader.h"
+#include "transport/frame_writer.h"
+#include "transport/handshake.h"
+#include "transport/link_estimator.h"
+#include "transport/link_limits.h"
+
+namespace nudge {
+
+/// What the connections of one network share.
+struct ConnectionContext {
+  asio::io_context& io_context;
+  NodeId self;
+  std::string secret;
+  LinkLimits limits;
+  LinkEstimator estimator;
+  std::vector<std::byte> read_buffer = std::vector<std::byte>(std::size_t{64} << 10U);
+};
+
+/// Used on the event loop's thread only. The methods that make system calls, and all hooks, run without the node lock.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  explicit Connection(ConnectionContext& context);
+  virtual ~Connection() = default;
+
+  /// A nonzero `expected_peer` must be the incarnation that answers.
+  void start_as_connector(const Address& address, NodeId expected_peer);
+  void start_as_acceptor(asio::ip::tcp::socket socket);
+
+  /// Makes no system call. Not while closing.
+  void enqueue_message(WireMessage message) { writer_.enqueue_message(std::move(message)); }
+  /// Writes one frame now, and the rest in later turns of the loop.
+  void flush();
+  /// Both ends send what they have queued and confirm that they have received everything; then on_closed follows.
+  void begin_close();
+  /// Sends what is queued and then ends the stream, which the peer sees as a reset. Input is still read.
+  void begin_shutdown();
+  /// Closes the socket at once. No hook is called afterwards.
+  void abort();
+  /// Calls on_failure if the handshake or the peer's kernel has timed out.
+  void check_timeouts(TimePoint now);
+
+  [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
+  [[nodiscard]] bool is_closing() const { return state_ == State::kClosing; }
+  [[nodiscard]] bool has_output() const { return writer_.has_messages() || get_unsent_bytes() > 0; }
+  [[nodiscard]] bool has_urgent_messages() const { return writer_.has_urgent_messages(); }
+  /// When a frame was last sent or received, or the handshake began.
+  [[nodiscard]] TimePoint get_activity_time() const { return activity_time_; }
+  /// Thread-safe. Payload bytes that have left the queue.
+  [[nodiscard]] std::uint64_t get_framed_bytes() const { return framed_bytes_.load(std::memory_order_relaxed); }
+
+ protected:
+  virtual void on_open(NodeId peer) = 0;
+  virtual void on_messages(std::vector<WireMessage>& messages) = 0;
+  virtual void on_closed() = 0;
+  virtual void on_failure(LinkFailure failure, const std::string& detail) = 0;
+
+ private:
+  enum class State : std::uint8_t { kHandshake, kOpen, kClosing, kShuttingDown, kClosed };
+  using Continuation = void (Connection::*)();
+
+  /// Returns a completion handler that calls `continuation` on success, unless the connection has been closed.
+  [[nodiscard]] auto continue_with(Continuation continuation);
+  void fail(LinkFailure failure, const std::string& detail);
+  void fail_with_error(std::error_code error);
+
+  void send_hello();
+  void receive_hello();
+  void check_hello();
+  void receive_proof();
+  void check_proof();
+  void refuse_peer();
+  void open_session();
+
+  void wait_for_input();
+  void receive_frames();
+  [[nodiscard]] bool read_socket();
+  [[nodiscard]] std::size_t get_unsent_bytes() const { return writer_.get_output().get_remaining_bytes(); }
+  [[nodiscard]] bool is_close_frame_due() const;
+  void write_socket();
+  void resume_writing();
+  void measure_throughput(std::size_t written_bytes, TimePoint start_time, TimePoint end_time);
+  void finish_close_if_confirmed();
+
+  ConnectionContext& context_;
+  asio::ip::tcp::socket socket_;
+  State state_ = State::kHandshake;
+  bool is_connector_ = false;
+  NodeId expected_peer_;
+  Hello own_hello_;
+  Hello peer_hello_;
+  SecretProof peer_proof_{};
+  SessionSecrets secrets_{};
+
+  FrameWriter writer_;
+  std::optional<Authenticator> write_authenticator_;
+  std::optional<FrameReader> reader_;
+  bool is_write_blocked_ = false;
+  std::size_t sent_close_frame_count_ = 0;
+  std::atomic<std::uint64_t> framed_bytes_ = 0;
+
+  TimePoint activity_time_;
+  std::optional<TimePoint> silence_start_time_;
+  TimePoint backlog_start_time_;
+  std::size_t backlog_bytes_ = 0;
+};
+
+}  // namespace nudge

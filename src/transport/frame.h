@@ -1,0 +1,32 @@
+// The layout of a frame. docs/wire-format.md describes it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "platform/network.h"
+
+namespace nudge {
+
+inline constexpr std::uint32_t kMaxSegmentCount = 1024;
+/// Bounds the time for which a frame can delay the messages of a higher lane.
+inline constexpr std::size_t kMaxFrameDataBytes = std::size_t{256} << 10U;
+inline constexpr std::uint64_t kMaxMessageBytes = std::uint64_t{64} << 30U;
+
+/// Describes the next bytes of the current message of one lane.
+struct SegmentHeader {
+  std::uint64_t message_bytes = 0;
+  std::uint32_t segment_bytes = 0;
+  MessageType type = 0;
+  std::uint16_t lane_index = 0;
+};
+static_assert(sizeof(SegmentHeader) == 16);
+
+struct WireMessage {
+  Lane lane = Lane::kControl;
+  MessageType type = 0;
+  BufferChain payload;
+};
+
+}  // namespace nudge

@@ -1,0 +1,44 @@
+// The mutual proof of the cluster secret that opens a connection. docs/wire-format.md gives the sequence.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "transport/authenticator.h"
+
+namespace nudge {
+
+inline constexpr std::uint64_t kWireMagic = 0x504354454744554eULL;  // "NUDGETCP"
+inline constexpr std::uint64_t kWireVersion = 1;
+
+/// Each end sends this first. Its size and first two fields are the same in every wire version.
+struct Hello {
+  std::uint64_t magic = kWireMagic;
+  std::uint64_t version = kWireVersion;
+  NodeId node_id;
+  std::array<std::byte, 24> nonce{};
+};
+static_assert(sizeof(Hello) == 48);
+
+using SecretProof = std::array<std::byte, 32>;
+
+/// What both ends derive from the secret and the two Hellos.
+struct SessionSecrets {
+  SecretProof connector_proof;
+  SecretProof acceptor_proof;
+  SessionKey connector_key;
+  SessionKey acceptor_key;
+};
+
+[[nodiscard]] Hello create_hello(NodeId node_id);
+/// Returns why the peer is refused, or an empty string.
+[[nodiscard]] std::string find_hello_error(const Hello& hello);
+[[nodiscard]] SessionSecrets derive_session_secrets(std::string_view secret, const Hello& connector,
+                                                    const Hello& acceptor);
+/// In constant time.
+[[nodiscard]] bool are_proofs_equal(const SecretProof& left, const SecretProof& right);
+
+}  // namespace nudge

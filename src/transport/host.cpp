@@ -1,0 +1,85 @@
+#include "transport/host.h"
+
+#include <asio/signal_set.hpp>
+#include <map>
+
+#include "base/check.h"
+#include "platform/crash_reporter.h"
+#include "platform/linux_process.h"
+#include "platform/process_tuning.h"
+#include "platform/thread_executor.h"
+#include "transport/tcp_network.h"
+
+namespace nudge {
+namespace {
+
+constexpr Duration kFlushTimeout = std::chrono::seconds(1);
+
+/// Changes the process-wide settings. It must precede the creation of any thread.
+struct ProcessSetup {
+  explicit ProcessSetup(const HostOptions& options) {
+    if (options.secret.empty()) throw_error("the cluster secret is empty");
+    if (options.worker_count == 0) return;
+    if (options.first_pinned_core) pin_process(*options.first_pinned_core, options.worker_count);
+    tune_node_process();
+  }
+};
+
+}  // namespace
+
+class Host::Implementation {
+ public:
+  explicit Implementation(const HostOptions& options)
+      : setup(options),
+        process(loop, options.log_file, options.log_level),
+        network(create_tcp_network(loop, {process.get_node_id(), options.listen_address, options.secret})),
+        crash_reporter(loop, options.crash_report_file),
+        executor(loop, crash_reporter, options.worker_count),
+        signals(loop.get_io_context()) {
+    wait_for_signal();
+  }
+
+  void wait_for_signal() {
+    signals.async_wait([this](std::error_code error, int signal_number) {
+      if (error) return;
+      loop.post([this, signal_number] { signal_handlers.at(signal_number)(); });
+      wait_for_signal();
+    });
+  }
+
+  ProcessSetup setup;
+  EventLoop loop;
+  LinuxProcess process;
+  std::unique_ptr<TcpNetwork> network;
+  CrashReporter crash_reporter;
+  ThreadExecutor executor;
+  asio::signal_set signals;
+  std::map<int, std::function<void()>> signal_handlers;
+};
+
+Host::Host(const HostOptions& options) : implementation_(std::make_unique<Implementation>(options)) {}
+Host::~Host() = default;
+
+HostOutcome Host::run() {
+  implementation_->executor.run_with_loop();
+  const HostOutcome& outcome = implementation_->process.get_outcome();
+  if (!outcome.is_restart) implementation_->network->shut_down(kFlushTimeout);
+  return outcome;
+}
+
+void Host::set_signal_handler(int signal_number, std::function<void()> handler) {
+  implementation_->signal_handlers[signal_number] = std::move(handler);
+  implementation_->signals.add(signal_number);
+}
+
+void Host::set_task_crash_handler(TaskCrashHandler handler) {
+  implementation_->crash_reporter.set_handler(std::move(handler));
+}
+
+const Address& Host::get_listen_address() const { return implementation_->network->get_listen_address(); }
+EventLoop& Host::get_event_loop() { return implementation_->loop; }
+Network& Host::get_network() { return *implementation_->network; }
+Executor& Host::get_executor() { return implementation_->executor; }
+Process& Host::get_process() { return implementation_->process; }
+
+}  // namespace nudge

@@ -1,0 +1,64 @@
+#include "transport/listener.h"
+
+#include <charconv>
+
+#include "base/check.h"
+
+namespace nudge {
+
+using asio::ip::tcp;
+
+HostAndPort split_address(const Address& address) {
+  const std::size_t colon_index = address.rfind(':');
+  if (colon_index != std::string::npos && colon_index > 0) {
+    std::string host = address.substr(0, colon_index);
+    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+    std::uint16_t port = 0;
+    const char* end = address.data() + address.size();
+    const auto result = std::from_chars(address.data() + colon_index + 1, end, port);
+    if (result.ec == std::errc{} && result.ptr == end) return {host, std::to_string(port)};
+  }
+  throw_error("invalid address '{}': expected HOST:PORT with a port from 0 to 65535", address);
+}
+
+Listener::Listener(asio::io_context& io_context, const Address& address, Callbacks callbacks)
+    : acceptor_(io_context), retry_timer_(io_context), callbacks_(std::move(callbacks)) {
+  const auto [host, port] = split_address(address);
+  try {
+    acceptor_ = tcp::acceptor(io_context, tcp::resolver(io_context).resolve(host, port).begin()->endpoint());
+    acceptor_.non_blocking(true);
+  } catch (const std::system_error& error) {
+    throw_error("cannot listen on {}: {}", address, error.code().message());
+  }
+  address_ = fmt::format("{}:{}", address.substr(0, address.rfind(':')), acceptor_.local_endpoint().port());
+  wait_for_connection();
+}
+
+void Listener::close() {
+  acceptor_.close();
+  retry_timer_.cancel();
+}
+
+void Listener::wait_for_connection() {
+  acceptor_.async_wait(tcp::acceptor::wait_read, [this](std::error_code error) {
+    if (!error) accept_connection();
+  });
+}
+
+void Listener::accept_connection() {
+  if (callbacks_.reserve_capacity()) {
+    std::error_code error;
+    tcp::socket socket = acceptor_.accept(error);
+    if (!error) {
+      callbacks_.on_accept(std::move(socket));
+      return wait_for_connection();
+    }
+  }
+  // The process may be out of descriptors, so an immediate retry would spin.
+  retry_timer_.expires_after(std::chrono::milliseconds(10));
+  retry_timer_.async_wait([this](std::error_code error) {
+    if (!error) wait_for_connection();
+  });
+}
+
+}  // namespace nudge

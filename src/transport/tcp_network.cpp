@@ -1,0 +1,331 @@
+#include "transport/tcp_network.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <deque>
+#include <list>
+
+#include "base/check.h"
+#include "transport/connection.h"
+#include "transport/listener.h"
+
+namespace nudge {
+namespace {
+
+class LinkTable;
+
+struct OutgoingMessage {
+  WireMessage message;
+  bool is_for_address = false;
+};
+
+/// A connection with its routing state. The node lock guards the public fields.
+class Link final : public Connection {
+ public:
+  Link(LinkTable& table, ConnectionContext& context) : Connection(context), table_(table) {}
+
+  NodeId peer;      ///< Zero until the handshake ends, unless this node connected to a known peer.
+  Address address;  ///< Empty if the peer connected.
+  std::vector<OutgoingMessage> outbox;
+  std::uint64_t enqueued_bytes = 0;
+  bool needs_connect = false;
+  bool is_scheduled = false;
+  bool is_removed = false;
+  std::list<std::shared_ptr<Link>>::iterator position;
+
+ private:
+  void on_open(NodeId peer_id) override;
+  void on_messages(std::vector<WireMessage>& messages) override;
+  void on_closed() override;
+  void on_failure(LinkFailure failure, const std::string& detail) override;
+
+  LinkTable& table_;
+};
+
+using LinkPointer = std::shared_ptr<Link>;
+
+/// A peer has several links after simultaneous connects. Messages use the oldest until it has closed, which confirms
+/// their delivery, so they never overtake each other.
+class LinkTable final : public TcpNetwork {
+ public:
+  LinkTable(EventLoop& loop, const TcpNetworkOptions& options)
+      : loop_(loop),
+        context_{loop.get_io_context(), options.self, options.secret, options.limits},
+        check_timer_(loop.get_io_context()),
+        estimate_(context_.estimator.get_estimate()) {
+    if (!options.listen_address.empty()) {
+      listener_.emplace(context_.io_context, options.listen_address,
+                        Listener::Callbacks{[this] { return reserve_handshake_capacity(); },
+                                            [this](asio::ip::tcp::socket socket) { accept_link(std::move(socket)); }});
+      listen_address_ = listener_->get_address();
+    }
+    loop.set_turn_handler([this] { serve_scheduled_links(); });
+    start_check_timer();
+  }
+  ~LinkTable() override {
+    for (const LinkPointer& link : links_) link->abort();
+    for (const LinkPointer& link : scheduled_links_) link->abort();
+  }
+
+  void set_handler(NetworkHandler& handler) override { handler_ = &handler; }
+
+  void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override {
+    if (Link* link = get_peer_link(destination)) enqueue_message(*link, {{lane, type, std::move(payload)}, false});
+  }
+
+  void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override {
+    Link*& link = links_by_address_[address];
+    if (link == nullptr) link = &add_outgoing_link(address);
+    enqueue_message(*link, {{lane, type, std::move(payload)}, true});
+  }
+
+  void disconnect(NodeId peer) override {
+    while (links_by_peer_.contains(peer)) remove_link(*links_by_peer_[peer].back());
+  }
+
+  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override {
+    const auto links = links_by_peer_.find(peer);
+    if (links == links_by_peer_.end()) return 0;
+    return links->second.front()->enqueued_bytes - links->second.front()->get_framed_bytes();
+  }
+  [[nodiscard]] std::size_t get_peer_count() const override { return links_by_peer_.size(); }
+  [[nodiscard]] LinkEstimate get_link_estimate() const override { return estimate_; }
+  [[nodiscard]] const Address& get_listen_address() const override { return listen_address_; }
+
+  void shut_down(Duration timeout) override {
+    if (listener_) listener_->close();
+    const TimePoint deadline = loop_.get_time() + timeout;
+    context_.io_context.restart();
+    // Links stay until the peer closes them: closing a socket with unread input would discard its unsent output.
+    while (loop_.get_time() < deadline) {
+      serve_scheduled_links();
+      bool is_waiting = false;
+      for (const LinkPointer& link : copy_links()) {
+        link->begin_shutdown();
+        is_waiting |= link->enqueued_bytes > 0;
+      }
+      if (!is_waiting) return;
+      context_.io_context.run_one_until(deadline);
+      context_.io_context.poll();
+    }
+  }
+
+  void handle_open(Link& link, NodeId peer) {
+    const std::lock_guard guard(loop_.get_lock());
+    if (link.address.empty()) remove_unauthenticated_link(link);
+    if (link.is_removed || link.peer == peer) return;
+    link.peer = peer;
+    if (peer != context_.self) links_by_peer_[peer].push_back(&link);
+  }
+
+  void handle_messages(Link& link, std::vector<WireMessage>& messages) {
+    const std::lock_guard guard(loop_.get_lock());
+    for (WireMessage& message : messages) {
+      if (link.is_removed || loop_.is_stopped()) return;
+      handler_->on_message(link.peer, message.type, std::move(message.payload));
+    }
+  }
+
+  void handle_closed(Link& link) {
+    const std::lock_guard guard(loop_.get_lock());
+    if (link.is_removed) return;
+    remove_link(link);
+    for (auto& [message, is_for_address] : std::exchange(link.outbox, {})) {
+      if (is_for_address) {
+        send_to_address(link.address, message.lane, message.type, std::move(message.payload));
+      } else {
+        send(link.peer, message.lane, message.type, std::move(message.payload));
+      }
+    }
+  }
+
+  void handle_failure(Link& link, LinkFailure failure, const std::string& detail) {
+    const std::lock_guard guard(loop_.get_lock());
+    if (link.is_removed) return;
+    remove_link(link);
+    if (link.peer == NodeId{} && link.address.empty()) return remove_unauthenticated_link(link);
+    if (loop_.is_stopped()) return;
+    Address address = link.address;
+    if (const auto siblings = links_by_peer_.find(link.peer); siblings != links_by_peer_.end()) {
+      for (const Link* sibling : siblings->second) address = address.empty() ? sibling->address : address;
+    }
+    disconnect(link.peer);
+    handler_->on_link_failure(link.peer, address, failure, detail);
+  }
+
+ private:
+  // These methods are called under the node lock.
+
+  Link& add_link() {
+    const auto position = links_.insert(links_.end(), std::make_shared<Link>(*this, context_));
+    (*position)->position = position;
+    return **position;
+  }
+
+  Link& add_outgoing_link(const Address& address) {
+    Link& link = add_link();
+    link.address = address;
+    link.needs_connect = true;
+    return link;
+  }
+
+  /// Opens one if needed. Null if the peer has no address.
+  Link* get_peer_link(NodeId peer) {
+    if (const auto links = links_by_peer_.find(peer); links != links_by_peer_.end()) return links->second.front();
+    const std::optional<Address> address = handler_->find_address(peer);
+    if (!address) return nullptr;
+    Link& link = add_outgoing_link(*address);
+    link.peer = peer;
+    links_by_peer_[peer].push_back(&link);
+    return &link;
+  }
+
+  void enqueue_message(Link& link, OutgoingMessage message) {
+    const std::size_t size_bytes = get_size_bytes(message.message.payload);
+    if (size_bytes > kMaxMessageBytes) {
+      throw_error("cannot send a message of {} bytes: the limit is {}", size_bytes, kMaxMessageBytes);
+    }
+    link.enqueued_bytes += size_bytes;
+    link.outbox.push_back(std::move(message));
+    schedule_link(link);
+  }
+
+  void schedule_link(Link& link) {
+    if (std::exchange(link.is_scheduled, true)) return;
+    scheduled_links_.push_back(*link.position);
+    loop_.request_turn();
+  }
+
+  /// The link lives until the end of the next turn, which closes its socket.
+  void remove_link(Link& link) {
+    link.is_removed = true;
+    schedule_link(link);
+    links_.erase(link.position);
+    if (const auto entry = links_by_address_.find(link.address);
+        entry != links_by_address_.end() && entry->second == &link) {
+      links_by_address_.erase(entry);
+    }
+    if (const auto entry = links_by_peer_.find(link.peer); entry != links_by_peer_.end()) {
+      std::erase(entry->second, &link);
+      if (entry->second.empty()) links_by_peer_.erase(entry);
+    }
+  }
+
+  void remove_unauthenticated_link(Link& link) { std::erase(unauthenticated_links_, &link); }
+
+  /// Only the end that connected closes a link, and a client never does, because its peer could not reopen it.
+  [[nodiscard]] bool should_close(const Link& link, TimePoint now) const {
+    if (!listener_ || link.address.empty() || !link.is_open() || link.has_output()) return false;
+    if (now - link.get_activity_time() >= context_.limits.idle_timeout) return true;
+    // With one connection for both directions, TCP acknowledgements travel with the data.
+    return link.peer < context_.self && std::ranges::any_of(links_by_peer_.at(link.peer), [](const Link* other) {
+             return other->address.empty() && other->is_open();
+           });
+  }
+
+  // These methods are called on the loop, without the node lock.
+
+  [[nodiscard]] std::vector<LinkPointer> copy_links() {
+    const std::lock_guard guard(loop_.get_lock());
+    return {links_.begin(), links_.end()};
+  }
+
+  void serve_scheduled_links() {
+    struct Connect {
+      LinkPointer link;
+      NodeId expected_peer;
+    };
+    std::vector<Connect> connects;
+    std::vector<LinkPointer> removed_links;
+    {
+      const std::lock_guard guard(loop_.get_lock());
+      for (LinkPointer& link : scheduled_links_) {
+        link->is_scheduled = false;
+        if (link->is_removed) {
+          removed_links.push_back(std::move(link));
+        } else if (!link->is_closing()) {
+          for (OutgoingMessage& entry : link->outbox) link->enqueue_message(std::move(entry.message));
+          link->outbox.clear();
+          if (std::exchange(link->needs_connect, false)) connects.push_back({link, link->peer});
+          flushed_links_.push_back(std::move(link));
+        }
+      }
+      scheduled_links_.clear();
+    }
+    for (const LinkPointer& link : removed_links) link->abort();
+    std::ranges::partition(flushed_links_, [](const LinkPointer& link) { return link->has_urgent_messages(); });
+    for (const LinkPointer& link : flushed_links_) link->flush();
+    flushed_links_.clear();
+    for (const auto& [link, expected_peer] : connects) link->start_as_connector(link->address, expected_peer);
+  }
+
+  bool reserve_handshake_capacity() {
+    const std::lock_guard guard(loop_.get_lock());
+    if (unauthenticated_links_.size() < context_.limits.max_unauthenticated_count) return true;
+    Link& oldest = *unauthenticated_links_.front();
+    if (loop_.get_time() - oldest.get_activity_time() < context_.limits.min_handshake_time) return false;
+    unauthenticated_links_.pop_front();
+    remove_link(oldest);
+    return true;
+  }
+
+  void accept_link(asio::ip::tcp::socket socket) {
+    std::unique_lock guard(loop_.get_lock());
+    Link& link = add_link();
+    unauthenticated_links_.push_back(&link);
+    guard.unlock();
+    link.start_as_acceptor(std::move(socket));
+  }
+
+  void start_check_timer() {
+    check_timer_.expires_after(context_.limits.check_interval);
+    check_timer_.async_wait([this](std::error_code error) {
+      if (error) return;
+      check_links();
+      start_check_timer();
+    });
+  }
+
+  void check_links() {
+    const TimePoint now = loop_.get_time();
+    for (const LinkPointer& link : copy_links()) link->check_timeouts(now);
+    std::vector<LinkPointer> closing_links;
+    {
+      const std::lock_guard guard(loop_.get_lock());
+      estimate_ = context_.estimator.get_estimate();
+      std::ranges::copy_if(links_, std::back_inserter(closing_links),
+                           [&](const LinkPointer& link) { return should_close(*link, now); });
+    }
+    for (const LinkPointer& link : closing_links) link->begin_close();
+  }
+
+  EventLoop& loop_;
+  ConnectionContext context_;
+  std::optional<Listener> listener_;
+  Address listen_address_;
+  asio::steady_timer check_timer_;
+  std::vector<LinkPointer> flushed_links_;
+
+  // Guarded by the node lock.
+  NetworkHandler* handler_ = nullptr;
+  std::list<LinkPointer> links_;
+  absl::flat_hash_map<NodeId, std::vector<Link*>> links_by_peer_;  ///< Oldest first.
+  absl::flat_hash_map<Address, Link*> links_by_address_;
+  std::deque<Link*> unauthenticated_links_;  ///< Oldest first.
+  std::vector<LinkPointer> scheduled_links_;
+  LinkEstimate estimate_;
+};
+
+void Link::on_open(NodeId peer_id) { table_.handle_open(*this, peer_id); }
+void Link::on_messages(std::vector<WireMessage>& messages) { table_.handle_messages(*this, messages); }
+void Link::on_closed() { table_.handle_closed(*this); }
+void Link::on_failure(LinkFailure failure, const std::string& detail) { table_.handle_failure(*this, failure, detail); }
+
+}  // namespace
+
+std::unique_ptr<TcpNetwork> create_tcp_network(EventLoop& loop, const TcpNetworkOptions& options) {
+  return std::make_unique<LinkTable>(loop, options);
+}
+
+}  // namespace nudge
