@@ -8,5 +8,5 @@ find_package(OpenSSL REQUIRED)
 pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL hwloc libxxhash raft>=0.22)
 
 set(NUDGE_DEPENDENCIES
-    Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector fmt::fmt spdlog::spdlog
+    Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings fmt::fmt spdlog::spdlog
     OpenSSL::Crypto PkgConfig::nudge_system)

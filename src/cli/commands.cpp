@@ -4,6 +4,8 @@
 #include <cstdio>
 #include <exception>
 
+#include "client/protocol.h"
+
 namespace nudge {
 namespace {
 
@@ -66,13 +68,36 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--nodes", options.node_count, "Number of nodes")->check(require_integer(1, kMaxNodeCount));
   command.add_option("--workers", options.worker_count, "Worker threads per node")
       ->check(require_integer(1, kMaxWorkerCount));
-  command.add_option("--policy", options.policy, "Load balancing policy");
+  command.add_option("--policy", options.policy, "Load balancing policy")->check(CLI::IsMember(list_policy_names()));
   command.add_option("--keep-last", options.keep_last, "Keep the newest N steps; by default all steps are kept")
       ->check(require_integer(1));
   command.add_option("--keep-every", options.keep_every, "Keep every Mth step")->check(require_integer(1));
   command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
   command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
       ->check(require_number(0, 1));
+}
+
+void add_cluster_options(CLI::App& command, ClusterLocation& location) {
+  CLI::Option* directories = command.add_option("--data-dir,--archive", location.directories,
+                                                "Data directories, running or stopped, or an archive");
+  CLI::Option* secret_file = command.add_option("--secret-file", location.secret_file, "The cluster's secret");
+  command.add_option("--connect", location.addresses, "HOST:PORT of one or more nodes, separated by commas")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(secret_file)
+      ->excludes(directories);
+}
+
+void add_process_options(CLI::App& command, ProcessOptions& options) {
+  command.add_flag("--pin", options.is_pinned, "Confine all threads of each node to its own --workers cores");
+  command.add_option("--consumer", options.consumers, "Register a consumer before the first step; see `watch`")
+      ->allow_extra_args(false)
+      ->each(check_consumer_name);
+  command.add_flag("--verbose", options.is_verbose, "Write debug entries to the node log");
+  const std::map<std::string, double> seconds_by_unit{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+  command.add_option("--wall-time", options.wall_time_s, "Stop in time to exit within this many s, m, h or d")
+      ->transform(CLI::AsNumberWithUnit(seconds_by_unit))
+      ->check(require_number(0.1, 1e9));
 }
 
 }  // namespace nudge

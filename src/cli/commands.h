@@ -8,7 +8,8 @@
 #include <memory>
 #include <string>
 
-#include "cli/options.h"
+#include "cli/node_config.h"
+#include "nudge/client.h"
 
 namespace nudge {
 
@@ -44,7 +45,19 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options);
 /// Includes the workload options. --nodes is optional: see CLI::App::get_option.
 void add_run_options(CLI::App& command, RunOptions& options);
 
+/// --data-dir, --archive, --connect and --secret-file.
+void add_cluster_options(CLI::App& command, ClusterLocation& location);
+void add_process_options(CLI::App& command, ProcessOptions& options);
+
+void add_run_command(CommandLine& command_line);
+void add_node_command(CommandLine& command_line);
 void add_reference_command(CommandLine& command_line);
 void add_simulate_command(CommandLine& command_line);
+void add_watch_command(CommandLine& command_line);
+void add_status_command(CommandLine& command_line);
+void add_export_command(CommandLine& command_line);
+void add_verify_command(CommandLine& command_line);
+/// stop, drain and remove-consumer.
+void add_control_commands(CommandLine& command_line);
 
 }  // namespace nudge

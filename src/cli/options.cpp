@@ -3,6 +3,31 @@
 #include "cli/run_identity.h"
 
 namespace nudge {
+namespace {
+
+template <typename Archive>
+void serialize_shared_options(Archive& archive, RunOptions& options) {
+  std::string archive_directory = options.archive_directory;
+  WorkloadOptions& workload = options.workload;
+  archive(workload.scale, workload.step_count, workload.cost_scale, workload.commit_interval, options.node_count,
+          options.policy, options.keep_last, options.keep_every, options.audit_fraction, archive_directory);
+  options.archive_directory = archive_directory;
+}
+
+}  // namespace
+
+Buffer encode_shared_options(RunOptions options) {
+  Encoder encoder;
+  serialize_shared_options(encoder, options);
+  return flatten_chain(encoder.take_chain());
+}
+
+void decode_shared_options(const Buffer& encoded, RunOptions& options) {
+  const BufferChain chain{encoded};
+  Decoder decoder(chain);
+  serialize_shared_options(decoder, options);
+  decoder.require_end();
+}
 
 Workload load_workload(const WorkloadOptions& options, std::uint64_t default_scale,
                        const ApplicationFactory& create_application) {
@@ -10,6 +35,29 @@ Workload load_workload(const WorkloadOptions& options, std::uint64_t default_sca
   workload.application = create_application({options.path, workload.scale, options.cost_scale});
   workload.final_step = {options.step_count.value_or(workload.application->get_step_count())};
   return workload;
+}
+
+std::vector<std::string> format_run_arguments(const RunOptions& options) {
+  const WorkloadOptions& workload = options.workload;
+  std::vector<std::string> arguments;
+  if (!workload.path.empty()) arguments.push_back(std::filesystem::absolute(workload.path));
+  const auto add_option = [&](const char* name, const auto& value, bool is_present = true) {
+    if (is_present) arguments.insert(arguments.end(), {name, fmt::format("{}", value)});
+  };
+  add_option("--scale", workload.scale.value_or(0), workload.scale.has_value());
+  add_option("--steps", workload.step_count.value_or(0), workload.step_count.has_value());
+  add_option("--cost-scale", workload.cost_scale);
+  add_option("--commit-interval", workload.commit_interval);
+  add_option("--nodes", options.node_count);
+  add_option("--workers", options.worker_count);
+  add_option("--policy", options.policy);
+  add_option("--keep-last", options.keep_last, options.keep_last > 0);
+  add_option("--keep-every", options.keep_every, options.keep_every > 0);
+  add_option("--audit-fraction", options.audit_fraction, options.audit_fraction > 0);
+  if (!options.archive_directory.empty()) {
+    add_option("--archive", std::filesystem::absolute(options.archive_directory).string());
+  }
+  return arguments;
 }
 
 NodeOptions build_node_options(const RunOptions& options, const Workload& workload) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "node/node.h"
 #include "nudge/main.h"
@@ -44,6 +45,14 @@ struct Workload {
 /// `default_scale` applies without --scale. Throws Error if the workload is invalid.
 [[nodiscard]] Workload load_workload(const WorkloadOptions& options, std::uint64_t default_scale,
                                      const ApplicationFactory& create_application);
+
+/// The options that all nodes of an invocation share, for nodes that join without them. The report path, the worker
+/// count and the workload path are each node's own.
+[[nodiscard]] Buffer encode_shared_options(RunOptions options);
+void decode_shared_options(const Buffer& encoded, RunOptions& options);
+
+/// The arguments with which `node` gets the same options, but for the report path.
+[[nodiscard]] std::vector<std::string> format_run_arguments(const RunOptions& options);
 
 /// Sets everything but the node's name, address, failure domain and join addresses.
 [[nodiscard]] NodeOptions build_node_options(const RunOptions& options, const Workload& workload);

@@ -2,15 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
-#include <string>
 
+#include "consensus/run_settings.h"
 #include "nudge/core.h"
 
 namespace nudge {
-
-using RunIdentity = std::map<std::string, std::string>;
 
 /// The executable's build id, the numerical fingerprint, the scale and the application's configuration.
 [[nodiscard]] RunIdentity build_run_identity(const Application& application, std::uint64_t scale);

@@ -27,13 +27,6 @@ struct ArchiveManifest {
   NUDGE_FIELDS(run_identity, parts, commits)
 };
 
-/// What a new cluster needs to continue a run from its archive.
-struct ArchivedRun {
-  std::map<std::string, std::string> run_identity;
-  Step last_step;
-  std::map<std::string, std::string> variables;  ///< The initial control variables.
-};
-
 [[nodiscard]] std::string format_manifest_name(Step step);
 [[nodiscard]] BufferChain encode_manifest(const ArchiveManifest& manifest);
 /// Throws Error if `file` is corrupt or has a newer format.

@@ -66,8 +66,12 @@ void Telemetry::on_view(const ViewPointer& view) {
   position_ = find_tree_position(*view, sources_.messenger.get_self());
   unfinished_children_ = {position_.children.begin(), position_.children.end()};
   earlier_totals_ += epoch_totals_;
-  epoch_totals_ = {.first_epoch = view->get_epoch(), .startup_time = now - start_time_, .node_count = view->get_size()};
-  for (const Member& member : view->get_members()) epoch_totals_.worker_count += member.worker_count;
+  epoch_totals_ = {.first_epoch = view->get_epoch(), .startup_time = now - start_time_};
+  for (const Member& member : view->get_members()) {
+    if (member.is_draining) continue;
+    ++epoch_totals_.node_count;
+    epoch_totals_.worker_count += member.worker_count;
+  }
 
   if (!previous_view) {
     accounted_time_ = now;

@@ -1,0 +1,204 @@
+#include "cli/local_cluster.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "cli/output.h"
+#include "client/endpoint_file.h"
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+constexpr const char* kStderrFileName = "stderr.log";
+constexpr const char* kReportFileName = "report.json";
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream stream(path);
+  std::string last_line;
+  for (std::string line; std::getline(stream, line);) last_line = line;
+  return last_line;
+}
+
+std::vector<std::string> build_argv(const LocalNode& node, std::size_t index, const RunOptions& options,
+                                    const ProcessOptions& process_options) {
+  std::vector<std::string> argv = format_run_arguments(options);
+  argv.insert(argv.begin(), {std::filesystem::read_symlink("/proc/self/exe"), "node"});
+  argv.insert(argv.end(), {"--name", node.name, "--listen", node.address, "--data-dir", node.data_directory, "--report",
+                           node.data_directory / kReportFileName});
+  if (node.is_draining) argv.emplace_back("--drain");
+  if (process_options.is_pinned) {
+    argv.insert(argv.end(), {"--pin", "--first-core", std::to_string(index * options.worker_count)});
+  }
+  if (process_options.wall_time_s > 0) {
+    argv.insert(argv.end(), {"--wall-time", fmt::format("{}", process_options.wall_time_s)});
+  }
+  for (const std::string& consumer : process_options.consumers) argv.insert(argv.end(), {"--consumer", consumer});
+  if (process_options.is_verbose) argv.emplace_back("--verbose");
+  return argv;
+}
+
+pid_t spawn_process(std::vector<std::string> argv, const std::filesystem::path& output_path) {
+  std::vector<char*> pointers(argv.size() + 1);
+  std::ranges::transform(argv, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  const int output = open(output_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (output < 0) throw_error("cannot write {}: {}", output_path.string(), std::generic_category().message(errno));
+  const pid_t parent = getpid();
+  const pid_t pid = fork();
+  if (pid == 0) {
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && dup2(output, STDOUT_FILENO) >= 0 &&
+        dup2(output, STDERR_FILENO) >= 0) {
+      execv(pointers.front(), pointers.data());
+    }
+    _exit(static_cast<int>(ExitCode::kFailed));
+  }
+  const int error_number = errno;
+  close(output);
+  if (pid < 0) throw_error("cannot start a node: {}", std::generic_category().message(error_number));
+  return pid;
+}
+
+/// Throws Error if a node is running in `directory`.
+void prepare_node_directory(const std::filesystem::path& directory) {
+  const EndpointFile probe(directory);
+  for (const char* name : {kReportFileName, kCrashReportFileName}) {
+    std::filesystem::remove(directory / name);
+  }
+}
+
+}  // namespace
+
+std::optional<int> LocalNode::get_exit_code() const {
+  return wait_status && WIFEXITED(*wait_status) ? std::optional(WEXITSTATUS(*wait_status)) : std::nullopt;
+}
+
+bool LocalNode::is_killed() const {
+  return wait_status && WIFSIGNALED(*wait_status) && WTERMSIG(*wait_status) == SIGKILL;
+}
+
+std::string LocalNode::describe_exit() const {
+  const std::string message = read_last_line(data_directory / kStderrFileName);
+  if (const std::optional<int> code = get_exit_code())
+    return fmt::format("{} exited with code {}: {}", name, *code, message);
+  const int signal_number = WTERMSIG(wait_status.value());
+  if (is_killed()) return fmt::format("{} was killed", name);
+  const std::string crash_report = read_last_line(data_directory / kCrashReportFileName);
+  return fmt::format("{} died of signal {} ({}): {}", name, signal_number, strsignal(signal_number),
+                     crash_report.empty() ? message : crash_report);
+}
+
+LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::filesystem::path& secret_file,
+                           const RunOptions& options, const ProcessOptions& process_options) {
+  const auto add_node = [&](std::uint32_t index) {
+    const std::string name = format_node_name(index);
+    nodes_.push_back({name, directory / name, index >= options.node_count, ports_.emplace_back().get_address()});
+    prepare_node_directory(nodes_.back().data_directory);
+  };
+  const std::vector<std::uint32_t> stored_indexes = list_node_directories(directory);
+  for (std::uint32_t index = 0; index < options.node_count; ++index) add_node(index);
+  for (const std::uint32_t index : stored_indexes) {
+    if (index >= options.node_count) add_node(index);
+  }
+
+  RunOptions node_options = options;
+  node_options.node_count = static_cast<std::uint32_t>(nodes_.size());
+  const std::string join_list = fmt::format("{}", fmt::join(list_addresses(), ","));
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    LocalNode& node = nodes_[index];
+    node.argv = build_argv(node, index, node_options, process_options);
+    node.argv.insert(node.argv.end(), {"--secret-file", secret_file, "--join", join_list});
+    node.pid = spawn_process(node.argv, node.data_directory / kStderrFileName);
+  }
+  write_cluster_file(directory / "cluster.json");
+}
+
+LocalCluster::~LocalCluster() {
+  send_signal(SIGKILL);
+  for (const LocalNode& node : nodes_) {
+    if (!node.wait_status) waitpid(node.pid, nullptr, 0);
+  }
+}
+
+void LocalCluster::write_cluster_file(const std::filesystem::path& path) const {
+  Json content = {{"nodes", Json::array()}, {"draining_nodes", Json::array()}};
+  for (const LocalNode& node : nodes_) {
+    content[node.is_draining ? "draining_nodes" : "nodes"].push_back({{"name", node.name},
+                                                                      {"pid", node.pid},
+                                                                      {"address", node.address},
+                                                                      {"data_dir", node.data_directory},
+                                                                      {"argv", node.argv}});
+  }
+  write_text_file(path, content.dump(2) + "\n");
+}
+
+std::vector<Address> LocalCluster::list_addresses() const {
+  std::vector<Address> addresses(nodes_.size());
+  std::ranges::transform(nodes_, addresses.begin(), &LocalNode::address);
+  return addresses;
+}
+
+bool LocalCluster::has_live_node() const {
+  return std::ranges::any_of(nodes_, [](const LocalNode& node) { return !node.wait_status; });
+}
+
+std::vector<const LocalNode*> LocalCluster::reap_nodes() {
+  std::vector<const LocalNode*> ended_nodes;
+  for (LocalNode& node : nodes_) {
+    int status = 0;
+    if (node.wait_status || waitpid(node.pid, &status, WNOHANG) != node.pid) continue;
+    node.wait_status = status;
+    ended_nodes.push_back(&node);
+  }
+  return ended_nodes;
+}
+
+void LocalCluster::send_signal(int signal_number) {
+  for (const LocalNode& node : nodes_) {
+    if (!node.wait_status) kill(node.pid, signal_number);
+  }
+}
+
+void LocalCluster::kill_frozen_nodes() {
+  for (const LocalNode& node : nodes_) {
+    siginfo_t info{};
+    const bool is_queried =
+        !node.wait_status && waitid(P_PID, static_cast<id_t>(node.pid), &info, WSTOPPED | WNOHANG) == 0;
+    if (is_queried && info.si_pid == node.pid) kill(node.pid, SIGKILL);
+  }
+}
+
+std::optional<std::string> LocalCluster::read_report() const {
+  Json best;
+  for (const LocalNode& node : nodes_) {
+    Json report = Json::parse(std::ifstream(node.data_directory / kReportFileName), nullptr, false);
+    if (report.is_object() && (best.is_null() || report["steps_committed"] > best["steps_committed"])) {
+      best = std::move(report);
+    }
+  }
+  return best.is_null() ? std::nullopt : std::optional(best.dump(2) + "\n");
+}
+
+std::vector<std::uint32_t> list_node_directories(const std::filesystem::path& directory) {
+  std::vector<std::uint32_t> indexes;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    std::uint32_t index = 0;
+    if (absl::SimpleAtoi(name.substr(1), &index) && name == format_node_name(index) && entry.is_directory() &&
+        !std::filesystem::exists(entry.path() / kDrainedFileName)) {
+      indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+}  // namespace nudge

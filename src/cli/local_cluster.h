@@ -1,0 +1,62 @@
+// The node processes of `run`.
+#pragma once
+
+#include <sys/types.h>
+
+#include <deque>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/addresses.h"
+#include "cli/node_config.h"
+
+namespace nudge {
+
+struct LocalNode {
+  std::string name;
+  std::filesystem::path data_directory;
+  /// Beyond --nodes, and started only to hand over the copies of an earlier invocation.
+  bool is_draining = false;
+  Address address;
+  std::vector<std::string> argv;
+  pid_t pid = 0;
+  std::optional<int> wait_status;  ///< Set once the process has ended.
+
+  [[nodiscard]] std::optional<int> get_exit_code() const;
+  [[nodiscard]] bool is_killed() const;
+  /// How the process ended, and its last message.
+  [[nodiscard]] std::string describe_exit() const;
+};
+
+/// The nodes die with this process, however it ends.
+class LocalCluster {
+ public:
+  /// Starts the nodes and writes cluster.json. Call it from the main thread. `options` has its scale and node count.
+  LocalCluster(const std::filesystem::path& directory, const std::filesystem::path& secret_file,
+               const RunOptions& options, const ProcessOptions& process_options);
+  ~LocalCluster();
+
+  [[nodiscard]] const std::vector<LocalNode>& get_nodes() const { return nodes_; }
+  [[nodiscard]] std::vector<Address> list_addresses() const;
+  [[nodiscard]] bool has_live_node() const;
+  /// Returns the nodes that have ended since the last call.
+  std::vector<const LocalNode*> reap_nodes();
+  void send_signal(int signal_number);
+  /// Kills the nodes that SIGSTOP has frozen, as they cannot exit.
+  void kill_frozen_nodes();
+  /// The report of the node that saw the most steps, if any node wrote one.
+  [[nodiscard]] std::optional<std::string> read_report() const;
+
+ private:
+  void write_cluster_file(const std::filesystem::path& path) const;
+
+  std::vector<LocalNode> nodes_;
+  std::deque<PortReservation> ports_;
+};
+
+/// The indexes of the node directories in `directory` that hold data, in ascending order.
+[[nodiscard]] std::vector<std::uint32_t> list_node_directories(const std::filesystem::path& directory);
+
+}  // namespace nudge

@@ -1,0 +1,167 @@
+// `node`: one node, which forms a cluster with the nodes of --join or joins their running cluster.
+#include <algorithm>
+#include <thread>
+
+#include "cli/addresses.h"
+#include "cli/commands.h"
+#include "cli/node_supervisor.h"
+#include "cli/output.h"
+#include "cli/run_identity.h"
+#include "cli/slurm.h"
+#include "client/endpoint_file.h"
+#include "client/operations.h"
+#include "client/secret.h"
+#include "platform/linux_disk.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kMinNodeCount = 3;
+/// A node of the --join list starts with its own options if no other has answered by then.
+constexpr Duration kQueryTimeout = 1s;
+constexpr std::size_t kMaxQueryCount = 8;
+
+void bind_options(CLI::App& command, NodeConfig& config) {
+  add_run_options(command, config.run);
+  command.get_option("--nodes")->description("The number of nodes to wait for; by default the length of --join");
+  command.get_option("--workers")->each([&config](const std::string&) { config.has_worker_count = true; });
+  CLI::Option* listen = command.add_option("--listen", config.listen_address, "HOST:PORT; not needed under srun");
+  listen->needs(command.add_option("--join", config.join_addresses, "HOST:PORT of some nodes, separated by commas")
+                    ->delimiter(',')
+                    ->allow_extra_args(false)
+                    ->needs(listen));
+  command.add_option("--advertise", config.advertised_address, "HOST:PORT at which other nodes reach this one");
+  command.add_option("--data-dir", config.data_directory, "This node's own directory")->required();
+  command.add_option("--secret-file", config.secret_file, "The cluster's secret")->required();
+  command.add_option("--name", config.name, "By default the address");
+  command.add_option("--failure-domain", config.failure_domain, "A rack, for example; by default the host name");
+  command.add_option("--first-core", config.first_core, "The index of the first core for --pin")
+      ->check(require_integer(0));
+  command.add_flag("--drain", config.is_draining, "Hand this directory's copies to the other nodes, then exit");
+  add_process_options(command, config.process);
+}
+
+/// Takes the options of the invocation from a node that has them. Returns false if none answers.
+bool inherit_options(Connection& connection, const std::vector<Address>& addresses, RunOptions& options) {
+  const auto is_usable = [](const StatusReply& reply) { return !has_ended(reply.status.state); };
+  for (const auto& reply : connection.call_all(addresses, StatusRequest{}, kQueryTimeout, is_usable)) {
+    if (!reply || !is_usable(*reply)) continue;
+    const std::optional<std::uint64_t> requested_scale = options.workload.scale;
+    decode_shared_options(reply->shared_options, options);
+    // A conflicting --scale must be refused, not ignored.
+    if (requested_scale) options.workload.scale = requested_scale;
+    return true;
+  }
+  return false;
+}
+
+/// With --scale and --nodes the options are complete. Otherwise those of the nodes that are already running apply.
+void complete_options(NodeConfig& config, const std::string& secret) {
+  RunOptions& options = config.run;
+  if (options.workload.scale && options.node_count > 0) return;
+  std::vector<Address> peers = config.join_addresses;
+  const bool is_listed =
+      std::erase_if(peers, [&](const Address& address) {
+        return address == config.advertised_address || is_own_address(address, config.listen_address);
+      }) > 0;
+  peers.resize(std::min(peers.size(), kMaxQueryCount));
+  Connection connection(secret);
+  for (int attempt = 1; !inherit_options(connection, peers, options); ++attempt) {
+    if (is_listed) break;
+    if (attempt % 100 == 10) {
+      fmt::print(stderr, "waiting for a node of --join to answer ({})\n", connection.get_last_failure());
+    }
+    std::this_thread::sleep_for(attempt < 10 ? 50ms : 300ms);
+  }
+  if (options.node_count == 0) {
+    options.node_count = std::max(kMinNodeCount, static_cast<std::uint32_t>(config.join_addresses.size()));
+  }
+  if (options.workload.scale) return;
+  const std::optional<RunIdentity> stored = find_stored_identity({config.data_directory, options.archive_directory});
+  options.workload.scale = stored ? find_scale(*stored) : options.node_count;
+}
+
+HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, const std::string& secret,
+                            ProcessState& state) {
+  Host host({.listen_address = config.listen_address,
+             .secret = secret,
+             .worker_count = config.run.worker_count,
+             .first_pinned_core = config.process.is_pinned ? std::optional(config.first_core) : std::nullopt,
+             .log_file = config.data_directory / kLogFileName,
+             .log_level = config.process.is_verbose ? LogLevel::kDebug : LogLevel::kInfo,
+             .crash_report_file = config.data_directory / kCrashReportFileName});
+  const std::unique_ptr<Disk> disk = open_data_directory(host.get_event_loop(), config.data_directory);
+  std::unique_ptr<Disk> archive;
+  if (!config.run.archive_directory.empty()) {
+    archive = open_archive_directory(host.get_event_loop(), config.run.archive_directory);
+  }
+  const Platform platform = host.get_platform(*disk, archive.get());
+
+  NodeOptions options = build_node_options(config.run, workload);
+  options.control.name = config.name;
+  options.control.address = config.advertised_address;
+  options.control.failure_domain = config.failure_domain;
+  options.control.join_addresses = config.join_addresses;
+  Node node(platform, *workload.application, options);
+  Telemetry telemetry(platform, node);
+  ClientService service(platform, node, telemetry, encode_shared_options(config.run));
+  NodeSupervisor supervisor(config, state, host, node, telemetry, service);
+  node.start();
+  supervisor.start();
+  return host.run();
+}
+
+/// Fails early if the address is unusable, and chooses the port if it is 0.
+void resolve_addresses(NodeConfig& config, const std::string& secret) {
+  if (config.listen_address.empty()) {
+    if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");
+    apply_slurm_environment(config);
+  }
+  config.listen_address = Host({.listen_address = config.listen_address, .secret = secret}).get_listen_address();
+  if (config.advertised_address.empty()) config.advertised_address = get_reachable_address(config.listen_address);
+  if (config.name.empty()) config.name = config.advertised_address;
+  if (config.failure_domain.empty()) config.failure_domain = get_host_name();
+}
+
+ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
+  ProcessState state;
+  NodeConfig config = arguments;
+  const std::string secret = read_secret_file(config.secret_file);
+  resolve_addresses(config, secret);
+  EndpointFile endpoint_file(config.data_directory);
+  endpoint_file.publish({{config.advertised_address}, config.secret_file});
+  check_output_path(config.run.workload.report_path);
+
+  WorkloadOptions& workload_options = config.run.workload;
+  // A bad workload is reported before any wait for other nodes.
+  Workload workload =
+      load_workload(workload_options, std::max(kMinNodeCount, config.run.node_count), create_application);
+  const Buffer given_options = encode_shared_options(config.run);
+  complete_options(config, secret);
+  if (encode_shared_options(config.run) != given_options) {
+    workload = load_workload(workload_options, 0, create_application);
+  }
+  workload_options.step_count = workload.final_step.value;
+
+  std::filesystem::remove(config.data_directory / kDrainedFileName);
+  HostOutcome outcome{.is_restart = true};
+  while (outcome.is_restart) outcome = run_incarnation(config, workload, secret, state);
+  if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
+  // The control plane ends a node before the run ends only when it is drained.
+  if (!state.has_run_ended && outcome.exit_code == ExitCode::kFinished) {
+    write_text_file(config.data_directory / kDrainedFileName, "");
+  }
+  fmt::print(stderr, "{}: {}\n", config.name, outcome.reason);
+  return outcome.exit_code;
+}
+
+}  // namespace
+
+void add_node_command(CommandLine& command_line) {
+  command_line.add_command("node", "Run one node, on a real machine or to join a running cluster", bind_options,
+                           execute_node);
+}
+
+}  // namespace nudge

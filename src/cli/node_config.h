@@ -1,0 +1,45 @@
+// The options of `node`.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/options.h"
+
+namespace nudge {
+
+/// Files in a node's data directory.
+inline constexpr const char* kLogFileName = "node.log";
+/// Marks a directory whose copies are all on other nodes.
+inline constexpr const char* kDrainedFileName = "drained";
+inline constexpr const char* kCrashReportFileName = "crash-report";
+
+/// For real processes: `run` passes these to its nodes.
+struct ProcessOptions {
+  bool is_pinned = false;
+  double wall_time_s = 0;  ///< Zero is no limit.
+  std::vector<std::string> consumers;
+  bool is_verbose = false;
+};
+
+struct NodeConfig {
+  RunOptions run;
+  ProcessOptions process;
+  bool has_worker_count = false;
+  Address listen_address;
+  Address advertised_address;  ///< Where the other nodes reach this one. By default from listen_address.
+  std::vector<Address> join_addresses;
+  std::filesystem::path data_directory;
+  std::filesystem::path secret_file;
+  std::string name;            ///< By default the advertised address.
+  std::string failure_domain;  ///< By default the host name.
+  std::size_t first_core = 0;
+  bool is_draining = false;
+};
+
+/// n00, n01 and so on.
+[[nodiscard]] inline std::string format_node_name(std::uint64_t index) { return fmt::format("n{:02}", index); }
+
+}  // namespace nudge

@@ -1,0 +1,135 @@
+#include "cli/node_supervisor.h"
+
+#include <cstdio>
+#include <cstring>
+
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "storage/retention.h"
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A paused run may be unable to log a stop. The node then exits on its own, which loses no committed step.
+constexpr Duration kStopTimeout = 5s;
+/// After the end, for clients that are between two nodes.
+constexpr Duration kLingerTime = 2s;
+/// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.
+constexpr Duration kMaxWallTimeMargin = 10min;
+
+}  // namespace
+
+NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Host& host, Node& node,
+                               Telemetry& telemetry, ClientService& service)
+    : config_(config),
+      state_(state),
+      host_(host),
+      node_(node),
+      telemetry_(telemetry),
+      service_(service),
+      setup_time_(std::chrono::steady_clock::now() - state.start_time),
+      wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }),
+      stop_timer_(host.get_event_loop(), [this] { exit_if_stop_is_blocked(); }),
+      linger_timer_(host.get_event_loop(), [this] { exit_if_ready(); }) {
+  for (const int signal_number : {SIGTERM, SIGUSR1, SIGINT}) {
+    host.set_signal_handler(signal_number, [this, signal_number] {
+      request_stop(fmt::format("{} received SIG{}", config_.name, sigabbrev_np(signal_number)));
+    });
+  }
+  host.set_task_crash_handler(std::bind_front(&NodeSupervisor::report_task_crash, this));
+  telemetry.add_final_callback([this] { begin_exit(); });
+  node.add_observer(*this);
+}
+
+void NodeSupervisor::start() {
+  if (state_.stop_reason) return request_stop(*state_.stop_reason);
+  if (config_.process.wall_time_s <= 0) return;
+  const Duration wall_time = from_seconds(config_.process.wall_time_s);
+  const TimePoint stop_time = state_.start_time + wall_time - std::min(wall_time / 10, kMaxWallTimeMargin);
+  wall_timer_.start(std::max<Duration>(stop_time - std::chrono::steady_clock::now(), 0s));
+}
+
+void NodeSupervisor::on_view(const ViewPointer& view) {
+  ControlPlane& control = node_.get_control();
+  const bool is_first_view = !final_step_;
+  final_step_ = control.get_settings().final_step;
+  if (!is_first_view) return;
+  if (config_.is_draining) control.request_drain(config_.name);
+  for (const std::string& consumer : config_.process.consumers) {
+    const std::string key = kConsumerVariablePrefix + consumer;
+    if (view->get_id(0) == node_.get_messenger().get_self() && !control.get_variables().contains(key)) {
+      control.set_variable(key, std::to_string(view->get_base_step().value));
+    }
+  }
+}
+
+void NodeSupervisor::on_status_change() {
+  const RunStatus status = node_.get_control().get_status();
+  if (has_ended(status.state) && !end_status_) end_status_ = status;
+  state_.has_run_ended = end_status_.has_value();
+  const std::string summary = fmt::format("{} {}", static_cast<int>(status.state), status.reason);
+  if (std::exchange(printed_status_, summary) == summary || has_ended(status.state)) return;
+  std::fputs(fmt::format("{}: {}\n", config_.name, format_status(status)).c_str(), stderr);
+}
+
+void NodeSupervisor::request_stop(const std::string& reason) {
+  if (!state_.stop_reason) state_.stop_reason = reason;
+  if (end_status_) return exit_if_ready();
+  node_.get_control().request_stop(reason);
+  stop_timer_.start_unless_pending(kStopTimeout);
+}
+
+void NodeSupervisor::exit_if_stop_is_blocked() {
+  if (end_status_) return;
+  const RunStatus status = node_.get_control().get_status();
+  if (status.state != RunState::kPaused) return stop_timer_.start(kStopTimeout);
+  host_.get_process().exit(ExitCode::kResumable, fmt::format("{}, while the run was {}",
+                                                             state_.stop_reason.value_or(""), format_status(status)));
+}
+
+void NodeSupervisor::report_task_crash(const std::string& task, int signal_number) {
+  ControlPlane& control = node_.get_control();
+  const std::string key = "crash/" + task;
+  const auto earlier_crash = control.get_variables().find(key);
+  if (earlier_crash == control.get_variables().end()) return control.set_variable(key, config_.name);
+  control.report_failure(fmt::format("{} raised SIG{} on {} and on {}", task, sigabbrev_np(signal_number),
+                                     earlier_crash->second, config_.name));
+}
+
+void NodeSupervisor::begin_exit() {
+  try {
+    write_report();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    is_report_failed_ = true;
+  }
+  linger_timer_.start(kLingerTime);
+  const auto on_archive_complete = [this] {
+    is_archive_complete_ = true;
+    exit_if_ready();
+  };
+  if (end_status_.value().state == RunState::kFailed || !final_step_) return on_archive_complete();
+  node_.get_storage().prepare_exit(on_archive_complete);
+}
+
+void NodeSupervisor::write_report() const {
+  if (config_.run.workload.report_path.empty()) return;
+  RunTotals totals = telemetry_.get_totals();
+  totals.startup_time += setup_time_;
+  write_text_file(config_.run.workload.report_path, build_report(totals).dump(2) + "\n");
+}
+
+void NodeSupervisor::exit_if_ready() {
+  if (!is_archive_complete_ || (linger_timer_.is_pending() && !state_.stop_reason)) return;
+  service_.wait_for_clients([this] {
+    const RunStatus& status = end_status_.value();
+    const Step final_step = final_step_.value_or(Step{config_.run.workload.step_count.value_or(0)});
+    host_.get_process().exit(is_report_failed_ ? ExitCode::kFailed : get_exit_code(status, final_step),
+                             format_outcome(status, final_step));
+  });
+}
+
+}  // namespace nudge

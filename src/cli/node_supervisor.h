@@ -1,0 +1,60 @@
+// Decides when one incarnation of a real node stops and exits.
+#pragma once
+
+#include <csignal>
+#include <optional>
+#include <string>
+
+#include "cli/node_config.h"
+#include "client/client_service.h"
+#include "transport/host.h"
+
+namespace nudge {
+
+/// What outlives the incarnations of one process.
+struct ProcessState {
+  TimePoint start_time = std::chrono::steady_clock::now();
+  std::optional<std::string> stop_reason;  ///< Set once a signal or the wall time has asked for a stop.
+  bool has_run_ended = false;
+};
+
+/// A signal to any node stops the whole run through the log, so all nodes agree on the last step whenever their own
+/// signals arrive. After the end, a node exits once the report, the archive and its clients are complete.
+class NodeSupervisor final : public NodeObserver {
+ public:
+  /// Adds itself to the observers of `node`, which has not started. All arguments must outlive it.
+  NodeSupervisor(const NodeConfig& config, ProcessState& state, Host& host, Node& node, Telemetry& telemetry,
+                 ClientService& service);
+
+  /// After Node::start.
+  void start();
+
+  void on_view(const ViewPointer& view) override;
+  void on_status_change() override;
+
+ private:
+  void request_stop(const std::string& reason);
+  void exit_if_stop_is_blocked();
+  void report_task_crash(const std::string& task, int signal_number);
+  void begin_exit();
+  void write_report() const;
+  void exit_if_ready();
+
+  const NodeConfig& config_;
+  ProcessState& state_;
+  Host& host_;
+  Node& node_;
+  Telemetry& telemetry_;
+  ClientService& service_;
+  Duration setup_time_;  ///< From the start of the process to that of telemetry.
+  std::optional<Step> final_step_;
+  std::optional<RunStatus> end_status_;
+  std::string printed_status_;
+  bool is_archive_complete_ = false;
+  bool is_report_failed_ = false;
+  Timer wall_timer_;
+  Timer stop_timer_;
+  Timer linger_timer_;
+};
+
+}  // namespace nudge

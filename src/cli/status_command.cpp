@@ -1,0 +1,88 @@
+// `status`: the state of a running or stopped cluster.
+#include <set>
+
+#include "cli/commands.h"
+#include "client/operations.h"
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxListedNodeCount = 32;
+
+struct StatusOptions {
+  ClusterLocation location;
+  bool is_json = false;
+};
+
+void bind_options(CLI::App& command, StatusOptions& options) {
+  add_cluster_options(command, options.location);
+  command.add_flag("--json", options.is_json, "Print one JSON object");
+}
+
+std::vector<std::string> list_warnings(const ClusterStatus& status) {
+  std::set<std::string> domains;
+  for (const NodeDescription& node : status.nodes) domains.insert(node.failure_domain);
+  if (domains.empty() || domains.size() >= 3) return {};
+  return {fmt::format("copies share a host: the {} nodes are in {} failure domain(s), and independent copies need 3",
+                      status.nodes.size(), domains.size())};
+}
+
+void print_json(const ClusterStatus& status, const StatusReply& reply) {
+  Json nodes = Json::array();
+  for (const NodeDescription& node : status.nodes) {
+    nodes.push_back({{"name", node.name},
+                     {"address", node.address},
+                     {"failure_domain", node.failure_domain},
+                     {"worker_count", node.worker_count},
+                     {"is_draining", node.is_draining}});
+  }
+  const Json object = {{"state", status.state},
+                       {"reason", status.reason},
+                       {"committed_step", status.committed_step.value},
+                       {"final_step", status.final_step.value},
+                       {"epoch", reply.epoch.value},
+                       {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
+                       {"nodes", nodes},
+                       {"min_copies", status.min_copies ? Json(*status.min_copies) : Json()},
+                       {"consumers", status.consumers},
+                       {"waiting_tasks", status.waiting_tasks},
+                       {"warnings", list_warnings(status)},
+                       {"report", reply.epoch == Epoch{} ? Json() : build_report(reply.totals)}};
+  fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_text(const ClusterStatus& status, const StatusReply& reply) {
+  fmt::print("state: {}\n", status.state);
+  if (!status.reason.empty()) fmt::print("reason: {}\n", status.reason);
+  fmt::print("committed_step: {}\nfinal_step: {}\n", status.committed_step, status.final_step);
+  fmt::print("coordinator: {}\n", status.coordinator.empty() ? "none" : status.coordinator);
+  fmt::print("min_copies: {}\n", status.min_copies ? std::to_string(*status.min_copies) : "unknown");
+  if (reply.totals.step_count > 0) {
+    fmt::print("steps_per_hour: {:.0f}\nlost_fraction: {:.3f}\n", compute_steps_per_hour(reply.totals),
+               compute_lost_fraction(reply.totals));
+  }
+  fmt::print("nodes: {}\n", status.nodes.size());
+  for (const NodeDescription& node :
+       std::span(status.nodes).first(std::min(status.nodes.size(), kMaxListedNodeCount))) {
+    fmt::print("  {}  {}  {}{}\n", node.name, node.address, node.failure_domain, node.is_draining ? "  draining" : "");
+  }
+  if (status.nodes.size() > kMaxListedNodeCount) fmt::print("  --json lists all\n");
+  for (const auto& [name, step] : status.consumers) fmt::print("consumer {}: has read step {}\n", name, step);
+  if (!status.waiting_tasks.empty()) fmt::print("waiting_tasks:\n{}\n", status.waiting_tasks);
+  for (const std::string& warning : list_warnings(status)) fmt::print("warning: {}\n", warning);
+}
+
+ExitCode execute_status(const StatusOptions& options, const ApplicationFactory& /*create_application*/) {
+  const StatusReply reply = Cluster(options.location).get_status();
+  (options.is_json ? print_json : print_text)(describe_cluster(reply), reply);
+  return ExitCode::kFinished;
+}
+
+}  // namespace
+
+void add_status_command(CommandLine& command_line) {
+  command_line.add_command("status", "Show the state of a run", bind_options, execute_status);
+}
+
+}  // namespace nudge

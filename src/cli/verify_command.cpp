@@ -1,0 +1,56 @@
+// `verify`: checks the checksums and counts the copies of every saved step, without a cluster.
+#include "cli/commands.h"
+#include "client/stored_cluster.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::uint32_t kRequiredCopyCount = 3;
+
+struct VerifyOptions {
+  std::vector<std::filesystem::path> directories;
+};
+
+void bind_options(CLI::App& command, VerifyOptions& options) {
+  command.add_option("--data-dir,--archive", options.directories, "Data directories, or an archive")->required();
+}
+
+/// Prints one line. Returns false if the step has a corrupt copy or too few copies.
+bool print_verification(Step step, const char* location, const StepVerification& result, std::uint32_t required_count) {
+  std::string problems;
+  if (result.min_copies < required_count) problems += fmt::format(", expected {}", required_count);
+  if (result.corrupt_copy_count > 0) problems += fmt::format(", {} corrupt record copies", result.corrupt_copy_count);
+  if (!result.loss.empty()) problems += fmt::format(", lost: {}", result.loss);
+  fmt::print("step {}: {} copies {}{}\n", step, result.min_copies, location, problems);
+  return problems.empty();
+}
+
+ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& /*create_application*/) {
+  StoredCluster stored(options.directories);
+  std::uint64_t saved_count = 0;
+  std::uint64_t damaged_count = 0;
+  stored.read_commits(Step{1}, [&](const CommitRecord& commit) {
+    const std::optional<StepVerification> on_nodes = stored.verify_on_nodes(commit);
+    const std::optional<StepVerification> in_archive = stored.verify_in_archive(commit);
+    bool is_intact = !on_nodes || print_verification(commit.step, "on nodes", *on_nodes, kRequiredCopyCount);
+    is_intact &= !in_archive || print_verification(commit.step, "in the archive", *in_archive, 1);
+    saved_count += on_nodes || in_archive ? 1 : 0;
+    damaged_count += is_intact ? 0 : 1;
+    return true;
+  });
+  if (damaged_count > 0) {
+    throw_error("{} of {} saved steps have corrupt or missing copies. A running cluster repairs them from intact ones",
+                damaged_count, saved_count);
+  }
+  fmt::print("all {} saved steps are intact; the last committed step is {}\n", saved_count,
+             stored.get_run().committed_step);
+  return ExitCode::kFinished;
+}
+
+}  // namespace
+
+void add_verify_command(CommandLine& command_line) {
+  command_line.add_command("verify", "Check every saved step, offline", bind_options, execute_verify);
+}
+
+}  // namespace nudge

@@ -1,0 +1,145 @@
+#include "client/client_service.h"
+
+#include <algorithm>
+
+#include "storage/retention.h"
+
+namespace nudge {
+namespace {
+
+constexpr Duration kSessionTimeout = std::chrono::seconds(10);
+/// A run without a commit for this long is described as stuck.
+constexpr Duration kStuckTime = std::chrono::seconds(5);
+
+}  // namespace
+
+ClientService::ClientService(const Platform& platform, Node& node, Telemetry& telemetry, Buffer shared_options)
+    : clock_(platform.clock),
+      node_(node),
+      telemetry_(telemetry),
+      shared_options_(std::move(shared_options)),
+      answer_timer_(clock_, [this] { answer_held_requests(); }),
+      expiry_timer_(clock_, [this] {
+        std::erase_if(sessions_, [&](const auto& entry) {
+          return !entry.second.held_request && clock_.get_time() - entry.second.request_time > kSessionTimeout;
+        });
+        if (sessions_.empty()) return notify_if_clients_finished();
+        expiry_timer_.start(kMaxPollTime);
+      }) {
+  Messenger& messenger = node.get_messenger();
+  messenger.subscribe<StatusRequest>([this, &messenger](NodeId client, const StatusRequest& request) {
+    messenger.send(client, build_status(request));
+  });
+  messenger.subscribe<CommandRequest>([this, &messenger](NodeId client, const CommandRequest& request) {
+    messenger.send(client, CommandReply{request.request_id, execute_command(request)});
+  });
+  messenger.subscribe<CommitsRequest>(
+      [this](NodeId client, const CommitsRequest& request) { receive_commits_request(client, request); });
+  messenger.subscribe<SessionEnd>([this](NodeId client, SessionEnd) { close_session(client); });
+  messenger.add_link_failure_handler(
+      [this](NodeId peer, const Address&, LinkFailure, const std::string&) { close_session(peer); });
+  telemetry.add_final_callback([this] { answer_held_requests(); });
+  node.add_observer(*this);
+}
+
+void ClientService::wait_for_clients(std::function<void()> callback) {
+  on_clients_finished_ = std::move(callback);
+  notify_if_clients_finished();
+}
+
+void ClientService::on_view(const ViewPointer& view) {
+  view_ = view;
+  progress_time_ = clock_.get_time();
+}
+
+void ClientService::on_commit(const CommitRecord& /*commit*/) {
+  progress_time_ = clock_.get_time();
+  if (!sessions_.empty()) answer_timer_.start(Duration::zero());
+}
+
+void ClientService::on_status_change() {
+  if (!sessions_.empty()) answer_timer_.start(Duration::zero());
+}
+
+StatusReply ClientService::build_status(const StatusRequest& request) {
+  ControlPlane& control = node_.get_control();
+  StatusReply reply{.request_id = request.request_id,
+                    .status = control.get_status(),
+                    .consumers = list_consumers(control.get_variables()),
+                    .totals = telemetry_.get_totals(),
+                    .shared_options = shared_options_};
+  if (!view_) return reply;
+  reply.epoch = view_->get_epoch();
+  reply.final_step = control.get_settings().final_step;
+  reply.member_count = view_->get_size();
+  reply.members.assign(view_->get_members().begin(),
+                       view_->get_members().begin() +
+                           static_cast<std::ptrdiff_t>(std::min(reply.member_count, request.max_member_count)));
+  if (view_->get_id(0) == node_.get_messenger().get_self()) reply.min_copies = node_.get_storage().get_min_copies();
+  if (reply.status.state == RunState::kRunning && clock_.get_time() - progress_time_ > kStuckTime) {
+    reply.waiting_tasks = node_.describe_waiting_tasks();
+  }
+  return reply;
+}
+
+std::string ClientService::execute_command(const CommandRequest& request) {
+  ControlPlane& control = node_.get_control();
+  switch (request.kind) {
+    case CommandKind::kStop:
+      control.request_stop("a client requested a stop");
+      return {};
+    case CommandKind::kDrainNode:
+      control.request_drain(request.name);
+      return {};
+    case CommandKind::kSetConsumer:
+      control.set_variable(kConsumerVariablePrefix + request.name, std::to_string(request.last_read_step.value));
+      return {};
+    case CommandKind::kRemoveConsumer:
+      control.set_variable(kConsumerVariablePrefix + request.name, "");
+      return {};
+  }
+  return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
+}
+
+void ClientService::receive_commits_request(NodeId client, const CommitsRequest& request) {
+  Session& session = sessions_[client] = {clock_.get_time()};
+  expiry_timer_.start_unless_pending(kMaxPollTime);
+  if (request.first_step <= node_.get_control().get_status().committed_step || telemetry_.is_final()) {
+    return answer_commits_request(client, request);
+  }
+  session.held_request = request;
+  answer_timer_.start_unless_pending(kMaxPollTime);
+}
+
+void ClientService::answer_commits_request(NodeId client, const CommitsRequest& request) {
+  const auto send_reply = [this, client, request](std::vector<CommitRecord> commits) {
+    CommitsReply reply{request.request_id, std::move(commits), node_.get_control().get_status()};
+    const Step next_step = reply.commits.empty() ? request.first_step : reply.commits.back().step + 1;
+    reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
+    if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
+    node_.get_messenger().send(client, reply);
+    if (reply.is_last) close_session(client);
+  };
+  if (request.first_step > node_.get_control().get_status().committed_step) return send_reply({});
+  node_.get_control().read_commits(request.first_step, std::min(request.max_count, kMaxCommitsPerReply), send_reply);
+}
+
+void ClientService::answer_held_requests() {
+  std::vector<std::pair<NodeId, CommitsRequest>> requests;
+  for (auto& [client, session] : sessions_) {
+    if (session.held_request) requests.emplace_back(client, *session.held_request);
+    session.held_request.reset();
+  }
+  for (const auto& [client, request] : requests) answer_commits_request(client, request);
+}
+
+void ClientService::close_session(NodeId client) {
+  sessions_.erase(client);
+  notify_if_clients_finished();
+}
+
+void ClientService::notify_if_clients_finished() {
+  if (sessions_.empty() && on_clients_finished_) std::exchange(on_clients_finished_, nullptr)();
+}
+
+}  // namespace nudge

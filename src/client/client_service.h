@@ -1,0 +1,55 @@
+// The part of a node that answers clients.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "client/protocol.h"
+#include "node/node.h"
+#include "telemetry/telemetry.h"
+
+namespace nudge {
+
+/// Clients pull, so a stalled one costs the node nothing but a map entry until its session expires.
+class ClientService final : public NodeObserver {
+ public:
+  /// Adds itself to the observers of `node`, which has not started. `shared_options` is passed on unread to nodes
+  /// that join without options of their own.
+  ClientService(const Platform& platform, Node& node, Telemetry& telemetry, Buffer shared_options);
+
+  /// After the run has ended: calls back once every client that follows the commits through this node has received
+  /// the last one, or has been silent for a timeout.
+  void wait_for_clients(std::function<void()> callback);
+
+  void on_view(const ViewPointer& view) override;
+  void on_commit(const CommitRecord& commit) override;
+  void on_status_change() override;
+
+ private:
+  struct Session {
+    TimePoint request_time;
+    std::optional<CommitsRequest> held_request;
+  };
+
+  [[nodiscard]] StatusReply build_status(const StatusRequest& request);
+  [[nodiscard]] std::string execute_command(const CommandRequest& request);
+  void receive_commits_request(NodeId client, const CommitsRequest& request);
+  void answer_commits_request(NodeId client, const CommitsRequest& request);
+  void answer_held_requests();
+  void close_session(NodeId client);
+  void notify_if_clients_finished();
+
+  Clock& clock_;
+  Node& node_;
+  Telemetry& telemetry_;
+  Buffer shared_options_;
+  ViewPointer view_;
+  TimePoint progress_time_;  ///< Of the latest commit or view.
+  std::map<NodeId, Session> sessions_;
+  Timer answer_timer_;
+  Timer expiry_timer_;
+  std::function<void()> on_clients_finished_;
+};
+
+}  // namespace nudge

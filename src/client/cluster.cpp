@@ -1,0 +1,252 @@
+#include "client/cluster.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "client/endpoint_file.h"
+#include "client/secret.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollTimeout = kMaxPollTime + 1s;
+/// A status query waits this long for nodes that might know better, and for kContactTimeout if none has answered.
+constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kContactTimeout = 5s;
+/// The nodes that are asked at once, and the members that are remembered as alternatives.
+constexpr std::size_t kQueryWidth = 8;
+constexpr std::size_t kMaxAddressCount = 4096;
+constexpr Duration kMemberRefreshInterval = 30s;
+/// The wait for the copy count, which nodes determine anew after each membership change.
+constexpr Duration kCopyCountTimeout = 3s;
+
+TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+bool is_current(const StatusReply& reply) {
+  return reply.status.state == RunState::kRunning || has_ended(reply.status.state);
+}
+
+auto get_recency(const StatusReply& reply) {
+  return std::tuple(reply.epoch, reply.status.committed_step, is_current(reply), !reply.status.coordinator.empty());
+}
+
+void check_is_commit_of(Step step, const std::optional<CommitRecord>& commit, Step committed_step) {
+  if (!commit) throw_error("step {} is not committed: the last committed step is {}", step, committed_step);
+  if (commit->step != step) {
+    throw_error("step {} was not stored because of --commit-interval: the nearest committed steps are {} and {}", step,
+                commit->previous_step, commit->step);
+  }
+}
+
+}  // namespace
+
+Cluster::Cluster(ClusterLocation location) : location_(std::move(location)) {
+  if (location_.directories.empty() && location_.addresses.empty()) {
+    throw_error("no cluster is given: use --data-dir DIR, or --connect HOST:PORT with --secret-file FILE");
+  }
+  refresh_addresses();
+}
+
+Cluster::~Cluster() { end_session(); }
+
+void Cluster::refresh_addresses() {
+  DirectoryUse use{true, {location_.addresses, location_.secret_file}};
+  if (location_.addresses.empty()) use = find_endpoints(location_.directories);
+  is_in_use_ = use.is_in_use;
+  if (location_.addresses.empty() && !is_in_use_) addresses_.clear();
+  add_addresses(use.endpoints.addresses);
+  if (!connection_ && !addresses_.empty()) {
+    connection_ = std::make_unique<Connection>(read_secret_file(use.endpoints.secret_file));
+  }
+}
+
+void Cluster::add_addresses(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    if (addresses_.size() == kMaxAddressCount) break;
+    if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
+  }
+}
+
+void Cluster::end_session() {
+  if (session_address_) connection_->end_session(*session_address_);
+  session_address_.reset();
+}
+
+void Cluster::switch_node() {
+  end_session();
+  if (!addresses_.empty()) std::ranges::rotate(addresses_, addresses_.begin() + 1);
+}
+
+bool Cluster::is_stopped() {
+  refresh_addresses();
+  return !is_in_use_;
+}
+
+std::string Cluster::describe_unreachability() {
+  if (addresses_.empty()) return "no node is running";
+  const std::string failure = connection_->get_last_failure();
+  return fmt::format("none of the {} known nodes answers ({})", addresses_.size(),
+                     failure.empty() ? "timeout" : failure);
+}
+
+std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) {
+  const StatusRequest request{.max_member_count = std::max<std::uint64_t>(max_member_count, kQueryWidth)};
+  std::optional<StatusReply> best;
+  Address best_address;
+  for (const Duration timeout : {kQueryTimeout, kContactTimeout}) {
+    for (std::size_t first = 0; first < addresses_.size() && !best; first += kQueryWidth) {
+      const std::span group = std::span(addresses_).subspan(first, std::min(kQueryWidth, addresses_.size() - first));
+      auto replies =
+          connection_->call_all({group.begin(), group.end()}, request, timeout, [](const auto&) { return false; });
+      for (std::size_t index = 0; index < replies.size(); ++index) {
+        std::optional<StatusReply>& reply = replies[index];
+        if (!reply || (best && get_recency(*reply) <= get_recency(*best))) continue;
+        best = std::move(reply);
+        best_address = group[index];
+      }
+    }
+  }
+  if (!best) return std::nullopt;
+  has_had_contact_ = true;
+  std::iter_swap(addresses_.begin(), std::ranges::find(addresses_, best_address));
+  for (std::size_t rank = 0; rank < std::min(kQueryWidth, best->members.size()); ++rank) {
+    add_addresses({best->members[rank].address});
+  }
+  return best;
+}
+
+StatusReply Cluster::query_running_cluster(std::uint64_t max_member_count) {
+  std::optional<StatusReply> reply = query_nodes(max_member_count);
+  if (!reply) throw_error("cannot reach the cluster: {}", describe_unreachability());
+  return std::move(*reply);
+}
+
+StatusReply Cluster::get_status() {
+  refresh_addresses();
+  const TimePoint deadline = get_time() + kCopyCountTimeout;
+  while (std::optional<StatusReply> reply = query_nodes(kAllMembers)) {
+    const bool is_running = reply->status.state == RunState::kRunning;
+    if (!reply->min_copies && !reply->members.empty() && is_current(*reply)) {
+      const auto root_reply = connection_->call(reply->members.front().address, StatusRequest{}, kQueryTimeout);
+      if (root_reply && root_reply->epoch == reply->epoch) reply->min_copies = root_reply->min_copies;
+    }
+    if (reply->min_copies || !is_running || reply->status.committed_step == Step{} || get_time() > deadline) {
+      return std::move(*reply);
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+  if (location_.directories.empty()) throw_error("cannot reach the cluster: {}", describe_unreachability());
+
+  StoredCluster stored(location_.directories);
+  if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, "the nodes are starting"}};
+  StatusReply reply{.status = stored.get_status(),
+                    .final_step = stored.get_run().settings.final_step,
+                    .consumers = list_consumers(stored.get_run().variables)};
+  stored.read_commits(std::max(reply.status.committed_step, Step{1}), [&](const CommitRecord& commit) {
+    std::optional<StepVerification> verification = stored.verify_on_nodes(commit);
+    if (!verification) verification = stored.verify_in_archive(commit);
+    if (verification) reply.min_copies = verification->min_copies;
+    return false;
+  });
+  return reply;
+}
+
+PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {
+  if (addresses_.empty()) return poll_without_nodes(next_step, consume_commit);
+  if (session_address_ != addresses_.front()) end_session();
+  const Address address = addresses_.front();
+  auto reply =
+      connection_->call(address, CommitsRequest{.first_step = next_step, .needs_totals = needs_totals}, kPollTimeout);
+  if (!reply) {
+    switch_node();
+    if (++failure_count_ >= addresses_.size()) return poll_without_nodes(next_step, consume_commit);
+    return {{RunState::kRecovering, fmt::format("{} does not answer", address), next_step - 1}};
+  }
+  failure_count_ = 0;
+  has_had_contact_ = true;
+  session_address_ = address;
+  if (!member_query_time_ || get_time() - *member_query_time_ > kMemberRefreshInterval) {
+    const auto status = connection_->call(address, StatusRequest{.max_member_count = kQueryWidth}, kQueryTimeout);
+    for (const Member& member : status ? status->members : std::vector<Member>()) {
+      add_addresses({member.address});
+      member_query_time_ = get_time();
+    }
+  }
+
+  PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};
+  for (const CommitRecord& commit : reply->commits) {
+    if (commit.previous_step >= next_step || commit.step < next_step) {
+      throw_error("{} sent the commit of step {} when step {} was next", address, commit.step, next_step);
+    }
+    next_step = commit.step + 1;
+    if (!consume_commit(commit)) return {reply->status, true, true};
+  }
+  const bool lacks_history = reply->commits.empty() && reply->status.committed_step >= next_step;
+  if (lacks_history) std::this_thread::sleep_for(20ms);
+  if (lacks_history || (reply->commits.empty() && reply->status.state == RunState::kPaused)) switch_node();
+  return result;
+}
+
+PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit) {
+  failure_count_ = 0;
+  if (is_stopped()) {
+    const StoredCluster stored(location_.directories);
+    bool is_reading = true;
+    stored.read_commits(next_step, [&](const CommitRecord& commit) {
+      next_step = commit.step + 1;
+      return is_reading = consume_commit(commit);
+    });
+    // A cluster that vanished while it was being watched may be restarted.
+    const RunStatus status = stored.get_status();
+    if (!is_reading || !has_had_contact_ || has_ended(status.state)) return {status, false, true};
+  }
+  std::this_thread::sleep_for(has_had_contact_ ? 200ms : 10ms);
+  return {{RunState::kPaused, describe_unreachability(), next_step - 1}};
+}
+
+std::optional<CommitRecord> Cluster::find_commit_on_nodes(Step step) {
+  for (const Address& address : addresses_) {
+    auto reply = connection_->call(address, CommitsRequest{.first_step = step, .max_count = 1}, kPollTimeout);
+    if (!reply) continue;
+    if (address != session_address_) connection_->end_session(address);
+    if (!reply->commits.empty()) return std::move(reply->commits.front());
+  }
+  return std::nullopt;
+}
+
+void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record) {
+  refresh_addresses();
+  std::optional<PatchId> last_patch;
+  const auto consume_once = [&](const PatchRecord& record) {
+    if (last_patch && record.patch <= *last_patch) return;
+    consume_record(record);
+    last_patch = record.patch;
+  };
+  try {
+    const Step committed_step = query_running_cluster(0).status.committed_step;
+    const std::optional<CommitRecord> commit = step <= committed_step ? find_commit_on_nodes(step) : std::nullopt;
+    check_is_commit_of(step, commit, committed_step);
+    return connection_->read_step(addresses_, commit.value(), consume_once);
+  } catch (const Error&) {
+    // The directories also have the copies of dead nodes, and the archive.
+    if (location_.directories.empty()) throw;
+  }
+  StoredCluster stored(location_.directories);
+  std::optional<CommitRecord> commit;
+  stored.read_commits(step, [&](const CommitRecord& found) {
+    commit = found;
+    return false;
+  });
+  check_is_commit_of(step, commit, stored.get_run().committed_step);
+  stored.read_step(commit.value(), consume_once);
+}
+
+void Cluster::send_command(const CommandRequest& command) {
+  if (addresses_.empty()) return;
+  const std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
+  if (reply && !reply->error.empty()) throw Error(reply->error);
+}
+
+}  // namespace nudge

@@ -1,0 +1,68 @@
+// A client's access to a run: through any node that answers, or else through the directories.
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/connection.h"
+#include "client/stored_cluster.h"
+#include "nudge/client.h"
+
+namespace nudge {
+
+inline constexpr std::uint64_t kAllMembers = std::numeric_limits<std::uint64_t>::max();
+
+/// The outcome of Cluster::poll_commits.
+struct PollResult {
+  RunStatus status;
+  bool is_reachable = false;
+  bool is_last = false;  ///< No commit follows: the run has ended or is stopped, or the consumer returned false.
+  std::optional<RunTotals> totals;
+};
+
+/// Methods block, and throw Error with the cause.
+class Cluster {
+ public:
+  explicit Cluster(ClusterLocation location);
+  ~Cluster();
+
+  /// The most current status that a node reports, with up to `max_member_count` members. Nothing if none answers.
+  [[nodiscard]] std::optional<StatusReply> query_nodes(std::uint64_t max_member_count);
+  /// As query_nodes, and throws if none answers.
+  [[nodiscard]] StatusReply query_running_cluster(std::uint64_t max_member_count);
+  /// Includes all members and the copy count. Falls back on the directories.
+  [[nodiscard]] StatusReply get_status();
+
+  /// Passes the available commits from `next_step` on, and advances it. Returns within about 2 seconds while the
+  /// cluster runs. Each failure, or lack of progress, makes the next call use another node.
+  PollResult poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit);
+  void read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record);
+  /// Best effort: the status shows whether it took effect.
+  void send_command(const CommandRequest& command);
+
+  /// True if no process uses the directories.
+  [[nodiscard]] bool is_stopped();
+  [[nodiscard]] bool has_had_contact() const { return has_had_contact_; }
+  [[nodiscard]] std::string describe_unreachability();
+
+ private:
+  void refresh_addresses();
+  void add_addresses(const std::vector<Address>& addresses);
+  void switch_node();
+  void end_session();
+  [[nodiscard]] PollResult poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit);
+  [[nodiscard]] std::optional<CommitRecord> find_commit_on_nodes(Step step);
+
+  ClusterLocation location_;
+  std::unique_ptr<Connection> connection_;  ///< Null until there is an address.
+  std::vector<Address> addresses_;          ///< The first is the node in use.
+  std::optional<Address> session_address_;
+  std::size_t failure_count_ = 0;  ///< Of consecutive polls.
+  bool has_had_contact_ = false;
+  bool is_in_use_ = false;
+  std::optional<TimePoint> member_query_time_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,111 @@
+#include "client/connection.h"
+
+#include <algorithm>
+#include <future>
+
+namespace nudge {
+
+template <typename Reply>
+void Connection::subscribe_reply() {
+  messenger_.subscribe<Reply>([this](NodeId source, Reply reply) {
+    const std::scoped_lock lock(mutex_);
+    const auto call = pending_calls_.find(reply.request_id);
+    if (call == pending_calls_.end()) return;
+    addresses_by_node_[source] = call->second.address;
+    call->second.reply = std::move(reply);
+    call_finished_.notify_one();
+  });
+}
+
+Connection::Connection(const std::string& secret)
+    : host_({.secret = secret}),
+      messenger_(host_.get_event_loop(), host_.get_network(), host_.get_process()),
+      reader_(host_.get_event_loop(), messenger_) {
+  subscribe_reply<StatusReply>();
+  subscribe_reply<CommitsReply>();
+  subscribe_reply<CommandReply>();
+  messenger_.add_link_failure_handler(std::bind_front(&Connection::record_link_failure, this));
+  loop_thread_ = std::thread([this] { static_cast<void>(host_.run()); });
+}
+
+Connection::~Connection() {
+  host_.get_event_loop().post([this] { host_.get_process().exit(ExitCode::kFinished, ""); });
+  loop_thread_.join();
+}
+
+std::string Connection::get_last_failure() {
+  const std::scoped_lock lock(mutex_);
+  return last_failure_;
+}
+
+void Connection::end_session(const Address& address) {
+  host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionEnd{}); });
+}
+
+void Connection::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
+                           const ClusterReader::RecordConsumer& consume_record) {
+  std::exception_ptr exception;
+  const auto consume_unless_failed = [&](const PatchRecord& record) {
+    try {
+      if (!exception) consume_record(record);
+    } catch (...) {
+      exception = std::current_exception();
+    }
+  };
+  const auto completion = std::make_shared<std::promise<std::string>>();
+  std::future<std::string> result = completion->get_future();
+  host_.get_event_loop().post([&, completion] {
+    reader_.read_step(addresses, commit, consume_unless_failed,
+                      [completion](const std::string& error) { completion->set_value(error); });
+  });
+  const std::string error = result.get();
+  if (exception) std::rethrow_exception(exception);
+  if (!error.empty()) throw Error(error);
+}
+
+void Connection::record_link_failure(NodeId peer, Address address, LinkFailure failure, const std::string& detail) {
+  const std::scoped_lock lock(mutex_);
+  if (auto known = addresses_by_node_.extract(peer)) address = known.mapped();
+  bool is_refused = false;
+  for (auto& [request_id, call] : pending_calls_) {
+    is_refused |= call.failure == LinkFailure::kRefused;
+    if (call.address == address && !call.reply.has_value()) call.failure = failure;
+  }
+  if (!is_refused) last_failure_ = fmt::format("{}: {}", address, detail);
+  call_finished_.notify_one();
+}
+
+std::vector<std::any> Connection::exchange_messages(const std::vector<Address>& addresses,
+                                                    std::function<void(const Address&, std::uint64_t)> send,
+                                                    Duration timeout,
+                                                    const std::function<bool(const std::any&)>& is_sufficient) {
+  std::unique_lock lock(mutex_);
+  const std::uint64_t first_id = last_request_id_ + 1;
+  for (const Address& address : addresses) pending_calls_[++last_request_id_] = {address};
+  lock.unlock();
+  host_.get_event_loop().post([addresses, first_id, send = std::move(send)] {
+    for (std::size_t index = 0; index < addresses.size(); ++index) send(addresses[index], first_id + index);
+  });
+  lock.lock();
+  call_finished_.wait_for(lock, timeout, [&] {
+    bool is_waiting = false;
+    for (const auto& [request_id, call] : pending_calls_) {
+      if (call.reply.has_value() && is_sufficient(call.reply)) return true;
+      is_waiting |= !call.reply.has_value() && !call.failure;
+    }
+    return !is_waiting;
+  });
+
+  std::vector<std::any> replies;
+  bool is_refused = false;
+  for (auto& [request_id, call] : std::exchange(pending_calls_, {})) {
+    is_refused |= call.failure == LinkFailure::kRefused;
+    replies.push_back(std::move(call.reply));
+  }
+  if (is_refused && std::ranges::none_of(replies, &std::any::has_value)) {
+    throw_error("the connection was refused by {}. Check that --secret-file holds the cluster's secret", last_failure_);
+  }
+  return replies;
+}
+
+}  // namespace nudge

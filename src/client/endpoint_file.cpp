@@ -1,0 +1,93 @@
+#include "client/endpoint_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+constexpr const char* kFileName = "endpoints.json";
+
+/// Open file description locks can be tested without taking them, so a client never makes a starting node fail.
+bool is_locked(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  struct flock lock = {.l_type = F_RDLCK};
+  const bool has_conflict = fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  close(descriptor);
+  return has_conflict;
+}
+
+}  // namespace
+
+EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(directory / kFileName) {
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error)) chmod(directory.c_str(), S_IRWXU);
+  if (error) throw_error("cannot create the data directory {}: {}", directory.string(), error.message());
+  descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor_ < 0) {
+    throw_error("cannot write to the data directory {}: {}", directory.string(),
+                std::generic_category().message(errno));
+  }
+  struct flock lock = {.l_type = F_WRLCK};
+  if (fcntl(descriptor_, F_OFD_SETLK, &lock) != 0 || ftruncate(descriptor_, 0) != 0) {
+    const int error_number = errno;
+    close(descriptor_);
+    if (error_number == EAGAIN) throw_error("the data directory {} is in use by another process", directory.string());
+    throw_error("cannot lock {}: {}", path_.string(), std::generic_category().message(error_number));
+  }
+}
+
+EndpointFile::~EndpointFile() { close(descriptor_); }
+
+void EndpointFile::publish(const Endpoints& endpoints) {
+  const nlohmann::json content = {{"addresses", endpoints.addresses},
+                                  {"secret_file", std::filesystem::absolute(endpoints.secret_file)}};
+  const std::string text = content.dump() + "\n";
+  if (pwrite(descriptor_, text.data(), text.size(), 0) != std::ssize(text)) {
+    throw_error("cannot write {}: {}", path_.string(), std::generic_category().message(errno));
+  }
+}
+
+DirectoryUse find_endpoints(const std::vector<std::filesystem::path>& directories) {
+  DirectoryUse use;
+  std::vector<Address>& addresses = use.endpoints.addresses;
+  for (const std::filesystem::path& directory : expand_directories(directories)) {
+    if (!is_locked(directory / kFileName)) continue;
+    use.is_in_use = true;
+    const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kFileName), nullptr, false);
+    if (!content.is_object()) continue;
+    if (addresses.empty()) use.endpoints.secret_file = content.at("secret_file").get<std::string>();
+    for (const Address& address : content.at("addresses").get<std::vector<Address>>()) {
+      if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+    }
+  }
+  return use;
+}
+
+std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& directories) {
+  std::set<std::filesystem::path> paths;
+  for (const std::filesystem::path& directory : directories) {
+    std::error_code error;
+    std::filesystem::directory_iterator entries(directory, error);
+    if (error) throw_error("cannot read the directory {}: {}", directory.string(), error.message());
+    paths.insert(std::filesystem::canonical(directory));
+    for (const std::filesystem::directory_entry& entry : entries) {
+      if (!entry.is_directory(error) || access(entry.path().c_str(), R_OK | X_OK) != 0) continue;
+      const std::filesystem::path path = std::filesystem::canonical(entry.path(), error);
+      if (!error) paths.insert(path);
+    }
+  }
+  return {paths.begin(), paths.end()};
+}
+
+}  // namespace nudge

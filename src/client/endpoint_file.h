@@ -1,0 +1,47 @@
+// How a client finds the processes that use a directory.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "platform/network.h"
+
+namespace nudge {
+
+struct Endpoints {
+  std::vector<Address> addresses;
+  std::filesystem::path secret_file;
+};
+
+/// Holds the lock on a directory's endpoints.json. The file counts only while it is locked, so the addresses of a
+/// dead process are never used, and two processes cannot share the directory.
+class EndpointFile {
+ public:
+  /// Creates `directory` with mode 0700 if needed. Throws Error if it is not writable or is in use.
+  explicit EndpointFile(const std::filesystem::path& directory);
+  EndpointFile(const EndpointFile&) = delete;
+  EndpointFile& operator=(const EndpointFile&) = delete;
+  ~EndpointFile();
+
+  void publish(const Endpoints& endpoints);
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_ = -1;
+};
+
+struct DirectoryUse {
+  bool is_in_use = false;
+  Endpoints endpoints;  ///< May be empty while the process starts.
+};
+
+/// Looks in `directories` and their subdirectories.
+[[nodiscard]] DirectoryUse find_endpoints(const std::vector<std::filesystem::path>& directories);
+
+/// Returns `directories` and their readable subdirectories, canonical, sorted and each once. Throws Error if one of
+/// `directories` is not readable.
+[[nodiscard]] std::vector<std::filesystem::path> expand_directories(
+    const std::vector<std::filesystem::path>& directories);
+
+}  // namespace nudge

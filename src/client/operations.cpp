@@ -1,0 +1,129 @@
+#include "client/operations.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCommandTimeout = 30s;
+constexpr Duration kFirstContactTimeout = 10s;
+constexpr Duration kConsumerUpdateInterval = 500ms;
+
+/// Registers the consumer if the cluster runs, and returns the first step to pass to it.
+Step register_consumer(Cluster& cluster, const WatchOptions& options) {
+  check_consumer_name(options.consumer);
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
+  StatusReply reply = cluster.get_status();
+  while (reply.epoch == Epoch{} && !cluster.is_stopped() && !has_ended(reply.status.state)) {
+    if (std::chrono::steady_clock::now() > deadline) throw_error("cannot register a consumer: {}", reply.status.reason);
+    std::this_thread::sleep_for(20ms);
+    reply = cluster.get_status();
+  }
+  const auto position = reply.consumers.find(options.consumer);
+  const Step first_step =
+      options.first_step.value_or(Step{position == reply.consumers.end() ? 1 : position->second + 1});
+  const auto is_settled = [&](const StatusReply& current) {
+    const auto entry = current.consumers.find(options.consumer);
+    return has_ended(current.status.state) || (entry != current.consumers.end() && entry->second < first_step.value);
+  };
+  if (!is_settled(reply) && !cluster.is_stopped()) {
+    repeat_command(cluster, {0, CommandKind::kSetConsumer, options.consumer, first_step - 1}, is_settled);
+  }
+  return first_step;
+}
+
+}  // namespace
+
+const char* format_state(RunState state) {
+  switch (state) {
+    case RunState::kRunning:
+      return "running";
+    case RunState::kRecovering:
+      return "recovering";
+    case RunState::kPaused:
+      return "paused";
+    case RunState::kFinished:
+      return "finished";
+    case RunState::kFailed:
+      return "failed";
+  }
+  return "unknown";
+}
+
+ClusterStatus describe_cluster(const StatusReply& reply) {
+  ClusterStatus status{.state = format_state(reply.status.state),
+                       .reason = reply.status.reason,
+                       .committed_step = reply.status.committed_step,
+                       .final_step = reply.final_step,
+                       .min_copies = reply.min_copies,
+                       .consumers = reply.consumers,
+                       .waiting_tasks = reply.waiting_tasks};
+  for (const Member& member : reply.members) {
+    status.nodes.push_back(
+        {member.name, member.address, member.failure_domain, member.worker_count, member.is_draining});
+    if (member.name == reply.status.coordinator) status.coordinator = member.address;
+  }
+  return status;
+}
+
+StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
+                           const std::function<bool(const StatusReply&)>& has_taken_effect) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
+  StatusReply reply = cluster.query_running_cluster(kAllMembers);
+  for (Duration delay = 10ms; !has_taken_effect(reply); delay = std::min<Duration>(2 * delay, 500ms)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw_error("the request has not taken effect after {} s. The run is {}: {}", to_seconds(kCommandTimeout),
+                  format_state(reply.status.state), reply.status.reason);
+    }
+    cluster.send_command(command);
+    std::this_thread::sleep_for(delay);
+    std::optional<StatusReply> current = cluster.query_nodes(kAllMembers);
+    reply = current ? std::move(*current) : cluster.get_status();
+  }
+  return reply;
+}
+
+PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,
+                         const std::function<void(const PollResult&)>& on_poll) {
+  if (options.first_step == Step{}) throw_error("the first step to watch is 1 or later");
+  Step next_step =
+      options.consumer.empty() ? options.first_step.value_or(Step{1}) : register_consumer(cluster, options);
+  TimePoint contact_time = std::chrono::steady_clock::now();
+  TimePoint update_time = contact_time;
+  Step last_read_step = next_step - 1;
+  Step recorded_step = last_read_step;
+  const auto record_position = [&](bool is_forced) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (options.consumer.empty() || recorded_step == last_read_step) return;
+    if (!is_forced && now - update_time < kConsumerUpdateInterval) return;
+    cluster.send_command({0, CommandKind::kSetConsumer, options.consumer, last_read_step});
+    recorded_step = last_read_step;
+    update_time = now;
+  };
+  while (true) {
+    PollResult result = cluster.poll_commits(next_step, false, [&](const CommitRecord& commit) {
+      const bool is_reading = consume_commit(commit);
+      last_read_step = commit.step;
+      record_position(false);
+      return is_reading;
+    });
+    record_position(result.is_last);
+    if (result.is_last) return result;
+    on_poll(result);
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (result.is_reachable) contact_time = now;
+    if (now - contact_time > options.timeout ||
+        (!cluster.has_had_contact() && now - contact_time > kFirstContactTimeout)) {
+      throw_error("cannot reach the cluster for step {}: {}", next_step, cluster.describe_unreachability());
+    }
+  }
+}
+
+void throw_if_failed(const RunStatus& status) {
+  if (status.state != RunState::kFailed) return;
+  throw_error("the run failed after step {}: {}", status.committed_step, status.reason);
+}
+
+}  // namespace nudge

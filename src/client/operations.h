@@ -1,0 +1,23 @@
+// The client operations that take several requests. The library and the command line share them.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/cluster.h"
+
+namespace nudge {
+
+[[nodiscard]] const char* format_state(RunState state);
+[[nodiscard]] ClusterStatus describe_cluster(const StatusReply& reply);
+
+/// Sends `command` until the status shows its effect, and returns that status. Throws Error after a timeout.
+StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
+                           const std::function<bool(const StatusReply&)>& has_taken_effect);
+
+/// See Client::watch. Calls `on_poll` at least every few seconds, and returns the last result, also of a failed run.
+PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,
+                         const std::function<void(const PollResult&)>& on_poll);
+void throw_if_failed(const RunStatus& status);
+
+}  // namespace nudge

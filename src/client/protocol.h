@@ -1,0 +1,106 @@
+// The requests that clients send to any node, and their replies.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/control_plane.h"
+#include "telemetry/run_totals.h"
+
+namespace nudge {
+
+/// A node holds a CommitsRequest for at most this long, so silence beyond it means a failure.
+inline constexpr Duration kMaxPollTime = std::chrono::milliseconds(500);
+inline constexpr std::size_t kMaxCommitsPerReply = 4096;
+
+[[nodiscard]] constexpr MessageTraits make_client_traits(std::uint8_t index) {
+  return {Protocol::kClient, index, Lane::kHalo, MessageScope::kAlways};
+}
+
+struct StatusReply {
+  static constexpr MessageTraits kTraits = make_client_traits(1);
+  std::uint64_t request_id = 0;
+  RunStatus status;
+  Epoch epoch;  ///< Zero before the node's first view.
+  Step final_step;
+  std::uint64_t member_count = 0;
+  std::vector<Member> members;              ///< In rank order, up to the requested count.
+  std::optional<std::uint32_t> min_copies;  ///< Only the first member knows it.
+  std::map<std::string, std::uint64_t> consumers;
+  std::string waiting_tasks;  ///< Empty unless the run is stuck.
+  RunTotals totals;
+  Buffer shared_options;  ///< See ClientService.
+  NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, consumers, waiting_tasks,
+               totals, shared_options)
+};
+
+struct StatusRequest {
+  static constexpr MessageTraits kTraits = make_client_traits(2);
+  using Reply = StatusReply;
+  std::uint64_t request_id = 0;
+  std::uint64_t max_member_count = 0;
+  NUDGE_FIELDS(request_id, max_member_count)
+};
+
+struct CommitsReply {
+  static constexpr MessageTraits kTraits = make_client_traits(3);
+  std::uint64_t request_id = 0;
+  std::vector<CommitRecord> commits;
+  RunStatus status;
+  bool is_last = false;  ///< The run has ended, no commit follows these, and the totals are final.
+  std::optional<RunTotals> totals;
+  NUDGE_FIELDS(request_id, commits, status, is_last, totals)
+};
+
+/// Answered when there is a commit from `first_step` on, the status changes, or kMaxPollTime has passed.
+struct CommitsRequest {
+  static constexpr MessageTraits kTraits = make_client_traits(4);
+  using Reply = CommitsReply;
+  std::uint64_t request_id = 0;
+  Step first_step;
+  std::uint64_t max_count = kMaxCommitsPerReply;
+  bool needs_totals = false;  ///< The last reply always has them.
+  NUDGE_FIELDS(request_id, first_step, max_count, needs_totals)
+};
+
+struct CommandReply {
+  static constexpr MessageTraits kTraits = make_client_traits(5);
+  std::uint64_t request_id = 0;
+  std::string error;  ///< Empty if the command was passed to the coordinator.
+  NUDGE_FIELDS(request_id, error)
+};
+
+/// The client no longer follows the commits through this node, which therefore need not wait for it at exit.
+struct SessionEnd {
+  static constexpr MessageTraits kTraits = make_client_traits(7);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+enum class CommandKind : std::uint8_t { kStop, kDrainNode, kSetConsumer, kRemoveConsumer };
+
+/// Commands are idempotent. Clients repeat them until the status shows their effect.
+struct CommandRequest {
+  static constexpr MessageTraits kTraits = make_client_traits(6);
+  using Reply = CommandReply;
+  std::uint64_t request_id = 0;
+  CommandKind kind = CommandKind::kStop;
+  std::string name;  ///< Of the node or the consumer.
+  Step last_read_step;
+  NUDGE_FIELDS(request_id, kind, name, last_read_step)
+};
+
+/// Throws Error unless `name` has 1 to 64 letters, digits, '.', '_' or '-'.
+void check_consumer_name(const std::string& name);
+
+/// The last step that each registered consumer has read, by name.
+[[nodiscard]] std::map<std::string, std::uint64_t> list_consumers(const std::map<std::string, std::string>& variables);
+
+[[nodiscard]] constexpr bool has_ended(RunState state) {
+  return state == RunState::kFinished || state == RunState::kFailed;
+}
+
+}  // namespace nudge

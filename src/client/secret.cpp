@@ -1,0 +1,58 @@
+#include "client/secret.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <openssl/rand.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxSecretBytes = 4096;
+
+}  // namespace
+
+std::string read_secret_file(const std::filesystem::path& path) {
+  std::ifstream stream(path, std::ios::binary);
+  std::string secret(kMaxSecretBytes + 1, '\0');
+  stream.read(secret.data(), static_cast<std::streamsize>(secret.size()));
+  if (!stream.is_open() || stream.bad()) {
+    throw_error("cannot read the secret file {}: {}", path.string(), std::generic_category().message(errno));
+  }
+  secret.resize(static_cast<std::size_t>(stream.gcount()));
+  absl::StripTrailingAsciiWhitespace(&secret);
+  if (secret.empty() || !stream.eof()) {
+    throw_error("the secret file {} must hold 1 to {} bytes", path.string(), kMaxSecretBytes);
+  }
+  return secret;
+}
+
+void create_secret_file(const std::filesystem::path& path) {
+  if (std::filesystem::exists(path)) return;
+  std::array<unsigned char, 32> random_bytes{};
+  NUDGE_CHECK(RAND_bytes(random_bytes.data(), static_cast<int>(random_bytes.size())) == 1);
+  const std::string text = fmt::format("{:02x}\n", fmt::join(random_bytes, ""));
+
+  // mkstemp uses mode 0600, and link publishes the complete file only if no other process was first.
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int descriptor = mkstemp(temporary_path.data());
+  const bool is_created = descriptor >= 0 && write(descriptor, text.data(), text.size()) == std::ssize(text) &&
+                          fsync(descriptor) == 0 &&
+                          (link(temporary_path.c_str(), path.c_str()) == 0 || errno == EEXIST);
+  const int error_number = errno;
+  if (descriptor >= 0) {
+    close(descriptor);
+    unlink(temporary_path.c_str());
+  }
+  if (!is_created) {
+    throw_error("cannot create the secret file {}: {}", path.string(), std::generic_category().message(error_number));
+  }
+}
+
+}  // namespace nudge

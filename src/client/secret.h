@@ -1,0 +1,14 @@
+// The cluster secret, which authenticates nodes and clients.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace nudge {
+
+/// Returns the content without trailing white space. Throws Error if the file is unreadable or empty.
+[[nodiscard]] std::string read_secret_file(const std::filesystem::path& path);
+/// Writes a random secret with mode 0600, unless the file exists. Safe to call from several processes at once.
+void create_secret_file(const std::filesystem::path& path);
+
+}  // namespace nudge

@@ -1,0 +1,120 @@
+#include "client/stored_cluster.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "client/endpoint_file.h"
+#include "client/protocol.h"
+#include "platform/linux_disk.h"
+#include "storage/archive_format.h"
+
+namespace nudge {
+namespace {
+
+OfflineReader& open_reader(std::optional<OfflineReader>& reader, const std::vector<Disk*>& disks) {
+  return reader ? *reader : reader.emplace(disks);
+}
+
+}  // namespace
+
+StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories) : directories_(directories) {
+  for (const std::filesystem::path& directory : expand_directories(directories)) add_directory(directory);
+  if (run_) retention_.emplace(run_->settings, run_->variables, run_->committed_step);
+  if (archive_ == nullptr) return;
+  const auto archived = find_archived_run(*archive_);
+  if (!archived) return;
+  if (!run_) {
+    run_ = {.identity = archived->identity,
+            .settings = {.final_step = archived->base_step},
+            .committed_step = archived->base_step,
+            .is_finished = true};
+  }
+  const std::string difference = describe_identity_difference(run_->identity, archived->identity);
+  if (!difference.empty()) throw_error("the archive is of another run than the data directories: {}", difference);
+}
+
+void StoredCluster::add_directory(const std::filesystem::path& directory) {
+  Disk& disk = *disks_.emplace_back(open_directory_read_only(directory));
+  if (std::vector<Step> steps = list_archived_steps(disk); !steps.empty()) {
+    if (archive_ != nullptr) throw_error("{} is a second archive: give one at a time", directory.string());
+    archive_ = &disk;
+    archived_steps_ = std::move(steps);
+    return;
+  }
+  node_disks_.push_back(&disk);
+  std::optional<StoredRun> run = read_stored_run(disk);
+  if (!run) return;
+  if (run_ && run_->run_id != run->run_id) {
+    throw_error("{} belongs to another run than the other data directories", directory.string());
+  }
+  const auto get_recency = [](const StoredRun& stored) {
+    return std::tuple(stored.committed_step, stored.settings.final_step, stored.is_finished || stored.is_failed);
+  };
+  if (!run_ || get_recency(*run) > get_recency(*run_)) run_ = std::move(run);
+}
+
+const StoredRun& StoredCluster::get_run() const {
+  if (!run_) throw_error("{} holds no run and no archive", directories_.front().string());
+  return *run_;
+}
+
+RunStatus StoredCluster::get_status() const {
+  const StoredRun& run = get_run();
+  if (run.is_failed) return {RunState::kFailed, run.reason, run.committed_step};
+  if (run.is_finished || run.committed_step >= run.settings.final_step) {
+    return {RunState::kFinished, retention_ ? run.reason : "this is an archive", run.committed_step};
+  }
+  return {RunState::kPaused, "no node is running or answers. The run continues when its nodes are started again.",
+          run.committed_step};
+}
+
+void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_commit) const {
+  Step next_step = first_step;
+  bool is_reading = true;
+  const auto consume_if_next = [&](const CommitRecord& commit) {
+    if (!is_reading || commit.previous_step >= next_step || commit.step < next_step) return;
+    next_step = commit.step + 1;
+    is_reading = consume_commit(commit);
+  };
+  while (is_reading && next_step <= get_run().committed_step) {
+    const Step step_before_round = next_step;
+    for (auto disk = node_disks_.begin(); disk != node_disks_.end() && next_step == step_before_round; ++disk) {
+      std::ranges::for_each(read_stored_commits(**disk, next_step, kMaxCommitsPerReply), consume_if_next);
+    }
+    if (next_step == step_before_round && archive_ != nullptr) read_archived_commits(*archive_, consume_if_next);
+    if (next_step == step_before_round) throw_error("no directory has an intact commit record of step {}", next_step);
+  }
+}
+
+void StoredCluster::read_step(const CommitRecord& commit,
+                              const std::function<void(const PatchRecord&)>& consume_record) {
+  if (!is_saved_on_nodes(commit.step) && !is_archived(commit.step)) {
+    if (retention_) throw Error(retention_->explain_drop(commit.step).value_or("the step is not saved"));
+    throw_error("step {} was dropped by retention: the archive has only its digest", commit.step);
+  }
+  std::vector<Disk*> disks = node_disks_;
+  if (archive_ != nullptr) disks.push_back(archive_);
+  open_reader(combined_reader_, disks).read_step(commit, consume_record);
+}
+
+std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit) {
+  if (!is_saved_on_nodes(commit.step)) return std::nullopt;
+  return open_reader(node_reader_, node_disks_).verify_step(commit);
+}
+
+std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRecord& commit) {
+  if (!is_archived(commit.step)) return std::nullopt;
+  return open_reader(archive_reader_, {archive_}).verify_step(commit);
+}
+
+bool StoredCluster::is_saved_on_nodes(Step step) const { return retention_ && retention_->is_saved(step); }
+
+bool StoredCluster::is_archived(Step step) const { return std::ranges::binary_search(archived_steps_, step); }
+
+std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories) {
+  std::erase_if(directories, [](const std::filesystem::path& path) { return !std::filesystem::is_directory(path); });
+  const StoredCluster stored(directories);
+  return stored.has_run() ? std::optional(stored.get_run().identity) : std::nullopt;
+}
+
+}  // namespace nudge

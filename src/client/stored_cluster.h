@@ -1,0 +1,59 @@
+// A run as its data directories and archives record it, without any node.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "consensus/stored_run.h"
+#include "storage/offline_reader.h"
+#include "storage/retention.h"
+
+namespace nudge {
+
+/// Returns false to end the enumeration.
+using CommitConsumer = std::function<bool(const CommitRecord&)>;
+
+class StoredCluster {
+ public:
+  /// Looks in `directories` and their subdirectories. Throws Error if they hold different runs.
+  explicit StoredCluster(const std::vector<std::filesystem::path>& directories);
+
+  [[nodiscard]] bool has_run() const { return run_.has_value(); }
+  /// From the most current directory. Throws Error unless has_run.
+  [[nodiscard]] const StoredRun& get_run() const;
+  [[nodiscard]] RunStatus get_status() const;
+
+  /// Passes the commits from `first_step` on. Throws Error if no directory has one of them.
+  void read_commits(Step first_step, const CommitConsumer& consume_commit) const;
+  /// Throws Error if the step is lost, or retention dropped it.
+  void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
+
+  /// Reads every copy on the nodes' disks. Nothing if the step is not saved there.
+  [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit);
+  /// Nothing if the step is not archived.
+  [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit);
+
+ private:
+  void add_directory(const std::filesystem::path& directory);
+  [[nodiscard]] bool is_saved_on_nodes(Step step) const;
+  [[nodiscard]] bool is_archived(Step step) const;
+
+  std::vector<std::filesystem::path> directories_;
+  std::vector<std::unique_ptr<Disk>> disks_;
+  std::vector<Disk*> node_disks_;
+  Disk* archive_ = nullptr;
+  std::vector<Step> archived_steps_;
+  std::optional<StoredRun> run_;
+  std::optional<Retention> retention_;  ///< Absent if no node's disk holds the run.
+  std::optional<OfflineReader> node_reader_;
+  std::optional<OfflineReader> archive_reader_;
+  std::optional<OfflineReader> combined_reader_;
+};
+
+/// Of the run in these data directories or archives, which need not exist.
+[[nodiscard]] std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories);
+
+}  // namespace nudge
