@@ -21,6 +21,8 @@ target_compile_features(nudge PUBLIC cxx_std_20)
 # Contraction into FMA would make results depend on inlining decisions.
 target_compile_options(nudge PUBLIC -ffp-contract=off)
 target_link_libraries(nudge PRIVATE ${NUDGE_DEPENDENCIES})
+# The build id is part of the run identity.
+target_link_options(nudge INTERFACE LINKER:--build-id LINKER:--gc-sections)
 
 add_subdirectory(apps/stencil)
 
