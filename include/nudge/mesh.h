@@ -16,6 +16,7 @@
 #include "nudge/core.h"
 #include "nudge/mesh_kernel.h"
 #include "nudge/mesh_types.h"
+#include "nudge/parameters.h"
 
 namespace nudge {
 
@@ -62,6 +63,7 @@ struct WallGhost {
   bool is_upper = false;
   int component = 0;
   Point coordinates{};
+  Point cell_size{};
   double mirror_value = 0;  ///< At the same distance inside the wall.
 };
 
@@ -197,5 +199,8 @@ namespace nudge {
 
 /// As run_main of nudge/main.h, for a simulation that has no input file.
 int run_main(int argc, char** argv, const mesh::SimulationBase& simulation);
+/// As run_main of nudge/main.h. Keys of the input file that `create_simulation` does not read are refused, and the
+/// values that it reads become part of the configuration.
+int run_main(int argc, char** argv, const std::function<mesh::SimulationBase(Parameters&)>& create_simulation);
 
 }  // namespace nudge

@@ -44,7 +44,7 @@ void fill_wall(const PatchStage& stage, const FieldSpec& field, int axis, bool i
   ghosts.upper[axis] = is_upper ? padded_box.upper[axis] : 0;
   const int index_sum = (is_upper ? 2 * geometry.patch_cells : 0) - (field.face_axis == axis ? 0 : 1);
   ghosts.for_each_index([&](const Index& index) {
-    WallGhost ghost{.axis = axis, .is_upper = is_upper, .coordinates = geometry.get_cell_center(index)};
+    WallGhost ghost{axis, is_upper, 0, geometry.get_cell_center(index), geometry.cell_size};
     if (field.face_axis) ghost.coordinates[*field.face_axis] -= 0.5 * geometry.cell_size[*field.face_axis];
     const Index mirror = shift_index(index, axis, index_sum - 2 * index[axis]);
     for (; ghost.component < field.component_count; ++ghost.component) {
@@ -148,6 +148,9 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
   const std::span<const Link> links = stage_.get_links();
+  for (std::size_t index = 0; index < fields_.size(); ++index) {
+    views[index] = view_field(program.fields[fields_[index].index], task.read_block(get_current_block(fields_[index])));
+  }
   std::array<const double*, kMaxLinkCount> unread_values;
   for (std::size_t index = 0; index < links.size(); ++index) {
     unread_values[index] =
@@ -166,8 +169,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
       unread_values[index] += field.count_values(box);
     }
     // After the halos, so that the patch keeps its own values on the faces that it shares.
-    const InputView owned = view_field(field, task.read_block(get_current_block(fields_[field_index])));
-    copy_values(field, owned, padded, field.owned_box);
+    copy_values(field, views[field_index], padded, field.owned_box);
     fill_walls(stage_, field, padded);
     views[field_index] = make_input_view(padded);
   }

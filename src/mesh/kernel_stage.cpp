@@ -211,6 +211,8 @@ void prefetch_halos(const PatchStage& stage, TaskContext& task) {
   for (const Field field : get_prefetched_fields(stage)) {
     const bool is_written = contains_handle(stage.get_operation().written_fields, field);
     const BlockId block = stage.program.get_block(field, is_written ? FieldCopy::kOutput : FieldCopy::kCurrent);
+    // An unwritten field is an error only if the kernel runs, and receive_halos then reports it.
+    if (task.read_block(block).empty()) return;
     sources.push_back(view_field(stage.program.fields[field.index], task.read_block(block)));
   }
   get_prefetch_exchange(stage).send_halos(task, sources);

@@ -13,4 +13,14 @@ int run_main(int argc, char** argv, const mesh::SimulationBase& simulation) {
   });
 }
 
+int run_main(int argc, char** argv, const std::function<mesh::SimulationBase(Parameters&)>& create_simulation) {
+  return run_main(argc, argv, [&](const ApplicationOptions& options) {
+    Parameters parameters(options.workload_path);
+    auto simulation = std::make_shared<mesh::SimulationBase>(create_simulation(parameters));
+    parameters.refuse_unknown_keys();
+    for (const auto& [key, value] : parameters.get_used_values()) simulation->add_configuration("input." + key, value);
+    return simulation;
+  });
+}
+
 }  // namespace nudge

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <numeric>
 #include <set>
 
 #include "mesh/testing/snapshot.h"
@@ -96,16 +95,6 @@ class MeshModel {
   Topology topology_;
   Mesh mesh_;
 };
-
-double integrate_field(const StepSnapshot& step, Field field, int dimension_count) {
-  double integral = 0;
-  for (const PatchSnapshot& patch : step.patches) {
-    const std::span<const double> values = patch.get_values(field);
-    integral +=
-        std::accumulate(values.begin(), values.end(), 0.0) / (1 << (dimension_count * patch.get_location().level));
-  }
-  return integral;
-}
 
 /// Every root has a payload that holds its position. It must stay with the patch at the root's lower corner.
 void expect_payloads_at_root_corners(const StepSnapshot& step) {

@@ -1,6 +1,7 @@
 #include "mesh/testing/snapshot.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "reference/reference.h"
 
@@ -35,6 +36,16 @@ std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::
                                                           decode_record);
                                  }});
   return steps;
+}
+
+double integrate_field(const StepSnapshot& step, Field field, int dimension_count) {
+  double integral = 0;
+  for (const PatchSnapshot& patch : step.patches) {
+    const std::span<const double> values = patch.get_values(field);
+    integral +=
+        std::accumulate(values.begin(), values.end(), 0.0) / (1 << (dimension_count * patch.get_location().level));
+  }
+  return integral;
 }
 
 double hash_to_unit(std::initializer_list<std::int64_t> words) {

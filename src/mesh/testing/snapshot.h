@@ -29,6 +29,9 @@ struct StepSnapshot {
 [[nodiscard]] std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::uint64_t step_count,
                                                        bool check_determinism = false);
 
+/// The sum over all cells and components, weighted by the volume relative to a root cell.
+[[nodiscard]] double integrate_field(const StepSnapshot& step, Field field, int dimension_count);
+
 /// A pseudorandom value from 0 to 1.
 [[nodiscard]] double hash_to_unit(std::initializer_list<std::int64_t> words);
 

@@ -1,0 +1,43 @@
+// User parameters from a TOML input file.
+#pragma once
+
+#include <filesystem>
+#include <limits>
+#include <map>
+#include <memory>
+#include <string>
+
+namespace nudge {
+
+/// A key is a dotted path, such as "blob.radius". A value of the wrong type or outside its range throws Error with the
+/// key, the line and what is allowed.
+class Parameters {
+ public:
+  /// With an empty path, every key has its default value. Throws Error if the file is unreadable or not TOML.
+  explicit Parameters(const std::filesystem::path& path = {});
+
+  /// Accepts integers too.
+  double get_number(const std::string& key, double default_value,
+                    double min_value = std::numeric_limits<double>::lowest(),
+                    double max_value = std::numeric_limits<double>::max());
+  int get_integer(const std::string& key, int default_value, int min_value = std::numeric_limits<int>::min(),
+                  int max_value = std::numeric_limits<int>::max());
+  bool get_boolean(const std::string& key, bool default_value);
+  std::string get_string(const std::string& key, const std::string& default_value);
+
+  /// Throws Error if the file has a key that was not read.
+  void refuse_unknown_keys() const;
+  /// The values that were returned, defaults included, for Application::get_configuration.
+  [[nodiscard]] const std::map<std::string, std::string>& get_used_values() const { return used_values_; }
+
+ private:
+  struct Document;
+
+  template <typename Value, typename Predicate>
+  Value get_value(const std::string& key, Value default_value, const Predicate& is_allowed, const std::string& allowed);
+
+  std::shared_ptr<const Document> document_;
+  std::map<std::string, std::string> used_values_;
+};
+
+}  // namespace nudge

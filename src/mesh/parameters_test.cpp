@@ -1,0 +1,56 @@
+#include "nudge/parameters.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/testing/temporary_directory.h"
+#include "nudge/types.h"
+
+namespace nudge {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Parameters parse_text(const std::string& text) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "input.toml") << text;
+  return Parameters(directory.get_path() / "input.toml");
+}
+
+TEST(Parameters, ReturnsAndRecordsGivenAndDefaultValues) {
+  Parameters parameters = parse_text("name = 'a'\n[blob]\nradius = 2\ncount = 3\nis_hot = true\n");
+  EXPECT_EQ(parameters.get_string("name", ""), "a");
+  EXPECT_EQ(parameters.get_number("blob.radius", 1), 2.0);
+  EXPECT_EQ(parameters.get_integer("blob.count", 1), 3);
+  EXPECT_TRUE(parameters.get_boolean("blob.is_hot", false));
+  EXPECT_EQ(parameters.get_number("cfl", 0.1), 0.1);
+  EXPECT_NO_THROW(parameters.refuse_unknown_keys());
+  const std::map<std::string, std::string> expected{
+      {"name", "a"}, {"blob.radius", "2"}, {"blob.count", "3"}, {"blob.is_hot", "true"}, {"cfl", "0.1"}};
+  EXPECT_EQ(parameters.get_used_values(), expected);
+}
+
+TEST(Parameters, RefusesBadValuesWithTheKeyLineAndRange) {
+  Parameters parameters = parse_text("a = 1.5\nb = nan\nc = 5000000000\nd = true\n");
+  EXPECT_THAT([&] { parameters.get_number("a", 0, 0, 1); },
+              ThrowsMessage<Error>(HasSubstr("line 1: a must be a number from 0 to 1")));
+  EXPECT_THROW(parameters.get_integer("a", 0), Error);
+  EXPECT_THROW(parameters.get_number("b", 0), Error);
+  EXPECT_THROW(parameters.get_integer("c", 0), Error);
+  EXPECT_THROW(parameters.get_number("d", 0), Error);
+  EXPECT_THROW(parameters.get_string("d", ""), Error);
+}
+
+TEST(Parameters, RefusesUnknownKeysAndInvalidFiles) {
+  Parameters parameters = parse_text("[blob]\nradus = 2\n");
+  parameters.get_number("blob.radius", 1);
+  EXPECT_THAT([&] { parameters.refuse_unknown_keys(); },
+              ThrowsMessage<Error>(HasSubstr("line 2: unknown key blob.radus; the keys are blob.radius")));
+  EXPECT_THAT([] { parse_text("\na = = 1"); }, ThrowsMessage<Error>(HasSubstr("line 2")));
+  EXPECT_THAT([] { Parameters("missing.toml"); }, ThrowsMessage<Error>(HasSubstr("missing.toml")));
+}
+
+}  // namespace
+}  // namespace nudge
