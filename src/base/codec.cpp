@@ -49,6 +49,17 @@ Buffer Decoder::read_buffer(std::size_t size_bytes) {
   return piece_->slice(std::exchange(offset_, offset_ + size_bytes), size_bytes);
 }
 
+BufferChain Decoder::read_chain(std::size_t size_bytes) {
+  require_bytes(size_bytes);
+  BufferChain chain;
+  while (size_bytes > 0) {
+    skip_exhausted_pieces();
+    chain.push_back(read_buffer(std::min(size_bytes, piece_->size() - offset_)));
+    size_bytes -= chain.back().size();
+  }
+  return chain;
+}
+
 void Decoder::require_end() const {
   if (remaining_bytes_ != 0) throw_error("malformed data: {} bytes follow the last field", remaining_bytes_);
 }

@@ -68,6 +68,8 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     remaining_bytes_ -= size_bytes;
   }
   [[nodiscard]] Buffer read_buffer(std::size_t size_bytes);
+  /// Never copies.
+  [[nodiscard]] BufferChain read_chain(std::size_t size_bytes);
   void require_bytes(std::size_t size_bytes) const {
     if (size_bytes > remaining_bytes_) {
       throw_error("truncated data: {} bytes are needed and {} remain", size_bytes, remaining_bytes_);

@@ -42,7 +42,7 @@ class Retention {
   [[nodiscard]] std::optional<std::string> explain_drop(Step step) const;
   /// True if the log has authorized the deletion of `step`, which lags behind is_saved.
   [[nodiscard]] bool is_deletable(Step step) const;
-  /// True if --keep-every selects `step`.
+  /// True if the --keep-every that applies to `step` selects it.
   [[nodiscard]] bool is_periodic(Step step) const;
 
   [[nodiscard]] const RetentionState& get_logged_state() const { return logged_state_; }
@@ -50,8 +50,6 @@ class Retention {
   [[nodiscard]] const RetentionState& get_target_state() const { return target_state_; }
 
  private:
-  [[nodiscard]] bool is_dropped_in(const RetentionState& state, Step step) const;
-
   RetentionState logged_state_;
   RetentionState target_state_;
   Step last_consumed_step_;  ///< Every consumer has read it.

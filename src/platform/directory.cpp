@@ -1,0 +1,141 @@
+#include "platform/directory.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kBlockBytes = 4096;
+constexpr std::size_t kStagingBytes = 4 << 20;
+
+void sync_directory(const std::filesystem::path& path) {
+  check_system_call(::fsync(FileHandle(path, O_RDONLY | O_DIRECTORY).get_descriptor()));
+}
+
+FileHandle create_file(const std::filesystem::path& path) {
+  create_private_directory(path.parent_path());
+  return {path, O_WRONLY | O_CREAT};
+}
+
+void write_bytes(const FileHandle& file, std::uint64_t offset, ConstBytes bytes) {
+  while (!bytes.empty()) {
+    const std::size_t count = check_system_call(
+        TEMP_FAILURE_RETRY(::pwrite(file.get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset))));
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+}
+
+}  // namespace
+
+FileHandle::FileHandle(const std::filesystem::path& path, int flags)
+    : descriptor_(static_cast<int>(check_system_call(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, 0600))))) {}
+
+FileHandle::~FileHandle() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+long check_system_call(long result) {
+  if (result < 0) throw std::system_error(errno, std::generic_category());
+  return result;
+}
+
+Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes) {
+  const FileHandle file(path, O_RDONLY);
+  const std::uint64_t file_bytes = check_system_call(::lseek(file.get_descriptor(), 0, SEEK_END));
+  Buffer buffer = Buffer::allocate(std::min(size_bytes, file_bytes - std::min(offset, file_bytes)));
+  std::size_t read_bytes = 0;
+  while (read_bytes < buffer.size()) {
+    const MutableBytes rest = buffer.get_mutable_bytes().subspan(read_bytes);
+    const std::size_t count = check_system_call(TEMP_FAILURE_RETRY(
+        ::pread(file.get_descriptor(), rest.data(), rest.size(), static_cast<off_t>(offset + read_bytes))));
+    if (count == 0) break;
+    read_bytes += count;
+  }
+  return buffer.slice(0, read_bytes);
+}
+
+void create_private_directory(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) return;
+  create_private_directory(path.parent_path());
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) check_system_call(-1);
+  sync_directory(path.parent_path());
+}
+
+void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
+  write_chain(open_file(name), offset, data);
+}
+
+void DirectoryWriter::sync_file(const std::string& name) {
+  OpenFile& file = open_file(name);
+  check_system_call(::fdatasync(file.handle.get_descriptor()));
+  if (!file.is_entry_synced) sync_directory((directory_ / name).parent_path());
+  file.is_entry_synced = true;
+}
+
+void DirectoryWriter::replace_file(const std::string& name, const BufferChain& data) {
+  files_.erase(name);
+  const std::filesystem::path path = directory_ / name;
+  // Unique, because several nodes may replace one file of the archive.
+  const std::filesystem::path temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), std::random_device()());
+  try {
+    OpenFile file{create_file(temporary_path)};
+    write_chain(file, 0, data);
+    check_system_call(::fdatasync(file.handle.get_descriptor()));
+    std::filesystem::rename(temporary_path, path);
+  } catch (const std::system_error&) {
+    ::unlink(temporary_path.c_str());
+    throw;
+  }
+  sync_directory(path.parent_path());
+}
+
+void DirectoryWriter::remove_file(const std::string& name) {
+  files_.erase(name);
+  std::filesystem::remove(directory_ / name);
+}
+
+void DirectoryWriter::close_idle_files(std::size_t max_count) {
+  while (files_.size() > max_count) {
+    files_.erase(std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+  }
+}
+
+DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
+  auto found = files_.find(name);
+  if (found == files_.end()) found = files_.emplace(name, OpenFile{create_file(directory_ / name)}).first;
+  found->second.last_use = ++use_count_;
+  return found->second;
+}
+
+void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data) {
+  const bool is_aligned = offset % kBlockBytes == 0 && get_size_bytes(data) % kBlockBytes == 0;
+  // A file system without O_DIRECT refuses the flag, and then writes through the page cache.
+  if (is_aligned != file.is_direct) ::fcntl(file.handle.get_descriptor(), F_SETFL, is_aligned ? O_DIRECT : 0);
+  file.is_direct = is_aligned;
+
+  if (staging_.empty()) staging_ = Buffer::allocate(kStagingBytes, kBlockBytes);
+  std::size_t staged_bytes = 0;
+  const auto flush_staging = [&] {
+    write_bytes(file.handle, offset, staging_.get_bytes().first(staged_bytes));
+    offset += std::exchange(staged_bytes, 0);
+  };
+  for (const Buffer& piece : data) {
+    for (ConstBytes rest = piece.get_bytes(); !rest.empty();) {
+      const std::size_t count = std::min(rest.size(), kStagingBytes - staged_bytes);
+      std::copy_n(rest.data(), count, staging_.get_mutable_bytes().data() + staged_bytes);
+      staged_bytes += count;
+      rest = rest.subspan(count);
+      if (staged_bytes == kStagingBytes) flush_staging();
+    }
+  }
+  flush_staging();
+}
+
+}  // namespace nudge

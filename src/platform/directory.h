@@ -1,0 +1,70 @@
+// Blocking system calls on the files of one directory.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "platform/disk.h"
+
+namespace nudge {
+
+/// Owns a file descriptor.
+class FileHandle {
+ public:
+  FileHandle() = default;
+  /// Throws std::system_error.
+  FileHandle(const std::filesystem::path& path, int flags);
+  FileHandle(FileHandle&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileHandle& operator=(FileHandle other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileHandle();
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+/// Throws std::system_error with errno if `result` is negative.
+long check_system_call(long result);
+/// Returns fewer bytes at the end of the file. Throws std::system_error.
+[[nodiscard]] Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes);
+/// Creates it and its missing parents with mode 0700, durably. Throws std::system_error.
+void create_private_directory(const std::filesystem::path& path);
+
+/// For one thread. Every method throws std::system_error. A name may lie in a subdirectory, which is created.
+class DirectoryWriter {
+ public:
+  explicit DirectoryWriter(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  /// Whole 4 KiB blocks bypass the page cache.
+  void write_file(const std::string& name, std::uint64_t offset, const BufferChain& data);
+  /// Makes the writes to `name` and its directory entry durable.
+  void sync_file(const std::string& name);
+  void replace_file(const std::string& name, const BufferChain& data);
+  void remove_file(const std::string& name);
+  /// Closes synced files if more than `max_count` are open.
+  void close_idle_files(std::size_t max_count);
+
+ private:
+  struct OpenFile {
+    FileHandle handle;
+    bool is_direct = false;
+    bool is_entry_synced = false;
+    std::uint64_t last_use = 0;
+  };
+
+  [[nodiscard]] OpenFile& open_file(const std::string& name);
+  void write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data);
+
+  std::filesystem::path directory_;
+  std::map<std::string, OpenFile> files_;
+  std::uint64_t use_count_ = 0;
+  Buffer staging_;
+};
+
+}  // namespace nudge

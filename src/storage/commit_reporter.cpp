@@ -1,0 +1,113 @@
+#include "storage/commit_reporter.h"
+
+namespace nudge {
+namespace {
+
+/// A node without patches may never report, so a parent does not wait longer than this for all of its children.
+constexpr Duration kForwardTimeout = std::chrono::milliseconds(20);
+
+StepReport merge_reports(Step step, const std::map<NodeId, StepReport>& reports) {
+  StepReport total{step};
+  for (const auto& [source, report] : reports) {
+    total.tally += report.tally;
+    total.work += report.work;
+    if (!total.reductions) total.reductions = report.reductions;
+  }
+  return total;
+}
+
+Step find_next_commit_step(Step step, const RunSettings& settings) {
+  const Step multiple{(step.value / settings.commit_interval + 1) * settings.commit_interval};
+  return step < settings.final_step ? std::min(multiple, settings.final_step) : multiple;
+}
+
+}  // namespace
+
+CommitReporter::CommitReporter(StorageContext& context)
+    : context_(context), forward_timer_(context.platform.clock, [this] {
+        for (auto& [step, aggregate] : aggregates_) {
+          if (!aggregate.is_forwarded) forward_report(step, aggregate);
+        }
+      }) {
+  context.messenger.subscribe<StepReport>([this](NodeId source, StepReport report) { add_report(source, std::move(report)); });
+}
+
+void CommitReporter::on_view() {
+  aggregates_.clear();
+  forward_timer_.cancel();
+  proposed_step_ = context_.committed_step;
+  on_commit();
+  for (auto& [step, local] : local_steps_) local.is_reported = false;
+}
+
+void CommitReporter::on_commit() {
+  local_steps_.erase(local_steps_.begin(), local_steps_.upper_bound(context_.committed_step));
+  aggregates_.erase(aggregates_.begin(), aggregates_.upper_bound(context_.committed_step));
+}
+
+void CommitReporter::count_record(const PatchRecord& record) {
+  LocalStep& local = local_steps_[record.step];
+  local.report.tally.add_record(summarize_record(record));
+  local.is_finished = false;
+  local.is_reported = false;
+}
+
+void CommitReporter::finish_step(Step step, const AppliedWork& work,
+                                 std::optional<std::vector<ReductionResult>> reductions) {
+  unassigned_work_ += work;
+  if (step <= context_.committed_step) return;
+  LocalStep& last = local_steps_[step];
+  if (reductions && !last.report.reductions) {
+    last.report.reductions = std::move(reductions);
+    last.is_reported = false;
+  }
+  for (auto& [local_step, local] : local_steps_) {
+    if (local_step > step || std::exchange(local.is_finished, true) || local.report.tally.record_count == 0) continue;
+    // The step cannot complete without this report, so the work is counted.
+    local.report.work += std::exchange(unassigned_work_, {});
+  }
+}
+
+void CommitReporter::report_synced_steps(const std::function<bool(Step)>& is_step_synced) {
+  for (auto& [step, local] : local_steps_) {
+    if (!local.is_finished || local.is_reported || !is_step_synced(step)) continue;
+    local.is_reported = true;
+    local.report.step = step;
+    add_report(context_.messenger.get_self(), local.report);
+  }
+}
+
+void CommitReporter::add_report(NodeId source, StepReport report) {
+  const Step step = report.step;
+  if (step <= context_.committed_step) return;
+  Aggregate& aggregate = aggregates_[step];
+  aggregate.reports[source] = std::move(report);
+  if (context_.is_root()) return propose_complete_steps();
+  aggregate.is_forwarded = false;
+  if (aggregate.reports.size() > context_.tree.children.size()) return forward_report(step, aggregate);
+  forward_timer_.start_unless_pending(kForwardTimeout);
+}
+
+void CommitReporter::forward_report(Step step, Aggregate& aggregate) {
+  aggregate.is_forwarded = true;
+  if (context_.tree.parent) context_.messenger.send(*context_.tree.parent, merge_reports(step, aggregate.reports));
+}
+
+void CommitReporter::propose_complete_steps() {
+  while (true) {
+    const auto next = aggregates_.find(find_next_commit_step(proposed_step_, context_.control.get_settings()));
+    if (next == aggregates_.end()) return;
+    StepReport total = merge_reports(next->first, next->second.reports);
+    if (total.tally.token_sum != kTotalToken || !total.reductions) return;
+    context_.control.propose_commit(context_.view->get_epoch(), {.step = total.step,
+                                                                 .previous_step = proposed_step_,
+                                                                 .digest = total.tally.digest,
+                                                                 .patch_count = total.tally.record_count,
+                                                                 .size_bytes = total.tally.size_bytes,
+                                                                 .reductions = std::move(*total.reductions),
+                                                                 .work = total.work});
+    proposed_step_ = total.step;
+  }
+}
+
+}  // namespace nudge

@@ -1,0 +1,58 @@
+// Aggregates up the tree which records are on 3 disks, and proposes the commits from its root.
+#pragma once
+
+#include <map>
+
+#include "storage/context.h"
+#include "storage/messages.h"
+#include "storage/record_tally.h"
+
+namespace nudge {
+
+/// All that a subtree has stored of a step so far. It replaces the subtree's previous report.
+struct StepReport {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kStepReport);
+  Step step;
+  RecordTally tally;
+  AppliedWork work;
+  std::optional<std::vector<ReductionResult>> reductions;
+  NUDGE_FIELDS(step, tally, work, reductions)
+};
+
+class CommitReporter {
+ public:
+  explicit CommitReporter(StorageContext& context);
+
+  void on_view();
+  void on_commit();
+
+  void count_record(const PatchRecord& record);
+  /// See Storage::finish_step.
+  void finish_step(Step step, const AppliedWork& work, std::optional<std::vector<ReductionResult>> reductions);
+  /// Reports the finished steps that have changed since their last report.
+  void report_synced_steps(const std::function<bool(Step)>& is_step_synced);
+
+ private:
+  struct LocalStep {
+    StepReport report;
+    bool is_finished = false;
+    bool is_reported = false;
+  };
+  struct Aggregate {
+    std::map<NodeId, StepReport> reports;  ///< Of the children and this node.
+    bool is_forwarded = false;
+  };
+
+  void add_report(NodeId source, StepReport report);
+  void forward_report(Step step, Aggregate& aggregate);
+  void propose_complete_steps();
+
+  StorageContext& context_;
+  std::map<Step, LocalStep> local_steps_;
+  AppliedWork unassigned_work_;
+  std::map<Step, Aggregate> aggregates_;
+  Step proposed_step_;
+  Timer forward_timer_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,32 @@
+// What the parts of one node's storage share.
+#pragma once
+
+#include "collective/tree.h"
+#include "storage/retention.h"
+#include "storage/storage.h"
+
+namespace nudge {
+
+struct StorageContext {
+  Platform platform;
+  Messenger& messenger;
+  ControlPlane& control;
+  NodeCounters& counters;
+  ViewPointer view;  ///< Null before the first view.
+  TreePosition tree;
+  Step committed_step;
+  Retention retention;
+
+  [[nodiscard]] bool is_root() const { return view && !tree.parent; }
+  /// Null if `id` is not a member.
+  [[nodiscard]] const Member* find_member(NodeId id) const {
+    const std::optional<Rank> rank = view ? view->find_rank(id) : std::nullopt;
+    return rank ? &view->get_members()[*rank] : nullptr;
+  }
+  template <typename... Arguments>
+  void log(LogLevel level, fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    platform.process.log(level, fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+};
+
+}  // namespace nudge

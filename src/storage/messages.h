@@ -1,0 +1,143 @@
+// The messages that more than one part of storage handles, and the indices of all storage messages.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/step_catalog.h"
+
+namespace nudge {
+
+enum class StorageMessage : std::uint8_t {
+  kAppendBatch,
+  kAppendReply,
+  kRepairReply,
+  kProbeDisk,
+  kProbeReply,
+  kReadExtent,
+  kExtentReply,
+  kStepReport,
+  kListRecords,
+  kListReply,
+  kReadRecords,
+  kRecordsReply,
+  kAuditRequest,
+  kInventory,
+  kInventoryReply,
+  kCopySegment,
+  kInventoryWave,
+  kInventoryWaveReply,
+  kEvaluationWave,
+  kEvaluationWaveReply,
+  kArchiveWave,
+  kArchiveWaveReply,
+};
+
+[[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,
+                                                    MessageScope scope = MessageScope::kEpoch) {
+  return {Protocol::kStorage, static_cast<std::uint8_t>(index), lane, scope};
+}
+
+/// A chain that is encoded as one Buffer, and decoded without a copy.
+struct ByteString {
+  BufferChain pieces;
+
+  void save(Encoder& encoder) const {
+    encoder(static_cast<std::uint64_t>(get_size_bytes(pieces)));
+    for (const Buffer& piece : pieces) encoder.write_buffer(piece);
+  }
+  void load(Decoder& decoder) {
+    std::uint64_t size_bytes = 0;
+    decoder(size_bytes);
+    pieces = decoder.read_chain(size_bytes);
+  }
+};
+
+/// Idempotent. Answered by AppendReply, or by RepairReply if `is_repair`.
+struct AppendBatch {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAppendBatch, Lane::kBulk);
+  bool is_repair = false;
+  ByteString batch;
+  NUDGE_FIELDS(is_repair, batch)
+};
+
+struct AppendReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAppendReply);
+  SegmentId segment;
+  std::uint64_t end_offset = 0;
+  bool is_stored = false;  ///< Everything before end_offset is synced, and none of it is known to be corrupt.
+  std::string disk_error;  ///< Set if the disk is full or failing.
+  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error)
+};
+
+struct RepairReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kRepairReply);
+  bool is_stored = false;
+  NUDGE_FIELDS(is_stored)
+};
+
+/// Asks whether a disk that was full or failing can take `size_bytes` now.
+struct ProbeDisk {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kProbeDisk);
+  std::uint64_t size_bytes = 0;
+  NUDGE_FIELDS(size_bytes)
+};
+
+struct ProbeReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kProbeReply);
+  std::string disk_error;
+  NUDGE_FIELDS(disk_error)
+};
+
+struct ReadExtent {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kReadExtent);
+  std::uint64_t request_id = 0;
+  SegmentId segment;
+  Extent extent;
+  NUDGE_FIELDS(request_id, segment, extent)
+};
+
+struct ExtentReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kExtentReply, Lane::kBulk);
+  std::uint64_t request_id = 0;
+  Buffer bytes;  ///< Unverified.
+  NUDGE_FIELDS(request_id, bytes)
+};
+
+struct ListRecords {
+  static constexpr MessageTraits kTraits =
+      create_traits(StorageMessage::kListRecords, Lane::kControl, MessageScope::kAlways);
+  std::uint64_t request_id = 0;
+  Step step;
+  bool needs_member_addresses = false;
+  NUDGE_FIELDS(request_id, step, needs_member_addresses)
+};
+
+struct ListReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kListReply, Lane::kBulk, MessageScope::kAlways);
+  std::uint64_t request_id = 0;
+  std::optional<std::string> drop_reason;
+  std::vector<ListedRecord> records;
+  std::vector<Address> member_addresses;
+  NUDGE_FIELDS(request_id, drop_reason, records, member_addresses)
+};
+
+struct ReadRecords {
+  static constexpr MessageTraits kTraits =
+      create_traits(StorageMessage::kReadRecords, Lane::kControl, MessageScope::kAlways);
+  std::uint64_t request_id = 0;
+  Step step;
+  std::vector<PatchId> patches;
+  NUDGE_FIELDS(request_id, step, patches)
+};
+
+struct RecordsReply {
+  static constexpr MessageTraits kTraits =
+      create_traits(StorageMessage::kRecordsReply, Lane::kBulk, MessageScope::kAlways);
+  std::uint64_t request_id = 0;
+  std::optional<std::string> drop_reason;
+  std::vector<PatchRecord> records;  ///< Those that are intact, verified.
+  NUDGE_FIELDS(request_id, drop_reason, records)
+};
+
+}  // namespace nudge

@@ -1,0 +1,40 @@
+// Reads of saved records: for clients, for other nodes, and for this node when its own copy is corrupt.
+#pragma once
+
+#include <map>
+
+#include "storage/replica_store.h"
+
+namespace nudge {
+
+class RecordServer {
+ public:
+  RecordServer(StorageContext& context, ReplicaStore& store);
+
+  /// Searches that were interrupted start again.
+  void on_view();
+  /// Asks the other members for the record, a few at a time, and passes nothing if none has it intact.
+  void search_record(Step step, PatchId patch, StepCatalog::RecordCallback callback);
+
+ private:
+  struct Search {
+    Step step;
+    PatchId patch;
+    StepCatalog::RecordCallback callback;
+    Rank asked_count = 0;
+    Rank answered_count = 0;
+  };
+
+  void serve_list(NodeId source, const ListRecords& request);
+  void serve_records(NodeId source, const ReadRecords& request);
+  void serve_extent(NodeId source, const ReadExtent& request);
+  void ask_more_members(std::uint64_t request_id, Search& search);
+  void receive_records(RecordsReply reply);
+
+  StorageContext& context_;
+  ReplicaStore& store_;
+  std::map<std::uint64_t, Search> searches_;  ///< By request id.
+  std::uint64_t last_request_id_ = 0;
+};
+
+}  // namespace nudge

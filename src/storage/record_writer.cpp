@@ -1,0 +1,233 @@
+#include "storage/record_writer.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
+constexpr Duration kProgressCheckInterval = 500ms;
+
+auto view_chunks(auto& records) {
+  return records | std::views::transform([](auto& record) { return std::span(record.chunks); }) | std::views::join;
+}
+
+}  // namespace
+
+RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_progress)
+    : context_(context),
+      on_progress_(std::move(on_progress)),
+      selector_(context, [this] { append_flushed_groups(); }),
+      fetcher_(context),
+      progress_timer_(context.platform.clock, [this] { check_progress(); }) {
+  context.messenger.subscribe<AppendReply>([this](NodeId source, const AppendReply& reply) { handle_reply(source, reply); });
+}
+
+void RecordWriter::on_view() {
+  pause_reason_.clear();
+  fetcher_.cancel_fetch();
+  selector_.on_view();
+  on_commit();
+  for (const auto& [sequence, segment] : segments_) {
+    const bool has_lost_replica = std::ranges::any_of(segment->get_replicas(), [&](NodeId id) {
+      const Member* member = context_.find_member(id);
+      return member == nullptr || member->is_draining;
+    });
+    has_lost_replica ? abandon_segment(segment, true) : segment->resend_batches();
+  }
+  append_flushed_groups();
+}
+
+void RecordWriter::on_commit() {
+  groups_.erase(groups_.begin(), groups_.upper_bound(context_.committed_step));
+  for (const SegmentPointer& segment : {periodic_segment_, rolling_segment_}) {
+    if (segment && !context_.retention.is_saved(segment->get_last_step())) close_segment(segment);
+  }
+  std::erase_if(segments_, [&](const auto& entry) {
+    return entry.second->get_last_step() < context_.committed_step && entry.second != periodic_segment_ &&
+           entry.second != rolling_segment_;
+  });
+}
+
+void RecordWriter::add_record(PatchRecord record) {
+  const Step step = record.step;
+  std::list<RecordGroup>& groups = groups_[step];
+  if (groups.empty() || groups.back().is_flushed) groups.emplace_back();
+  RecordGroup& group = groups.back();
+  for (const Chunk& chunk : record.chunks) group.data_bytes += chunk.data.size();
+  group.records.push_back(std::move(record));
+  if (group.data_bytes >= kBatchTargetBytes) {
+    group.is_flushed = true;
+    append_flushed_groups();
+  }
+}
+
+void RecordWriter::flush_records(Step step) {
+  // Between steps few records are being built, so a new chunk generation reaches nearly all of the next ones.
+  const bool ends_segment = rolling_segment_ && rolling_segment_->is_full();
+  for (auto& [group_step, groups] : groups_) {
+    if (group_step <= step || ends_segment) groups.back().is_flushed = true;
+  }
+  append_flushed_groups();
+  if (ends_segment && rolling_segment_) close_segment(rolling_segment_);
+  if (periodic_segment_ && periodic_segment_->is_full()) close_segment(periodic_segment_);
+}
+
+bool RecordWriter::is_step_synced(Step step) const {
+  const auto found = groups_.find(step);
+  return found == groups_.end() || std::ranges::all_of(found->second, &RecordGroup::is_synced);
+}
+
+bool RecordWriter::is_congested() const { return count_unsynced_bytes() > kMaxUnsyncedBytes; }
+
+std::uint64_t RecordWriter::count_unsynced_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const RecordGroup& group : groups_ | std::views::values | std::views::join) {
+    if (group.is_flushed && !group.is_synced()) size_bytes += group.data_bytes;
+  }
+  return size_bytes;
+}
+
+void RecordWriter::append_flushed_groups() {
+  progress_timer_.start_unless_pending(kProgressCheckInterval);
+  if (fetcher_.is_fetching()) return;
+  for (auto& [step, groups] : groups_) {
+    for (RecordGroup& group : groups) {
+      if (!group.is_flushed || group.segment) continue;
+      const SegmentPointer segment = open_segment(step);
+      if (!segment) return set_pause_reason(selector_.explain_shortage());
+      if (!supply_missing_chunks(group, *segment)) return;
+      segment->append_records(group.records);
+      group.segment = segment;
+      group.end_offset = segment->get_encoder().get_end_offset();
+    }
+  }
+  fetched_chunks_ = {};
+  set_pause_reason("");
+}
+
+RecordWriter::SegmentPointer RecordWriter::open_segment(Step step) {
+  const bool is_periodic = context_.retention.is_periodic(step) && context_.control.get_settings().keep_every > 1;
+  SegmentPointer& segment = is_periodic ? periodic_segment_ : rolling_segment_;
+  if (segment) return segment;
+  const std::optional<ReplicaNodes> replicas = selector_.select_replicas();
+  if (!replicas) return nullptr;
+  const SegmentId id{context_.messenger.get_self(), ++last_sequence_};
+  segment = std::make_shared<ReplicatedSegment>(context_, id, *replicas);
+  segments_.emplace(id.sequence, segment);
+  return segment;
+}
+
+void RecordWriter::close_segment(const SegmentPointer& segment) {
+  if (segment == periodic_segment_) {
+    periodic_segment_ = nullptr;
+  } else if (segment == rolling_segment_) {
+    rolling_segment_ = nullptr;
+    ++chunk_generation_;
+  }
+}
+
+bool RecordWriter::supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment) {
+  ChunkMap missing_chunks;
+  for (const Chunk& chunk : view_chunks(group.records)) {
+    if (chunk.data.empty() && !segment.get_encoder().find_chunk(chunk.hash)) missing_chunks[chunk.hash];
+  }
+  if (missing_chunks.empty()) return true;
+
+  const auto offer_chunk = [&](const Hash128& hash, const Buffer& data) {
+    if (const auto found = missing_chunks.find(hash); found != missing_chunks.end()) found->second = data;
+  };
+  for (const auto& [hash, data] : fetched_chunks_) offer_chunk(hash, data);
+  for (const RecordGroup& other : groups_ | std::views::values | std::views::join) {
+    for (const Chunk& chunk : view_chunks(other.records)) {
+      if (!chunk.data.empty()) offer_chunk(chunk.hash, chunk.data);
+    }
+  }
+  for (Chunk& chunk : view_chunks(group.records)) {
+    const auto found = missing_chunks.find(chunk.hash);
+    if (!chunk.data.empty() || found == missing_chunks.end()) continue;
+    chunk.data = found->second;
+    group.data_bytes += chunk.data.size();
+  }
+  absl::erase_if(missing_chunks, [](const auto& entry) { return !entry.second.empty(); });
+  if (!missing_chunks.empty()) fetch_missing_chunks(group, missing_chunks);
+  return missing_chunks.empty();
+}
+
+void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap& missing_chunks) {
+  ChunkMap unlocated_chunks = missing_chunks;
+  std::vector<ChunkRequest> requests;
+  for (const SegmentPointer& segment : segments_ | std::views::values | std::views::reverse) {
+    const SegmentEncoder& encoder = segment->get_encoder();
+    ChunkRequest request{encoder.get_id(), encoder.get_replicas()};
+    for (const Chunk& chunk : view_chunks(group.records)) {
+      const std::optional<ChunkExtent> extent = encoder.find_chunk(chunk.hash);
+      if (extent && extent->offset < segment->get_synced_offset() && unlocated_chunks.erase(chunk.hash) != 0) {
+        request.chunks.push_back(*extent);
+      }
+    }
+    std::ranges::sort(request.chunks, {}, &ChunkExtent::offset);
+    if (!request.chunks.empty()) requests.push_back(std::move(request));
+  }
+  // A chunk without data was in the patch's previous record, which is still buffered or has been committed.
+  NUDGE_CHECK(unlocated_chunks.empty());
+
+  const Step step = group.records.front().step;
+  fetcher_.fetch_chunks(requests, [this, step, expected_count = missing_chunks.size()](ChunkMap chunks) {
+    fetched_chunks_ = std::move(chunks);
+    if (fetched_chunks_.size() == expected_count) return append_flushed_groups();
+    set_pause_reason(fmt::format(
+        "{} unchanged chunks that records of step {} on {} refer to have no intact copy on a reachable disk. The run "
+        "continues when a node with a copy returns.",
+        expected_count - fetched_chunks_.size(), step, context_.find_member(context_.messenger.get_self())->name));
+    progress_timer_.start_unless_pending(kProgressCheckInterval);
+  });
+}
+
+void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
+  const auto found = segments_.find(reply.segment.sequence);
+  if (found == segments_.end() || found->second->is_abandoned() || reply.segment.writer != context_.messenger.get_self()) {
+    return;
+  }
+  const SegmentPointer segment = found->second;
+  if (reply.is_stored) {
+    const std::uint64_t previous_offset = segment->get_synced_offset();
+    segment->acknowledge_batches(source, reply.end_offset);
+    if (segment->get_synced_offset() != previous_offset) on_progress_();
+    return;
+  }
+  if (!reply.disk_error.empty()) selector_.exclude_unwritable(source, reply.disk_error, count_unsynced_bytes());
+  abandon_segment(segment, false);
+  append_flushed_groups();
+}
+
+void RecordWriter::abandon_segment(const SegmentPointer& segment, bool has_lost_replica) {
+  segment->abandon();
+  close_segment(segment);
+  for (RecordGroup& group : groups_ | std::views::values | std::views::join) {
+    if (group.segment == segment && (has_lost_replica || !group.is_synced())) group.segment = nullptr;
+  }
+}
+
+void RecordWriter::check_progress() {
+  if (groups_.empty()) return;
+  for (const auto& [sequence, segment] : segments_) {
+    const std::vector<NodeId> slow_replicas = segment->find_slow_replicas();
+    if (slow_replicas.empty() || !selector_.has_replacement(segment->get_replicas())) continue;
+    for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
+    abandon_segment(segment, false);
+  }
+  append_flushed_groups();
+}
+
+void RecordWriter::set_pause_reason(const std::string& reason) {
+  if (reason == pause_reason_) return;
+  pause_reason_ = reason;
+  context_.control.report_pause(context_.view->get_epoch(), fmt::format("storage/{:x}", context_.messenger.get_self()),
+                                reason);
+}
+
+}  // namespace nudge

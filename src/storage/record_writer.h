@@ -1,0 +1,78 @@
+// Keeps this node's uncommitted records on 3 disks.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <map>
+
+#include "storage/chunk_fetcher.h"
+#include "storage/replicated_segment.h"
+
+namespace nudge {
+
+/// A segment refers only to its own chunks, and its replicas never change. When a replica fails, the records that
+/// depend on it are written to a new segment, with their unchanged chunks read back from the old one.
+class RecordWriter {
+ public:
+  /// `on_progress` is called when is_step_synced or is_congested may have changed.
+  RecordWriter(StorageContext& context, std::function<void()> on_progress);
+
+  void on_view();
+  void on_commit();
+
+  void add_record(PatchRecord record);
+  /// Sends the buffered records of the steps up to `step`.
+  void flush_records(Step step);
+
+  /// True if all added records of `step` are synced on 3 members.
+  [[nodiscard]] bool is_step_synced(Step step) const;
+  [[nodiscard]] bool is_congested() const;
+  [[nodiscard]] std::uint64_t get_chunk_generation() const { return chunk_generation_; }
+
+ private:
+  using SegmentPointer = std::shared_ptr<ReplicatedSegment>;
+
+  /// Records of one step that are appended together.
+  struct RecordGroup {
+    std::vector<PatchRecord> records;
+    std::uint64_t data_bytes = 0;
+    bool is_flushed = false;
+    SegmentPointer segment;  ///< Null until the group is appended.
+    std::uint64_t end_offset = 0;
+
+    [[nodiscard]] bool is_synced() const { return segment && segment->get_synced_offset() >= end_offset; }
+  };
+
+  void append_flushed_groups();
+  /// Null if too few disks are writable.
+  [[nodiscard]] SegmentPointer open_segment(Step step);
+  void close_segment(const SegmentPointer& segment);
+  /// Gives `group` the data of the chunks that `segment` lacks. Returns false if they must be fetched first.
+  [[nodiscard]] bool supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment);
+  void fetch_missing_chunks(const RecordGroup& group, const ChunkMap& missing_chunks);
+
+  void handle_reply(NodeId source, const AppendReply& reply);
+  /// Its groups that are not synced, or all with `has_lost_replica`, are appended again.
+  void abandon_segment(const SegmentPointer& segment, bool has_lost_replica);
+  void check_progress();
+  void set_pause_reason(const std::string& reason);
+  [[nodiscard]] std::uint64_t count_unsynced_bytes() const;
+
+  StorageContext& context_;
+  std::function<void()> on_progress_;
+  ReplicaSelector selector_;
+  ChunkFetcher fetcher_;
+  std::map<Step, std::list<RecordGroup>> groups_;
+  /// By sequence: the open segments, and those with the last committed step or a later one.
+  std::map<std::uint64_t, SegmentPointer> segments_;
+  /// The steps that --keep-every selects get their own segments, so that no segment ever needs compaction.
+  SegmentPointer periodic_segment_;
+  SegmentPointer rolling_segment_;
+  std::uint64_t last_sequence_ = 0;
+  ChunkMap fetched_chunks_;
+  std::atomic<std::uint64_t> chunk_generation_{0};
+  std::string pause_reason_;
+  Timer progress_timer_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,162 @@
+#include "storage/segment_format.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr std::uint32_t kBatchMagic = 0x4745534e;  // "NSEG"
+constexpr std::uint64_t kChecksumBytes = sizeof(Hash128);
+constexpr std::uint64_t kMaxSectionBytes = std::uint64_t{1} << 32U;
+constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 60U;
+constexpr const char* kSegmentSuffix = ".segment";
+
+/// Binds the metadata to its position, so that a misdirected write is detected.
+std::uint64_t compute_metadata_seed(const SegmentId& segment, const BatchLocation& location) {
+  return segment.writer.value ^ mix_bits(segment.sequence ^ mix_bits(location.offset));
+}
+
+bool has_valid_checksum(const Buffer& bytes, std::uint64_t seed) {
+  if (bytes.size() < kChecksumBytes) return false;
+  const std::size_t body_bytes = bytes.size() - kChecksumBytes;
+  return decode<Hash128>({bytes.slice(body_bytes, kChecksumBytes)}) ==
+         hash_bytes(bytes.get_bytes().first(body_bytes), seed);
+}
+
+/// Concatenates `body`, its checksum and `padding_bytes` zeros.
+Buffer append_checksum(const BufferChain& body, std::uint64_t seed, std::uint64_t padding_bytes) {
+  const std::size_t body_bytes = get_size_bytes(body);
+  Buffer result = Buffer::allocate(body_bytes + kChecksumBytes + padding_bytes);
+  std::byte* output = result.get_mutable_bytes().data();
+  for (const Buffer& piece : body) output = std::copy_n(piece.data(), piece.size(), output);
+  const Hash128 checksum = hash_bytes(result.get_bytes().first(body_bytes), seed);
+  std::memcpy(output, &checksum, kChecksumBytes);
+  std::memset(output + kChecksumBytes, 0, padding_bytes);
+  return result;
+}
+
+bool lies_within(const ChunkExtent& chunk, std::uint64_t begin_offset, std::uint64_t end_offset) {
+  return chunk.size_bytes > 0 && chunk.size_bytes <= kChunkSizeBytes && chunk.offset >= begin_offset &&
+         chunk.offset < end_offset && chunk.size_bytes <= end_offset - chunk.offset;
+}
+
+bool has_valid_extents(const BatchMetadata& metadata, const BatchLocation& location) {
+  const std::uint64_t end_offset = location.get_metadata_offset();
+  return std::ranges::all_of(metadata.chunks,
+                             [&](const ChunkExtent& chunk) { return lies_within(chunk, location.offset, end_offset); }) &&
+         std::ranges::all_of(metadata.records, [&](const StoredRecord& record) {
+           return std::ranges::all_of(record.chunks,
+                                      [&](const ChunkExtent& chunk) { return lies_within(chunk, 0, end_offset); });
+         });
+}
+
+}  // namespace
+
+std::uint64_t BatchLocation::get_end_offset() const {
+  return (get_metadata_offset() + metadata_bytes + kBatchAlignmentBytes - 1) / kBatchAlignmentBytes *
+         kBatchAlignmentBytes;
+}
+
+std::string format_segment_name(const SegmentId& segment) {
+  return fmt::format("{:016x}-{:08}{}", segment.writer, segment.sequence, kSegmentSuffix);
+}
+
+bool is_segment_name(const std::string& file_name) { return file_name.ends_with(kSegmentSuffix); }
+
+std::optional<BatchHeader> decode_batch_header(const BufferChain& bytes) {
+  if (get_size_bytes(bytes) < kBatchHeaderBytes) return std::nullopt;
+  const BufferChain header_bytes{Decoder(bytes).read_buffer(kBatchHeaderBytes)};
+  std::uint32_t magic = 0;
+  std::uint32_t version = 0;
+  BatchHeader header;
+  Decoder{header_bytes}(magic, version, header);
+  if (magic != kBatchMagic || !has_valid_checksum(header_bytes.front(), 0)) return std::nullopt;
+  if (version != kSegmentFormatVersion) {
+    throw_error("a segment has format version {}, and this build reads version {}", version, kSegmentFormatVersion);
+  }
+  const BatchLocation& location = header.location;
+  if (location.offset % kBatchAlignmentBytes != 0 || location.offset > kMaxOffset ||
+      location.data_bytes > kMaxSectionBytes || location.metadata_bytes > kMaxSectionBytes) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment, const BatchLocation& location,
+                                                   const Buffer& bytes) {
+  if (!has_valid_checksum(bytes, compute_metadata_seed(segment, location))) return std::nullopt;
+  try {
+    auto metadata = decode<BatchMetadata>({bytes.slice(0, bytes.size() - kChecksumBytes)});
+    if (!has_valid_extents(metadata, location)) return std::nullopt;
+    return metadata;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const Buffer& bytes) {
+  if (bytes.size() != location.get_end_offset() - location.offset) return false;
+  const std::optional<BatchHeader> header = decode_batch_header({bytes});
+  if (!header || header->segment != segment || header->location.offset != location.offset) return false;
+  const std::optional<BatchMetadata> metadata = decode_batch_metadata(
+      segment, location, bytes.slice(kBatchHeaderBytes + location.data_bytes, location.metadata_bytes));
+  return metadata && std::ranges::all_of(metadata->chunks, [&](const ChunkExtent& chunk) {
+           return hash_bytes(bytes.get_bytes().subspan(chunk.offset - location.offset, chunk.size_bytes)) == chunk.hash;
+         });
+}
+
+std::vector<EncodedBatch> SegmentEncoder::encode_records(const std::vector<PatchRecord>& records) {
+  std::vector<EncodedBatch> batches;
+  for (const PatchRecord& record : records) {
+    header_.location.step = record.step;
+    StoredRecord stored{record.patch, record.token, record.hash, record.descriptor, record.block_sizes};
+    stored.chunks.reserve(record.chunks.size());
+    for (const Chunk& chunk : record.chunks) {
+      if (header_.location.data_bytes >= kBatchTargetBytes + kChunkSizeBytes) batches.push_back(finish_batch());
+      stored.chunks.push_back(add_chunk(chunk));
+    }
+    metadata_.records.push_back(std::move(stored));
+  }
+  if (!records.empty()) batches.push_back(finish_batch());
+  return batches;
+}
+
+std::optional<ChunkExtent> SegmentEncoder::find_chunk(const Hash128& hash) const {
+  const auto found = offsets_and_sizes_.find(hash);
+  if (found == offsets_and_sizes_.end()) return std::nullopt;
+  return ChunkExtent{hash, found->second.first, found->second.second};
+}
+
+ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
+  const auto [entry, is_new] =
+      offsets_and_sizes_.try_emplace(chunk.hash, header_.location.get_metadata_offset(), chunk.data.size());
+  const ChunkExtent extent{chunk.hash, entry->second.first, entry->second.second};
+  if (!is_new) {
+    referenced_bytes_ += extent.size_bytes;
+    return extent;
+  }
+  NUDGE_CHECK(!chunk.data.empty());
+  metadata_.chunks.push_back(extent);
+  pieces_.push_back(chunk.data);
+  header_.location.data_bytes += chunk.data.size();
+  return extent;
+}
+
+EncodedBatch SegmentEncoder::finish_batch() {
+  BatchLocation& location = header_.location;
+  const BufferChain metadata = encode(metadata_);
+  location.record_count = metadata_.records.size();
+  location.metadata_bytes = get_size_bytes(metadata) + kChecksumBytes;
+  const std::uint64_t padding_bytes =
+      location.get_end_offset() - location.get_metadata_offset() - location.metadata_bytes;
+  pieces_.front() = append_checksum(encode(kBatchMagic, kSegmentFormatVersion, header_), 0, 0);
+  pieces_.push_back(append_checksum(metadata, compute_metadata_seed(header_.segment, location), padding_bytes));
+
+  EncodedBatch batch{location, std::exchange(pieces_, {Buffer()})};
+  location = {.offset = location.get_end_offset(), .step = location.step};
+  metadata_.chunks.clear();
+  metadata_.records.clear();
+  return batch;
+}
+
+}  // namespace nudge

@@ -1,0 +1,120 @@
+// The bytes of a segment file: a sequence of batches, each with records of one step. See docs/storage.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cereal/types/array.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/patch_record.h"
+
+namespace nudge {
+
+inline constexpr std::size_t kReplicaCount = 3;
+inline constexpr std::uint32_t kSegmentFormatVersion = 1;
+inline constexpr std::uint64_t kBatchHeaderBytes = 104;
+/// Batches share no disk block, so a torn write cannot damage an earlier batch.
+inline constexpr std::uint64_t kBatchAlignmentBytes = 4096;
+/// A batch ends once it has this much chunk data. A larger record continues in the next batch.
+inline constexpr std::uint64_t kBatchTargetBytes = 2 << 20;
+
+struct SegmentId {
+  NodeId writer;
+  std::uint64_t sequence = 0;
+  friend auto operator<=>(const SegmentId&, const SegmentId&) = default;
+  NUDGE_FIELDS(writer, sequence)
+};
+
+/// The disks that the writer chose. Repair may add others.
+using ReplicaDisks = std::array<DiskId, kReplicaCount>;
+
+struct BatchLocation {
+  std::uint64_t offset = 0;
+  Step step;
+  std::uint64_t record_count = 0;
+  std::uint64_t data_bytes = 0;
+  std::uint64_t metadata_bytes = 0;
+
+  [[nodiscard]] std::uint64_t get_metadata_offset() const { return offset + kBatchHeaderBytes + data_bytes; }
+  /// After the padding.
+  [[nodiscard]] std::uint64_t get_end_offset() const;
+  NUDGE_FIELDS(offset, step, record_count, data_bytes, metadata_bytes)
+};
+
+struct BatchHeader {
+  SegmentId segment;
+  ReplicaDisks replicas;
+  BatchLocation location;
+  NUDGE_FIELDS(segment, replicas, location)
+};
+
+struct ChunkExtent {
+  Hash128 hash;
+  std::uint64_t offset = 0;  ///< In the segment.
+  std::uint32_t size_bytes = 0;
+  NUDGE_FIELDS(hash, offset, size_bytes)
+};
+
+/// A PatchRecord whose chunks lie in this batch or in earlier batches of the segment.
+struct StoredRecord {
+  PatchId patch;
+  Token token;
+  Hash128 hash;
+  Buffer descriptor;
+  std::vector<std::uint64_t> block_sizes;
+  std::vector<ChunkExtent> chunks;
+  NUDGE_FIELDS(patch, token, hash, descriptor, block_sizes, chunks)
+};
+
+struct BatchMetadata {
+  std::vector<ChunkExtent> chunks;  ///< Those in this batch.
+  std::vector<StoredRecord> records;
+  NUDGE_FIELDS(chunks, records)
+};
+
+struct EncodedBatch {
+  BatchLocation location;
+  BufferChain bytes;
+};
+
+[[nodiscard]] std::string format_segment_name(const SegmentId& segment);
+[[nodiscard]] bool is_segment_name(const std::string& file_name);
+
+/// Returns nothing unless `bytes` start with an intact header. Throws Error if that has another format version.
+[[nodiscard]] std::optional<BatchHeader> decode_batch_header(const BufferChain& bytes);
+/// `bytes` are read from the batch's metadata offset. Returns nothing if they are corrupt.
+[[nodiscard]] std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment,
+                                                                 const BatchLocation& location, const Buffer& bytes);
+/// Checks the header, the metadata and every chunk of the batch in `bytes`.
+[[nodiscard]] bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const Buffer& bytes);
+
+/// Lays out one segment. Stores equal chunks once, and neither copies nor hashes chunk data.
+class SegmentEncoder {
+ public:
+  SegmentEncoder(const SegmentId& segment, const ReplicaDisks& replicas) : header_{segment, replicas} {}
+
+  /// `records` are of one step, and each of their chunks has its data or is in this segment.
+  [[nodiscard]] std::vector<EncodedBatch> encode_records(const std::vector<PatchRecord>& records);
+
+  [[nodiscard]] std::optional<ChunkExtent> find_chunk(const Hash128& hash) const;
+  [[nodiscard]] const SegmentId& get_id() const { return header_.segment; }
+  [[nodiscard]] const ReplicaDisks& get_replicas() const { return header_.replicas; }
+  [[nodiscard]] std::uint64_t get_end_offset() const { return header_.location.offset; }
+  /// The total size of the chunks that records referred to without storing them again.
+  [[nodiscard]] std::uint64_t get_referenced_bytes() const { return referenced_bytes_; }
+
+ private:
+  [[nodiscard]] ChunkExtent add_chunk(const Chunk& chunk);
+  [[nodiscard]] EncodedBatch finish_batch();
+
+  BatchHeader header_;  ///< Of the unfinished batch, as are the next two.
+  BatchMetadata metadata_;
+  BufferChain pieces_{Buffer()};  ///< The first is for the header.
+  absl::flat_hash_map<Hash128, std::pair<std::uint64_t, std::uint32_t>> offsets_and_sizes_;
+  std::uint64_t referenced_bytes_ = 0;
+};
+
+}  // namespace nudge

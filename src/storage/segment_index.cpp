@@ -1,0 +1,75 @@
+#include "storage/segment_index.h"
+
+#include <algorithm>
+
+namespace nudge {
+
+bool covers_extent(const std::vector<Extent>& extents, const Extent& extent) {
+  return std::ranges::any_of(extents,
+                             [&](const Extent& other) { return other.begin <= extent.begin && extent.end <= other.end; });
+}
+
+void SegmentIndex::add_batch(const BatchLocation& batch) {
+  const auto position = std::ranges::lower_bound(batches_, batch.offset, {}, &BatchLocation::offset);
+  if (position == batches_.end()) {
+    batches_.push_back(batch);
+    return append_intact_extent(batch);
+  }
+  if (position->offset != batch.offset) batches_.insert(position, batch);
+  corrupt_offsets_.erase(batch.offset);
+  rebuild_intact_extents();
+}
+
+void SegmentIndex::mark_corrupt(std::uint64_t offset) {
+  corrupt_offsets_.insert(offset);
+  rebuild_intact_extents();
+}
+
+std::optional<BatchLocation> SegmentIndex::find_intact_batch(std::uint64_t offset) const {
+  const auto found = std::find_if(std::ranges::lower_bound(batches_, offset, {}, &BatchLocation::offset), batches_.end(),
+                                  [&](const BatchLocation& batch) { return !corrupt_offsets_.contains(batch.offset); });
+  return found == batches_.end() ? std::nullopt : std::optional(*found);
+}
+
+std::uint8_t SegmentIndex::get_copy_index(DiskId disk) const {
+  return static_cast<std::uint8_t>(std::ranges::find(replicas_, disk) - replicas_.begin());
+}
+
+void SegmentIndex::append_intact_extent(const BatchLocation& batch) {
+  if (intact_extents_.empty() || intact_extents_.back().end != batch.offset) intact_extents_.push_back({batch.offset});
+  intact_extents_.back().end = batch.get_end_offset();
+}
+
+void SegmentIndex::rebuild_intact_extents() {
+  intact_extents_.clear();
+  for (const BatchLocation& batch : batches_) {
+    if (!corrupt_offsets_.contains(batch.offset)) append_intact_extent(batch);
+  }
+}
+
+std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file) {
+  std::optional<SegmentIndex> index;
+  for (std::uint64_t offset = 0; offset < file.size_bytes;) {
+    const std::optional<BatchHeader> header =
+        decode_batch_header({read_or_return_empty(disk, file.name, offset, kBatchHeaderBytes)});
+    if (!header || header->location.offset != offset || header->location.get_end_offset() > file.size_bytes ||
+        !file.name.ends_with(format_segment_name(header->segment))) {
+      offset += kBatchAlignmentBytes;
+      continue;
+    }
+    if (!index) index.emplace(file.name, *header);
+    index->add_batch(header->location);
+    offset = header->location.get_end_offset();
+  }
+  return index;
+}
+
+Buffer read_or_return_empty(Disk& disk, const std::string& name, std::uint64_t offset, std::uint64_t size_bytes) {
+  try {
+    return disk.read_blocking(name, offset, size_bytes);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+}  // namespace nudge

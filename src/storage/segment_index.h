@@ -1,0 +1,66 @@
+// The batches that one copy of a segment holds.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "platform/disk.h"
+#include "storage/segment_format.h"
+
+namespace nudge {
+
+/// Offsets from `begin` up to, but without, `end`.
+struct Extent {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  NUDGE_FIELDS(begin, end)
+};
+
+/// `extents` are sorted, and neither overlap nor touch.
+[[nodiscard]] bool covers_extent(const std::vector<Extent>& extents, const Extent& extent);
+
+/// One entry per batch. Records are indexed only while a step is being read.
+class SegmentIndex {
+ public:
+  SegmentIndex(std::string file_name, const BatchHeader& header)
+      : file_name_(std::move(file_name)), id_(header.segment), replicas_(header.replicas) {}
+
+  /// Replaces a corrupt batch at the same offset.
+  void add_batch(const BatchLocation& batch);
+  /// The batch stays listed, because other records in it may be intact.
+  void mark_corrupt(std::uint64_t offset);
+
+  [[nodiscard]] const std::string& get_file_name() const { return file_name_; }
+  [[nodiscard]] const SegmentId& get_id() const { return id_; }
+  [[nodiscard]] const ReplicaDisks& get_replicas() const { return replicas_; }
+  /// By offset.
+  [[nodiscard]] const std::vector<BatchLocation>& get_batches() const { return batches_; }
+  /// The first batch at or after `offset` that is not known to be corrupt.
+  [[nodiscard]] std::optional<BatchLocation> find_intact_batch(std::uint64_t offset) const;
+  [[nodiscard]] const std::vector<Extent>& get_intact_extents() const { return intact_extents_; }
+  /// The position of `disk` among the replicas, or kReplicaCount for a copy made by repair.
+  [[nodiscard]] std::uint8_t get_copy_index(DiskId disk) const;
+
+ private:
+  void append_intact_extent(const BatchLocation& batch);
+  void rebuild_intact_extents();
+
+  std::string file_name_;
+  SegmentId id_;
+  ReplicaDisks replicas_;
+  std::vector<BatchLocation> batches_;
+  std::set<std::uint64_t> corrupt_offsets_;
+  std::vector<Extent> intact_extents_;
+};
+
+/// Reads the batch headers of `file`, and skips unreadable regions. Blocks. Returns nothing if no header is intact.
+/// Throws Error if the file has another format version.
+[[nodiscard]] std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file);
+
+/// As Disk::read_blocking, but returns no bytes on an error, which callers treat as corruption.
+[[nodiscard]] Buffer read_or_return_empty(Disk& disk, const std::string& name, std::uint64_t offset,
+                                          std::uint64_t size_bytes);
+
+}  // namespace nudge
