@@ -26,8 +26,6 @@ class NodeObserver : public ControlObserver {
   void on_view(const ViewPointer& /*view*/) override {}
   void on_commit(const CommitRecord& /*commit*/) override {}
   void on_status_change() override {}
-  /// See StorageCallbacks::on_step_stored.
-  virtual void on_step_stored(Step /*step*/, const AppliedWork& /*work*/) {}
 
  protected:
   ~NodeObserver() = default;

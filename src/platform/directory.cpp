@@ -35,7 +35,8 @@ void write_bytes(const FileHandle& file, std::uint64_t offset, ConstBytes bytes)
 }  // namespace
 
 FileHandle::FileHandle(const std::filesystem::path& path, int flags)
-    : descriptor_(static_cast<int>(check_system_call(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, 0600))))) {}
+    : descriptor_(
+          static_cast<int>(check_system_call(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, 0600))))) {}
 
 FileHandle::~FileHandle() {
   if (descriptor_ >= 0) ::close(descriptor_);

@@ -129,7 +129,6 @@ class LinuxDisk final : public ReadOnlyDisk {
   std::vector<Operation> take_round(const std::stop_token& stop) {
     std::unique_lock guard(mutex_);
     queue_changed_.wait(guard, stop, [this] { return !queue_.empty(); });
-    if (stop.stop_requested()) std::erase_if(queue_, [](const Operation& queued) { return queued.kind != Kind::kRemove; });
     std::vector<Operation> round;
     for (std::uint64_t size_bytes = 0; !queue_.empty() && size_bytes < kMaxRoundBytes; queue_.pop_front()) {
       if (!round.empty() && (queue_.front().kind == Kind::kWrite) != (round.front().kind == Kind::kWrite)) break;
@@ -216,7 +215,8 @@ FileHandle lock_data_directory(const fs::path& directory) {
 
 std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const fs::path& directory) {
   try {
-    return std::make_unique<LinuxDisk>(loop, directory, lock_data_directory(fs::absolute(directory)), kMaxOpenDataFiles);
+    return std::make_unique<LinuxDisk>(loop, directory, lock_data_directory(fs::absolute(directory)),
+                                       kMaxOpenDataFiles);
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::operation_would_block) {
       throw_error("the data directory {} is in use by another process", directory.string());

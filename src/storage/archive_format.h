@@ -2,41 +2,51 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "storage/storage.h"
+#include "storage/step_catalog.h"
 
 namespace nudge {
+
+inline constexpr std::uint64_t kMaxManifestBytes = std::uint64_t{1} << 40U;
+inline constexpr PatchRange kAllPatches{{0}, {~std::uint64_t{0}}};
 
 /// One segment file with records of one step.
 struct ArchivePart {
   std::string file_name;
-  std::uint64_t size_bytes = 0;
+  SegmentId segment;
+  std::vector<BatchLocation> batches;  ///< Those with records.
   PatchRange patches;
-  NUDGE_FIELDS(file_name, size_bytes, patches)
+  NUDGE_FIELDS(file_name, segment, batches, patches)
 };
 
 /// A step is in the archive once its manifest is.
 struct ArchiveManifest {
-  std::map<std::string, std::string> run_identity;
+  RunIdentity run_identity;
   std::vector<ArchivePart> parts;
   std::vector<CommitRecord> commits;  ///< Those after the previous manifest. The last is this step's.
   NUDGE_FIELDS(run_identity, parts, commits)
 };
+
+/// A manifest without parts or commits, which reserves the directory for one run.
+inline constexpr const char* kArchiveIdentityName = "run.identity";
 
 [[nodiscard]] std::string format_manifest_name(Step step);
 [[nodiscard]] BufferChain encode_manifest(const ArchiveManifest& manifest);
 /// Throws Error if `file` is corrupt or has a newer format.
 [[nodiscard]] ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file);
 
+/// The parts of `manifest` that may hold patches of `range`.
+[[nodiscard]] std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range);
+
 // The functions below block, and throw Error if a manifest is corrupt or missing.
 
+[[nodiscard]] ArchiveManifest read_manifest(Disk& archive, Step step);
 /// In ascending order.
 [[nodiscard]] std::vector<Step> list_archived_steps(Disk& archive);
-/// Nothing if the archive has no step.
+/// For ControlOptions::open_archive. Nothing if the archive has no step. `archive` must outlive the result.
 [[nodiscard]] std::optional<ArchivedRun> find_archived_run(Disk& archive);
 /// Passes the commits up to the last archived step, in order, without gaps.
 void read_archived_commits(Disk& archive, const std::function<void(const CommitRecord&)>& consume_commit);

@@ -25,8 +25,10 @@ ChunkFetcher::ChunkFetcher(StorageContext& context) : context_(context) {
 void ChunkFetcher::fetch_chunks(const std::vector<ChunkRequest>& requests, std::function<void(ChunkMap)> callback) {
   callback_ = std::move(callback);
   for (const ChunkRequest& request : requests) {
-    const auto nodes = std::make_shared<const std::vector<NodeId>>(list_replicas_first(*context_.view, request.replicas));
-    for (const auto run : split_into_runs(request.chunks)) request_run({request.segment, {run.begin(), run.end()}, nodes});
+    const auto nodes =
+        std::make_shared<const std::vector<NodeId>>(list_replicas_first(*context_.view, request.replicas));
+    for (const auto run : split_into_runs(request.chunks))
+      request_run({request.segment, {run.begin(), run.end()}, nodes});
   }
 }
 

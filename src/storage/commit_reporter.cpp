@@ -29,7 +29,8 @@ CommitReporter::CommitReporter(StorageContext& context)
           if (!aggregate.is_forwarded) forward_report(step, aggregate);
         }
       }) {
-  context.messenger.subscribe<StepReport>([this](NodeId source, StepReport report) { add_report(source, std::move(report)); });
+  context.messenger.subscribe<StepReport>(
+      [this](NodeId source, StepReport report) { add_report(source, std::move(report)); });
 }
 
 void CommitReporter::on_view() {

@@ -114,7 +114,8 @@ struct ListRecords {
 };
 
 struct ListReply {
-  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kListReply, Lane::kBulk, MessageScope::kAlways);
+  static constexpr MessageTraits kTraits =
+      create_traits(StorageMessage::kListReply, Lane::kBulk, MessageScope::kAlways);
   std::uint64_t request_id = 0;
   std::optional<std::string> drop_reason;
   std::vector<ListedRecord> records;

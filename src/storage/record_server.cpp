@@ -7,7 +7,8 @@ namespace nudge {
 RecordServer::RecordServer(StorageContext& context, ReplicaStore& store) : context_(context), store_(store) {
   Messenger& messenger = context.messenger;
   messenger.subscribe<ListRecords>([this](NodeId source, const ListRecords& request) { serve_list(source, request); });
-  messenger.subscribe<ReadRecords>([this](NodeId source, const ReadRecords& request) { serve_records(source, request); });
+  messenger.subscribe<ReadRecords>(
+      [this](NodeId source, const ReadRecords& request) { serve_records(source, request); });
   messenger.subscribe<ReadExtent>([this](NodeId source, const ReadExtent& request) { serve_extent(source, request); });
   messenger.subscribe<RecordsReply>([this](NodeId, RecordsReply reply) { receive_records(std::move(reply)); });
 }

@@ -24,8 +24,8 @@ std::string describe_loss(const CommitRecord& commit, std::uint64_t listed_count
                           const std::vector<PatchId>& corrupt_patches) {
   std::vector<std::string> causes;
   if (listed_count < commit.patch_count) {
-    causes.push_back(
-        fmt::format("{} of its {} records are on no available disk", commit.patch_count - listed_count, commit.patch_count));
+    causes.push_back(fmt::format("{} of its {} records are on no available disk", commit.patch_count - listed_count,
+                                 commit.patch_count));
   }
   if (!corrupt_patches.empty()) {
     causes.push_back(fmt::format("no available copy is intact for patch {}", fmt::join(corrupt_patches, ", ")));

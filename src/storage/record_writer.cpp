@@ -23,7 +23,8 @@ RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_pro
       selector_(context, [this] { append_flushed_groups(); }),
       fetcher_(context),
       progress_timer_(context.platform.clock, [this] { check_progress(); }) {
-  context.messenger.subscribe<AppendReply>([this](NodeId source, const AppendReply& reply) { handle_reply(source, reply); });
+  context.messenger.subscribe<AppendReply>(
+      [this](NodeId source, const AppendReply& reply) { handle_reply(source, reply); });
 }
 
 void RecordWriter::on_view() {
@@ -189,7 +190,8 @@ void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap
 
 void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   const auto found = segments_.find(reply.segment.sequence);
-  if (found == segments_.end() || found->second->is_abandoned() || reply.segment.writer != context_.messenger.get_self()) {
+  if (found == segments_.end() || found->second->is_abandoned() ||
+      reply.segment.writer != context_.messenger.get_self()) {
     return;
   }
   const SegmentPointer segment = found->second;

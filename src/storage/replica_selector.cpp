@@ -45,9 +45,10 @@ std::optional<ReplicaNodes> ReplicaSelector::select_replicas() {
   std::ranges::for_each(previous_replicas_, keep_if_preferred);
   if (chosen.size() < kReplicaCount) {
     const PlacementRing ring(context_.view);
-    ring.complete_triple(context_.tree.rank, [this](const Member& member) { return is_preferred(member); }, chosen);
-    ring.complete_triple(context_.tree.rank, [this](const Member& member) { return !disk_errors_.contains(member.id); },
-                         chosen);
+    ring.complete_triple(
+        context_.tree.rank, [this](const Member& member) { return is_preferred(member); }, chosen);
+    ring.complete_triple(
+        context_.tree.rank, [this](const Member& member) { return !disk_errors_.contains(member.id); }, chosen);
   }
   if (chosen.size() < kReplicaCount) return std::nullopt;
   std::ranges::transform(chosen, previous_replicas_.begin(), [&](Rank rank) { return view.get_id(rank); });
@@ -62,11 +63,13 @@ std::string ReplicaSelector::explain_shortage() const {
       causes.push_back(fmt::format("{} ({})", member.name, found->second));
     }
   }
-  if (disk_errors_.size() > causes.size()) causes.push_back(fmt::format("{} more", disk_errors_.size() - causes.size()));
+  if (disk_errors_.size() > causes.size())
+    causes.push_back(fmt::format("{} more", disk_errors_.size() - causes.size()));
   return fmt::format(
       "{} of {} nodes have a writable disk, and a commit needs {}. Not writable: {}. The run continues when space is "
       "freed or a node joins; --keep-last, --keep-every and --archive bound the disk use.",
-      context_.view->get_size() - disk_errors_.size(), context_.view->get_size(), kReplicaCount, fmt::join(causes, ", "));
+      context_.view->get_size() - disk_errors_.size(), context_.view->get_size(), kReplicaCount,
+      fmt::join(causes, ", "));
 }
 
 void ReplicaSelector::exclude_unwritable(NodeId id, const std::string& disk_error, std::uint64_t needed_bytes) {

@@ -24,7 +24,8 @@ ReplicaStore::ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandl
   context.messenger.subscribe<AppendBatch>([this](NodeId source, AppendBatch message) {
     append_batch({source, message.is_repair}, std::move(message.batch.pieces));
   });
-  context.messenger.subscribe<ProbeDisk>([this](NodeId source, ProbeDisk probe) { probe_disk(source, probe.size_bytes); });
+  context.messenger.subscribe<ProbeDisk>(
+      [this](NodeId source, ProbeDisk probe) { probe_disk(source, probe.size_bytes); });
 }
 
 void ReplicaStore::index_file(const FileInfo& file) {
@@ -54,7 +55,8 @@ void ReplicaStore::append_batch(const Requester& requester, BufferChain bytes) {
   const std::optional<BatchHeader> header = decode_batch_header(bytes);
   const std::uint64_t size_bytes = get_size_bytes(bytes);
   if (!header || header->location.offset + size_bytes != header->location.get_end_offset()) {
-    return context_.log(LogLevel::kWarning, "dropped a malformed batch of {} bytes from {:x}", size_bytes, requester.id);
+    return context_.log(LogLevel::kWarning, "dropped a malformed batch of {} bytes from {:x}", size_bytes,
+                        requester.id);
   }
   const std::uint64_t offset = header->location.offset;
   if (requester.is_repair) repair_deadlines_[header->segment] = context_.platform.clock.get_time() + kRepairIdleTimeout;
@@ -82,7 +84,8 @@ void ReplicaStore::finish_append(const BatchHeader& header, std::error_code erro
   const auto requesters = unfinished_appends_.extract({header.segment, batch.offset});
   unfinished_bytes_ -= batch.get_end_offset() - batch.offset;
   // Also after an error, so that the partly written file is deleted with the step.
-  SegmentIndex& segment = segments_.try_emplace(header.segment, format_segment_name(header.segment), header).first->second;
+  SegmentIndex& segment =
+      segments_.try_emplace(header.segment, format_segment_name(header.segment), header).first->second;
   segment.add_batch(batch);
   std::erase_if(catalogs_, [&](const auto& cached) { return cached->step == batch.step; });
   if (error) {
@@ -126,7 +129,8 @@ void ReplicaStore::open_catalog(Step step, std::function<void(CatalogPointer)> c
   const auto cached = catalogs_.emplace_back(std::make_shared<CachedCatalog>(CachedCatalog{step, nullptr, {callback}}));
   std::vector<SegmentFile> files;
   for (const auto& [id, segment] : segments_) {
-    if (auto file = select_step_batches(segment, step, context_.control.get_disk_id())) files.push_back(std::move(*file));
+    if (auto file = select_step_batches(segment, step, context_.control.get_disk_id()))
+      files.push_back(std::move(*file));
   }
   StepCatalog::load_catalog(
       std::make_shared<StepCatalog>(step, std::move(files), create_async_read_function(disk_), on_corruption_),

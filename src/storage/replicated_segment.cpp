@@ -31,9 +31,8 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
     if (batch.location.step > last_step_) ++step_count_;
     last_step_ = std::max(last_step_, batch.location.step);
-    unacknowledged_.push_back({batch.location.get_end_offset(),
-                               {.batch = {std::move(batch.bytes)}},
-                               context_.platform.clock.get_time()});
+    unacknowledged_.push_back(
+        {batch.location.get_end_offset(), {.batch = {std::move(batch.bytes)}}, context_.platform.clock.get_time()});
     context_.messenger.send_to_all({replicas_.begin(), replicas_.end()}, unacknowledged_.back().message);
   }
 }

@@ -44,7 +44,8 @@ Step compute_horizon(const RunSettings& settings, Step committed_step) {
 }  // namespace
 
 std::string format_retention_state(const RetentionState& state) {
-  return nlohmann::json{{"horizon", state.horizon.value}, {"archived", state.archived.value}, {"periods", state.periods}}
+  return nlohmann::json{
+      {"horizon", state.horizon.value}, {"archived", state.archived.value}, {"periods", state.periods}}
       .dump();
 }
 

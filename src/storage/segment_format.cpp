@@ -42,8 +42,9 @@ bool lies_within(const ChunkExtent& chunk, std::uint64_t begin_offset, std::uint
 
 bool has_valid_extents(const BatchMetadata& metadata, const BatchLocation& location) {
   const std::uint64_t end_offset = location.get_metadata_offset();
-  return std::ranges::all_of(metadata.chunks,
-                             [&](const ChunkExtent& chunk) { return lies_within(chunk, location.offset, end_offset); }) &&
+  return std::ranges::all_of(
+             metadata.chunks,
+             [&](const ChunkExtent& chunk) { return lies_within(chunk, location.offset, end_offset); }) &&
          std::ranges::all_of(metadata.records, [&](const StoredRecord& record) {
            return std::ranges::all_of(record.chunks,
                                       [&](const ChunkExtent& chunk) { return lies_within(chunk, 0, end_offset); });

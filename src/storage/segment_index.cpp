@@ -5,8 +5,8 @@
 namespace nudge {
 
 bool covers_extent(const std::vector<Extent>& extents, const Extent& extent) {
-  return std::ranges::any_of(extents,
-                             [&](const Extent& other) { return other.begin <= extent.begin && extent.end <= other.end; });
+  return std::ranges::any_of(
+      extents, [&](const Extent& other) { return other.begin <= extent.begin && extent.end <= other.end; });
 }
 
 void SegmentIndex::add_batch(const BatchLocation& batch) {
@@ -26,8 +26,9 @@ void SegmentIndex::mark_corrupt(std::uint64_t offset) {
 }
 
 std::optional<BatchLocation> SegmentIndex::find_intact_batch(std::uint64_t offset) const {
-  const auto found = std::find_if(std::ranges::lower_bound(batches_, offset, {}, &BatchLocation::offset), batches_.end(),
-                                  [&](const BatchLocation& batch) { return !corrupt_offsets_.contains(batch.offset); });
+  const auto found =
+      std::find_if(std::ranges::lower_bound(batches_, offset, {}, &BatchLocation::offset), batches_.end(),
+                   [&](const BatchLocation& batch) { return !corrupt_offsets_.contains(batch.offset); });
   return found == batches_.end() ? std::nullopt : std::optional(*found);
 }
 

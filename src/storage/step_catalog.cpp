@@ -108,7 +108,8 @@ std::vector<ListedRecord> StepCatalog::list_records() const {
 }
 
 void StepCatalog::read_record(PatchId patch, RecordCallback callback) const {
-  const auto first = std::ranges::lower_bound(entries_, patch, {}, [](const Entry& entry) { return entry.record.patch; });
+  const auto first =
+      std::ranges::lower_bound(entries_, patch, {}, [](const Entry& entry) { return entry.record.patch; });
   read_entry(first - entries_.begin(), patch, std::move(callback));
 }
 
@@ -135,16 +136,18 @@ void StepCatalog::read_entry(std::size_t index, PatchId patch, RecordCallback ca
   const Entry& entry = entries_[index];
   const auto record = std::make_shared<PatchRecord>(create_record_without_data(step_, entry.record));
   const auto runs = split_into_runs(entry.record.chunks);
-  const auto join = create_join(runs.size(), [self = shared_from_this(), record, index, callback = std::move(callback)] {
-    if (is_record_intact(*record)) return callback(std::move(*record));
-    self->on_corruption_(self->entries_[index].file->id);
-    self->read_entry(index + 1, record->patch, callback);
-  });
+  const auto join =
+      create_join(runs.size(), [self = shared_from_this(), record, index, callback = std::move(callback)] {
+        if (is_record_intact(*record)) return callback(std::move(*record));
+        self->on_corruption_(self->entries_[index].file->id);
+        self->read_entry(index + 1, record->patch, callback);
+      });
   for (const std::span<const ChunkExtent> run : runs) {
     const Extent extent = get_run_extent(run);
     Chunk* const outputs = record->chunks.data() + (run.data() - entry.record.chunks.data());
     read_(entry.file->name, extent.begin, extent.end - extent.begin, [run, outputs, join](const Buffer& bytes) {
-      for (std::size_t i = 0; i < run.size(); ++i) outputs[i].data = extract_verified_chunk(bytes, run[0].offset, run[i]);
+      for (std::size_t i = 0; i < run.size(); ++i)
+        outputs[i].data = extract_verified_chunk(bytes, run[0].offset, run[i]);
       join();
     });
   }

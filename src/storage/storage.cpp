@@ -51,7 +51,8 @@ class NodeStorage final : public Storage {
     writer_.add_record(std::move(record));
   }
 
-  void finish_step(Step step, const AppliedWork& work, std::optional<std::vector<ReductionResult>> reductions) override {
+  void finish_step(Step step, const AppliedWork& work,
+                   std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
     writer_.flush_records(step);
     progress_timer_.start_unless_pending(Duration::zero());

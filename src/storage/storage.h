@@ -32,8 +32,6 @@ struct PatchRange {
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
-  /// On the tree root, just before the commit is proposed: the work of all nodes since the previous commit.
-  std::function<void(Step, const AppliedWork&)> on_step_stored;
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.

@@ -1,0 +1,198 @@
+#include "storage/cluster_reader.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "storage/messages.h"
+#include "storage/record_tally.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Records are requested until this many bytes are not consumed yet.
+constexpr std::uint64_t kWindowBytes = 32 << 20;
+constexpr std::uint64_t kRecordOverheadBytes = 1024;
+constexpr Duration kMinRequestTimeout = 10s;
+constexpr double kMinBytesPerSecond = 5e6;
+
+}  // namespace
+
+/// Lists the step on all nodes until the tokens are complete, then reads a sliding window of records from the holders.
+class ClusterReader::Implementation {
+ public:
+  Implementation(Clock& clock, Messenger& messenger)
+      : clock_(clock), messenger_(messenger), timeout_timer_(clock, [this] { expire_requests(); }) {
+    messenger.subscribe<ListReply>([this](NodeId, const ListReply& reply) { receive_listing(reply); });
+    messenger.subscribe<RecordsReply>([this](NodeId, RecordsReply reply) { receive_records(std::move(reply)); });
+    messenger.add_link_failure_handler([this](NodeId, const Address& address, LinkFailure, const std::string& detail) {
+      if (read_ && read_->asked_addresses.contains(address)) give_up_node(address, detail);
+    });
+  }
+
+  void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
+                 CompletionCallback on_completion) {
+    NUDGE_CHECK(!read_);
+    read_ = std::make_unique<StepRead>(StepRead{commit, std::move(consume_record), std::move(on_completion)});
+    for (const Address& address : addresses) request_listing(address, read_->asked_addresses.size() < kReplicaCount);
+    timeout_timer_.start(1s);
+  }
+
+ private:
+  struct Request {
+    Address address;
+    TimePoint deadline;
+    std::vector<PatchId> patches;  ///< Empty for a listing.
+  };
+  struct Entry {
+    ListedRecord listed;
+    std::vector<const Address*> holders;  ///< Not asked yet.
+    bool is_requested = false;
+    std::optional<PatchRecord> record;
+  };
+  struct StepRead {
+    CommitRecord commit;
+    RecordConsumer consume_record;
+    CompletionCallback on_completion;
+    std::set<Address> asked_addresses;
+    std::map<Address, std::string> failures;
+    std::map<std::uint64_t, Request> requests;
+    RecordTally tally;
+    std::map<PatchId, Entry> entries;  ///< Not consumed yet.
+  };
+
+  void request_listing(const Address& address, bool needs_member_addresses) {
+    if (!read_->asked_addresses.insert(address).second) return;
+    read_->requests[++last_request_id_] = {address, clock_.get_time() + kMinRequestTimeout};
+    messenger_.send_to_address(address, ListRecords{last_request_id_, read_->commit.step, needs_member_addresses});
+  }
+
+  void receive_listing(const ListReply& reply) {
+    if (!read_ || !read_->requests.contains(reply.request_id)) return;
+    if (reply.drop_reason) return finish_read(*reply.drop_reason);
+    const Address& holder = *read_->asked_addresses.find(read_->requests.extract(reply.request_id).mapped().address);
+    const bool is_complete = read_->tally.matches_commit(read_->commit);
+    for (const ListedRecord& listed : reply.records) {
+      auto entry = read_->entries.find(listed.summary.patch);
+      if (entry == read_->entries.end()) {
+        if (is_complete) continue;
+        entry = read_->entries.emplace(listed.summary.patch, Entry{listed}).first;
+        read_->tally.add_record(listed);
+      }
+      auto& holders = entry->second.holders;
+      holders.insert(listed.summary.copy_index == 0 ? holders.end() : holders.begin(), &holder);
+    }
+    for (const Address& address : reply.member_addresses) request_listing(address, false);
+    advance_read();
+  }
+
+  void receive_records(RecordsReply reply) {
+    if (!read_ || !read_->requests.contains(reply.request_id)) return;
+    if (reply.drop_reason && reply.records.size() < read_->requests[reply.request_id].patches.size()) {
+      return finish_read(*reply.drop_reason);
+    }
+    for (PatchRecord& record : reply.records) {
+      const auto entry = read_->entries.find(record.patch);
+      if (entry != read_->entries.end() && entry->second.listed.summary.hash == record.hash) {
+        entry->second.record = std::move(record);
+      }
+    }
+    end_request(reply.request_id);
+    advance_read();
+  }
+
+  void end_request(std::uint64_t request_id) {
+    const auto request = read_->requests.extract(request_id);
+    for (const PatchId patch : request.mapped().patches) read_->entries.at(patch).is_requested = false;
+  }
+
+  void give_up_node(const Address& address, const std::string& cause) {
+    read_->failures.emplace(address, cause);
+    std::vector<std::uint64_t> request_ids;
+    for (const auto& [id, request] : read_->requests) {
+      if (request.address == address) request_ids.push_back(id);
+    }
+    for (const std::uint64_t id : request_ids) end_request(id);
+    advance_read();
+  }
+
+  void expire_requests() {
+    timeout_timer_.start(1s);
+    while (read_) {
+      const auto expired = std::ranges::find_if(
+          read_->requests, [this](const auto& entry) { return entry.second.deadline < clock_.get_time(); });
+      if (expired == read_->requests.end()) return advance_read();
+      give_up_node(Address(expired->second.address), "timeout");
+    }
+  }
+
+  void advance_read() {
+    if (read_->tally.matches_commit(read_->commit)) {
+      auto& entries = read_->entries;
+      for (auto entry = entries.begin(); entry != entries.end() && entry->second.record; entry = entries.erase(entry)) {
+        read_->consume_record(*entry->second.record);
+      }
+      if (entries.empty()) return finish_read("");
+      request_window();
+    }
+    if (read_->requests.empty()) finish_read(describe_failure());
+  }
+
+  void request_window() {
+    std::map<Address, std::vector<PatchId>> patches_by_holder;
+    std::uint64_t window_bytes = 0;
+    for (auto& [patch, entry] : read_->entries) {
+      if (window_bytes >= kWindowBytes) break;
+      window_bytes += entry.listed.size_bytes + kRecordOverheadBytes;
+      if (entry.is_requested || entry.record) continue;
+      std::erase_if(entry.holders, [this](const Address* holder) { return read_->failures.contains(*holder); });
+      if (entry.holders.empty()) continue;
+      entry.is_requested = true;
+      patches_by_holder[*entry.holders.back()].push_back(patch);
+      entry.holders.pop_back();
+    }
+    const TimePoint deadline =
+        clock_.get_time() + kMinRequestTimeout + from_seconds(static_cast<double>(window_bytes) / kMinBytesPerSecond);
+    for (auto& [address, patches] : patches_by_holder) {
+      messenger_.send_to_address(address, ReadRecords{++last_request_id_, read_->commit.step, patches});
+      read_->requests[last_request_id_] = {address, deadline, std::move(patches)};
+    }
+  }
+
+  [[nodiscard]] std::string describe_failure() const {
+    std::vector<PatchId> unreadable_patches;
+    for (const auto& [patch, entry] : read_->entries) {
+      if (!entry.record && entry.holders.empty()) unreadable_patches.push_back(patch);
+    }
+    std::string text = describe_loss(read_->commit, read_->tally.record_count, unreadable_patches);
+    if (read_->failures.empty()) return text;
+    const auto& [address, cause] = *read_->failures.begin();
+    return fmt::format("{}. {} of {} nodes did not answer, such as {}: {}", text, read_->failures.size(),
+                       read_->asked_addresses.size(), address, cause);
+  }
+
+  void finish_read(const std::string& error) {
+    timeout_timer_.cancel();
+    std::exchange(read_, nullptr)->on_completion(error);
+  }
+
+  Clock& clock_;
+  Messenger& messenger_;
+  Timer timeout_timer_;
+  std::unique_ptr<StepRead> read_;
+  std::uint64_t last_request_id_ = 0;
+};
+
+ClusterReader::ClusterReader(Clock& clock, Messenger& messenger)
+    : implementation_(std::make_unique<Implementation>(clock, messenger)) {}
+
+ClusterReader::~ClusterReader() = default;
+
+void ClusterReader::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
+                              RecordConsumer consume_record, CompletionCallback on_completion) {
+  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion));
+}
+
+}  // namespace nudge

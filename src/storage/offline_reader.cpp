@@ -1,0 +1,151 @@
+#include "storage/offline_reader.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "storage/archive_format.h"
+#include "storage/record_tally.h"
+
+namespace nudge {
+namespace {
+
+std::optional<PatchRecord> read_record_blocking(const StepCatalog& catalog, PatchId patch) {
+  std::optional<PatchRecord> result;
+  catalog.read_record(patch, [&](std::optional<PatchRecord> record) { result = std::move(record); });
+  return result;
+}
+
+/// The records that any of `catalogs` lists, each patch once, in patch order.
+std::vector<ListedRecord> merge_listings(const std::vector<CatalogPointer>& catalogs) {
+  std::vector<ListedRecord> records;
+  for (const CatalogPointer& catalog : catalogs)
+    std::ranges::copy(catalog->list_records(), std::back_inserter(records));
+  const auto get_patch = [](const ListedRecord& record) { return record.summary.patch; };
+  std::ranges::stable_sort(records, {}, get_patch);
+  records.erase(std::ranges::unique(records, {}, get_patch).begin(), records.end());
+  return records;
+}
+
+bool matches_commit(const std::vector<ListedRecord>& records, const CommitRecord& commit) {
+  RecordTally tally;
+  for (const ListedRecord& record : records) tally.add_record(record);
+  return tally.matches_commit(commit);
+}
+
+}  // namespace
+
+/// One data directory or archive.
+class OfflineReader::Source {
+ public:
+  explicit Source(Disk& disk) : disk_(disk), archived_steps_(list_archived_steps(disk)) {
+    for (const FileInfo& file : disk.list_files()) {
+      if (!is_segment_name(file.name) || file.name.find('/') != std::string::npos) continue;
+      std::optional<SegmentIndex> index = scan_segment(disk, file);
+      if (!index) continue;
+      for (const BatchLocation& batch : index->get_batches()) batches_.push_back({files_.size(), batch});
+      files_.push_back({file.name, index->get_id()});
+    }
+    std::ranges::stable_sort(batches_, {}, &IndexedBatch::get_step);
+  }
+
+  /// The catalog adds the corrupt copies that it finds to take_corruption_count().
+  [[nodiscard]] CatalogPointer load_catalog(Step step) {
+    std::vector<SegmentFile> files;
+    if (std::ranges::binary_search(archived_steps_, step))
+      files = select_parts(read_manifest(disk_, step), kAllPatches);
+    for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
+      files.emplace_back(files_[batch.file_index]).batches = {batch.location};
+    }
+    CatalogPointer result;
+    StepCatalog::load_catalog(
+        std::make_shared<StepCatalog>(step, std::move(files), create_blocking_read_function(disk_),
+                                      [this](const SegmentId&) { ++corruption_count_; }),
+        [&](CatalogPointer catalog) { result = std::move(catalog); });
+    return result;
+  }
+
+  [[nodiscard]] std::uint64_t take_corruption_count() { return std::exchange(corruption_count_, 0); }
+
+ private:
+  struct IndexedBatch {
+    std::size_t file_index;
+    BatchLocation location;
+    [[nodiscard]] Step get_step() const { return location.step; }
+  };
+
+  Disk& disk_;
+  std::vector<Step> archived_steps_;
+  std::vector<SegmentFile> files_;
+  std::vector<IndexedBatch> batches_;  ///< By step.
+  std::uint64_t corruption_count_ = 0;
+};
+
+OfflineReader::OfflineReader(const std::vector<Disk*>& disks) {
+  for (Disk* disk : disks) sources_.push_back(std::make_unique<Source>(*disk));
+}
+
+OfflineReader::~OfflineReader() = default;
+
+void OfflineReader::read_step(const CommitRecord& commit,
+                              const std::function<void(const PatchRecord&)>& consume_record) {
+  std::vector<CatalogPointer> catalogs;
+  std::multimap<PatchId, const StepCatalog*> holders;
+  for (const auto& source : sources_) {
+    const CatalogPointer& catalog = catalogs.emplace_back(source->load_catalog(commit.step));
+    for (const ListedRecord& record : catalog->list_records()) holders.emplace(record.summary.patch, catalog.get());
+  }
+  const std::vector<ListedRecord> listing = merge_listings(catalogs);
+  if (!matches_commit(listing, commit)) throw Error(describe_loss(commit, listing.size(), {}));
+
+  std::vector<PatchId> corrupt_patches;
+  for (const ListedRecord& listed : listing) {
+    std::optional<PatchRecord> record;
+    for (auto [holder, end] = holders.equal_range(listed.summary.patch); holder != end && !record; ++holder) {
+      record = read_record_blocking(*holder->second, listed.summary.patch);
+      if (record && record->hash != listed.summary.hash) record.reset();
+    }
+    if (!record) corrupt_patches.push_back(listed.summary.patch);
+    if (corrupt_patches.empty()) consume_record(*record);
+  }
+  if (!corrupt_patches.empty()) throw Error(describe_loss(commit, listing.size(), corrupt_patches));
+}
+
+StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
+  std::vector<CatalogPointer> catalogs;
+  absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.
+  StepVerification verification{.min_copies = std::numeric_limits<std::uint32_t>::max()};
+  for (const auto& source : sources_) {
+    static_cast<void>(source->take_corruption_count());
+    const CatalogPointer& catalog = catalogs.emplace_back(source->load_catalog(commit.step));
+    for (const ListedRecord& listed : catalog->list_records()) {
+      if (const auto record = read_record_blocking(*catalog, listed.summary.patch)) ++copy_counts[record->hash];
+    }
+    verification.corrupt_copy_count += source->take_corruption_count();
+  }
+
+  const std::vector<ListedRecord> listing = merge_listings(catalogs);
+  std::vector<PatchId> corrupt_patches;
+  for (const ListedRecord& listed : listing) {
+    const std::uint32_t copy_count = copy_counts[listed.summary.hash];
+    verification.min_copies = std::min(verification.min_copies, copy_count);
+    if (copy_count == 0) corrupt_patches.push_back(listed.summary.patch);
+  }
+  if (!corrupt_patches.empty() || !matches_commit(listing, commit)) {
+    verification.min_copies = 0;
+    verification.loss = describe_loss(commit, listing.size(), corrupt_patches);
+  }
+  return verification;
+}
+
+std::vector<RecordSummary> OfflineReader::list_intact_records(std::size_t disk_index, Step step) {
+  const CatalogPointer catalog = sources_.at(disk_index)->load_catalog(step);
+  std::vector<RecordSummary> summaries;
+  for (const ListedRecord& listed : catalog->list_records()) {
+    if (const auto record = read_record_blocking(*catalog, listed.summary.patch)) {
+      summaries.push_back(summarize_record(*record).summary);
+    }
+  }
+  return summaries;
+}
+
+}  // namespace nudge
