@@ -1,0 +1,9 @@
+cmake_minimum_required(VERSION 3.25)
+project(blob LANGUAGES C CXX)
+
+if(NOT TARGET nudge::nudge)
+  find_package(nudge REQUIRED)
+endif()
+
+add_executable(blob blob.cpp main.cpp potential_solver.cpp)
+target_link_libraries(blob PRIVATE nudge::nudge)

@@ -1,0 +1,144 @@
+#include "shock_tube.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "euler.h"
+
+namespace shock_tube {
+namespace {
+
+using namespace nudge::mesh;
+
+/// The handles of the simulation, and its kernels.
+struct Model {
+  void initialize_patch(Region& region) const {
+    const OutputView output = region.write(state);
+    region.for_each_cell([&](const Index& cell) {
+      const bool is_left = region.get_geometry().get_cell_center(cell)[0] < 0.5;
+      const GasState conserved = convert_to_conserved(is_left ? GasState{1, 0, 0, 1} : GasState{0.125, 0, 0, 0.1});
+      for (int index = 0; index < kComponentCount; ++index) output(cell, index) = conserved[index];
+    });
+  }
+
+  /// A patch takes 2^level substeps, so every level limits the step as if it had the root's cell size.
+  void estimate_dt(Region& region) const {
+    const InputView input = region.read(state);
+    double max_speed = 0;
+    region.for_each_cell([&](const Index& cell) {
+      const GasState gas = read_primitive(input, cell);
+      max_speed =
+          std::max(max_speed, std::abs(gas[kVelocity]) + std::abs(gas[kVelocity + 1]) + 2 * compute_sound_speed(gas));
+    });
+    const PatchGeometry& geometry = region.get_geometry();
+    region.contribute(stable_dt, settings.cfl_number * std::ldexp(geometry.cell_size[0], geometry.level) / max_speed);
+  }
+
+  [[nodiscard]] double get_dt(const GlobalState& globals) const {
+    return std::clamp(settings.end_time - globals.get_scalar(time), 0.0, globals.get_reduction(stable_dt));
+  }
+
+  void compute_fluxes(Region& region) const {
+    const double dt = get_dt(region) * region.get_step_fraction();
+    const InputView input = region.read(state);
+    for (int axis = 0; axis < 2; ++axis) {
+      const OutputView output = region.write(fluxes[axis]);
+      region.for_each_face(axis, [&](const Index& face) {
+        const GasState flux = compute_face_flux(input, face, axis, region.get_geometry().cell_size, dt);
+        for (int index = 0; index < kComponentCount; ++index) output(face, index) = dt * flux[index];
+      });
+    }
+  }
+
+  void update_state(Region& region) const {
+    const InputView input = region.read(state);
+    const InputView x_flux = region.read(fluxes[0]);
+    const InputView y_flux = region.read(fluxes[1]);
+    const OutputView output = region.write(state);
+    const Point cell_size = region.get_geometry().cell_size;
+    for (int index = 0; index < kComponentCount; ++index) {
+      region.for_each_cell([&](const Index& cell) {
+        output(cell, index) = input(cell, index) +
+                              (x_flux(cell, index) - x_flux(shift_index(cell, 0, 1), index)) / cell_size[0] +
+                              (y_flux(cell, index) - y_flux(shift_index(cell, 1, 1), index)) / cell_size[1];
+      });
+    }
+  }
+
+  /// Includes the ghost cells, so that a patch refines before a wave enters it.
+  [[nodiscard]] Refinement tag_patch(const Region& region) const {
+    const InputView input = region.read(state);
+    double jump = 0;
+    Box{{-kHaloWidth, 0, 0}, {settings.patch_cells + kHaloWidth - 1, settings.patch_cells, 1}}.for_each_index(
+        [&](const Index& cell) {
+          for (const int index : {kDensity, kEnergy}) {
+            jump = std::max(jump, std::abs(input(shift_index(cell, 0, 1), index) / input(cell, index) - 1));
+          }
+        });
+    if (jump > settings.refinement_threshold) return Refinement::kRefine;
+    return jump < settings.refinement_threshold / 4 ? Refinement::kCoarsen : Refinement::kKeep;
+  }
+
+  /// The scheme needs 2; the criterion uses the rest.
+  static constexpr int kHaloWidth = 4;
+
+  Settings settings;
+  Field state;
+  std::array<Field, 2> fluxes;
+  Reduction stable_dt;
+  Scalar time;
+};
+
+double reflect_gas(const WallGhost& ghost) {
+  return ghost.component == kMomentum + ghost.axis ? reflect_odd(ghost) : reflect_even(ghost);
+}
+
+}  // namespace
+
+Simulation<2> create_simulation(const Settings& settings) {
+  Simulation<2> simulation({.root_patches = {settings.root_patch_count, 1},
+                            .patch_cells = settings.patch_cells,
+                            .max_level = settings.max_level,
+                            .refine_initial_state = true,
+                            .corner_ghosts = true,
+                            .boundaries = {Boundary::kWall, Boundary::kPeriodic},
+                            .upper = {1, 1.0 / settings.root_patch_count},
+                            .step_count = 150});
+  const auto add_flux = [&](const char* name, int axis) {
+    return simulation.add_field(
+        name, {.component_count = kComponentCount, .face_axis = axis, .lifetime = nudge::Lifetime::kStep});
+  };
+  const Model model{
+      .settings = settings,
+      .state = simulation.add_field(
+          "state", {.halo_width = Model::kHaloWidth, .component_count = kComponentCount, .wall = reflect_gas}),
+      .fluxes = {add_flux("x_flux", 0), add_flux("y_flux", 1)},
+      .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
+      .time = simulation.add_scalar("time")};
+
+  simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));
+  simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {model.state});
+  simulation.add_kernel("estimate_dt", std::bind_front(&Model::estimate_dt, model))
+      .reads_local(model.state)
+      .contributes(model.stable_dt);
+  simulation.add_subcycle([&] {
+    simulation.add_kernel("compute_fluxes", std::bind_front(&Model::compute_fluxes, model))
+        .reads(model.state)
+        .writes(model.fluxes[0])
+        .writes(model.fluxes[1])
+        .awaits(model.stable_dt);
+    simulation.add_kernel("update_state", std::bind_front(&Model::update_state, model))
+        .reads_local(model.state)
+        .reads(model.fluxes[0])
+        .reads(model.fluxes[1])
+        .writes(model.state);
+    simulation.add_flux_correction(model.state, {model.fluxes[0], model.fluxes[1]});
+  });
+  const auto advance_time = [model](Control& control) {
+    control.set_scalar(model.time, control.get_scalar(model.time) + model.get_dt(control));
+  };
+  simulation.add_control(advance_time).awaits(model.stable_dt);
+  return simulation;
+}
+
+}  // namespace shock_tube
