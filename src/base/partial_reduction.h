@@ -26,6 +26,8 @@ class PartialReduction {
   PartialReduction() = default;
   explicit PartialReduction(const Contribution& first) : key_(first.key), op_(first.op), lifetime_(first.lifetime) {}
 
+  /// The identity of the same reduction.
+  [[nodiscard]] PartialReduction create_empty() const { return PartialReduction(Contribution{key_, op_, lifetime_, {}}); }
   void add_contribution(const Contribution& contribution, const Token& token);
   void merge_partial(const PartialReduction& other);
 

@@ -13,6 +13,7 @@ Messenger::Messenger(Clock& clock, Network& network, Process& process)
 void Messenger::begin_epoch(Epoch epoch, const std::function<void()>& notify_components) {
   NUDGE_CHECK(epoch > epoch_);
   epoch_ = epoch;
+  send_surpluses_ = {};
   notify_components();
   deliver_all(deferred_);
 }
@@ -27,6 +28,7 @@ void Messenger::on_message(NodeId source, MessageType type, BufferChain payload)
   Epoch epoch;
   decoder(epoch);
   if (subscription->second.scope == MessageScope::kAlways || epoch == epoch_) {
+    --send_surpluses_[type >> 8U];
     subscription->second.handler(source, decoder);
   } else if (epoch > epoch_) {
     deferred_.push_back({source, type, std::move(payload)});
@@ -58,6 +60,7 @@ bool Messenger::decode_message(NodeId source, const MessageTraits& traits, Decod
 }
 
 void Messenger::send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
+  ++send_surpluses_[type >> 8U];
   if (destination != self_) return network_.send(destination, lane, type, std::move(payload));
   loopback_.push_back({self_, type, std::move(payload)});
   loopback_timer_.start_unless_pending(Duration::zero());

@@ -1,6 +1,7 @@
 // Typed messages between the components of different nodes.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <utility>
@@ -23,6 +24,7 @@ enum class Protocol : std::uint8_t {
   kStealing,
   kClient,
   kTelemetry,
+  kDeadlock,
 };
 
 enum class MessageScope : std::uint8_t {
@@ -85,6 +87,10 @@ class Messenger final : private NetworkHandler {
 
   /// Switches to `epoch`, calls `notify_components`, then delivers the messages that were deferred until it.
   void begin_epoch(Epoch epoch, const std::function<void()>& notify_components);
+  /// The messages of an epoch-scoped protocol that this node sent in this epoch, less those it received.
+  [[nodiscard]] std::int64_t get_send_surplus(Protocol protocol) const {
+    return send_surpluses_[static_cast<std::size_t>(protocol)];
+  }
   [[nodiscard]] NodeId get_self() const { return self_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
@@ -114,6 +120,7 @@ class Messenger final : private NetworkHandler {
   NodeId self_;
   Epoch epoch_;
   std::map<MessageType, Subscription> subscriptions_;
+  std::array<std::int64_t, 256> send_surpluses_{};  ///< By protocol.
   std::vector<Envelope> deferred_;
   std::vector<Envelope> loopback_;
   Timer loopback_timer_;

@@ -1,0 +1,59 @@
+// One patch's work in one step, on the node that holds it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/counters.h"
+#include "graph/patch_execution.h"
+#include "scheduler/patch_cost.h"
+
+namespace nudge {
+
+/// Everything of an activation that travels with it.
+struct ActivationState {
+  ActivationId id;
+  Token token;         ///< At the start of the step.
+  Hash128 input_hash;  ///< Of the previous step's record, or zero if that step is not stored.
+  std::uint32_t move_count = 0;
+  bool is_rerun = false;
+  /// An earlier execution may have finished, so its successors may exist already and must be claimed.
+  bool may_have_successors = false;
+  PatchExecution execution;
+  std::vector<PatchMessage> inbox;  ///< For later stages.
+  TaskOutputs outputs;              ///< Retained until the step commits.
+  /// The persistent reductions of the earlier steps that commit together with this one.
+  std::vector<ReductionKey> uncommitted_reductions;
+  std::vector<PatchId> neighbors;
+  Step neighbors_step;  ///< When `neighbors` was last taken from a stage's sends.
+  PatchCost cost;
+  AppliedWork work;
+  NUDGE_FIELDS(id, token, input_hash, move_count, is_rerun, may_have_successors, execution, inbox, outputs,
+               uncommitted_reductions, neighbors, neighbors_step, cost, work)
+};
+
+struct Activation : ActivationState {
+  enum class Phase : std::uint8_t {
+    kGated,      ///< Its step may not start yet.
+    kQueued,     ///< Waits for a worker to finish or begin a stage.
+    kAdvancing,  ///< A worker owns `execution`.
+    kInStage,
+  };
+  struct TaskState {
+    std::uint32_t compute_index = 0;  ///< Among the stage's compute tasks.
+    bool unblocks_remote_send = false;
+    TimePoint ready_time;  ///< Only if unblocks_remote_send.
+  };
+
+  [[nodiscard]] bool is_movable() const { return phase != Phase::kAdvancing && running_task_count == 0; }
+
+  Phase phase = Phase::kGated;
+  std::uint32_t running_task_count = 0;
+  bool has_remote_neighbors = false;
+  std::vector<TaskState> tasks;
+  std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
+  std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids its queued work.
+  std::size_t table_index = 0;
+};
+
+}  // namespace nudge

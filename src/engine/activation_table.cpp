@@ -1,0 +1,85 @@
+#include "engine/activation_table.h"
+
+#include <algorithm>
+
+namespace nudge {
+
+Activation& ActivationTable::allocate(ActivationState state) {
+  if (unused_.empty()) unused_.push_back(&pool_.emplace_back());
+  Activation& activation = *unused_.back();
+  unused_.pop_back();
+  static_cast<ActivationState&>(activation) = std::move(state);
+  return activation;
+}
+
+void ActivationTable::release(Activation& activation) {
+  static_cast<ActivationState&>(activation) = {};
+  unused_.push_back(&activation);
+}
+
+void ActivationTable::add_live(Activation& activation) {
+  const ActivationId id = activation.id;
+  if (!live_by_id_.emplace(std::pair(id.patch, id.step), &activation).second) {
+    throw_error("two patches have the id {} in step {}", id.patch, id.step);
+  }
+  activation.table_index = live_.size();
+  live_.push_back(&activation);
+  StepLedger& ledger = ledgers_[id.step];
+  ++ledger.live_count;
+  ledger.is_policy_notified = false;
+  ledger.is_storage_notified = false;
+  for (const Contribution& part : activation.outputs.contributions) ++ledger.contributor_counts[part.key.round];
+}
+
+void ActivationTable::remove_live(Activation& activation) {
+  live_by_id_.erase(std::pair(activation.id.patch, activation.id.step));
+  live_.back()->table_index = activation.table_index;
+  live_[activation.table_index] = live_.back();
+  live_.pop_back();
+  ++activation.serial;
+  StepLedger& ledger = ledgers_[activation.id.step];
+  --ledger.live_count;
+  for (const Contribution& part : activation.outputs.contributions) --ledger.contributor_counts[part.key.round];
+}
+
+void ActivationTable::move_to_finished(Activation& activation) {
+  remove_live(activation);
+  StepLedger& ledger = ledgers_[activation.id.step];
+  ledger.finished.push_back({activation.id, activation.token, activation.input_hash});
+  std::ranges::move(activation.outputs.messages, std::back_inserter(ledger.sent_messages));
+  for (Contribution& part : activation.outputs.contributions) {
+    if (part.lifetime == Lifetime::kPersistent) activation.uncommitted_reductions.push_back(part.key);
+    ledger.contributions.emplace_back(std::move(part), activation.token);
+  }
+  if (ledger.finished.size() == 1) ledger.commit_reductions = activation.uncommitted_reductions;
+  activation.outputs.messages.clear();
+  activation.outputs.contributions.clear();
+  activation.inbox.clear();
+}
+
+void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain encoded_state) {
+  ledgers_[state.id.step].snapshots[state.id.patch] = {
+      {state.id, state.token, state.input_hash}, state.move_count, std::move(encoded_state)};
+}
+
+void ActivationTable::drop_steps_through(Step step) {
+  std::erase_if(ledgers_, [step](const auto& entry) { return entry.first <= step && entry.second.live_count == 0; });
+}
+
+const Activation* ActivationTable::find_oldest_live() const {
+  const auto oldest = std::ranges::min_element(live_, {}, [](const Activation* live) { return live->id.step; });
+  return oldest == live_.end() ? nullptr : *oldest;
+}
+
+bool ActivationTable::have_all_contributed(ReductionKey key) const {
+  for (const auto& [step, ledger] : ledgers_) {
+    if (step > key.step) break;
+    if (ledger.live_count == 0) continue;
+    if (step < key.step) return false;
+    const auto count = ledger.contributor_counts.find(key.round);
+    return count != ledger.contributor_counts.end() && count->second >= ledger.live_count;
+  }
+  return true;
+}
+
+}  // namespace nudge

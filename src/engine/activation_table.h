@@ -1,0 +1,84 @@
+// The activations that this node holds: unfinished ones, and what remains of finished ones until their step commits.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "engine/activation.h"
+
+namespace nudge {
+
+struct ActivationSummary {
+  ActivationId id;
+  Token token;
+  Hash128 input_hash;
+  NUDGE_FIELDS(id, token, input_hash)
+};
+
+/// An encoded ActivationState that left this node. Recovery resumes it if no survivor holds the activation.
+struct ActivationSnapshot {
+  ActivationSummary summary;
+  std::uint32_t move_count = 0;
+  BufferChain encoded_state;
+};
+
+/// This node's part in one uncommitted step.
+struct StepLedger {
+  std::size_t live_count = 0;
+  /// By reduction round, how many of the live activations have contributed.
+  absl::flat_hash_map<std::uint64_t, std::size_t> contributor_counts;
+
+  std::vector<ActivationSummary> finished;
+  std::vector<PatchMessage> sent_messages;                  ///< By the finished activations.
+  std::vector<std::pair<Contribution, Token>> contributions;  ///< Likewise.
+  std::map<PatchId, ActivationSnapshot> snapshots;
+
+  AppliedWork unreported_work;  ///< Of all steps that commit with this one.
+  /// The persistent reductions that commit with this step, once an activation has finished.
+  std::vector<ReductionKey> commit_reductions;
+  bool is_released = false;
+  bool is_policy_notified = true;
+  bool is_storage_notified = true;
+  bool are_reductions_reported = false;
+};
+
+class ActivationTable {
+ public:
+  /// Returns an activation with `state` that is not yet live. Its address is valid for the life of the table.
+  [[nodiscard]] Activation& allocate(ActivationState state);
+  /// `activation` is not live.
+  void release(Activation& activation);
+
+  void add_live(Activation& activation);
+  void remove_live(Activation& activation);
+  /// Removes a live activation, and moves what recovery may need into its step's ledger.
+  void move_to_finished(Activation& activation);
+  void retain_snapshot(const ActivationState& state, BufferChain encoded_state);
+  void count_contribution(ReductionKey key) { ++get_ledger(key.step).contributor_counts[key.round]; }
+  void drop_steps_through(Step step);
+
+  [[nodiscard]] Activation* find_live(ActivationId id) const {
+    const auto found = live_by_id_.find(std::pair(id.patch, id.step));
+    return found == live_by_id_.end() ? nullptr : found->second;
+  }
+  /// In an order that depends only on the sequence of calls.
+  [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
+  /// Null if there is none.
+  [[nodiscard]] const Activation* find_oldest_live() const;
+  [[nodiscard]] StepLedger& get_ledger(Step step) { return ledgers_[step]; }
+  [[nodiscard]] std::map<Step, StepLedger>& get_ledgers() { return ledgers_; }
+  /// True if no live activation, or successor of one, has yet to contribute to `key`.
+  [[nodiscard]] bool have_all_contributed(ReductionKey key) const;
+
+ private:
+  std::deque<Activation> pool_;
+  std::vector<Activation*> unused_;
+  std::vector<Activation*> live_;
+  absl::flat_hash_map<std::pair<PatchId, Step>, Activation*> live_by_id_;
+  std::map<Step, StepLedger> ledgers_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,81 @@
+// Hands the engine's ready work to the workers, and accounts for their idle time.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/engine.h"
+#include "platform/executor.h"
+
+namespace nudge {
+
+/// Work outside any activation. It precedes all other work.
+struct BackgroundJob {
+  std::function<void()> run;       ///< Without the node lock. An exception fails the run.
+  std::function<void()> complete;  ///< With the node lock.
+};
+
+class Dispatcher final : private JobSource {
+ public:
+  /// Called just before a compute task starts, if no other task of the activation is running.
+  using TaskInspector = std::function<void(Activation&, TaskIndex)>;
+
+  Dispatcher(const EngineContext& context, Engine& engine);
+
+  void submit_job(BackgroundJob job);
+  /// While the run is finished or failed, no work starts.
+  void set_halted(bool is_halted);
+  void set_task_inspector(TaskInspector inspector) { inspector_ = std::move(inspector); }
+  /// Adds the idle time so far to the node's counters.
+  void update_idle_times();
+
+  [[nodiscard]] std::size_t get_idle_worker_count() const { return idle_worker_count_; }
+  [[nodiscard]] bool are_all_workers_idle() const { return idle_worker_count_ == workers_.size(); }
+  [[nodiscard]] std::uint64_t get_started_job_count() const { return started_job_count_; }
+
+ private:
+  using IdleCause = Duration IdleTimes::*;
+
+  /// One worker's current job, and what it produced.
+  struct Worker final : Job {
+    void run() override;
+    [[nodiscard]] bool is_measured() const override { return is_compute; }
+    std::size_t describe(char* output, std::size_t capacity) const override;
+    void advance_activation();
+
+    const Application* application = nullptr;
+    BackgroundJob background_job;
+    ReadyWork work;  ///< Without an activation for a background job.
+    bool is_compute = false;
+    bool is_step_stored = false;
+    TaskOutputs outputs;
+    bool has_finished_step = false;
+    FinishedStep finished_step;
+    std::optional<std::string> error;
+
+    IdleCause idle_cause = &IdleTimes::recovery;  ///< Null while it has a job.
+    TimePoint idle_since;
+  };
+
+  [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
+  void complete_job(std::size_t worker_index, Duration cpu_time) override;
+
+  [[nodiscard]] bool assign_job(Worker& worker);
+  void assign_work(Worker& worker, const ReadyWork& work);
+  void set_idle_cause(Worker& worker, IdleCause cause);
+  [[nodiscard]] IdleCause find_idle_cause() const;
+
+  const EngineContext& context_;
+  Engine& engine_;
+  std::vector<Worker> workers_;
+  std::size_t idle_worker_count_;
+  std::deque<BackgroundJob> background_jobs_;
+  TaskInspector inspector_;
+  std::uint64_t started_job_count_ = 0;
+  bool is_halted_ = false;
+};
+
+}  // namespace nudge

@@ -1,0 +1,231 @@
+// Activations entering and leaving the node. engine_stages.cpp has their tasks and inputs.
+#include "engine/engine.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace nudge {
+
+void FinishedStep::create_records(PatchState& state, Step step) {
+  records.clear();
+  for (PatchState& child : end.spawned) records.push_back(child.create_record(step));
+  if (end.continues) records.push_back(state.create_record(step));
+}
+
+Engine::Engine(const EngineContext& context)
+    : context_(context),
+      self_(context.messenger.get_self()),
+      reducer_(context.platform, context.messenger,
+               {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
+                .on_results = [this] { deliver_results(); },
+                .on_error = [this](const std::string& reason) { fail_run(reason); }}),
+      router_(context.platform, context.messenger, context.application,
+              [this](PatchMessage& message) { return deliver_message(message); }),
+      window_(context, table_, reducer_),
+      settle_timer_(context.platform.clock, [this] {
+        settle();
+        router_.flush();
+      }) {}
+
+void Engine::on_view(const ViewPointer& view) {
+  claim_horizon_ = kMaxStep;
+  window_.on_view();
+  reducer_.on_view(*view);
+  router_.on_view(view);
+  for (const Activation* live : table_.get_live()) {
+    router_.record_location({live->id.patch, {live->id.step, live->move_count}, self_}, true);
+  }
+  for (const Activation* live : table_.get_live()) republish_outputs(live->outputs, live->token);
+  for (auto& [step, ledger] : table_.get_ledgers()) {
+    for (const auto& [contribution, token] : ledger.contributions) reducer_.add_contribution(contribution, token);
+    absl::flat_hash_set<PatchId> finished_patches;
+    for (const ActivationSummary& finished : ledger.finished) finished_patches.insert(finished.id.patch);
+    for (const PatchMessage& message : ledger.sent_messages) {
+      if (!finished_patches.contains(message.destination.patch)) router_.resend_message(message);
+    }
+    ledger.is_released = false;
+    ledger.is_policy_notified = false;
+  }
+  router_.flush_all();
+  open_window();
+  request_settle();
+}
+
+void Engine::on_commit(const CommitRecord& commit) {
+  window_.on_commit(commit.step);
+  reducer_.on_commit(commit);
+  router_.on_commit(commit.step);
+  discard_committed_activations();
+  open_window();
+}
+
+void Engine::set_policy(StealingPolicy* policy) {
+  policy_ = policy;
+  request_settle();
+}
+
+void Engine::set_step_gate(Step step) {
+  window_.set_gate(step);
+  open_window();
+}
+
+void Engine::open_window() {
+  const Step limit = window_.get_limit();
+  if (limit <= std::exchange(open_step_, limit)) return;
+  for (Activation* live : table_.get_live()) {
+    if (live->phase == Activation::Phase::kGated && live->id.step <= limit) queue_advance(*live);
+  }
+}
+
+void Engine::fail_run(const std::string& reason) {
+  if (!std::exchange(has_failed_, true)) context_.control.report_failure(reason);
+}
+
+ActivationState Engine::create_state(PatchState patch, Step step, const PatchCost* parent_cost) {
+  ActivationState state{.id = {patch.get_id(), step}, .token = patch.get_token()};
+  state.execution = PatchExecution(std::move(patch));
+  state.execution.begin_step(step);
+  state.cost = cost_model_.create_cost(parent_cost);
+  cost_model_.begin_step(state.id.patch, step, state.cost);
+  return state;
+}
+
+ActivationState Engine::decode_state(const BufferChain& encoded_state) const {
+  auto state = decode<ActivationState>(encoded_state);
+  state.execution.adopt_decoded(context_.application);
+  return state;
+}
+
+void Engine::admit_activation(ActivationState state) {
+  if (state.id.step <= window_.get_committed_step()) return;
+  if (table_.find_live(state.id) != nullptr) {
+    return fail_run(fmt::format("two patches have the id {} in step {}", state.id.patch, state.id.step));
+  }
+  Activation& activation = table_.allocate(std::move(state));
+  activation.chunk_generation = context_.storage.get_chunk_generation();
+  make_live(activation);
+  router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, self_}, true);
+  request_settle();
+}
+
+void Engine::resume_activation(ActivationState state) {
+  const TaskOutputs outputs = state.outputs;
+  const Token token = state.token;
+  admit_activation(std::move(state));
+  republish_outputs(outputs, token);
+}
+
+BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder) {
+  NUDGE_CHECK(activation.is_movable());
+  table_.remove_live(activation);
+  ++activation.move_count;
+  BufferChain encoded_state = encode(static_cast<const ActivationState&>(activation));
+  table_.retain_snapshot(activation, encoded_state);
+  router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, new_holder}, false);
+  table_.release(activation);
+  request_settle();
+  return encoded_state;
+}
+
+void Engine::finish_step(Activation& activation, FinishedStep& finished) {
+  const auto [patch, step] = activation.id;
+  cost_model_.finish_step(activation.cost);
+  table_.move_to_finished(activation);
+  window_.add_finished_work(step, std::exchange(activation.work, {}));
+  context_.counters.computed_step = std::max(context_.counters.computed_step, step);
+  request_settle();
+
+  const std::uint64_t chunk_generation = context_.storage.get_chunk_generation();
+  const bool is_generation_stale = std::exchange(activation.chunk_generation, chunk_generation) != chunk_generation;
+  if (is_generation_stale) {
+    activation.execution.get_state().forget_stored_chunks();
+    for (PatchState& child : finished.end.spawned) child.forget_stored_chunks();
+    if (!finished.records.empty()) finished.create_records(activation.execution.get_state(), step);
+  }
+  if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
+  const auto get_input_hash = [&](std::size_t index) {
+    return finished.records.empty() ? Hash128{} : finished.records[index].hash;
+  };
+
+  const bool has_next_step = step < window_.get_final_step();
+  const bool needs_claim = activation.may_have_successors && step < claim_horizon_;
+  const bool stays_live = has_next_step && finished.end.continues && !needs_claim;
+  if (!stays_live && has_next_step) router_.record_end(activation.id);
+  activation.may_have_successors = needs_claim;
+  activation.is_rerun &= step + 1 < claim_horizon_;
+  for (std::size_t index = 0; has_next_step && index < finished.end.spawned.size(); ++index) {
+    ActivationState child = create_state(std::move(finished.end.spawned[index]), step + 1, &activation.cost);
+    child.input_hash = get_input_hash(index);
+    child.is_rerun = activation.is_rerun;
+    child.may_have_successors = needs_claim;
+    child.uncommitted_reductions = activation.uncommitted_reductions;
+    needs_claim ? claimer_(std::move(child)) : admit_activation(std::move(child));
+  }
+  if (has_next_step && finished.end.continues) {
+    activation.id.step = step + 1;
+    activation.token = activation.execution.get_state().get_token();
+    activation.input_hash = get_input_hash(finished.end.spawned.size());
+    activation.move_count = 0;
+    activation.execution.begin_step(step + 1);
+    cost_model_.begin_step(patch, step + 1, activation.cost);
+    if (needs_claim) claimer_(std::move(static_cast<ActivationState&>(activation)));
+  }
+  for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
+
+  if (!stays_live) return table_.release(activation);
+  make_live(activation);
+  router_.deliver_early_messages(patch);
+}
+
+void Engine::settle() {
+  while (std::exchange(needs_settle_, false)) {
+    discard_committed_activations();
+    reducer_.forward_partials();
+    window_.report_finished_steps(policy_);
+    while (policy_ != nullptr && !released_steps_.empty()) {
+      const Step step = released_steps_.front();
+      released_steps_.erase(released_steps_.begin());
+      if (step > window_.get_committed_step()) policy_->on_step_released(step);
+    }
+  }
+}
+
+void Engine::make_live(Activation& activation) {
+  table_.add_live(activation);
+  activation.phase = Activation::Phase::kGated;
+  if (activation.execution.has_stage()) return enter_stage(activation);
+  if (activation.id.step <= window_.get_limit()) return queue_advance(activation);
+  open_step_ = std::min(open_step_, activation.id.step - 1);
+}
+
+void Engine::republish_outputs(const TaskOutputs& outputs, const Token& token) {
+  for (const Contribution& contribution : outputs.contributions) reducer_.add_contribution(contribution, token);
+  for (const PatchMessage& message : outputs.messages) router_.resend_message(message);
+}
+
+/// A step can commit before a patch that has handed its token to an heir has run its remaining tasks.
+void Engine::discard_committed_activations() {
+  const Step committed_step = window_.get_committed_step();
+  const auto& ledgers = table_.get_ledgers();
+  if (ledgers.empty() || ledgers.begin()->first > committed_step) return;
+  for (Activation* live : std::vector(table_.get_live())) {
+    if (live->id.step > committed_step || !live->is_movable()) continue;
+    table_.remove_live(*live);
+    router_.record_end(live->id);
+    table_.release(*live);
+    request_settle();
+  }
+  table_.drop_steps_through(committed_step);
+}
+
+void Engine::request_settle() {
+  needs_settle_ = true;
+  if (!is_in_worker_) settle_timer_.start_unless_pending(Duration::zero());
+}
+
+void Engine::wake_worker() {
+  if (!is_in_worker_) context_.platform.executor.wake_worker();
+}
+
+}  // namespace nudge

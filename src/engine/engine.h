@@ -1,0 +1,114 @@
+// The life of activations on one node: it feeds them their inputs, queues their tasks and passes on their outputs.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "collective/reducer.h"
+#include "engine/activation_table.h"
+#include "engine/engine_context.h"
+#include "engine/ready_queue.h"
+#include "engine/step_window.h"
+#include "routing/router.h"
+#include "stealing/policy.h"
+
+namespace nudge {
+
+/// What a worker hands back from the last stage of a step.
+struct FinishedStep {
+  StepEnd end;
+  /// Of the spawned patches and then the continuing one. Empty if the step is not stored.
+  std::vector<PatchRecord> records;
+
+  void create_records(PatchState& state, Step step);
+};
+
+class Engine {
+ public:
+  /// Takes a successor that may exist on another node already. If it does not, it comes back through resume_activation.
+  using SuccessorClaimer = std::function<void(ActivationState)>;
+
+  explicit Engine(const EngineContext& context);
+
+  /// Contributes and sends everything retained again, because the old epoch's messages and partial results are void.
+  void on_view(const ViewPointer& view);
+  void on_commit(const CommitRecord& commit);
+  /// Null while no policy is active.
+  void set_policy(StealingPolicy* policy);
+  void set_claimer(SuccessorClaimer claimer) { claimer_ = std::move(claimer); }
+  /// No node held an activation after `step` when the epoch began.
+  void set_claim_horizon(Step step) { claim_horizon_ = step; }
+  void set_step_gate(Step step);
+  /// Starts the activations that the window now allows.
+  void open_window();
+  /// Stops this node's computation, and the run.
+  void fail_run(const std::string& reason);
+
+  /// Returns the state in which `patch` starts `step`. `parent_cost` is null unless it was spawned.
+  [[nodiscard]] ActivationState create_state(PatchState patch, Step step, const PatchCost* parent_cost = nullptr);
+  /// Throws Error.
+  [[nodiscard]] ActivationState decode_state(const BufferChain& encoded_state) const;
+  /// Makes an activation live whose outputs so far have been passed on in this epoch.
+  void admit_activation(ActivationState state);
+  /// Makes an activation live, and passes on its outputs so far.
+  void resume_activation(ActivationState state);
+  /// Gives up a movable activation, and returns its encoded state.
+  [[nodiscard]] BufferChain remove_activation(Activation& activation, NodeId new_holder);
+
+  // For the dispatcher. While it is in a worker, that worker will call settle and look for work, so nobody is woken.
+  void set_in_worker(bool is_in_worker) { is_in_worker_ = is_in_worker; }
+  void start_task(Activation& activation, TaskIndex task);
+  void finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
+  void begin_stage(Activation& activation);
+  void finish_step(Activation& activation, FinishedStep& finished);
+  /// Makes the deferred calls to the reducer, storage and the policy, which may call back.
+  void settle();
+
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] StealingPolicy* get_policy() const { return policy_; }
+  [[nodiscard]] ActivationTable& get_table() { return table_; }
+  [[nodiscard]] ReadyQueue& get_queue() { return queue_; }
+  [[nodiscard]] Router& get_router() { return router_; }
+  [[nodiscard]] const StepWindow& get_window() const { return window_; }
+  [[nodiscard]] CostModel& get_cost_model() { return cost_model_; }
+
+ private:
+  void make_live(Activation& activation);
+  void enter_stage(Activation& activation);
+  void classify_tasks(Activation& activation);
+  void queue_task(Activation& activation, TaskIndex task);
+  void queue_ready_tasks(Activation& activation);
+  void queue_advance(Activation& activation);
+  bool deliver_message(PatchMessage& message);
+  void deliver_results();
+  void fill_reductions(Activation& activation);
+  void republish_outputs(const TaskOutputs& outputs, const Token& token);
+  void discard_committed_activations();
+  void request_settle();
+  void wake_worker();
+
+  const EngineContext& context_;
+  NodeId self_;
+  ActivationTable table_;
+  ReadyQueue queue_;
+  CostModel cost_model_;
+  Reducer reducer_;
+  Router router_;
+  StepWindow window_;
+  StealingPolicy* policy_ = nullptr;
+  SuccessorClaimer claimer_;
+  Step claim_horizon_ = kMaxStep;
+  Step open_step_;  ///< Every activation up to this step has been let through the window.
+  std::vector<Step> released_steps_;
+  bool has_failed_ = false;
+  bool is_in_worker_ = false;
+  bool needs_settle_ = false;
+  Timer settle_timer_;
+  // Reused, so that the hot path does not allocate.
+  std::vector<TaskIndex> ready_tasks_;
+  std::vector<TaskIdentity> task_identities_;
+};
+
+}  // namespace nudge

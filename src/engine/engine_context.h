@@ -1,0 +1,22 @@
+// The services that the compute side of a node uses.
+#pragma once
+
+#include "base/counters.h"
+#include "membership/control_plane.h"
+#include "nudge/core.h"
+#include "platform/platform.h"
+#include "storage/storage.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+struct EngineContext {
+  const Platform& platform;
+  Messenger& messenger;
+  const Application& application;
+  ControlPlane& control;
+  Storage& storage;
+  NodeCounters& counters;
+};
+
+}  // namespace nudge

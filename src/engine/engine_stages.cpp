@@ -1,0 +1,183 @@
+// The tasks and inputs of live activations. engine.cpp has activations entering and leaving the node.
+#include <algorithm>
+
+#include "engine/engine.h"
+
+namespace nudge {
+namespace {
+
+bool is_compute_task(const Activation& activation, TaskIndex task) {
+  return activation.execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
+}
+
+/// Takes the neighbours from the first stage of each step that sends anything.
+void update_neighbors(Activation& activation) {
+  const std::vector<StageGraph::Port>& sends = activation.execution.get_graph().get_sends();
+  if (sends.empty() || activation.neighbors_step == activation.id.step) return;
+  activation.neighbors_step = activation.id.step;
+  activation.neighbors.clear();
+  for (const StageGraph::Port& port : sends) {
+    if (port.peer != activation.id.patch) activation.neighbors.push_back(port.peer);
+  }
+  std::ranges::sort(activation.neighbors);
+  activation.neighbors.erase(std::ranges::unique(activation.neighbors).begin(), activation.neighbors.end());
+}
+
+}  // namespace
+
+void Engine::begin_stage(Activation& activation) {
+  task_identities_.clear();
+  for (const StageGraph::Task& task : activation.execution.get_graph().get_tasks()) {
+    if (task.kind == TaskKind::kCompute) task_identities_.push_back({task.kernel, task.argument});
+  }
+  cost_model_.begin_stage(activation.cost, task_identities_);
+  update_neighbors(activation);
+  enter_stage(activation);
+}
+
+void Engine::start_task(Activation& activation, TaskIndex task) {
+  ++activation.running_task_count;
+  activation.execution.prepare_task(task);
+  const Activation::TaskState& state = activation.tasks[task];
+  const bool is_compute = is_compute_task(activation, task);
+  if (!is_compute && !state.unblocks_remote_send) return;
+  const TimePoint now = context_.platform.clock.get_time();
+  if (state.unblocks_remote_send) context_.counters.halo_task_wait.add_sample(now - state.ready_time);
+  if (is_compute) cost_model_.begin_task(activation.cost, state.compute_index, now);
+}
+
+void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time) {
+  --activation.running_task_count;
+  if (is_compute_task(activation, task)) {
+    cost_model_.finish_task(activation.id.patch, activation.cost, activation.tasks[task].compute_index, cpu_time);
+    activation.work += {.task_count = 1, .task_cpu_time = cpu_time};
+    ++context_.counters.tasks_executed;
+    context_.counters.tasks_reexecuted += activation.is_rerun ? 1 : 0;
+    context_.counters.task_cpu_time += cpu_time;
+  }
+  activation.execution.complete_task(task, ready_tasks_);
+  queue_ready_tasks(activation);
+
+  // A neighbour's tasks probably await the same open reduction, so its halos can wait for a larger batch.
+  const bool is_deferrable = !outputs.messages.empty() && activation.execution.is_awaiting_reduction();
+  for (PatchMessage& message : outputs.messages) {
+    activation.work.halo_bytes += message.payload.size();
+    if (router_.send_message(message, activation.move_count, is_deferrable)) {
+      activation.work.remote_halo_bytes += message.payload.size();
+    }
+    activation.outputs.messages.push_back(std::move(message));
+  }
+  for (Contribution& contribution : outputs.contributions) {
+    reducer_.add_contribution(contribution, activation.token);
+    table_.count_contribution(contribution.key);
+    activation.outputs.contributions.push_back(std::move(contribution));
+    request_settle();
+  }
+  if (activation.id.step <= window_.get_committed_step()) request_settle();
+  if (activation.execution.is_stage_done()) queue_advance(activation);
+}
+
+void Engine::enter_stage(Activation& activation) {
+  PatchExecution& execution = activation.execution;
+  activation.phase = Activation::Phase::kInStage;
+  classify_tasks(activation);
+  try {
+    std::erase_if(activation.inbox, [&](const auto& message) { return execution.deliver_message(message, ready_tasks_); });
+  } catch (const Error& error) {
+    fail_run(error.what());
+  }
+  fill_reductions(activation);
+  ready_tasks_.clear();
+  for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
+    if (execution.is_task_ready(task)) queue_task(activation, task);
+  }
+  if (execution.is_stage_done()) queue_advance(activation);
+}
+
+void Engine::classify_tasks(Activation& activation) {
+  const StageGraph& graph = activation.execution.get_graph();
+  std::vector<Activation::TaskState>& tasks = activation.tasks;
+  tasks.resize(graph.get_tasks().size());
+  std::uint32_t compute_count = 0;
+  for (TaskIndex task = 0; task < tasks.size(); ++task) {
+    tasks[task] = {.compute_index = is_compute_task(activation, task) ? compute_count++ : 0};
+  }
+  if (graph.get_sends().empty()) return;
+
+  activation.has_remote_neighbors = false;
+  for (const StageGraph::Port& port : graph.get_sends()) {
+    if (tasks[port.task].unblocks_remote_send || port.peer == activation.id.patch) continue;
+    const auto location = router_.find_location({port.peer, activation.id.step});
+    if (location && location->node == self_) continue;
+    tasks[port.task].unblocks_remote_send = true;
+    activation.has_remote_neighbors = true;
+  }
+  for (auto task = static_cast<TaskIndex>(tasks.size()); activation.has_remote_neighbors && task-- > 0;) {
+    graph.visit_successors(
+        task, [&](TaskIndex successor) { tasks[task].unblocks_remote_send |= tasks[successor].unblocks_remote_send; });
+  }
+}
+
+void Engine::queue_task(Activation& activation, TaskIndex task) {
+  Activation::TaskState& state = activation.tasks[task];
+  if (state.unblocks_remote_send) state.ready_time = context_.platform.clock.get_time();
+  wake_worker();
+  if (!is_compute_task(activation, task)) return queue_.push_short_job(activation, task);
+
+  queue_.push_compute_task(
+      activation, task,
+      cost_model_.get_task_order(activation.id.patch, activation.cost, state.compute_index, activation.has_remote_neighbors));
+  if (!std::exchange(table_.get_ledger(activation.id.step).is_released, true)) {
+    released_steps_.push_back(activation.id.step);
+    request_settle();
+  }
+}
+
+void Engine::queue_ready_tasks(Activation& activation) {
+  for (const TaskIndex task : ready_tasks_) queue_task(activation, task);
+  ready_tasks_.clear();
+}
+
+void Engine::queue_advance(Activation& activation) {
+  activation.phase = Activation::Phase::kQueued;
+  queue_.push_short_job(activation, ReadyWork::kAdvance);
+  wake_worker();
+}
+
+bool Engine::deliver_message(PatchMessage& message) {
+  Activation* activation = table_.find_live(message.destination);
+  if (activation == nullptr) return false;
+  try {
+    if (activation->phase != Activation::Phase::kInStage || !activation->execution.deliver_message(message, ready_tasks_)) {
+      activation->inbox.push_back(std::move(message));
+    }
+  } catch (const Error& error) {
+    fail_run(error.what());
+  }
+  queue_ready_tasks(*activation);
+  return true;
+}
+
+void Engine::deliver_results() {
+  for (Activation* live : table_.get_live()) {
+    if (live->phase != Activation::Phase::kInStage) continue;
+    fill_reductions(*live);
+    queue_ready_tasks(*live);
+  }
+  router_.flush_all();
+  request_settle();
+}
+
+void Engine::fill_reductions(Activation& activation) {
+  const std::vector<StageGraph::Await>& awaits = activation.execution.get_graph().get_awaits();
+  for (std::size_t index = 0; index < awaits.size(); ++index) {
+    if (activation.execution.has_reduction(index)) continue;
+    const ReductionKey key = awaits[index].key;
+    const ResolvedReduction* result = reducer_.find_result(key);
+    if (result != nullptr && (result->lifetime == Lifetime::kPersistent || key.step == activation.id.step)) {
+      activation.execution.deliver_reduction(index, result->values, ready_tasks_);
+    }
+  }
+}
+
+}  // namespace nudge

@@ -1,0 +1,73 @@
+#include "engine/step_window.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+/// How far computation may run beyond the next two commits. It hides the commit latency of short steps, and bounds the
+/// retained messages and the work that a failure can cost.
+constexpr std::uint64_t kExtraWindowSteps = 6;
+
+}  // namespace
+
+void StepWindow::on_view() {
+  settings_ = context_.control.get_settings();
+  gate_step_ = kMaxStep;
+}
+
+Step StepWindow::get_storage_limit() const {
+  const Step next_commit_step = get_commit_step(committed_step_ + 1);
+  if (context_.storage.is_congested()) return next_commit_step;
+  return next_commit_step + settings_.commit_interval + kExtraWindowSteps;
+}
+
+std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
+  for (const auto& [step, ledger] : table_.get_ledgers()) {
+    if (ledger.live_count > 0) break;
+    for (const ReductionKey key : ledger.commit_reductions) {
+      if (key.step > committed_step_ && reducer_.find_result(key) == nullptr) return key;
+    }
+  }
+  return std::nullopt;
+}
+
+void StepWindow::add_finished_work(Step step, const AppliedWork& work) {
+  StepLedger& ledger = table_.get_ledger(get_commit_step(step));
+  ledger.unreported_work += work;
+  ledger.is_storage_notified = false;
+}
+
+void StepWindow::report_finished_steps(StealingPolicy* policy) {
+  for (auto& [step, ledger] : table_.get_ledgers()) {
+    if (ledger.live_count > 0) break;
+    if (step > committed_step_ && is_stored(step)) {
+      auto reductions = ledger.are_reductions_reported ? std::nullopt : find_commit_reductions(ledger);
+      ledger.are_reductions_reported |= reductions.has_value();
+      if (!std::exchange(ledger.is_storage_notified, true) || reductions) {
+        context_.storage.finish_step(step, std::exchange(ledger.unreported_work, {}), std::move(reductions));
+      }
+    }
+    if (policy != nullptr && !std::exchange(ledger.is_policy_notified, true)) policy->on_step_finished(step);
+  }
+}
+
+Step StepWindow::get_commit_step(Step step) const {
+  const std::uint64_t interval = settings_.commit_interval;
+  return std::min(Step{(step.value + interval - 1) / interval * interval}, settings_.final_step);
+}
+
+std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(const StepLedger& ledger) const {
+  if (ledger.finished.empty()) return std::nullopt;
+  std::vector<ReductionResult> reductions;
+  for (const ReductionKey key : ledger.commit_reductions) {
+    const ResolvedReduction* result = reducer_.find_result(key);
+    if (result == nullptr) return std::nullopt;
+    const auto values = view_as<double>(result->values.get_bytes());
+    reductions.push_back({key, {values.begin(), values.end()}});
+  }
+  std::ranges::sort(reductions, {}, &ReductionResult::key);
+  return reductions;
+}
+
+}  // namespace nudge

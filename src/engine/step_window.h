@@ -1,0 +1,53 @@
+// Which steps may start on this node, and which it has finished.
+#pragma once
+
+#include <limits>
+
+#include "collective/reducer.h"
+#include "engine/activation_table.h"
+#include "engine/engine_context.h"
+#include "stealing/policy.h"
+
+namespace nudge {
+
+inline constexpr Step kMaxStep{std::numeric_limits<std::uint64_t>::max()};
+
+class StepWindow {
+ public:
+  StepWindow(const EngineContext& context, ActivationTable& table, const Reducer& reducer)
+      : context_(context), table_(table), reducer_(reducer) {}
+
+  void on_view();
+  void on_commit(Step step) { committed_step_ = step; }
+  void set_gate(Step step) { gate_step_ = step; }
+
+  [[nodiscard]] Step get_committed_step() const { return committed_step_; }
+  [[nodiscard]] Step get_final_step() const { return settings_.final_step; }
+  [[nodiscard]] bool is_stored(Step step) const {
+    return is_commit_step(step, settings_.commit_interval, settings_.final_step);
+  }
+  /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
+  [[nodiscard]] Step get_storage_limit() const;
+  [[nodiscard]] Step get_limit() const { return std::min(get_storage_limit(), gate_step_); }
+
+  /// The oldest reduction without which a step that is finished here cannot commit.
+  [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
+
+  void add_finished_work(Step step, const AppliedWork& work);
+  /// Tells storage, and `policy` unless it is null, of the steps up to which no activation is live.
+  void report_finished_steps(StealingPolicy* policy);
+
+ private:
+  /// The first stored step at or after `step`.
+  [[nodiscard]] Step get_commit_step(Step step) const;
+  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const StepLedger& ledger) const;
+
+  const EngineContext& context_;
+  ActivationTable& table_;
+  const Reducer& reducer_;
+  RunSettings settings_;
+  Step committed_step_;
+  Step gate_step_ = kMaxStep;
+};
+
+}  // namespace nudge

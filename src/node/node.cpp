@@ -1,0 +1,106 @@
+#include "node/node.h"
+
+#include <vector>
+
+#include "engine/auditor.h"
+#include "engine/migrator.h"
+#include "recovery/census.h"
+#include "recovery/deadlock_detector.h"
+
+namespace nudge {
+
+class Node::Components final : public ControlObserver {
+ public:
+  Components(const Platform& node_platform, const Application& application, const NodeOptions& options)
+      : platform(node_platform),
+        messenger(platform.clock, platform.network, platform.process),
+        control(create_control_plane(platform, messenger, options.control)),
+        storage(create_storage(platform, messenger, *control, counters,
+                               {.on_congestion_change = [this] { engine.open_window(); }})),
+        context{platform, messenger, application, *control, *storage, counters},
+        engine(context),
+        dispatcher(context, engine),
+        migrator(context, engine, dispatcher),
+        auditor(context, dispatcher, options.audit_fraction),
+        census(context, engine, dispatcher, [this] { activate_policy(); }),
+        deadlock_detector(context, engine, dispatcher),
+        policy(create_policy(options.policy, {platform, messenger, migrator, counters})) {}
+
+  void on_view(const ViewPointer& new_view) override {
+    view = new_view;
+    if (engine.get_policy() != nullptr) policy->on_view_end();
+    engine.set_policy(nullptr);
+    messenger.begin_epoch(view->get_epoch(), [this] {
+      storage->on_view(view);
+      engine.on_view(view);
+      auditor.on_view(*view);
+      census.on_view(view);
+      deadlock_detector.on_view(*view);
+      dispatcher.update_idle_times();
+      for (NodeObserver* observer : observers) observer->on_view(view);
+    });
+  }
+
+  void on_commit(const CommitRecord& commit) override {
+    storage->on_commit(commit);
+    engine.on_commit(commit);
+    census.on_commit(commit);
+    deadlock_detector.on_commit();
+    for (NodeObserver* observer : observers) observer->on_commit(commit);
+  }
+
+  void on_status_change() override {
+    const RunState state = control->get_status().state;
+    dispatcher.set_halted(state == RunState::kFinished || state == RunState::kFailed);
+    storage->on_status_change();
+    for (NodeObserver* observer : observers) observer->on_status_change();
+  }
+
+  void activate_policy() {
+    engine.set_policy(policy.get());
+    dispatcher.update_idle_times();
+    policy->on_view_ready(view);
+  }
+
+  Platform platform;
+  NodeCounters counters;
+  Messenger messenger;
+  std::unique_ptr<ControlPlane> control;
+  std::unique_ptr<Storage> storage;
+  EngineContext context;
+  Engine engine;
+  Dispatcher dispatcher;
+  Migrator migrator;
+  Auditor auditor;
+  Census census;
+  DeadlockDetector deadlock_detector;
+  std::unique_ptr<StealingPolicy> policy;
+  ViewPointer view;
+  std::vector<NodeObserver*> observers;
+};
+
+Node::Node(const Platform& platform, const Application& application, const NodeOptions& options)
+    : components_(std::make_unique<Components>(platform, application, options)) {}
+
+Node::~Node() = default;
+
+void Node::add_observer(NodeObserver& observer) { components_->observers.push_back(&observer); }
+
+void Node::start() { components_->control->start(*components_); }
+
+Messenger& Node::get_messenger() { return components_->messenger; }
+
+ControlPlane& Node::get_control() { return *components_->control; }
+
+Storage& Node::get_storage() { return *components_->storage; }
+
+const NodeCounters& Node::get_counters() {
+  components_->dispatcher.update_idle_times();
+  return components_->counters;
+}
+
+std::string Node::describe_waiting_tasks() const {
+  return nudge::describe_waiting_tasks(components_->context, components_->engine);
+}
+
+}  // namespace nudge

@@ -1,0 +1,189 @@
+#include "recovery/census.h"
+
+#include <limits>
+
+namespace nudge {
+namespace {
+
+constexpr const char* kPauseSource = "census";
+/// Ranks the copies on draining members after all others.
+constexpr std::uint64_t kDrainingRankOffset = 256;
+
+}  // namespace
+
+Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, std::function<void()> on_complete)
+    : context_(context),
+      engine_(engine),
+      on_complete_(std::move(on_complete)),
+      loader_(context, engine, dispatcher),
+      claims_(context, engine) {
+  subscribe_to_messages();
+}
+
+void Census::on_view(const ViewPointer& view) {
+  view_ = view;
+  tree_ = find_tree_position(*view, context_.messenger.get_self());
+  loader_.on_view();
+  claims_.on_view();
+  directory_.clear();
+  early_claims_.clear();
+  missing_delivery_count_ = missing_tally_count_ = tree_.children.size() + 1;
+  extent_ = {};
+  tally_ = {};
+  has_all_reports_ = false;
+  has_paused_run_ = false;
+
+  const Step base_step = view->get_base_step();
+  std::vector<CensusEntry> entries = list_memory_entries();
+  if (base_step == Step{} || base_step >= engine_.get_window().get_final_step()) return send_reports(entries);
+
+  const HomeMap& homes = engine_.get_router().get_homes();
+  std::optional<PatchRange> home_range;
+  if (homes.has_range()) home_range = PatchRange{homes.get_first_id(), homes.get_last_id()};
+  context_.storage.list_records(
+      base_step, home_range, [this, view, entries](const std::vector<RecordSummary>& records) mutable {
+        if (view != view_) return;
+        const std::uint64_t rank_offset = view->get_members()[tree_.rank].is_draining ? kDrainingRankOffset : 0;
+        for (const RecordSummary& record : records) {
+          const ActivationId id{record.patch, view->get_base_step() + 1};
+          entries.push_back({{id, record.token, record.hash}, Evidence::kRecord, rank_offset + record.copy_index});
+        }
+        send_reports(entries);
+      });
+}
+
+void Census::on_commit(const CommitRecord& commit) {
+  last_commit_ = commit;
+  if (has_paused_run_) check_tally();
+  if (has_all_reports_ && commit.step >= extent_.last_step) directory_.clear();
+}
+
+void Census::subscribe_to_messages() {
+  Messenger& messenger = context_.messenger;
+  messenger.subscribe<CensusReport>([this](NodeId source, const CensusReport& report) {
+    try {
+      for (const CensusEntry& entry : report.entries) directory_.add_entry(source, entry);
+      context_.messenger.send(source, CensusAcknowledgement{.is_for_order = false});
+    } catch (const Error& error) {
+      engine_.fail_run(error.what());
+    }
+  });
+  messenger.subscribe<CensusAcknowledgement>([this](NodeId, const CensusAcknowledgement& acknowledgement) {
+    acknowledgement.is_for_order ? count_tally() : count_delivery();
+  });
+  messenger.subscribe<ReportsDelivered>([this](NodeId, const ReportsDelivered& message) {
+    extent_.merge_extent(message.extent);
+    count_delivery();
+  });
+  messenger.subscribe<ReportsComplete>([this](NodeId, const ReportsComplete& message) { order_reruns(message.extent); });
+  messenger.subscribe<CensusTally>([this](NodeId, const CensusTally& tally) {
+    tally_.merge_tally(tally);
+    count_tally();
+  });
+  messenger.subscribe<CensusComplete>([this](NodeId, const CensusComplete&) { complete_census(); });
+  messenger.subscribe<ClaimRequest>([this](NodeId claimant, ClaimRequest request) {
+    if (has_all_reports_) return answer_claims(claimant, request);
+    early_claims_.emplace_back(claimant, std::move(request));
+  });
+}
+
+std::vector<CensusEntry> Census::list_memory_entries() const {
+  std::vector<CensusEntry> entries;
+  for (const Activation* live : engine_.get_table().get_live()) {
+    entries.push_back({{live->id, live->token, live->input_hash}, Evidence::kHeld});
+  }
+  for (const auto& [step, ledger] : engine_.get_table().get_ledgers()) {
+    for (const ActivationSummary& finished : ledger.finished) entries.push_back({finished, Evidence::kHeld});
+    for (const auto& [patch, snapshot] : ledger.snapshots) {
+      const std::uint64_t rank = std::numeric_limits<std::uint64_t>::max() - snapshot.move_count;
+      entries.push_back({snapshot.summary, Evidence::kSnapshot, rank});
+    }
+  }
+  if (view_->get_base_step() != Step{}) return entries;
+
+  const Application& application = context_.application;
+  const HomeMap& homes = engine_.get_router().get_homes();
+  for (std::uint64_t index = homes.get_begin_index(); index < homes.get_end_index(); ++index) {
+    const Token token = PatchState::get_initial_token(index, application.get_initial_patch_count());
+    entries.push_back({{{application.get_initial_patch_id(index), Step{1}}, token, {}}, Evidence::kInitial, index});
+  }
+  return entries;
+}
+
+void Census::send_reports(const std::vector<CensusEntry>& entries) {
+  std::map<NodeId, CensusReport> reports;
+  for (const CensusEntry& entry : entries) {
+    extent_.merge_extent({entry.summary.id.step, entry.evidence == Evidence::kHeld});
+    reports[engine_.get_router().get_homes().get_home(entry.summary.id.patch)].entries.push_back(entry);
+  }
+  missing_delivery_count_ += reports.size();
+  for (const auto& [home, report] : reports) context_.messenger.send(home, report);
+  count_delivery();
+}
+
+void Census::count_delivery() {
+  if (--missing_delivery_count_ > 0) return;
+  if (tree_.parent) return context_.messenger.send(*tree_.parent, ReportsDelivered{extent_});
+  order_reruns(extent_);
+}
+
+void Census::order_reruns(const CensusExtent& extent) {
+  extent_ = extent;
+  has_all_reports_ = true;
+  context_.messenger.send_to_all(tree_.children, ReportsComplete{extent});
+  engine_.set_claim_horizon(extent.last_step);
+  for (auto& [node, entries] : directory_.list_lost_activations()) {
+    context_.messenger.send(node, RerunOrder{std::move(entries), extent.has_survivors});
+    ++missing_tally_count_;
+  }
+  for (const auto& [claimant, request] : std::exchange(early_claims_, {})) answer_claims(claimant, request);
+  tally_.merge_tally(directory_.compute_tally(view_->get_base_step() + 1));
+  count_tally();
+}
+
+void Census::count_tally() {
+  if (--missing_tally_count_ > 0) return;
+  if (tree_.parent) return context_.messenger.send(*tree_.parent, tally_);
+  check_tally();
+}
+
+void Census::check_tally() {
+  const Step base_step = view_->get_base_step();
+  // A later commit has already proved the base step's successor complete.
+  const bool needs_check = last_commit_.step <= base_step && base_step < engine_.get_window().get_final_step();
+  if (needs_check && tally_.token_sum != kTotalToken) {
+    has_paused_run_ = true;
+    return context_.control.report_pause(
+        view_->get_epoch(), kPauseSource,
+        fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The run continues "
+                    "when a node with the other records joins; `verify` names them.",
+                    tally_.patch_count, last_commit_.patch_count, base_step, view_->get_size()));
+  }
+  if (needs_check && tally_.input_digest != last_commit_.digest) {
+    return engine_.fail_run(fmt::format(
+        "two executions of step {} disagree: its stored records do not have the committed digest", base_step));
+  }
+  if (std::exchange(has_paused_run_, false)) context_.control.report_pause(view_->get_epoch(), kPauseSource, {});
+  context_.control.report_recovered(view_->get_epoch());
+  complete_census();
+}
+
+void Census::complete_census() {
+  context_.messenger.send_to_all(tree_.children, CensusComplete{view_->get_epoch()});
+  on_complete_();
+}
+
+void Census::answer_claims(NodeId claimant, const ClaimRequest& request) {
+  ClaimReply reply;
+  try {
+    for (const ActivationSummary& claim : request.claims) {
+      const bool is_granted = claim.id.step > last_commit_.step && directory_.can_claim(claim);
+      (is_granted ? reply.granted : reply.refused).push_back(claim.id);
+    }
+  } catch (const Error& error) {
+    return engine_.fail_run(error.what());
+  }
+  context_.messenger.send(claimant, reply);
+}
+
+}  // namespace nudge

@@ -1,0 +1,48 @@
+#include "recovery/census_directory.h"
+
+#include <tuple>
+
+namespace nudge {
+
+void CensusDirectory::add_entry(NodeId node, const CensusEntry& entry) {
+  const ActivationId id = entry.summary.id;
+  const auto [position, is_new] = candidates_.try_emplace(id, Candidate{node, entry});
+  if (is_new) return;
+  Candidate& best = position->second;
+  if (entry.evidence == Evidence::kHeld && best.entry.evidence == Evidence::kHeld) {
+    throw_error("two patches have the id {} in step {}", id.patch, id.step);
+  }
+  // The hash divides a lost node's patches among the holders of its copies.
+  const auto get_key = [id](NodeId holder, const CensusEntry& held) {
+    return std::tuple(held.evidence, held.rank, mix_bits(id.patch.value ^ holder.value));
+  };
+  if (get_key(node, entry) < get_key(best.node, best.entry)) best = {node, entry};
+}
+
+std::map<NodeId, std::vector<CensusEntry>> CensusDirectory::list_lost_activations() const {
+  std::map<NodeId, std::vector<CensusEntry>> lost;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.entry.evidence != Evidence::kHeld) lost[candidate.node].push_back(candidate.entry);
+  }
+  return lost;
+}
+
+CensusTally CensusDirectory::compute_tally(Step step) const {
+  CensusTally tally;
+  for (const auto& [id, candidate] : candidates_) {
+    if (id.step == step) tally.merge_tally({1, candidate.entry.summary.token, candidate.entry.summary.input_hash});
+  }
+  return tally;
+}
+
+bool CensusDirectory::can_claim(const ActivationSummary& claim) const {
+  const auto found = candidates_.find(claim.id);
+  if (found == candidates_.end()) return true;
+  if (found->second.entry.summary.input_hash != claim.input_hash) {
+    throw_error("two executions of step {} disagree on the state of patch {}: a task is nondeterministic",
+                claim.id.step - 1, claim.id.patch);
+  }
+  return false;
+}
+
+}  // namespace nudge

@@ -1,0 +1,121 @@
+#include "recovery/deadlock_detector.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+/// Longer than any timer by which a node delays a message of the computation.
+constexpr Duration kPollInterval = std::chrono::seconds(2);
+constexpr int kRequiredUnchangedPolls = 2;
+constexpr std::size_t kMaxDescriptionLines = 3;
+
+void append_line(std::string& text, const std::string& line) {
+  if (line.empty() || static_cast<std::size_t>(std::ranges::count(text, '\n')) + 1 >= kMaxDescriptionLines) return;
+  text += (text.empty() ? "" : "\n") + line;
+}
+
+}  // namespace
+
+std::string describe_waiting_tasks(const EngineContext& context, Engine& engine) {
+  std::string description;
+  const Activation* oldest = engine.get_table().find_oldest_live();
+  if (const auto key = engine.get_window().find_awaited_commit_reduction()) {
+    append_line(description, fmt::format("the commit waits for reduction round {} of step {}, to which some patch has "
+                                         "not contributed exactly once", key->round, key->step));
+  }
+  // A missing message is the likelier cause: tasks that await a reduction may only be its victims.
+  for (const bool awaits_reduction : {false, true}) {
+    for (const Activation* live : engine.get_table().get_live()) {
+      if (live->id.step != oldest->id.step || live->phase != Activation::Phase::kInStage) continue;
+      if (live->execution.is_awaiting_reduction() != awaits_reduction) continue;
+      append_line(description, live->execution.describe_missing_inputs(context.application));
+    }
+  }
+  return description;
+}
+
+struct DeadlockDetector::Poll {
+  static constexpr MessageTraits kTraits{Protocol::kDeadlock, 1};
+  Epoch epoch;
+  NUDGE_FIELDS(epoch)
+};
+
+void DeadlockDetector::Activity::merge_activity(const Activity& other) {
+  is_busy |= other.is_busy;
+  started_job_count += other.started_job_count;
+  messages_in_transit += other.messages_in_transit;
+  if (other.oldest_step < oldest_step) {
+    oldest_step = other.oldest_step;
+    is_oldest_gated = other.is_oldest_gated;
+    description = other.description;
+  } else if (other.oldest_step == oldest_step) {
+    is_oldest_gated |= other.is_oldest_gated;
+    const auto get_rank = [](const std::string& text) { return std::pair(text.find("message") == std::string::npos, text); };
+    if (description.empty() || (!other.description.empty() && get_rank(other.description) < get_rank(description))) {
+      description = other.description;
+    }
+  }
+}
+
+DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher)
+    : context_(context),
+      engine_(engine),
+      dispatcher_(dispatcher),
+      poll_timer_(context.platform.clock, [this] { start_poll(); }) {
+  context.messenger.subscribe<Poll>([this](NodeId, const Poll&) { start_poll(); });
+  context.messenger.subscribe<Activity>([this](NodeId, const Activity& activity) { add_activity(activity); });
+}
+
+void DeadlockDetector::on_view(const View& view) {
+  tree_ = find_tree_position(view, context_.messenger.get_self());
+  missing_count_ = 0;
+  poll_timer_.cancel();
+  on_commit();
+}
+
+void DeadlockDetector::on_commit() {
+  unchanged_poll_count_ = 0;
+  if (!tree_.parent && missing_count_ == 0 && tree_.subtree_end > 0) poll_timer_.start(kPollInterval);
+}
+
+void DeadlockDetector::start_poll() {
+  context_.messenger.send_to_all(tree_.children, Poll{context_.messenger.get_epoch()});
+  missing_count_ = tree_.children.size() + 1;
+  activity_ = {};
+  add_activity(measure_activity());
+}
+
+void DeadlockDetector::add_activity(const Activity& activity) {
+  activity_.merge_activity(activity);
+  if (--missing_count_ > 0) return;
+  if (tree_.parent) return context_.messenger.send(*tree_.parent, activity_);
+
+  const bool is_stuck = !activity_.is_busy && activity_.messages_in_transit == 0 && !activity_.is_oldest_gated &&
+                        !activity_.description.empty() && context_.control.get_status().state == RunState::kRunning;
+  unchanged_poll_count_ = is_stuck && activity_ == previous_activity_ ? unchanged_poll_count_ + 1 : 0;
+  previous_activity_ = activity_;
+  if (unchanged_poll_count_ < kRequiredUnchangedPolls) return poll_timer_.start(kPollInterval);
+  engine_.fail_run(fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}",
+                               activity_.oldest_step, activity_.description));
+}
+
+DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
+  Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.get_policy() == nullptr,
+                    .started_job_count = dispatcher_.get_started_job_count()};
+  if (activity.is_busy) return activity;
+  for (const Protocol protocol : {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery}) {
+    activity.messages_in_transit += context_.messenger.get_send_surplus(protocol);
+  }
+  if (const Activation* oldest = engine_.get_table().find_oldest_live()) activity.oldest_step = oldest->id.step;
+  if (const auto key = engine_.get_window().find_awaited_commit_reduction()) {
+    activity.oldest_step = std::min(activity.oldest_step, key->step);
+  }
+  activity.is_oldest_gated = std::ranges::any_of(engine_.get_table().get_live(), [&](const Activation* live) {
+    return live->id.step == activity.oldest_step && live->phase == Activation::Phase::kGated;
+  });
+  activity.description = describe_waiting_tasks(context_, engine_);
+  return activity;
+}
+
+}  // namespace nudge

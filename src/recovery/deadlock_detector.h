@@ -1,0 +1,54 @@
+// Turns an application's deadlock into a failure that names the waiting tasks.
+#pragma once
+
+#include <string>
+
+#include "collective/tree.h"
+#include "engine/dispatcher.h"
+
+namespace nudge {
+
+/// Names what this node's oldest unfinished work waits for. Empty if it waits for no message or reduction.
+[[nodiscard]] std::string describe_waiting_tasks(const EngineContext& context, Engine& engine);
+
+/// While nothing commits, the root polls the tree. The run is deadlocked if, over consecutive polls, no worker has run
+/// anything, no message of the computation was in transit, and the oldest unfinished step waits for an input.
+class DeadlockDetector {
+ public:
+  DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher);
+
+  void on_view(const View& view);
+  void on_commit();
+
+ private:
+  struct Poll;
+  struct Activity {
+    static constexpr MessageTraits kTraits{Protocol::kDeadlock, 2};
+    bool is_busy = false;
+    std::uint64_t started_job_count = 0;
+    std::int64_t messages_in_transit = 0;
+    Step oldest_step = kMaxStep;  ///< Of unfinished work.
+    bool is_oldest_gated = false;
+    std::string description;
+
+    void merge_activity(const Activity& other);
+    friend bool operator==(const Activity&, const Activity&) = default;
+    NUDGE_FIELDS(is_busy, started_job_count, messages_in_transit, oldest_step, is_oldest_gated, description)
+  };
+
+  void start_poll();
+  void add_activity(const Activity& activity);
+  [[nodiscard]] Activity measure_activity() const;
+
+  const EngineContext& context_;
+  Engine& engine_;
+  const Dispatcher& dispatcher_;
+  TreePosition tree_;
+  std::size_t missing_count_ = 0;
+  Activity activity_;
+  Activity previous_activity_;
+  int unchanged_poll_count_ = 0;
+  Timer poll_timer_;
+};
+
+}  // namespace nudge

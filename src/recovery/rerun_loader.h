@@ -1,0 +1,51 @@
+// Carries out the orders of a census: creates activations from snapshots, records or the initializer.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "engine/dispatcher.h"
+#include "recovery/census_messages.h"
+
+namespace nudge {
+
+class RerunLoader {
+ public:
+  RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher);
+
+  /// Abandons the previous epoch's orders.
+  void on_view();
+
+ private:
+  struct Order {
+    NodeId home;
+    std::size_t remaining_count = 0;
+    bool has_survivors = false;
+  };
+  struct Load {
+    CensusEntry entry;
+    std::shared_ptr<Order> order;
+    Epoch epoch;
+  };
+
+  void start_loads();
+  void start_load(const Load& load);
+  void read_record(const Load& load);
+  /// Runs `create_patch` on a worker.
+  void submit_creation(const Load& load, std::function<PatchState()> create_patch);
+  void finish_load(const Load& load, std::optional<ActivationState> state);
+  void set_pause_reason(const std::string& reason);
+  [[nodiscard]] bool is_current(const Load& load) const { return load.epoch == context_.messenger.get_epoch(); }
+
+  const EngineContext& context_;
+  Engine& engine_;
+  Dispatcher& dispatcher_;
+  std::deque<Load> queued_loads_;
+  std::vector<Load> unreadable_loads_;
+  std::size_t running_count_ = 0;
+  bool has_paused_run_ = false;
+  Timer start_timer_;
+  Timer retry_timer_;
+};
+
+}  // namespace nudge

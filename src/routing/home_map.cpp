@@ -1,0 +1,31 @@
+#include "routing/home_map.h"
+
+#include <limits>
+
+namespace nudge {
+
+HomeMap::HomeMap(const Application& application, ViewPointer view, NodeId self)
+    : application_(&application), view_(std::move(view)), self_(self), patch_count_(application.get_initial_patch_count()) {
+  const Rank rank = view_->find_rank(self).value();
+  begin_index_ = get_begin_index(rank);
+  end_index_ = get_begin_index(rank + 1);
+  first_id_ = get_first_id(begin_index_);
+  last_id_ = end_index_ == patch_count_ ? PatchId{std::numeric_limits<std::uint64_t>::max()} : get_first_id(end_index_) - 1;
+}
+
+NodeId HomeMap::get_home(PatchId patch) const {
+  if (is_own(patch)) return self_;
+  // A search instead of a table keeps the memory of a node independent of the cluster size.
+  Rank low = 0;
+  for (Rank high = view_->get_size(); high - low > 1;) {
+    const Rank middle = low + (high - low) / 2;
+    (get_first_id(get_begin_index(middle)) <= patch ? low : high) = middle;
+  }
+  return view_->get_id(low);
+}
+
+PatchId HomeMap::get_first_id(std::uint64_t begin_index) const {
+  return begin_index == 0 ? PatchId{} : application_->get_initial_patch_id(begin_index);
+}
+
+}  // namespace nudge

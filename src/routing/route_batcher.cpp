@@ -1,0 +1,66 @@
+#include "routing/route_batcher.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+/// A busy node spaces its flushes by this multiple of their CPU cost.
+constexpr int kFlushSpacingFactor = 200;
+constexpr Duration kMaxFlushSpacing = std::chrono::milliseconds(20);
+constexpr Duration kMaxDeferral = std::chrono::milliseconds(500);
+
+}  // namespace
+
+RouteBatcher::RouteBatcher(const Platform& platform, Messenger& messenger)
+    : platform_(platform),
+      messenger_(messenger),
+      urgent_timer_(platform.clock, [this] { flush_batches(false); }),
+      deferrable_timer_(platform.clock, [this] { flush_all(); }) {}
+
+void RouteBatcher::add_message(NodeId peer, RoutedMessage message) {
+  get_batch(peer, message.is_deferrable).messages.push_back(std::move(message));
+}
+
+void RouteBatcher::add_location(NodeId peer, const PatchLocation& location, bool is_deferrable) {
+  get_batch(peer, is_deferrable).locations.push_back(location);
+}
+
+void RouteBatcher::clear() {
+  batches_.clear();
+  has_urgent_batch_ = false;
+}
+
+void RouteBatcher::flush_all() {
+  if (!batches_.empty()) flush_batches(true);
+}
+
+void RouteBatcher::flush_due() {
+  if (batches_.empty()) return;
+  deferrable_timer_.start_unless_pending(kMaxDeferral);
+  if (!has_urgent_batch_ || urgent_timer_.is_pending()) return;
+  const Duration delay = next_flush_time_ - platform_.clock.get_time();
+  if (delay > Duration::zero()) return urgent_timer_.start(delay);
+  flush_batches(false);
+}
+
+RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable) {
+  PendingBatch& pending = batches_[peer];
+  pending.is_deferrable &= is_deferrable;
+  has_urgent_batch_ |= !is_deferrable;
+  return pending.batch;
+}
+
+void RouteBatcher::flush_batches(bool includes_deferrable) {
+  const auto peer_count = std::erase_if(batches_, [&](const auto& entry) {
+    if (entry.second.is_deferrable && !includes_deferrable) return false;
+    messenger_.send(entry.first, entry.second.batch);
+    return true;
+  });
+  has_urgent_batch_ = false;
+  if (peer_count == 0) return;
+  const Duration cpu_time = platform_.network.get_link_estimate().message_cpu_time * static_cast<int>(peer_count);
+  next_flush_time_ = platform_.clock.get_time() + std::min(kFlushSpacingFactor * cpu_time, kMaxFlushSpacing);
+}
+
+}  // namespace nudge

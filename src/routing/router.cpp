@@ -1,0 +1,144 @@
+#include "routing/router.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+/// A location of a remote patch is forgotten after this many commits without confirmation.
+constexpr std::uint64_t kLocationLifetimeSteps = 4;
+
+}  // namespace
+
+const Router::Pointer* Router::Entry::find_pointer(Step step) const {
+  const auto found = std::find_if(pointers.rbegin(), pointers.rend(),
+                                  [step](const Pointer& pointer) { return pointer.version.step <= step; });
+  return found == pointers.rend() ? nullptr : &*found;
+}
+
+Router::Router(const Platform& platform, Messenger& messenger, const Application& application, LocalDelivery deliver)
+    : application_(application), self_(messenger.get_self()), deliver_(std::move(deliver)), batcher_(platform, messenger) {
+  messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
+}
+
+void Router::on_view(const ViewPointer& view) {
+  homes_ = HomeMap(application_, view, self_);
+  entries_.clear();
+  batcher_.clear();
+}
+
+void Router::on_commit(Step step) {
+  committed_step_ = step;
+  absl::erase_if(entries_, [this](auto& entry) { return trim_entry(entry.first, entry.second); });
+}
+
+bool Router::send_message(const PatchMessage& message, std::uint32_t source_move_count, bool is_deferrable) {
+  return route_message(
+      {.message = message, .source_node = self_, .source_move_count = source_move_count, .is_deferrable = is_deferrable});
+}
+
+void Router::resend_message(const PatchMessage& message) { route_message({.message = message}); }
+
+void Router::deliver_early_messages(PatchId patch) {
+  if (const auto found = entries_.find(patch); found != entries_.end()) {
+    std::erase_if(found->second.waiting_messages, [this](RoutedMessage& routed) { return deliver_(routed.message); });
+  }
+}
+
+void Router::record_location(const PatchLocation& location, bool notifies_home) {
+  if (notifies_home && !homes_.is_own(location.patch)) {
+    // After a migration or an end, the former holder still knows. After a birth, messages wait at the home.
+    batcher_.add_location(homes_.get_home(location.patch), location, location.version.move_count > 0);
+  }
+  Entry& entry = entries_[location.patch];
+  entry.confirmed_step = std::max(entry.confirmed_step, location.version.step);
+  const auto position = std::ranges::find_if(
+      entry.pointers, [&](const Pointer& pointer) { return pointer.version.step >= location.version.step; });
+  if (position == entry.pointers.end() || position->version.step > location.version.step) {
+    entry.pointers.insert(position, {location.version, location.node});
+  } else if (position->version < location.version) {
+    *position = {location.version, location.node};
+  }
+  reroute_waiting_messages(entry);
+}
+
+void Router::record_end(ActivationId id) {
+  record_location({id.patch, {id.step, std::numeric_limits<std::uint64_t>::max()}, NodeId{}}, true);
+}
+
+void Router::learn_location(const PatchLocation& location) {
+  if (location.node == self_ || location.node == NodeId{}) return;
+  Entry& entry = entries_[location.patch];
+  const Pointer* known = entry.find_pointer(location.version.step);
+  if (known == nullptr || known->node != location.node) return record_location(location, false);
+  entry.confirmed_step = std::max(entry.confirmed_step, location.version.step);
+}
+
+std::optional<PatchLocation> Router::find_location(ActivationId id) const {
+  const auto found = entries_.find(id.patch);
+  const Pointer* pointer = found == entries_.end() ? nullptr : found->second.find_pointer(id.step);
+  if (pointer == nullptr || pointer->node == NodeId{}) return std::nullopt;
+  return PatchLocation{id.patch, pointer->version, pointer->node};
+}
+
+void Router::flush() { is_idle_ ? batcher_.flush_all() : batcher_.flush_due(); }
+
+void Router::receive_batch(RouteBatch batch) {
+  for (const PatchLocation& location : batch.locations) record_location(location, false);
+  for (RoutedMessage& routed : batch.messages) {
+    const PatchMessage& message = routed.message;
+    learn_location({message.source, {message.destination.step, routed.source_move_count}, routed.source_node});
+    route_message(std::move(routed));
+  }
+  flush();
+}
+
+bool Router::route_message(RoutedMessage&& routed) {
+  const ActivationId destination = routed.message.destination;
+  if (destination.step <= committed_step_ || deliver_(routed.message)) return false;
+
+  Entry& entry = entries_[destination.patch];
+  const Pointer* pointer = entry.find_pointer(destination.step);
+  const LocationVersion known_version = pointer != nullptr ? pointer->version : LocationVersion{};
+  const NodeId known_node = pointer != nullptr ? pointer->node : NodeId{};
+
+  if (known_node != self_ && known_node != NodeId{} && known_version > routed.followed_version) {
+    routed.followed_version = known_version;
+    routed.is_to_holder = true;
+    batcher_.add_message(known_node, std::move(routed));
+    return true;
+  }
+  // Only locations of committed steps are forgotten, so a newer one than is known here names a patch in transit.
+  const bool is_in_transit =
+      routed.is_to_holder && known_version < routed.followed_version && routed.followed_version.step > committed_step_;
+  if (known_node == self_ || is_in_transit || homes_.is_own(destination.patch)) {
+    entry.waiting_messages.push_back(std::move(routed));
+    return false;
+  }
+  routed.followed_version = std::max(routed.followed_version, known_version);
+  routed.is_to_holder = false;
+  batcher_.add_message(homes_.get_home(destination.patch), std::move(routed));
+  return true;
+}
+
+void Router::reroute_waiting_messages(Entry& entry) {
+  // route_message inserts no other entry, and does not call this function.
+  std::swap(rerouted_messages_, entry.waiting_messages);
+  for (RoutedMessage& routed : rerouted_messages_) route_message(std::move(routed));
+  rerouted_messages_.clear();
+}
+
+/// Drops what no uncommitted step needs. Returns true if nothing remains.
+bool Router::trim_entry(PatchId patch, Entry& entry) const {
+  std::erase_if(entry.waiting_messages,
+                [this](const RoutedMessage& routed) { return routed.message.destination.step <= committed_step_; });
+  if (const Pointer* current = entry.find_pointer(committed_step_ + 1)) {
+    entry.pointers.erase(entry.pointers.begin(), current);
+  }
+  if (!entry.waiting_messages.empty() || entry.confirmed_step + kLocationLifetimeSteps > committed_step_) return false;
+  if (entry.pointers.empty()) return true;
+  const NodeId node = entry.pointers.back().node;
+  return node != self_ && (node == NodeId{} || !homes_.is_own(patch));
+}
+
+}  // namespace nudge

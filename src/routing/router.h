@@ -1,0 +1,81 @@
+// Brings each patch message to the node that holds its destination, however patches move, spawn and retire.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "routing/home_map.h"
+#include "routing/route_batcher.h"
+
+namespace nudge {
+
+/// A message goes to where its destination was last seen, and former holders forward it. Without a location it goes to
+/// the destination's home, which holds it until a holder registers. Each hop follows a newer LocationVersion, so there
+/// are no loops, no polling and no timeouts. All of this state belongs to one epoch.
+class Router {
+ public:
+  /// Returns false, without taking the message, unless its destination is an unfinished activation on this node.
+  using LocalDelivery = std::function<bool(PatchMessage&)>;
+
+  Router(const Platform& platform, Messenger& messenger, const Application& application, LocalDelivery deliver);
+
+  void on_view(const ViewPointer& view);
+  void on_commit(Step step);
+
+  /// From a task of a patch on this node. Returns true if the message leaves the node.
+  bool send_message(const PatchMessage& message, std::uint32_t source_move_count, bool is_deferrable);
+  /// Sends a retained message again, in a new epoch.
+  void resend_message(const PatchMessage& message);
+  /// Offers the messages that arrived early, after the next activation of a local patch has been created.
+  void deliver_early_messages(PatchId patch);
+
+  /// Records a location, and moves the waiting messages along. With `notifies_home`, the home is told too.
+  void record_location(const PatchLocation& location, bool notifies_home);
+  /// The finished activation has no successor of the same id on this node.
+  void record_end(ActivationId id);
+  /// Records a location that another node reported, if it differs from the known one.
+  void learn_location(const PatchLocation& location);
+  [[nodiscard]] std::optional<PatchLocation> find_location(ActivationId id) const;
+  [[nodiscard]] const HomeMap& get_homes() const { return homes_; }
+
+  /// While a worker is idle, batching gains nothing, and everything is sent at once.
+  void set_idle(bool is_idle) { is_idle_ = is_idle; }
+  /// Call after a series of the calls above.
+  void flush();
+  void flush_all() { batcher_.flush_all(); }
+
+ private:
+  struct Pointer {
+    LocationVersion version;
+    NodeId node;
+  };
+  struct Entry {
+    /// By version, at most one per step. A re-run and a survivor may hold different steps of one patch.
+    absl::InlinedVector<Pointer, 2> pointers;
+    std::vector<RoutedMessage> waiting_messages;
+    Step confirmed_step;
+
+    [[nodiscard]] const Pointer* find_pointer(Step step) const;
+  };
+
+  void receive_batch(RouteBatch batch);
+  bool route_message(RoutedMessage&& routed);
+  void reroute_waiting_messages(Entry& entry);
+  [[nodiscard]] bool trim_entry(PatchId patch, Entry& entry) const;
+
+  const Application& application_;
+  NodeId self_;
+  LocalDelivery deliver_;
+  RouteBatcher batcher_;
+  HomeMap homes_;
+  Step committed_step_;
+  absl::flat_hash_map<PatchId, Entry> entries_;
+  std::vector<RoutedMessage> rerouted_messages_;
+  bool is_idle_ = true;
+};
+
+}  // namespace nudge
