@@ -18,8 +18,8 @@ View::View(Epoch epoch, Step base_step, std::vector<Member> members)
 }
 
 std::optional<Rank> View::find_rank(NodeId id) const {
-  const auto found = std::partition_point(ranks_by_id_.begin(), ranks_by_id_.end(),
-                                          [&](Rank rank) { return members_[rank].id < id; });
+  const auto found =
+      std::partition_point(ranks_by_id_.begin(), ranks_by_id_.end(), [&](Rank rank) { return members_[rank].id < id; });
   if (found == ranks_by_id_.end() || members_[*found].id != id) return std::nullopt;
   return *found;
 }

@@ -32,7 +32,7 @@ struct StepLedger {
   absl::flat_hash_map<std::uint64_t, std::size_t> contributor_counts;
 
   std::vector<ActivationSummary> finished;
-  std::vector<PatchMessage> sent_messages;                  ///< By the finished activations.
+  std::vector<PatchMessage> sent_messages;                    ///< By the finished activations.
   std::vector<std::pair<Contribution, Token>> contributions;  ///< Likewise.
   std::map<PatchId, ActivationSnapshot> snapshots;
 

@@ -82,7 +82,8 @@ void Engine::enter_stage(Activation& activation) {
   activation.phase = Activation::Phase::kInStage;
   classify_tasks(activation);
   try {
-    std::erase_if(activation.inbox, [&](const auto& message) { return execution.deliver_message(message, ready_tasks_); });
+    std::erase_if(activation.inbox,
+                  [&](const auto& message) { return execution.deliver_message(message, ready_tasks_); });
   } catch (const Error& error) {
     fail_run(error.what());
   }
@@ -124,9 +125,9 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   wake_worker();
   if (!is_compute_task(activation, task)) return queue_.push_short_job(activation, task);
 
-  queue_.push_compute_task(
-      activation, task,
-      cost_model_.get_task_order(activation.id.patch, activation.cost, state.compute_index, activation.has_remote_neighbors));
+  queue_.push_compute_task(activation, task,
+                           cost_model_.get_task_order(activation.id.patch, activation.cost, state.compute_index,
+                                                      activation.has_remote_neighbors));
   if (!std::exchange(table_.get_ledger(activation.id.step).is_released, true)) {
     released_steps_.push_back(activation.id.step);
     request_settle();
@@ -148,7 +149,8 @@ bool Engine::deliver_message(PatchMessage& message) {
   Activation* activation = table_.find_live(message.destination);
   if (activation == nullptr) return false;
   try {
-    if (activation->phase != Activation::Phase::kInStage || !activation->execution.deliver_message(message, ready_tasks_)) {
+    if (activation->phase != Activation::Phase::kInStage ||
+        !activation->execution.deliver_message(message, ready_tasks_)) {
       activation->inbox.push_back(std::move(message));
     }
   } catch (const Error& error) {

@@ -9,7 +9,8 @@ namespace {
 constexpr std::uint64_t kMaxHaloLaneBytes = 2 * 1024 * 1024;
 
 std::uint64_t count_transfer_bytes(const Activation& activation) {
-  std::uint64_t size_bytes = activation.execution.get_state().get_size_bytes() + activation.execution.count_input_bytes();
+  std::uint64_t size_bytes =
+      activation.execution.get_state().get_size_bytes() + activation.execution.count_input_bytes();
   for (const PatchMessage& message : activation.inbox) size_bytes += message.payload.size();
   for (const PatchMessage& message : activation.outputs.messages) size_bytes += message.payload.size();
   return size_bytes;
@@ -35,7 +36,8 @@ std::vector<LocalPatch> Migrator::list_patches() {
   std::vector<LocalPatch> patches;
   patches.reserve(engine_.get_table().get_live().size());
   for (Activation* live : engine_.get_table().get_live()) {
-    LocalPatch& patch = patches.emplace_back(LocalPatch{.id = live->id.patch, .step = live->id.step, .cost = &live->cost});
+    LocalPatch& patch =
+        patches.emplace_back(LocalPatch{.id = live->id.patch, .step = live->id.step, .cost = &live->cost});
     // A worker may be changing the state of an activation that is not movable.
     patch.is_movable = live->is_movable();
     if (!patch.is_movable) continue;

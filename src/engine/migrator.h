@@ -17,7 +17,9 @@ class Migrator final : public PatchHost {
 
   [[nodiscard]] std::vector<LocalPatch> list_patches() override;
   [[nodiscard]] std::vector<NeighborLocation> list_neighbors(const LocalPatch& patch) const override;
-  [[nodiscard]] NodeId get_home(PatchId patch) const override { return engine_.get_router().get_homes().get_home(patch); }
+  [[nodiscard]] NodeId get_home(PatchId patch) const override {
+    return engine_.get_router().get_homes().get_home(patch);
+  }
   [[nodiscard]] CostModel& get_cost_model() override { return engine_.get_cost_model(); }
   [[nodiscard]] std::size_t get_idle_worker_count() const override { return dispatcher_.get_idle_worker_count(); }
   void migrate_patches(const std::vector<LocalPatch>& patches, NodeId thief, std::uint64_t ticket) override;

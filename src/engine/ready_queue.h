@@ -31,7 +31,8 @@ class ReadyQueue {
     const std::uint64_t urgency_bit = activation.tasks[task].unblocks_remote_send ? 0 : std::uint64_t{1} << 63U;
     const std::uint64_t stage_index = activation.execution.get_stage_info().stage_index;
     compute_tasks_.push_back({urgency_bit | activation.id.step.value << kStageBits | stage_index,
-                              std::uint64_t{order} << 32U | push_count_++, {&activation, activation.serial, task}});
+                              std::uint64_t{order} << 32U | push_count_++,
+                              {&activation, activation.serial, task}});
     std::push_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
   }
 

@@ -17,6 +17,7 @@ namespace nudge {
 struct TaskOutputs {
   std::vector<PatchMessage> messages;
   std::vector<Contribution> contributions;
+  NUDGE_FIELDS(messages, contributions)
 };
 
 struct StepEnd {

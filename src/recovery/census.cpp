@@ -75,7 +75,8 @@ void Census::subscribe_to_messages() {
     extent_.merge_extent(message.extent);
     count_delivery();
   });
-  messenger.subscribe<ReportsComplete>([this](NodeId, const ReportsComplete& message) { order_reruns(message.extent); });
+  messenger.subscribe<ReportsComplete>(
+      [this](NodeId, const ReportsComplete& message) { order_reruns(message.extent); });
   messenger.subscribe<CensusTally>([this](NodeId, const CensusTally& tally) {
     tally_.merge_tally(tally);
     count_tally();
@@ -155,9 +156,10 @@ void Census::check_tally() {
     has_paused_run_ = true;
     return context_.control.report_pause(
         view_->get_epoch(), kPauseSource,
-        fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The run continues "
-                    "when a node with the other records joins; `verify` names them.",
-                    tally_.patch_count, last_commit_.patch_count, base_step, view_->get_size()));
+        fmt::format(
+            "only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The run continues "
+            "when a node with the other records joins; `verify` names them.",
+            tally_.patch_count, last_commit_.patch_count, base_step, view_->get_size()));
   }
   if (needs_check && tally_.input_digest != last_commit_.digest) {
     return engine_.fail_run(fmt::format(

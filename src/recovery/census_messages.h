@@ -40,7 +40,7 @@ struct CensusAcknowledgement {
 };
 
 struct CensusExtent {
-  Step last_step;  ///< Of any entry.
+  Step last_step;              ///< Of any entry.
   bool has_survivors = false;  ///< False when a run starts or resumes.
 
   void merge_extent(const CensusExtent& other) {

@@ -22,7 +22,8 @@ std::string describe_waiting_tasks(const EngineContext& context, Engine& engine)
   const Activation* oldest = engine.get_table().find_oldest_live();
   if (const auto key = engine.get_window().find_awaited_commit_reduction()) {
     append_line(description, fmt::format("the commit waits for reduction round {} of step {}, to which some patch has "
-                                         "not contributed exactly once", key->round, key->step));
+                                         "not contributed exactly once",
+                                         key->round, key->step));
   }
   // A missing message is the likelier cause: tasks that await a reduction may only be its victims.
   for (const bool awaits_reduction : {false, true}) {
@@ -51,7 +52,9 @@ void DeadlockDetector::Activity::merge_activity(const Activity& other) {
     description = other.description;
   } else if (other.oldest_step == oldest_step) {
     is_oldest_gated |= other.is_oldest_gated;
-    const auto get_rank = [](const std::string& text) { return std::pair(text.find("message") == std::string::npos, text); };
+    const auto get_rank = [](const std::string& text) {
+      return std::pair(text.find("message") == std::string::npos, text);
+    };
     if (description.empty() || (!other.description.empty() && get_rank(other.description) < get_rank(description))) {
       description = other.description;
     }
@@ -104,7 +107,8 @@ DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
   Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.get_policy() == nullptr,
                     .started_job_count = dispatcher_.get_started_job_count()};
   if (activity.is_busy) return activity;
-  for (const Protocol protocol : {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery}) {
+  for (const Protocol protocol :
+       {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery}) {
     activity.messages_in_transit += context_.messenger.get_send_surplus(protocol);
   }
   if (const Activation* oldest = engine_.get_table().find_oldest_live()) activity.oldest_step = oldest->id.step;

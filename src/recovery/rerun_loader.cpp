@@ -48,12 +48,12 @@ void RerunLoader::start_load(const Load& load) {
   if (id.step <= engine_.get_window().get_committed_step()) return finish_load(load, std::nullopt);
   if (load.entry.evidence == Evidence::kRecord) return read_record(load);
   if (load.entry.evidence == Evidence::kInitial) {
-    return submit_creation(load, [this, index = load.entry.rank] {
-      return PatchState::create_initial(context_.application, index);
-    });
+    return submit_creation(
+        load, [this, index = load.entry.rank] { return PatchState::create_initial(context_.application, index); });
   }
   try {
-    finish_load(load, engine_.decode_state(engine_.get_table().get_ledger(id.step).snapshots.at(id.patch).encoded_state));
+    finish_load(load,
+                engine_.decode_state(engine_.get_table().get_ledger(id.step).snapshots.at(id.patch).encoded_state));
   } catch (const Error& error) {
     engine_.fail_run(error.what());
   }
@@ -65,8 +65,10 @@ void RerunLoader::read_record(const Load& load) {
     if (!is_current(load)) return;
     if (record) return submit_creation(load, [record = std::move(*record)] { return PatchState(record); });
     if (!has_paused_run_) {
-      set_pause_reason(fmt::format("no reachable copy of patch {} of step {} is intact. The run continues when a node "
-                                   "with an intact copy joins.", id.patch, id.step - 1));
+      set_pause_reason(
+          fmt::format("no reachable copy of patch {} of step {} is intact. The run continues when a node "
+                      "with an intact copy joins.",
+                      id.patch, id.step - 1));
     }
     --running_count_;
     unreadable_loads_.push_back(load);

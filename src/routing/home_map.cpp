@@ -5,12 +5,16 @@
 namespace nudge {
 
 HomeMap::HomeMap(const Application& application, ViewPointer view, NodeId self)
-    : application_(&application), view_(std::move(view)), self_(self), patch_count_(application.get_initial_patch_count()) {
+    : application_(&application),
+      view_(std::move(view)),
+      self_(self),
+      patch_count_(application.get_initial_patch_count()) {
   const Rank rank = view_->find_rank(self).value();
   begin_index_ = get_begin_index(rank);
   end_index_ = get_begin_index(rank + 1);
   first_id_ = get_first_id(begin_index_);
-  last_id_ = end_index_ == patch_count_ ? PatchId{std::numeric_limits<std::uint64_t>::max()} : get_first_id(end_index_) - 1;
+  last_id_ =
+      end_index_ == patch_count_ ? PatchId{std::numeric_limits<std::uint64_t>::max()} : get_first_id(end_index_) - 1;
 }
 
 NodeId HomeMap::get_home(PatchId patch) const {

@@ -17,7 +17,10 @@ const Router::Pointer* Router::Entry::find_pointer(Step step) const {
 }
 
 Router::Router(const Platform& platform, Messenger& messenger, const Application& application, LocalDelivery deliver)
-    : application_(application), self_(messenger.get_self()), deliver_(std::move(deliver)), batcher_(platform, messenger) {
+    : application_(application),
+      self_(messenger.get_self()),
+      deliver_(std::move(deliver)),
+      batcher_(platform, messenger) {
   messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
 }
 
@@ -33,8 +36,10 @@ void Router::on_commit(Step step) {
 }
 
 bool Router::send_message(const PatchMessage& message, std::uint32_t source_move_count, bool is_deferrable) {
-  return route_message(
-      {.message = message, .source_node = self_, .source_move_count = source_move_count, .is_deferrable = is_deferrable});
+  return route_message({.message = message,
+                        .source_node = self_,
+                        .source_move_count = source_move_count,
+                        .is_deferrable = is_deferrable});
 }
 
 void Router::resend_message(const PatchMessage& message) { route_message({.message = message}); }
