@@ -6,15 +6,24 @@
 #include "engine/migrator.h"
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
+#include "storage/archive_format.h"
 
 namespace nudge {
+namespace {
+
+ControlOptions add_archive(ControlOptions options, Disk* archive) {
+  if (archive != nullptr) options.open_archive = [archive] { return find_archived_run(*archive); };
+  return options;
+}
+
+}  // namespace
 
 class Node::Components final : public ControlObserver {
  public:
   Components(const Platform& node_platform, const Application& application, const NodeOptions& options)
       : platform(node_platform),
         messenger(platform.clock, platform.network, platform.process),
-        control(create_control_plane(platform, messenger, options.control)),
+        control(create_control_plane(platform, messenger, add_archive(options.control, platform.archive))),
         storage(create_storage(platform, messenger, *control, counters,
                                {.on_congestion_change = [this] { engine.open_window(); }})),
         context{platform, messenger, application, *control, *storage, counters},
