@@ -13,6 +13,19 @@ Hash128 compute_patch_hash(const PatchRecord& record) {
   return hash_bytes(std::as_bytes(std::span(words.data(), words.size())));
 }
 
+std::vector<std::vector<std::byte>> join_blocks(const PatchRecord& record) {
+  std::vector<std::vector<std::byte>> blocks;
+  auto chunk = record.chunks.begin();
+  for (const std::uint64_t size_bytes : record.block_sizes) {
+    std::vector<std::byte>& block = blocks.emplace_back();
+    block.reserve(size_bytes);
+    for (std::uint64_t index = 0; index < count_chunks(size_bytes); ++index, ++chunk) {
+      block.insert(block.end(), chunk->data.get_bytes().begin(), chunk->data.get_bytes().end());
+    }
+  }
+  return blocks;
+}
+
 BufferChain encode_raw_export(const PatchRecord& record) {
   BufferChain chain = encode(record.patch, record.descriptor, record.block_sizes);
   for (const Chunk& chunk : record.chunks) {

@@ -38,6 +38,9 @@ struct PatchRecord {
 /// Hashes the patch id, descriptor, block sizes and chunk hashes. A step's digest is the sum over its patches.
 [[nodiscard]] Hash128 compute_patch_hash(const PatchRecord& record);
 
+/// Copies the chunks into one array per block. Every chunk must have its data.
+[[nodiscard]] std::vector<std::vector<std::byte>> join_blocks(const PatchRecord& record);
+
 /// The record's part of a raw export: patch id, descriptor size, descriptor, block count, block sizes, block bytes.
 /// All numbers are 64-bit little-endian. Every chunk must have its data.
 [[nodiscard]] BufferChain encode_raw_export(const PatchRecord& record);

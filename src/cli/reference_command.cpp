@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/step_export.h"
 #include "reference/reference.h"
 #include "telemetry/report.h"
 
@@ -14,7 +15,7 @@ struct ReferenceCommandOptions {
   std::size_t thread_count = 1;
   bool check_determinism = false;
   std::uint64_t export_step = 0;
-  std::filesystem::path output_path;
+  ExportTarget export_target;
 };
 
 void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
@@ -22,7 +23,7 @@ void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
   command.add_option("--threads", options.thread_count, "Threads; does not affect the output")
       ->check(require_integer(1, 1024));
   command.add_flag("--check", options.check_determinism, "Run each task twice, and name one that is nondeterministic");
-  CLI::Option* output = command.add_option("--output", options.output_path, "The file for --export-step");
+  CLI::Option* output = add_export_options(command, options.export_target);
   output->needs(command.add_option("--export-step", options.export_step, "Write this step as `export` does")
                     ->check(require_integer(1))
                     ->needs(output));
@@ -38,14 +39,14 @@ void write_report(const ReferenceCommandOptions& options, RunTotals totals) {
 
 ExitCode execute_reference(const ReferenceCommandOptions& options, const ApplicationFactory& create_application) {
   const Workload workload = load_workload(options.workload, 1, create_application);
-  const Step export_step{options.export_step};
-  if (export_step > workload.final_step ||
-      !is_commit_step(export_step, options.workload.commit_interval, workload.final_step)) {
-    throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}", export_step,
-                workload.final_step, options.workload.commit_interval);
+  const Step exported_step{options.export_step};
+  if (exported_step > workload.final_step ||
+      !is_commit_step(exported_step, options.workload.commit_interval, workload.final_step)) {
+    throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}",
+                exported_step, workload.final_step, options.workload.commit_interval);
   }
   check_output_path(options.workload.report_path);
-  check_output_path(options.output_path);
+  check_export_target(options.export_target);
 
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
@@ -54,10 +55,11 @@ ExitCode execute_reference(const ReferenceCommandOptions& options, const Applica
     if (totals.step_count > 0) totals.add_commit_gap(elapsed - totals.wall_time);
     totals.wall_time = elapsed;
     totals.add_commit(commit.step.value - commit.previous_step.value, commit.size_bytes, {});
-    if (commit.step == export_step) {
-      OutputFile file(options.output_path);
-      for (const PatchRecord& record : records) file.write(encode_raw_export(record));
-      file.commit();
+    if (commit.step == exported_step) {
+      export_step(
+          options.export_target, exported_step,
+          [&] { return build_run_identity(*workload.application, workload.scale); },
+          [&](const RecordConsumer& consume_record) { std::ranges::for_each(records, consume_record); });
     }
     print_step_line(commit.step, format_hex(commit.digest));
   };
@@ -65,7 +67,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& options, const Applica
                                                       .commit_interval = options.workload.commit_interval,
                                                       .thread_count = options.thread_count,
                                                       .check_determinism = options.check_determinism,
-                                                      .needs_records = [&](Step step) { return step == export_step; },
+                                                      .needs_records = [&](Step step) { return step == exported_step; },
                                                       .on_step = on_step});
   if (!options.workload.report_path.empty()) write_report(options, totals);
   return ExitCode::kFinished;

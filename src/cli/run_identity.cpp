@@ -15,6 +15,7 @@ namespace nudge {
 namespace {
 
 constexpr const char* kScaleKey = "scale";
+constexpr const char* kConfigurationPrefix = "workload ";
 
 /// libm variants differ in about one result of a thousand, so a fingerprint needs many arguments.
 constexpr std::uint64_t kFingerprintArgumentCount = 8192;
@@ -78,8 +79,16 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
                                             {"numerical fingerprint", compute_numerical_fingerprint()}};
   RunIdentity identity = kProcessIdentity;
   identity[kScaleKey] = std::to_string(scale);
-  for (const auto& [name, value] : application.get_configuration()) identity["workload " + name] = value;
+  for (const auto& [name, value] : application.get_configuration()) identity[kConfigurationPrefix + name] = value;
   return identity;
+}
+
+std::map<std::string, std::string> extract_configuration(const RunIdentity& identity) {
+  std::map<std::string, std::string> configuration;
+  for (const auto& [name, value] : identity) {
+    if (name.starts_with(kConfigurationPrefix)) configuration[name.substr(std::strlen(kConfigurationPrefix))] = value;
+  }
+  return configuration;
 }
 
 std::optional<std::uint64_t> find_scale(const RunIdentity& identity) {

@@ -11,6 +11,8 @@ namespace nudge {
 
 /// The executable's build id, the numerical fingerprint, the scale and the application's configuration.
 [[nodiscard]] RunIdentity build_run_identity(const Application& application, std::uint64_t scale);
+/// The application's configuration within `identity`.
+[[nodiscard]] std::map<std::string, std::string> extract_configuration(const RunIdentity& identity);
 [[nodiscard]] std::optional<std::uint64_t> find_scale(const RunIdentity& identity);
 
 }  // namespace nudge

@@ -14,16 +14,8 @@ CommittedStep describe_commit(const CommitRecord& commit) {
 }
 
 PatchData assemble_patch(const PatchRecord& record) {
-  PatchData patch{record.patch, {record.descriptor.get_bytes().begin(), record.descriptor.get_bytes().end()}};
-  auto chunk = record.chunks.begin();
-  for (const std::uint64_t size_bytes : record.block_sizes) {
-    std::vector<std::byte>& block = patch.blocks.emplace_back();
-    block.reserve(size_bytes);
-    for (std::uint64_t index = 0; index < count_chunks(size_bytes); ++index, ++chunk) {
-      block.insert(block.end(), chunk->data.get_bytes().begin(), chunk->data.get_bytes().end());
-    }
-  }
-  return patch;
+  return {
+      record.patch, {record.descriptor.get_bytes().begin(), record.descriptor.get_bytes().end()}, join_blocks(record)};
 }
 
 }  // namespace

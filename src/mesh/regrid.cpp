@@ -28,16 +28,6 @@ bool is_first_child(const PatchLocation& location) {
   return std::ranges::all_of(location.position, [](int position) { return position % 2 == 0; });
 }
 
-/// The indices of a patch with `child_cells` per side that sits at the corner of `child` within its parent.
-Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_cells) {
-  Box box{{}, {1, 1, 1}};
-  for (int axis = 0; axis < field.dimension_count; ++axis) {
-    box.lower[axis] = child.position[axis] % 2 * child_cells;
-    box.upper[axis] = box.lower[axis] + child_cells + (field.face_axis == axis ? 1 : 0);
-  }
-  return box;
-}
-
 /// Returns the state of a patch that replaces that of `stage`.
 PatchStage create_successor(const PatchStage& stage, const PatchLocation& location,
                             std::span<const PatchLocation> surroundings) {

@@ -131,8 +131,7 @@ Field SimulationBase::add_field(std::string name, FieldOptions options) {
   check_range(name, "halo_width", options.halo_width, 0, mesh.patch_cells / (mesh.max_level > 0 ? 2 : 1));
   check_range(name, "component_count", options.component_count, 1, std::numeric_limits<int>::max());
   check_range(name, "face_axis", options.face_axis.value_or(0), 0, topology.get_dimension_count() - 1);
-  FieldSpec spec{std::move(options), std::move(name), topology.get_dimension_count(), topology.get_cell_box()};
-  if (spec.face_axis) ++spec.owned_box.upper[*spec.face_axis];
+  FieldSpec spec = create_field_spec(topology, std::move(name), std::move(options));
   const Field field{add_spec(*program_, program_->fields, std::move(spec), kMaxFieldCount, "field")};
   if (program_->fields.back().lifetime == Lifetime::kPersistent) program_->persistent_fields.push_back(field);
   return field;

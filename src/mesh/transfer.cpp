@@ -69,6 +69,21 @@ Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
 
 }  // namespace
 
+FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOptions options) {
+  FieldSpec spec{std::move(options), std::move(name), topology.get_dimension_count(), topology.get_cell_box()};
+  if (spec.face_axis) ++spec.owned_box.upper.at(*spec.face_axis);
+  return spec;
+}
+
+Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_cells) {
+  Box box{{}, {1, 1, 1}};
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    box.lower[axis] = child.position[axis] % 2 * child_cells;
+    box.upper[axis] = box.lower[axis] + child_cells + (field.face_axis == axis ? 1 : 0);
+  }
+  return box;
+}
+
 InputView view_field(const FieldSpec& field, ConstBytes block) {
   if (block.empty()) throw Error(fmt::format("field '{}' is read before a kernel of this step wrote it", field.name));
   return make_view(view_as<double>(block).data(), field.owned_box);

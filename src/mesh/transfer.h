@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "mesh/topology.h"
 #include "nudge/mesh.h"
 
 namespace nudge::mesh {
@@ -16,6 +17,10 @@ struct FieldSpec : FieldOptions {
   [[nodiscard]] std::size_t count_values(const Box& box) const { return box.count_indices() * component_count; }
   [[nodiscard]] std::size_t get_size_bytes() const { return count_values(owned_box) * sizeof(double); }
 };
+
+[[nodiscard]] FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOptions options);
+/// The indices that `child` covers within its parent, at a resolution of `child_cells` per side.
+[[nodiscard]] Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_cells);
 
 /// Views `values` as a dense array over `box`, one component after another.
 template <typename Value>

@@ -1,40 +1,24 @@
 #include "mesh/testing/snapshot.h"
 
-#include <algorithm>
 #include <numeric>
 
 #include "reference/reference.h"
 
 namespace nudge::mesh {
-namespace {
-
-PatchSnapshot decode_record(const PatchRecord& record) {
-  PatchSnapshot patch{record.patch, Descriptor(record.descriptor.get_bytes())};
-  auto chunk = record.chunks.begin();
-  for (const std::uint64_t size_bytes : record.block_sizes) {
-    std::vector<std::byte>& block = patch.blocks.emplace_back();
-    while (block.size() < size_bytes) {
-      const ConstBytes bytes = (chunk++)->data.get_bytes();
-      block.insert(block.end(), bytes.begin(), bytes.end());
-    }
-  }
-  return patch;
-}
-
-}  // namespace
 
 std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::uint64_t step_count,
                                          bool check_determinism) {
   std::vector<StepSnapshot> steps;
+  const auto add_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+    StepSnapshot& step = steps.emplace_back(StepSnapshot{commit});
+    for (const PatchRecord& record : records) {
+      step.patches.push_back({record.patch, Descriptor(record.descriptor.get_bytes()), join_blocks(record)});
+    }
+  };
   run_reference(simulation, {.final_step = {step_count},
                              .check_determinism = check_determinism,
                              .needs_records = [](Step) { return true; },
-                             .on_step =
-                                 [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
-                                   steps.push_back({commit});
-                                   std::ranges::transform(records, std::back_inserter(steps.back().patches),
-                                                          decode_record);
-                                 }});
+                             .on_step = add_step});
   return steps;
 }
 

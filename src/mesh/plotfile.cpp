@@ -1,0 +1,215 @@
+#include "mesh/plotfile.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <iterator>
+#include <sstream>
+
+#include "mesh/descriptor.h"
+
+namespace nudge::mesh {
+namespace {
+
+using Configuration = std::map<std::string, std::string>;
+
+/// Little-endian IEEE 754 doubles.
+constexpr std::string_view kNumberFormat = "((8, (64 11 52 0 1 12 0 1023)),(8, (8 7 6 5 4 3 2 1)))";
+
+template <typename Number>
+std::vector<Number> read_numbers(const Configuration& configuration, const std::string& key) {
+  const auto entry = configuration.find(key);
+  std::istringstream stream(entry == configuration.end() ? "" : entry->second);
+  std::vector<Number> numbers{std::istream_iterator<Number>(stream), {}};
+  if (numbers.empty() || numbers.size() > 3) {
+    throw Error(
+        fmt::format("only a run of the mesh library can be exported as a plotfile, and this run's "
+                    "configuration has no valid {}; use --format raw",
+                    key));
+  }
+  return numbers;
+}
+
+Topology read_topology(const Configuration& configuration) {
+  const std::vector<int> root_patches = read_numbers<int>(configuration, "amr.root_patches");
+  MeshOptions options{.patch_cells = read_numbers<int>(configuration, "amr.patch_cells")[0],
+                      .max_level = read_numbers<int>(configuration, "amr.max_level")[0]};
+  std::ranges::copy(root_patches, options.root_patches.begin());
+  std::ranges::copy(read_numbers<double>(configuration, "amr.lower"), options.lower.begin());
+  std::ranges::copy(read_numbers<double>(configuration, "amr.upper"), options.upper.begin());
+  return {static_cast<int>(root_patches.size()), options};
+}
+
+void append_cell_values(const FieldSpec& field, ConstBytes block, const Box& cells, std::vector<double>& values) {
+  const InputView view = view_field(field, block);
+  for (int component = 0; component < field.component_count; ++component) {
+    cells.for_each_index([&](const Index& cell) {
+      const double value = view(cell, component);
+      values.push_back(field.face_axis ? 0.5 * (value + view(shift_index(cell, *field.face_axis, 1), component))
+                                       : value);
+    });
+  }
+}
+
+std::ofstream open_file(const std::filesystem::path& path) {
+  std::filesystem::create_directories(path.parent_path());
+  return {path, std::ios::binary};
+}
+
+void close_file(std::ofstream& file, const std::filesystem::path& directory) {
+  file.close();
+  if (!file)
+    throw Error(fmt::format("cannot write in {}: {}", directory.string(), std::generic_category().message(errno)));
+}
+
+}  // namespace
+
+PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, std::filesystem::path directory)
+    : topology_(read_topology(configuration)),
+      step_(step),
+      directory_(std::move(directory)),
+      time_(static_cast<double>(step.value)) {
+  read_fields(configuration);
+  if (fields_.empty()) throw Error("the run has no persistent field to write to a plotfile");
+  variables_.component_count = static_cast<int>(variable_names_.size());
+  variables_.dimension_count = topology_.get_dimension_count();
+  for (int index = 0; index < kMaxScalarCount; ++index) {
+    const auto entry = configuration.find(fmt::format("amr.scalar.{}.name", index));
+    if (entry != configuration.end() && entry->second == "time") time_scalar_index_ = index;
+  }
+}
+
+void PlotfileWriter::read_fields(const Configuration& configuration) {
+  for (std::uint32_t index = 0; index < kMaxFieldCount; ++index) {
+    const std::string prefix = fmt::format("amr.field.{}.", index);
+    if (!configuration.contains(prefix + "name")) continue;
+    FieldOptions options{.component_count = read_numbers<int>(configuration, prefix + "component_count")[0]};
+    if (const int axis = read_numbers<int>(configuration, prefix + "face_axis")[0]; axis >= 0) options.face_axis = axis;
+    const FieldSpec& field = fields_[get_current_block({index})] =
+        create_field_spec(topology_, configuration.at(prefix + "name"), options);
+    // The header has one name per line, and readers split it at white space.
+    std::string name = field.name;
+    std::ranges::replace_if(
+        name, [](unsigned char character) { return std::isspace(character) != 0; }, '_');
+    for (int component = 0; component < field.component_count; ++component) {
+      variable_names_.push_back(field.component_count == 1 ? name : fmt::format("{}_{}", name, component));
+    }
+  }
+}
+
+void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std::vector<std::byte>> blocks) {
+  const Descriptor descriptor(descriptor_bytes);
+  const PatchLocation& location = descriptor.header.location;
+  if (location.level < 0 || location.level > topology_.get_options().max_level) {
+    throw Error(fmt::format("a stored patch has level {}, outside the run's levels", location.level));
+  }
+  if (time_scalar_index_ && *time_scalar_index_ < descriptor.header.scalar_count)
+    time_ = descriptor.scalars[*time_scalar_index_];
+  std::vector<double> values;
+  for (const auto& [block, field] : fields_) {
+    if (block >= blocks.size() || blocks[block].size() != field.get_size_bytes()) {
+      throw Error(fmt::format("a stored patch lacks the {} bytes of field '{}'", field.get_size_bytes(), field.name));
+    }
+    append_cell_values(field, blocks[block], topology_.get_cell_box(), values);
+  }
+  levels_.resize(std::max<std::size_t>(levels_.size(), location.level + 1));
+  add_grid(location, values);
+}
+
+void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const double> values) {
+  const Box& cells = topology_.get_cell_box();
+  Level& level = levels_[location.level];
+  if (level.grids.empty())
+    level.data_file = open_file(directory_ / fmt::format("Level_{}/Cell_D_00000", location.level));
+  Grid& grid = level.grids.emplace_back(Grid{location.position, level.data_file.tellp()});
+  for (std::size_t offset = 0; offset < values.size(); offset += cells.count_indices()) {
+    const auto [minimum, maximum] = std::ranges::minmax(values.subspan(offset, cells.count_indices()));
+    grid.minima.push_back(minimum);
+    grid.maxima.push_back(maximum);
+  }
+  level.data_file << fmt::format("FAB {}{} {}\n", kNumberFormat, format_index_box(location.position, {1, 1, 1}),
+                                 variable_names_.size());
+  level.data_file.write(reinterpret_cast<const char*>(values.data()),
+                        static_cast<std::streamsize>(values.size_bytes()));
+  if (location.level == 0) return;
+
+  // In id order, a patch's descendants are consecutive.
+  level.parent_values.resize(values.size());
+  const int half_patch = topology_.get_options().patch_cells / 2;
+  OutputView quadrant = make_view(level.parent_values.data(), cells);
+  quadrant.origin = &quadrant(get_child_box(variables_, location, half_patch).lower);
+  restrict_values(variables_, make_view(values.data(), cells), quadrant, get_child_box(variables_, {}, half_patch));
+  if (++level.sibling_count < 1 << topology_.get_dimension_count()) return;
+  level.sibling_count = 0;
+  add_grid(get_parent(location), level.parent_values);
+}
+
+void PlotfileWriter::write_headers() {
+  const MeshOptions& options = topology_.get_options();
+  const int level_count = static_cast<int>(levels_.size());
+  std::string ratios;
+  std::string domains;
+  std::string steps;
+  std::string cell_sizes;
+  for (int level = 0; level < level_count; ++level) {
+    const Index& roots = options.root_patches;
+    if (level > 0) ratios += "2 ";
+    domains += format_index_box({}, {roots[0] << level, roots[1] << level, roots[2] << level}) + " ";
+    steps += fmt::format("{} ", step_.value);
+    cell_sizes += format_axes(topology_.get_geometry({}, {level}).cell_size) + "\n";
+  }
+  std::ofstream file = open_file(directory_ / "Header");
+  file << fmt::format("HyperCLaw-V1.1\n{}\n{}\n{}\n{}\n{}\n", variable_names_.size(), fmt::join(variable_names_, "\n"),
+                      topology_.get_dimension_count(), time_, level_count - 1);
+  // The two zeros select Cartesian coordinates and no boundary data.
+  file << fmt::format("{}\n{}\n{}\n{}\n{}\n{}0\n0\n", format_axes(options.lower), format_axes(options.upper), ratios,
+                      domains, steps, cell_sizes);
+  for (int level = 0; level < level_count; ++level) {
+    file << fmt::format("{} {} {}\n{}\n", level, levels_[level].grids.size(), time_, step_.value);
+    for (const Grid& grid : levels_[level].grids) {
+      const Point lower = topology_.get_geometry({}, {level, grid.position}).lower;
+      for (int axis = 0; axis < topology_.get_dimension_count(); ++axis) {
+        const Point upper = topology_.get_geometry({}, {level, shift_index(grid.position, axis, 1)}).lower;
+        file << fmt::format("{} {}\n", lower[axis], upper[axis]);
+      }
+    }
+    file << fmt::format("Level_{}/Cell\n", level);
+    write_level_header(level);
+  }
+  close_file(file, directory_);
+}
+
+void PlotfileWriter::write_level_header(int level_index) {
+  Level& level = levels_[level_index];
+  close_file(level.data_file, directory_);
+  std::ofstream file = open_file(directory_ / fmt::format("Level_{}/Cell_H", level_index));
+  // The version, the file layout, the variable count and the ghost width.
+  file << fmt::format("1\n1\n{}\n0\n({} 0\n", variable_names_.size(), level.grids.size());
+  for (const Grid& grid : level.grids) file << format_index_box(grid.position, {1, 1, 1}) << "\n";
+  file << fmt::format(")\n{}\n", level.grids.size());
+  for (const Grid& grid : level.grids) file << fmt::format("FabOnDisk: Cell_D_00000 {}\n", grid.file_offset);
+  for (const auto extremes : {&Grid::minima, &Grid::maxima}) {
+    file << fmt::format("\n{},{}\n", level.grids.size(), variable_names_.size());
+    for (const Grid& grid : level.grids) file << fmt::format("{},\n", fmt::join(grid.*extremes, ","));
+  }
+  close_file(file, directory_);
+}
+
+std::string PlotfileWriter::format_index_box(const Index& lower_patch, const Index& patch_counts) const {
+  const std::int64_t patch_cells = topology_.get_options().patch_cells;
+  std::vector<std::int64_t> first_cell;
+  std::vector<std::int64_t> last_cell;
+  for (int axis = 0; axis < topology_.get_dimension_count(); ++axis) {
+    first_cell.push_back(lower_patch[axis] * patch_cells);
+    last_cell.push_back(first_cell.back() + patch_counts[axis] * patch_cells - 1);
+  }
+  return fmt::format("(({}) ({}) ({}))", fmt::join(first_cell, ","), fmt::join(last_cell, ","),
+                     first_cell.size() == 2 ? "0,0" : "0,0,0");
+}
+
+std::string PlotfileWriter::format_axes(const Point& values) const {
+  return fmt::format("{}", fmt::join(std::span(values).first(topology_.get_dimension_count()), " "));
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,60 @@
+// Writes one step of a mesh simulation as an AMReX plotfile, which ParaView, VisIt and yt read.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "mesh/topology.h"
+#include "mesh/transfer.h"
+
+namespace nudge::mesh {
+
+/// The format needs data under the finer levels too, so every refined patch is written as the restriction of its
+/// children. Face fields are averaged to cell centres. Memory is one patch per level, and the list of boxes.
+class PlotfileWriter {
+ public:
+  /// `configuration` is from get_configuration. Throws Error if it is not that of a mesh simulation.
+  PlotfileWriter(const std::map<std::string, std::string>& configuration, Step step, std::filesystem::path directory);
+
+  /// Patches must come in id order. `blocks` is indexed by BlockId.
+  void add_patch(ConstBytes descriptor, std::span<const std::vector<std::byte>> blocks);
+  /// Writes the headers, after the last patch.
+  void write_headers();
+
+ private:
+  struct Grid {
+    Index position;
+    std::streamoff file_offset;
+    std::vector<double> minima;
+    std::vector<double> maxima;
+  };
+  struct Level {
+    std::ofstream data_file;
+    std::vector<Grid> grids;
+    std::vector<double> parent_values;  ///< The restriction of the siblings that have been added so far.
+    int sibling_count = 0;
+  };
+
+  void read_fields(const std::map<std::string, std::string>& configuration);
+  void add_grid(const PatchLocation& location, std::span<const double> values);
+  void write_level_header(int level_index);
+  [[nodiscard]] std::string format_index_box(const Index& lower_patch, const Index& patch_counts) const;
+  [[nodiscard]] std::string format_axes(const Point& values) const;
+
+  Topology topology_;
+  Step step_;
+  std::filesystem::path directory_;
+  std::map<BlockId, FieldSpec> fields_;
+  std::vector<std::string> variable_names_;
+  FieldSpec variables_;  ///< All variables as one cell field.
+  std::optional<int> time_scalar_index_;
+  double time_;
+  std::vector<Level> levels_;
+};
+
+}  // namespace nudge::mesh
