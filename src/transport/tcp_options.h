@@ -6,8 +6,8 @@
 namespace nudge {
 
 struct TcpStatus {
-  /// A retransmission, keepalive probe or window probe is unanswered. The peer's kernel answers these even when the
-  /// peer's process does not run.
+  /// Two retransmissions or probes in a row are unanswered. The peer's kernel answers even when the peer's process
+  /// does not run, but it limits the rate of its answers, so one unanswered probe means nothing.
   bool is_unanswered = false;
   Duration time_since_acknowledgement{};
   Duration min_round_trip{};

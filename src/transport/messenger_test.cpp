@@ -1,0 +1,95 @@
+#include "transport/messenger.h"
+
+#include <gmock/gmock.h>
+
+#include "simulator/simulator.h"
+
+namespace nudge {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct EpochMessage {
+  static constexpr MessageTraits kTraits{Protocol::kRouting, 1};
+  int value = 0;
+  NUDGE_FIELDS(value)
+};
+
+struct UnscopedMessage {
+  static constexpr MessageTraits kTraits{Protocol::kRouting, 2, Lane::kControl, MessageScope::kAlways};
+  int value = 0;
+  NUDGE_FIELDS(value)
+};
+
+struct Receiver {
+  explicit Receiver(const Platform& platform) : messenger(platform.clock, platform.network, platform.process) {
+    messenger.subscribe<EpochMessage>([this](NodeId, EpochMessage message) { values.push_back(message.value); });
+    messenger.subscribe<UnscopedMessage>([this](NodeId, UnscopedMessage message) { values.push_back(message.value); });
+  }
+
+  Messenger messenger;
+  std::vector<int> values;
+};
+
+class MessengerTest : public testing::Test {
+ protected:
+  MessengerTest() {
+    sender.messenger.set_address_resolver([this](NodeId) { return simulator.get_machine(1).get_address(); });
+  }
+  Receiver& start_receiver() {
+    Machine& machine = simulator.add_machine();
+    machine.start([](const Platform& platform) { return std::make_shared<Receiver>(platform); });
+    return *machine.get_program<Receiver>();
+  }
+  void deliver_messages() { simulator.run_for(std::chrono::seconds(1)); }
+
+  Simulator simulator;
+  Receiver& sender = start_receiver();
+  Receiver& receiver = start_receiver();
+  NodeId receiver_id = receiver.messenger.get_self();
+};
+
+TEST_F(MessengerTest, DefersMessagesUntilTheComponentsKnowTheirEpoch) {
+  for (const int epoch : {1, 2, 3}) {
+    sender.messenger.begin_epoch(Epoch{} + epoch, [] {});
+    sender.messenger.send(receiver_id, EpochMessage{epoch});
+  }
+  deliver_messages();
+  receiver.messenger.begin_epoch(Epoch{2}, [&] { receiver.values.push_back(-2); });
+  EXPECT_THAT(receiver.values, ElementsAre(-2, 2));
+  receiver.messenger.begin_epoch(Epoch{3}, [] {});
+  EXPECT_THAT(receiver.values, ElementsAre(-2, 2, 3));
+}
+
+TEST_F(MessengerTest, DropsMessagesOfAnEarlierEpochUnlessTheyAreUnscoped) {
+  receiver.messenger.begin_epoch(Epoch{1}, [] {});
+  sender.messenger.send(receiver_id, EpochMessage{1});
+  sender.messenger.send(receiver_id, UnscopedMessage{2});
+  deliver_messages();
+  EXPECT_THAT(receiver.values, ElementsAre(2));
+}
+
+TEST_F(MessengerTest, DeliversToItselfLaterAndInOrder) {
+  sender.messenger.send_to_all({sender.messenger.get_self(), receiver_id}, EpochMessage{1});
+  sender.messenger.send(sender.messenger.get_self(), EpochMessage{2});
+  EXPECT_THAT(sender.values, IsEmpty());
+  deliver_messages();
+  EXPECT_THAT(sender.values, ElementsAre(1, 2));
+  EXPECT_THAT(receiver.values, ElementsAre(1));
+}
+
+TEST_F(MessengerTest, DropsMalformedMessages) {
+  Network& network = simulator.get_machine(0).get_platform().network;
+  constexpr MessageType kType = EpochMessage::kTraits.get_type();
+  network.send(receiver_id, Lane::kControl, 0xffff, encode(Epoch{}, 1));
+  network.send(receiver_id, Lane::kControl, kType, {});
+  network.send(receiver_id, Lane::kControl, kType, encode(Epoch{}));
+  network.send(receiver_id, Lane::kControl, kType, encode(Epoch{}, 2, 3));
+  network.send(receiver_id, Lane::kControl, kType, encode(Epoch{}, 4));
+  deliver_messages();
+  EXPECT_THAT(receiver.values, ElementsAre(4));
+}
+
+}  // namespace
+}  // namespace nudge

@@ -1,0 +1,302 @@
+#include <gmock/gmock.h>
+
+#include <asio/io_context.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <filesystem>
+#include <numeric>
+#include <random>
+
+#include "transport/handshake.h"
+#include "transport/listener.h"
+#include "transport/testing/test_endpoint.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::size_t kMebibyte = std::size_t{1} << 20U;
+
+TcpNetworkOptions create_options(std::uint64_t id, LinkLimits limits = {}) {
+  return {.self = NodeId{id}, .listen_address = "127.0.0.1:0", .secret = "test secret", .limits = limits};
+}
+
+Buffer create_payload(std::size_t size_bytes) {
+  Buffer buffer = Buffer::allocate(size_bytes);
+  std::iota(reinterpret_cast<std::uint64_t*>(buffer.get_mutable_bytes().data()),
+            reinterpret_cast<std::uint64_t*>(buffer.get_mutable_bytes().data()) + size_bytes / 8, size_bytes);
+  return buffer;
+}
+
+std::ptrdiff_t count_descriptors() {
+  return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+}
+
+struct EndpointPair {
+  explicit EndpointPair(LinkLimits limits = {}) : first(create_options(1, limits)), second(create_options(2, limits)) {
+    first.add_peer(second);
+    second.add_peer(first);
+  }
+  void expect_no_failures() {
+    for (TestEndpoint* endpoint : {&first, &second}) {
+      endpoint->run_locked([&] { EXPECT_TRUE(endpoint->failures.empty()) << endpoint->failures.front().detail; });
+    }
+  }
+
+  TestEndpoint first;
+  TestEndpoint second;
+};
+
+/// A plain socket to a TestEndpoint.
+class RawClient {
+ public:
+  explicit RawClient(const TestEndpoint& endpoint) {
+    const auto [host, port] = split_address(endpoint.network->get_listen_address());
+    socket_.connect(*tcp::resolver(io_context_).resolve(host, port).begin());
+  }
+  template <typename T>
+  void write_value(const T& value) {
+    asio::write(socket_, asio::buffer(&value, sizeof(value)));
+  }
+  template <typename T>
+  T read_value() {
+    T value{};
+    asio::read(socket_, asio::buffer(&value, sizeof(value)));
+    return value;
+  }
+  std::string read_until_closed() {
+    std::string input;
+    std::error_code error;
+    asio::read(socket_, asio::dynamic_buffer(input), error);
+    return input;
+  }
+
+ private:
+  asio::io_context io_context_;
+  tcp::socket socket_{io_context_};
+};
+
+/// Both ends send bursts at once, with pauses. The type of a message is its index.
+void exchange_numbered_messages(EndpointPair& pair, MessageType message_count, Duration max_pause) {
+  const auto send_all = [&](TestEndpoint& source, TestEndpoint& destination) {
+    std::mt19937_64 random(source.id.value);
+    for (MessageType index = 0; index < message_count; ++index) {
+      const auto lane = static_cast<Lane>(index % kLaneCount);
+      source.send(destination.id, lane, index, create_payload(8 * (index % 97 == 0 ? 50'000 : index % 300)));
+      if (random() % 10 == 0) std::this_thread::sleep_for(max_pause * (random() % 100) / 100);
+    }
+  };
+  std::jthread sender([&] { send_all(pair.first, pair.second); });
+  send_all(pair.second, pair.first);
+  for (TestEndpoint* endpoint : {&pair.first, &pair.second}) {
+    ASSERT_TRUE(endpoint->wait_for_messages(message_count));
+    std::array<std::size_t, kLaneCount> expected_types{0, 1, 2};
+    for (const auto& message : endpoint->run_locked([&] { return endpoint->messages; })) {
+      ASSERT_EQ(message.type, expected_types[message.type % kLaneCount]);
+      ASSERT_TRUE(message.payload == create_payload(message.payload.size()));
+      expected_types[message.type % kLaneCount] += kLaneCount;
+    }
+  }
+  pair.expect_no_failures();
+}
+
+TEST(TcpNetwork, SimultaneousConnectsKeepLaneOrderAndMergeIntoOneConnection) {
+  EndpointPair pair({.check_interval = 2ms});
+  const std::ptrdiff_t initial_descriptor_count = count_descriptors();
+  pair.first.run_locked([&] {
+    pair.first.network->send(pair.second.id, Lane::kControl, 0, {});
+    pair.second.send(pair.first.id, Lane::kControl, 0);
+  });
+  for (TestEndpoint* endpoint : {&pair.first, &pair.second}) {
+    ASSERT_TRUE(endpoint->wait_for_messages(1));
+    endpoint->run_locked([&] { endpoint->messages.clear(); });
+  }
+  exchange_numbered_messages(pair, 1000, 1ms);
+  EXPECT_TRUE(pair.first.wait_until([&] { return count_descriptors() == initial_descriptor_count + 2; }));
+}
+
+TEST(TcpNetwork, IdleLinksCloseWithoutLossOrReordering) {
+  EndpointPair pair({.idle_timeout = 200us, .check_interval = 100us});
+  exchange_numbered_messages(pair, 3000, 4ms);
+  EXPECT_TRUE(pair.first.wait_until([&] { return pair.first.network->get_peer_count() == 0; }));
+  EXPECT_TRUE(pair.second.wait_until([&] { return pair.second.network->get_peer_count() == 0; }));
+  EXPECT_GT(pair.first.run_locked([&] { return pair.first.address_lookup_count; }), 1U);
+  pair.expect_no_failures();
+}
+
+TEST(TcpNetwork, HaloIsNotDelayedByALargeTransfer) {
+  EndpointPair pair;
+  const Buffer patch = create_payload(64 * kMebibyte);
+  std::uint64_t queued_bytes = 0;
+  // The receiver stands still until the halo is queued, so the transfer is stuck with all buffers full.
+  pair.first.send(pair.second.id, Lane::kControl, 0);
+  ASSERT_TRUE(pair.second.wait_for_messages(1));
+  pair.second.run_locked([&] {
+    pair.second.loop.post([] {});
+    pair.first.send(pair.second.id, Lane::kBulk, 1, patch);
+    EXPECT_TRUE(
+        pair.first.wait_until([&] { return pair.first.network->get_queued_bytes(pair.second.id) < patch.size(); }));
+    pair.first.send(pair.second.id, Lane::kHalo, 2, create_payload(2048));
+    pair.second.message_hook = [&](const TestEndpoint::Message& message) {
+      if (message.type != 2) return;
+      queued_bytes = pair.first.run_locked([&] { return pair.first.network->get_queued_bytes(pair.second.id); });
+    };
+  });
+  ASSERT_TRUE(pair.second.wait_for_messages(3));
+  EXPECT_EQ(pair.second.messages[1].type, 2);
+  EXPECT_GT(queued_bytes, 48 * kMebibyte);
+  EXPECT_TRUE(pair.second.messages[2].payload == patch);
+}
+
+TEST(TcpNetwork, PeerThatDoesNotReadIsNotReported) {
+  EndpointPair pair({.silence_timeout = 600ms, .check_interval = 10ms});
+  pair.first.send(pair.second.id, Lane::kControl, 0);
+  ASSERT_TRUE(pair.second.wait_for_messages(1));
+  pair.second.run_locked([&] {
+    pair.second.loop.post([] {});
+    pair.first.send(pair.second.id, Lane::kBulk, 1, create_payload(32 * kMebibyte));
+    std::this_thread::sleep_for(2s);
+  });
+  EXPECT_TRUE(pair.second.wait_for_messages(2));
+  pair.expect_no_failures();
+}
+
+TEST(TcpNetwork, ClientWithoutListenerGetsRepliesAndIsNeverClosedAsIdle) {
+  const LinkLimits limits{.idle_timeout = 1ms, .check_interval = 1ms};
+  TestEndpoint node(create_options(1, limits));
+  TestEndpoint client({.self = NodeId{2}, .secret = "test secret", .limits = limits});
+  client.send_to_address(node.network->get_listen_address(), 5);
+  ASSERT_TRUE(node.wait_for_messages(1));
+  std::this_thread::sleep_for(50ms);
+  node.send(node.messages[0].source, Lane::kBulk, 6);
+  ASSERT_TRUE(client.wait_for_messages(1));
+  EXPECT_EQ(client.messages[0].source, node.id);
+}
+
+TEST(TcpNetwork, SendsToItsOwnAddress) {
+  TestEndpoint node(create_options(1));
+  node.send_to_address(node.network->get_listen_address(), 5);
+  ASSERT_TRUE(node.wait_for_messages(1));
+  EXPECT_EQ(node.messages[0].source, node.id);
+  EXPECT_EQ(node.run_locked([&] { return node.network->get_peer_count(); }), 0U);
+}
+
+TEST(TcpNetwork, ReportsADeadPeerAndThenItsSuccessorAsAnotherIncarnation) {
+  TestEndpoint node(create_options(1));
+  auto peer = std::make_unique<TestEndpoint>(create_options(2));
+  TcpNetworkOptions successor_options = create_options(3);
+  successor_options.listen_address = peer->network->get_listen_address();
+  node.add_peer(*peer);
+  node.send(peer->id, Lane::kControl, 0);
+  ASSERT_TRUE(peer->wait_for_messages(1));
+  peer.reset();
+  TestEndpoint successor(successor_options);
+  ASSERT_TRUE(node.wait_for_failure());
+  EXPECT_EQ(node.failures[0].peer, NodeId{2});
+  EXPECT_EQ(node.failures[0].address, successor_options.listen_address);
+  EXPECT_EQ(node.failures[0].kind, LinkFailure::kReset);
+
+  node.send(NodeId{2}, Lane::kControl, 0);
+  ASSERT_TRUE(node.wait_until([&] { return node.failures.size() == 2; }));
+  EXPECT_THAT(node.failures[1].detail, HasSubstr("another incarnation"));
+  successor.stop_loop();
+  EXPECT_TRUE(successor.messages.empty() && successor.failures.empty());
+}
+
+TEST(TcpNetwork, DisconnectIsReportedOnlyToThePeer) {
+  EndpointPair pair;
+  pair.first.send(pair.second.id, Lane::kControl, 0);
+  ASSERT_TRUE(pair.second.wait_for_messages(1));
+  pair.first.run_locked([&] { pair.first.network->disconnect(pair.second.id); });
+  ASSERT_TRUE(pair.second.wait_for_failure());
+  EXPECT_EQ(pair.second.failures[0].address, "");
+  pair.first.stop_loop();
+  EXPECT_TRUE(pair.first.failures.empty());
+}
+
+TEST(TcpNetwork, ShutDownDeliversQueuedMessages) {
+  EndpointPair pair;
+  pair.first.stop_loop();
+  pair.first.send(pair.second.id, Lane::kBulk, 1, create_payload(8 * kMebibyte));
+  pair.first.network->shut_down(1min);
+  ASSERT_TRUE(pair.second.wait_for_failure());
+  EXPECT_EQ(pair.second.messages.size(), 1U);
+}
+
+TEST(TcpNetwork, RefusesAUsedOrInvalidListenAddress) {
+  TestEndpoint node(create_options(1));
+  TcpNetworkOptions options = create_options(2);
+  options.listen_address = node.network->get_listen_address();
+  EXPECT_THAT([&] { TestEndpoint{options}; }, ThrowsMessage<Error>(HasSubstr("Address already in use")));
+  for (const char* address : {"127.0.0.1", "127.0.0.1:", "127.0.0.1:65536", "127.0.0.1:1x", ":1"}) {
+    EXPECT_THAT([&] { std::ignore = split_address(address); }, ThrowsMessage<Error>(HasSubstr("expected HOST:PORT")));
+  }
+  EXPECT_EQ(split_address("[::1]:80").host, "::1");
+}
+
+TEST(Handshake, WrongSecretIsRefusedAndDeliversNothing) {
+  TestEndpoint node(create_options(1));
+  TestEndpoint client({.self = NodeId{2}, .secret = "another secret"});
+  client.send_to_address(node.network->get_listen_address(), 5);
+  ASSERT_TRUE(client.wait_for_failure());
+  EXPECT_EQ(client.failures[0].peer, NodeId{});
+  EXPECT_EQ(client.failures[0].kind, LinkFailure::kRefused);
+  EXPECT_THAT(client.failures[0].detail, HasSubstr("different cluster secret"));
+  node.stop_loop();
+  EXPECT_TRUE(node.messages.empty() && node.failures.empty());
+}
+
+TEST(Handshake, UnauthenticatedPeerLearnsNothingDerivedFromTheSecret) {
+  TestEndpoint node(create_options(1));
+  RawClient client(node);
+  client.write_value(create_hello(NodeId{2}));
+  client.write_value(SecretProof{std::byte{1}});
+  EXPECT_EQ(client.read_until_closed().substr(sizeof(Hello)), std::string(sizeof(SecretProof), '\0'));
+}
+
+TEST(Handshake, RefusesAnotherProtocolOrWireVersion) {
+  TestEndpoint node(create_options(1));
+  const Hello newer_hello{.version = kWireVersion + 1, .node_id = NodeId{2}};
+  EXPECT_THAT(find_hello_error(newer_hello), HasSubstr("wire version 2"));
+  for (const Hello& hello : {newer_hello, Hello{.magic = 1, .node_id = NodeId{2}}, Hello{}}) {
+    RawClient client(node);
+    client.write_value(hello);
+    EXPECT_EQ(client.read_until_closed().size(), sizeof(Hello));
+  }
+}
+
+TEST(Handshake, InvalidFrameAfterTheHandshakeFailsTheLink) {
+  TestEndpoint node(create_options(1));
+  RawClient client(node);
+  const Hello hello = create_hello(NodeId{2});
+  client.write_value(hello);
+  client.write_value(derive_session_secrets("test secret", hello, client.read_value<Hello>()).connector_proof);
+  client.write_value(std::uint32_t{0xffffffff});
+  ASSERT_TRUE(node.wait_for_failure());
+  EXPECT_THAT(node.failures[0].detail, HasSubstr("4294967295 segments"));
+}
+
+TEST(Handshake, SilentConnectionTimesOut) {
+  TestEndpoint node(create_options(1, {.handshake_timeout = 20ms, .check_interval = 5ms}));
+  EXPECT_EQ(RawClient(node).read_until_closed().size(), sizeof(Hello));
+}
+
+TEST(Handshake, SilentConnectionsAreBoundedAndDoNotLockOutAPeer) {
+  TestEndpoint node(
+      create_options(1, {.handshake_timeout = 1h, .max_unauthenticated_count = 4, .min_handshake_time = 50ms}));
+  std::vector<std::unique_ptr<RawClient>> silent_clients;
+  std::generate_n(std::back_inserter(silent_clients), 12, [&] { return std::make_unique<RawClient>(node); });
+  for (std::size_t index = 0; index < 8; ++index) {
+    EXPECT_EQ(silent_clients[index]->read_until_closed().size(), sizeof(Hello));
+  }
+  TestEndpoint client(create_options(2));
+  client.send_to_address(node.network->get_listen_address(), 5);
+  EXPECT_TRUE(node.wait_for_messages(1));
+}
+
+}  // namespace
+}  // namespace nudge
