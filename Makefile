@@ -1,11 +1,50 @@
 JOBS ?= $(shell nproc)
+# A cluster test starts several nodes, so each pytest process gets several cores.
+PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
+DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
+DEMO_DIRECTORY = build/demo
 
-.PHONY: build test
+.PHONY: build run test lint test-asan test-tsan
+
+# $(call build_preset,PRESET,BUILD_DIRECTORY,TARGET)
+build_preset = cmake --preset $(1) && cmake --build $(2) --parallel $(JOBS) --target $(3)
+# $(call run_ctest,BUILD_DIRECTORY)
+run_ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(JOBS)
+# $(call run_pytest,BUILD_DIRECTORY)
+run_pytest = NUDGE_BUILD_DIR=$(CURDIR)/$(1) /usr/bin/python3 -m pytest --numprocesses $(PYTEST_JOBS) --durations 10
 
 build:
 	scripts/install-dependencies build
-	cmake --preset release
-	cmake --build build --parallel $(JOBS)
+	$(call build_preset,release,build,nudge_program)
 
-test: build
-	ctest --test-dir build --output-on-failure --parallel $(JOBS)
+run: build
+	rm -rf $(DEMO_DIRECTORY)
+	mkdir $(DEMO_DIRECTORY)
+	build/bin/nudge run $(DEMO_WORKLOAD) --nodes 4 --cost-scale 0.25 --keep-last 2 --data-dir $(DEMO_DIRECTORY)/data \
+	    --report $(DEMO_DIRECTORY)/report.json | tee $(DEMO_DIRECTORY)/steps.txt
+	build/bin/nudge reference $(DEMO_WORKLOAD) --cost-scale 0 | diff - $(DEMO_DIRECTORY)/steps.txt
+	@echo "Every committed step equals the single-node reference."
+
+test:
+	scripts/install-dependencies test
+	$(call build_preset,release,build,all)
+	$(call run_ctest,build)
+	$(call run_pytest,build) tests
+
+lint:
+	scripts/install-dependencies ci
+	cmake --preset release
+	JOBS=$(JOBS) scripts/lint
+
+test-asan:
+	scripts/install-dependencies test
+	$(call build_preset,asan,build-asan,all)
+	$(call run_ctest,build-asan) --label-regex unit
+	$(call run_pytest,build-asan) tests/test_sanitized_cluster.py
+
+# Only the components that start threads have unit tests worth running here.
+test-tsan:
+	scripts/install-dependencies test
+	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test storage_test)
+	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport|storage)$$'
+	$(call run_pytest,build-tsan) tests/test_sanitized_cluster.py

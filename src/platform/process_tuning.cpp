@@ -2,10 +2,7 @@
 
 #include <hwloc.h>
 #include <malloc.h>
-#include <sched.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -14,36 +11,13 @@
 #include <vector>
 
 #include "base/check.h"
-#include "base/ids.h"
 
 namespace nudge {
 namespace {
 
-// journal/worker-scheduling.md has the measurements behind these values.
+/// Enough for an immediate preemption. At a lower priority, other processes could keep a worker that holds the node
+/// lock off its core for up to a second. See journal/worker-scheduling.md.
 constexpr int kWorkerNiceIncrement = 10;
-constexpr Duration kLoopTimeSlice = std::chrono::microseconds(500);
-constexpr Duration kWorkerTimeSlice = std::chrono::milliseconds(10);
-
-/// The argument of sched_setattr(2), which glibc 2.36 does not declare.
-struct SchedulingAttributes {
-  std::uint32_t size = sizeof(SchedulingAttributes);
-  std::uint32_t policy = SCHED_OTHER;
-  std::uint64_t flags = 0;
-  std::int32_t nice = 0;
-  std::uint32_t priority = 0;
-  std::uint64_t runtime_ns = 0;
-  std::uint64_t deadline_ns = 0;
-  std::uint64_t period_ns = 0;
-};
-
-/// Kernels before 6.12 ignore `time_slice`. A refusal costs only latency, so it is not an error.
-void set_thread_scheduling(int policy, int nice_increment, Duration time_slice) {
-  constexpr int kMaxNice = 19;
-  SchedulingAttributes attributes{.policy = static_cast<std::uint32_t>(policy),
-                                  .nice = std::min(getpriority(PRIO_PROCESS, 0) + nice_increment, kMaxNice),
-                                  .runtime_ns = static_cast<std::uint64_t>(time_slice.count())};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 using Bitmap = std::unique_ptr<hwloc_bitmap_s, decltype(&hwloc_bitmap_free)>;
 
@@ -94,10 +68,9 @@ void tune_node_process() {
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-
-  set_thread_scheduling(SCHED_OTHER, 0, kLoopTimeSlice);
 }
 
-void lower_thread_priority() { set_thread_scheduling(SCHED_BATCH, kWorkerNiceIncrement, kWorkerTimeSlice); }
+// On Linux the nice value belongs to the thread.
+void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kWorkerNiceIncrement); }
 
 }  // namespace nudge

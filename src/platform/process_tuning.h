@@ -9,7 +9,7 @@ namespace nudge {
 /// at the first call. Physical cores come before their additional hardware threads. Throws Error.
 void pin_process(std::size_t first_core_index, std::size_t core_count);
 
-/// Sets the allocator and the descriptor limit, and lets the calling thread and those it starts preempt workers.
+/// Sets the allocator and the descriptor limit.
 void tune_node_process();
 
 /// Lets the process's other threads preempt the calling thread.

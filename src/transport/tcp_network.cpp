@@ -254,7 +254,8 @@ class LinkTable final : public TcpNetwork {
       scheduled_links_.clear();
     }
     for (const LinkPointer& link : removed_links) link->abort();
-    std::ranges::partition(flushed_links_, [](const LinkPointer& link) { return link->has_urgent_messages(); });
+    std::partition(flushed_links_.begin(), flushed_links_.end(),
+                   [](const LinkPointer& link) { return link->has_urgent_messages(); });
     for (const LinkPointer& link : flushed_links_) link->flush();
     flushed_links_.clear();
     for (const auto& [link, expected_peer] : connects) link->start_as_connector(link->address, expected_peer);
