@@ -20,15 +20,26 @@ target_include_directories(nudge PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/
 target_compile_features(nudge PUBLIC cxx_std_20)
 # Contraction into FMA would make results depend on inlining decisions.
 target_compile_options(nudge PUBLIC -ffp-contract=off)
+# Without it gfortran makes large local arrays static, and concurrent tasks would share them.
+target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive>)
 target_link_libraries(nudge PRIVATE ${NUDGE_DEPENDENCIES})
 # The build id is part of the run identity.
 target_link_options(nudge INTERFACE LINKER:--build-id LINKER:--gc-sections)
 
-add_subdirectory(apps/stencil)
+if(CMAKE_Fortran_COMPILER_LOADED)
+  include(cmake/fortran.cmake)
+  nudge_add_fortran_module(${PROJECT_SOURCE_DIR}/include)
+endif()
+
+if(PROJECT_IS_TOP_LEVEL OR NUDGE_BUILD_TESTS)
+  add_subdirectory(apps/stencil)
+  include(cmake/packaging.cmake)
+endif()
 
 if(NUDGE_BUILD_TESTS)
   enable_testing()
   include(cmake/unit_tests.cmake)
+  add_subdirectory(benchmarks)
   add_subdirectory(examples)
   add_subdirectory(tests/examples)
 endif()

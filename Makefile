@@ -4,7 +4,7 @@ PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
 DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
 DEMO_DIRECTORY = build/demo
 
-.PHONY: build run test lint test-asan test-tsan
+.PHONY: build run test lint test-asan test-tsan test-packaging package benchmark
 
 # $(call build_preset,PRESET,BUILD_DIRECTORY,TARGET)
 build_preset = cmake --preset $(1) && cmake --build $(2) --parallel $(JOBS) --target $(3)
@@ -48,3 +48,23 @@ test-tsan:
 	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test storage_test)
 	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport|storage)$$'
 	$(call run_pytest,build-tsan) tests/test_sanitized_cluster.py
+
+# Builds outside projects and the examples against the packages, which takes minutes on few cores.
+test-packaging:
+	scripts/install-dependencies ci
+	$(call build_preset,release,build,nudge_program)
+	$(call run_pytest,build) tests/outside_project/check_packages.py
+
+# The program with all its libraries, and the library with its headers. See docs/packaging.md.
+package: build
+	mkdir -p dist
+	scripts/nudge-bundle build/bin/nudge dist/nudge-bundle.tar.gz
+	cpack --config build/CPackConfig.cmake -B build/cpack
+	cp build/cpack/nudge-*-sdk.tar.gz dist/
+
+# Options of benchmarks/compare.py go in BENCHMARK_OPTIONS. See docs/benchmarks.md.
+benchmark:
+	scripts/install-dependencies benchmark
+	$(call build_preset,release,build,nudge_program mpi_peer)
+	benchmarks/compare.py --output build/benchmark.json $(BENCHMARK_OPTIONS)
+	benchmarks/plot.py build/benchmark.json build/benchmark.png

@@ -29,10 +29,16 @@ std::string read_last_line(const std::filesystem::path& path) {
   return last_line;
 }
 
+/// The wrapper script of nudge-bundle sets the variable: there /proc/self/exe is the dynamic loader.
+std::string get_executable_path() {
+  const char* wrapper_path = std::getenv("NUDGE_EXECUTABLE");
+  return wrapper_path != nullptr ? wrapper_path : std::filesystem::read_symlink("/proc/self/exe").string();
+}
+
 std::vector<std::string> build_argv(const LocalNode& node, std::size_t index, const RunOptions& options,
                                     const ProcessOptions& process_options) {
   std::vector<std::string> argv = format_run_arguments(options);
-  argv.insert(argv.begin(), {std::filesystem::read_symlink("/proc/self/exe"), "node"});
+  argv.insert(argv.begin(), {get_executable_path(), "node"});
   argv.insert(argv.end(), {"--name", node.name, "--listen", node.address, "--data-dir", node.data_directory, "--report",
                            node.data_directory / kReportFileName});
   if (node.is_draining) argv.emplace_back("--drain");

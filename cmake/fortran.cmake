@@ -1,0 +1,12 @@
+# Adds nudge::fortran. Compiled modules are specific to a compiler version, so each project compiles nudge.f90 itself.
+function(nudge_add_fortran_module include_directory)
+  if(TARGET nudge::fortran)
+    return()
+  endif()
+  add_library(nudge_fortran STATIC EXCLUDE_FROM_ALL ${include_directory}/nudge/nudge.f90)
+  add_library(nudge::fortran ALIAS nudge_fortran)
+  set(module_directory ${CMAKE_CURRENT_BINARY_DIR}/nudge_fortran_modules)
+  set_target_properties(nudge_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${module_directory})
+  target_include_directories(nudge_fortran PUBLIC ${module_directory})
+  target_link_libraries(nudge_fortran PUBLIC nudge::nudge)
+endfunction()
