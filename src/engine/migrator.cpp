@@ -27,7 +27,7 @@ struct Migrator::Transfer {
 };
 
 Migrator::Migrator(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher)
-    : context_(context), engine_(engine), dispatcher_(dispatcher) {
+    : context_(context), engine_(engine), dispatcher_(dispatcher), copier_(context, engine) {
   context.messenger.subscribe<Transfer>(
       [this](NodeId victim, const Transfer& transfer) { receive_transfer(victim, transfer); });
 }
@@ -36,6 +36,7 @@ std::vector<LocalPatch> Migrator::list_patches() {
   std::vector<LocalPatch> patches;
   patches.reserve(engine_.get_table().get_live().size());
   for (Activation* live : engine_.get_table().get_live()) {
+    if (copier_.is_copying(live->id.patch)) continue;
     LocalPatch& patch =
         patches.emplace_back(LocalPatch{.id = live->id.patch, .step = live->id.step, .cost = &live->cost});
     // A worker may be changing the state of an activation that is not movable.
@@ -63,6 +64,10 @@ void Migrator::migrate_patches(const std::vector<LocalPatch>& patches, NodeId th
   std::uint64_t size_bytes = 0;
   for (const LocalPatch& patch : patches) {
     Activation& activation = get_activation(patch);
+    if (copier_.is_worthwhile(activation)) {
+      copier_.start_copy(patch.id, thief);
+      continue;
+    }
     for (const PatchId neighbor : activation.neighbors) neighbors.push_back({neighbor, patch.step});
     size_bytes += get_size_bytes(transfer.encoded_states.emplace_back(engine_.remove_activation(activation, thief)));
   }
@@ -70,7 +75,7 @@ void Migrator::migrate_patches(const std::vector<LocalPatch>& patches, NodeId th
     const auto location = engine_.get_router().find_location(neighbor);
     if (location && location->node != thief) transfer.neighbor_locations.push_back(*location);
   }
-  context_.counters.migrations += patches.size();
+  context_.counters.migrations += transfer.encoded_states.size();
   context_.counters.migrated_bytes += size_bytes;
   context_.messenger.send(thief, transfer, size_bytes > kMaxHaloLaneBytes ? Lane::kBulk : Lane::kHalo);
 }

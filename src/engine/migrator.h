@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "engine/background_copier.h"
 #include "engine/dispatcher.h"
 #include "engine/engine.h"
 #include "stealing/policy.h"
@@ -14,6 +15,8 @@ namespace nudge {
 class Migrator final : public PatchHost {
  public:
   Migrator(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher);
+
+  void on_view() { copier_.on_view(); }
 
   [[nodiscard]] std::vector<LocalPatch> list_patches() override;
   [[nodiscard]] std::vector<NeighborLocation> list_neighbors(const LocalPatch& patch) const override;
@@ -34,6 +37,7 @@ class Migrator final : public PatchHost {
   const EngineContext& context_;
   Engine& engine_;
   const Dispatcher& dispatcher_;
+  BackgroundCopier copier_;
 };
 
 }  // namespace nudge

@@ -155,6 +155,12 @@ void PatchState::discard_step_blocks() {
   }
 }
 
+std::optional<Hash128> PatchState::find_chunk_hash(BlockId block, std::uint64_t chunk_index) const {
+  const std::vector<ChunkState>& chunks = blocks_[block].chunks;
+  if (chunk_index >= chunks.size() || chunks[chunk_index].status == ChunkStatus::kChanged) return std::nullopt;
+  return chunks[chunk_index].hash;
+}
+
 void PatchState::adopt_decoded() {
   descriptor_ = Buffer::copy_from(descriptor_.get_bytes());
   for (Block& block : blocks_) {

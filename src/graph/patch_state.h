@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/patch_record.h"
@@ -44,6 +45,14 @@ class PatchState final : public PatchEditor {
   [[nodiscard]] MutableBytes get_prepared_bytes(BlockId block, ByteRange range);
   void clear_block(BlockId block);
   void discard_step_blocks();
+
+  [[nodiscard]] BlockId get_block_count() const { return static_cast<BlockId>(blocks_.size()); }
+  /// Nothing if the chunk has changed since it was hashed, or may be changing.
+  [[nodiscard]] std::optional<Hash128> find_chunk_hash(BlockId block, std::uint64_t chunk_index) const;
+  /// Replaces the bytes of a block without marking any chunk as changed, and returns the old ones.
+  Buffer exchange_block_data(BlockId block, Buffer data) {
+    return std::exchange(blocks_.at(block).data, std::move(data));
+  }
 
   /// Makes a decoded state usable on this node, whose disks have none of its chunks.
   void adopt_decoded();

@@ -42,6 +42,7 @@ class Node::Components final : public ControlObserver {
     messenger.begin_epoch(view->get_epoch(), [this] {
       storage->on_view(view);
       engine.on_view(view);
+      migrator.on_view();
       auditor.on_view(*view);
       census.on_view(view);
       deadlock_detector.on_view(*view);

@@ -42,6 +42,7 @@ class PatchHost {
   [[nodiscard]] virtual std::size_t get_idle_worker_count() const = 0;
 
   /// Sends movable patches in one message, which may be empty. `ticket` is passed to the thief's policy.
+  /// A large patch leaves list_patches at once, but runs on here until it has been copied in the background.
   virtual void migrate_patches(const std::vector<LocalPatch>& patches, NodeId thief, std::uint64_t ticket) = 0;
   /// Activations after `step` do not start, until the next call or epoch.
   virtual void set_step_gate(Step step) = 0;
