@@ -1,6 +1,7 @@
 #include "graph/patch_execution.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "graph/finishing_stage.h"
 #include "graph/running_task.h"
@@ -157,6 +158,10 @@ std::string PatchExecution::describe_missing_inputs(const Application& applicati
   return {};
 }
 
+bool PatchExecution::is_awaiting_message() const {
+  return has_stage_ && !std::ranges::all_of(messages_, &Input::is_filled);
+}
+
 bool PatchExecution::is_awaiting_reduction() const {
   return has_stage_ && !std::ranges::all_of(reductions_, &Input::is_filled);
 }
@@ -236,6 +241,20 @@ std::span<const double> PatchExecution::find_reduction(ReductionKey key, IndexRa
 void PatchExecution::throw_stage_error(const char* function_name, const std::exception& error) const {
   throw_error("{} of patch {} in step {}, stage {} failed: {}", function_name, state_.get_id(), step_, stage_index_,
               error.what());
+}
+
+std::string describe_waits(const Application& application, std::vector<const PatchExecution*> executions) {
+  constexpr std::size_t kMaxLineCount = 3;
+  std::ranges::sort(executions, {}, [](const PatchExecution* execution) {
+    return std::tuple(!execution->is_awaiting_message(), execution->get_stage_info().stage_index, execution->get_id());
+  });
+  std::vector<std::string> lines;
+  for (const PatchExecution* execution : executions) {
+    if (lines.size() == kMaxLineCount) break;
+    std::string line = execution->describe_missing_inputs(application);
+    if (!line.empty()) lines.push_back(std::move(line));
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
 }
 
 }  // namespace nudge

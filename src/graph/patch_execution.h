@@ -72,6 +72,7 @@ class PatchExecution {
   [[nodiscard]] std::string describe_task(const Application& application, TaskIndex task) const;
   /// Says which messages and reductions the first waiting task lacks. Empty if no task lacks any.
   [[nodiscard]] std::string describe_missing_inputs(const Application& application) const;
+  [[nodiscard]] bool is_awaiting_message() const;
   [[nodiscard]] bool is_awaiting_reduction() const;
   [[nodiscard]] std::uint64_t count_input_bytes() const;
 
@@ -112,5 +113,9 @@ class PatchExecution {
   std::vector<std::uint32_t> blocker_counts_;  ///< Unfinished predecessors and missing inputs.
   std::uint32_t unfinished_task_count_ = 0;
 };
+
+/// Describes a few of the waiting `executions`, one per line. Those of the earliest stage that lack a message come
+/// first, because the others are more likely to be held up by them.
+[[nodiscard]] std::string describe_waits(const Application& application, std::vector<const PatchExecution*> executions);
 
 }  // namespace nudge

@@ -74,7 +74,7 @@ TEST(Node, CopiesALargePatchInTheBackground) {
     options.faults.fault_count = seed;
     const RunTotals totals = run_with_checkers(ring, options);
     if (seed == 0) {
-      EXPECT_GT(totals.counters.migrated_bytes, 2 * ring.large_block_bytes);
+      EXPECT_GT(totals.usage.counters.migrated_bytes, 2 * ring.large_block_bytes);
     }
   }
 }

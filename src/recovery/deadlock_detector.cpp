@@ -1,6 +1,7 @@
 #include "recovery/deadlock_detector.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace nudge {
 namespace {
@@ -8,32 +9,27 @@ namespace {
 /// Longer than any timer by which a node delays a message of the computation.
 constexpr Duration kPollInterval = std::chrono::seconds(2);
 constexpr int kRequiredUnchangedPolls = 2;
-constexpr std::size_t kMaxDescriptionLines = 3;
+constexpr std::uint32_t kReductionWaitRank = ~0U - 1;
 
-void append_line(std::string& text, const std::string& line) {
-  if (line.empty() || static_cast<std::size_t>(std::ranges::count(text, '\n')) + 1 >= kMaxDescriptionLines) return;
-  text += (text.empty() ? "" : "\n") + line;
+std::vector<const PatchExecution*> list_oldest_executions(const ActivationTable& table) {
+  std::vector<const PatchExecution*> executions;
+  const Activation* oldest = table.find_oldest_live();
+  for (const Activation* live : table.get_live()) {
+    if (live->id.step == oldest->id.step && live->phase == Activation::Phase::kInStage)
+      executions.push_back(&live->execution);
+  }
+  return executions;
 }
 
 }  // namespace
 
 std::string describe_waiting_tasks(const EngineContext& context, Engine& engine) {
-  std::string description;
-  const Activation* oldest = engine.get_table().find_oldest_live();
   if (const auto key = engine.get_window().find_awaited_commit_reduction()) {
-    append_line(description, fmt::format("the commit waits for reduction round {} of step {}, to which some patch has "
-                                         "not contributed exactly once",
-                                         key->round, key->step));
+    return fmt::format(
+        "the commit waits for reduction round {} of step {}, which needs one contribution from every patch", key->round,
+        key->step);
   }
-  // A missing message is the likelier cause: tasks that await a reduction may only be its victims.
-  for (const bool awaits_reduction : {false, true}) {
-    for (const Activation* live : engine.get_table().get_live()) {
-      if (live->id.step != oldest->id.step || live->phase != Activation::Phase::kInStage) continue;
-      if (live->execution.is_awaiting_reduction() != awaits_reduction) continue;
-      append_line(description, live->execution.describe_missing_inputs(context.application));
-    }
-  }
-  return description;
+  return describe_waits(context.application, list_oldest_executions(engine.get_table()));
 }
 
 struct DeadlockDetector::Poll {
@@ -46,19 +42,16 @@ void DeadlockDetector::Activity::merge_activity(const Activity& other) {
   is_busy |= other.is_busy;
   started_job_count += other.started_job_count;
   messages_in_transit += other.messages_in_transit;
-  if (other.oldest_step < oldest_step) {
-    oldest_step = other.oldest_step;
-    is_oldest_gated = other.is_oldest_gated;
-    description = other.description;
-  } else if (other.oldest_step == oldest_step) {
-    is_oldest_gated |= other.is_oldest_gated;
-    const auto get_rank = [](const std::string& text) {
-      return std::pair(text.find("message") == std::string::npos, text);
-    };
-    if (description.empty() || (!other.description.empty() && get_rank(other.description) < get_rank(description))) {
-      description = other.description;
-    }
+  if (other.oldest_step <= oldest_step) {
+    is_oldest_gated = other.is_oldest_gated || (is_oldest_gated && other.oldest_step == oldest_step);
   }
+  const auto get_rank = [](const Activity& activity) {
+    return std::forward_as_tuple(activity.oldest_step, activity.wait_rank, activity.description);
+  };
+  if (get_rank(other) >= get_rank(*this)) return;
+  oldest_step = other.oldest_step;
+  wait_rank = other.wait_rank;
+  description = other.description;
 }
 
 DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher)
@@ -119,6 +112,11 @@ DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
     return live->id.step == activity.oldest_step && live->phase == Activation::Phase::kGated;
   });
   activity.description = describe_waiting_tasks(context_, engine_);
+  if (!activity.description.empty()) activity.wait_rank = kReductionWaitRank;
+  for (const PatchExecution* execution : list_oldest_executions(engine_.get_table())) {
+    if (!execution->is_awaiting_message() || execution->get_id().step != activity.oldest_step) continue;
+    activity.wait_rank = std::min(activity.wait_rank, execution->get_stage_info().stage_index);
+  }
   return activity;
 }
 

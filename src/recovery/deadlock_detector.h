@@ -29,11 +29,13 @@ class DeadlockDetector {
     std::int64_t messages_in_transit = 0;
     Step oldest_step = kMaxStep;  ///< Of unfinished work.
     bool is_oldest_gated = false;
+    /// Selects the description that most likely shows the cause: the earliest stage that lacks a message is lowest.
+    std::uint32_t wait_rank = ~0U;
     std::string description;
 
     void merge_activity(const Activity& other);
     friend bool operator==(const Activity&, const Activity&) = default;
-    NUDGE_FIELDS(is_busy, started_job_count, messages_in_transit, oldest_step, is_oldest_gated, description)
+    NUDGE_FIELDS(is_busy, started_job_count, messages_in_transit, oldest_step, is_oldest_gated, wait_rank, description)
   };
 
   void start_poll();

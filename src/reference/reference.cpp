@@ -229,17 +229,13 @@ class ReferenceRun {
   }
 
   [[noreturn]] void throw_deadlock_error(Step step) const {
-    constexpr int kMaxLineCount = 4;
-    std::string message =
-        fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.", step);
-    if (!open_reductions_.empty()) message += "\n" + describe_open_reduction();
-    int line_count = 0;
+    std::vector<const PatchExecution*> waiting;
     for (const ReferencePatch& patch : patches_) {
-      if (patch.step_end) continue;
-      if (++line_count > kMaxLineCount) break;
-      message += "\n" + patch.execution.describe_missing_inputs(application_);
+      if (!patch.step_end) waiting.push_back(&patch.execution);
     }
-    throw Error(message);
+    throw_error("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}{}", step,
+                describe_waits(application_, waiting),
+                open_reductions_.empty() ? "" : "\n" + describe_open_reduction());
   }
 
   const Application& application_;
