@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/commit_record.h"
-#include "consensus/run_settings.h"
+#include "consensus/ledger.h"
 #include "platform/disk.h"
 
 namespace nudge {
@@ -25,6 +25,9 @@ struct StoredRun {
   bool is_failed = false;
   std::string reason;  ///< Why it was stopped or failed.
 };
+
+/// The log file's ledger, with the commits that only the history holds. Throws Error on a newer format.
+[[nodiscard]] std::optional<Ledger> read_stored_ledger(Disk& disk);
 
 /// Returns nothing if the disk holds no run. Throws Error on a newer format.
 [[nodiscard]] std::optional<StoredRun> read_stored_run(Disk& disk);

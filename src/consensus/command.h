@@ -1,0 +1,77 @@
+// The commands of the replicated log.
+#pragma once
+
+#include <cereal/types/variant.hpp>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/commit_record.h"
+
+namespace nudge {
+
+/// Starts the next epoch.
+struct ChangeMembers {
+  std::vector<NodeId> removed;   ///< Ascending.
+  std::vector<NodeId> draining;  ///< Ascending.
+  Buffer added;                  ///< An encoded vector of Member, decoded only when the table is built.
+  std::uint32_t member_count = 0;
+  NUDGE_FIELDS(removed, draining, added, member_count)
+};
+
+struct CommitSteps {
+  Epoch epoch;
+  std::vector<CommitRecord> commits;
+  /// Every voter's history file holds the commits up to here, so the state may drop them.
+  Step history_step;
+  NUDGE_FIELDS(epoch, commits, history_step)
+};
+
+struct MarkRecovered {
+  Epoch epoch;
+  NUDGE_FIELDS(epoch)
+};
+
+struct SetPause {
+  Epoch epoch;
+  std::string source;
+  std::string reason;
+  NUDGE_FIELDS(epoch, source, reason)
+};
+
+enum class Outcome : std::uint8_t { kNone, kFinished, kFailed };
+
+struct EndInvocation {
+  Outcome outcome = Outcome::kFinished;
+  std::string reason;
+  NUDGE_FIELDS(outcome, reason)
+};
+
+struct SetVariable {
+  Epoch epoch;  ///< Zero for any.
+  std::string key;
+  std::string value;
+  NUDGE_FIELDS(epoch, key, value)
+};
+
+/// Becomes part of a ChangeMembers, so it is never in the log itself.
+struct DrainNode {
+  std::string name;
+  NUDGE_FIELDS(name)
+};
+
+using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode>;
+
+[[nodiscard]] inline Buffer encode_command(const Command& command) { return flatten_chain(encode(command)); }
+
+/// Throws Error.
+[[nodiscard]] inline Command decode_command(const Buffer& bytes) {
+  try {
+    return decode<Command>({bytes});
+  } catch (const cereal::Exception& error) {
+    throw_error("invalid log command: {}", error.what());
+  }
+}
+
+}  // namespace nudge

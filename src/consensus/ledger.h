@@ -1,0 +1,60 @@
+// The state machine of the replicated log.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "consensus/command.h"
+#include "consensus/log_entry.h"
+#include "consensus/member_table.h"
+#include "consensus/run_settings.h"
+
+namespace nudge {
+
+/// Copies of a commit, voters of a log, and members of a running epoch.
+inline constexpr std::size_t kMinNodeCount = 3;
+
+/// The result of the entries up to `position`. Its size does not depend on the number of steps.
+struct Ledger {
+  LogPosition position;
+  Configuration configuration;
+  RunId run_id;
+  RunIdentity identity;
+  RunSettings settings;
+
+  Epoch epoch;
+  LogPosition epoch_position;  ///< Of the entry that began the epoch, or of the start of the generation.
+  Step base_step;
+  std::uint32_t member_count = 0;  ///< Of the last epoch, also if that was in an earlier generation.
+  bool is_recovered = false;
+  std::map<std::string, std::string> pause_reasons;  ///< By source.
+
+  Step committed_step;
+  /// Consecutive, up to committed_step: at least the last kMaxReductionLag + 1, and all that a voter's history may lack.
+  std::vector<CommitRecord> recent_commits;
+  Outcome outcome = Outcome::kNone;
+  std::string outcome_reason;
+  std::map<std::string, std::string> variables;
+
+  NUDGE_FIELDS(position, configuration, run_id, identity, settings, epoch, epoch_position, base_step, member_count,
+               is_recovered, pause_reasons, committed_step, recent_commits, outcome, outcome_reason, variables)
+
+  /// Empty until the generation's first epoch. Null in a ledger from a disk: incarnations do not outlive a restart.
+  MemberTablePointer members;
+
+  /// Applies the entry after `position`. Throws Error on a malformed command.
+  void apply_entry(const LogEntry& entry);
+  /// True if `command` is void, or the state already reflects it.
+  [[nodiscard]] bool is_redundant(const Command& command) const;
+  [[nodiscard]] const Member* find_member(NodeId id) const { return members ? members->find_member(id) : nullptr; }
+  [[nodiscard]] bool has_epoch_in_generation() const { return members && members->get_view().get_size() > 0; }
+};
+
+/// Without `has_members` the receiver keeps its own table, which must be of the same epoch_position.
+[[nodiscard]] BufferChain encode_ledger(const Ledger& ledger, bool has_members);
+/// Throws Error.
+[[nodiscard]] Ledger decode_ledger(const BufferChain& bytes);
+[[nodiscard]] Snapshot create_snapshot(const Ledger& ledger);
+
+}  // namespace nudge

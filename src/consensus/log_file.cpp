@@ -1,0 +1,55 @@
+#include "consensus/log_file.h"
+
+#include "consensus/record_file.h"
+
+namespace nudge {
+namespace {
+
+constexpr const char* kFileName = "control.log";
+
+}  // namespace
+
+std::optional<Ledger> read_log_file(Disk& disk) {
+  const RecordFile file = read_record_file(disk, kFileName);
+  if (file.payloads.empty()) return std::nullopt;
+  Ledger ledger = decode<std::pair<Ledger, Buffer>>({file.payloads.front()}).first;
+  std::vector<LogEntry> entries;
+  for (const Buffer& payload : std::span(file.payloads).subspan(1)) {
+    auto [index, entry] = decode<std::pair<LogIndex, LogEntry>>({payload});
+    if (index <= ledger.position.index || index > ledger.position.index + entries.size() + 1) break;
+    entries.resize(index - ledger.position.index - 1);
+    entries.push_back(std::move(entry));
+  }
+  for (const LogEntry& entry : entries) ledger.apply_entry(entry);
+  return ledger;
+}
+
+Buffer encode_log_record(LogIndex index, const LogEntry& entry) { return frame_record(encode(index, entry)); }
+
+void LogFile::replace_contents(const BufferChain& ledger, const BufferChain& records, LogPosition position,
+                               Callback callback) {
+  BufferChain contents{encode_file_header(), frame_record(ledger)};
+  contents.insert(contents.end(), records.begin(), records.end());
+  position_ = position;
+  size_bytes_ = get_size_bytes(contents);
+  ++replacement_count_;
+  disk_.replace(kFileName, std::move(contents), wrap_callback(std::move(callback)));
+}
+
+void LogFile::append_records(BufferChain records, LogPosition position, Callback callback) {
+  NUDGE_CHECK(can_append());
+  position_ = position;
+  const std::uint64_t offset = std::exchange(size_bytes_, size_bytes_ + get_size_bytes(records));
+  disk_.write(kFileName, offset, std::move(records), wrap_callback(std::move(callback)));
+}
+
+Disk::WriteCallback LogFile::wrap_callback(Callback callback) {
+  return [this, replacement = replacement_count_, callback = std::move(callback)](std::error_code error) {
+    if (error) failed_replacement_ = replacement;
+    if (error && replacement == replacement_count_) size_bytes_ = 0;
+    // A write behind a failed one is unreadable, even if it succeeded.
+    callback(failed_replacement_ != replacement);
+  };
+}
+
+}  // namespace nudge

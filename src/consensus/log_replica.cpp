@@ -1,0 +1,183 @@
+#include "consensus/log_replica.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr LogIndex kCompactionEntryCount = 2048;
+/// Voters campaign in configuration order, this far apart, so that the votes rarely split.
+constexpr Duration kElectionStagger = 25ms;
+constexpr Duration kWriteRetryDelay = 250ms;
+/// libraft's deadline stays in the past while it has nothing to send to an unresponsive server.
+constexpr Duration kMinTimerDelay = 2ms;
+
+}  // namespace
+
+LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
+                       std::optional<Ledger> stored_ledger, std::function<void()> on_change)
+    : platform_(platform),
+      messenger_(messenger),
+      history_(history),
+      stored_ledger_(std::move(stored_ledger)),
+      on_change_(std::move(on_change)),
+      file_(platform.disk, stored_ledger_ ? stored_ledger_->position : LogPosition{}),
+      raft_timer_(platform.clock,
+                  [this] {
+                    operate_server([](RaftCore& core, TimePoint now) { core.handle_timeout(now); });
+                    on_change_();
+                  }),
+      write_retry_timer_(platform.clock, [this] {
+        if (get_server() != nullptr && !file_.can_append()) persist_log(std::nullopt);
+      }) {
+  messenger.subscribe<Envelope>([this](NodeId source, Envelope envelope) { receive_envelope(source, std::move(envelope)); });
+}
+
+void LogReplica::install_generation(const Snapshot& snapshot) {
+  const Generation generation = snapshot.position.generation;
+  if (generation < promised_generation_ || generation <= generation_) return;
+  start_server(generation, snapshot);
+  // libraft takes a starting snapshot as persisted. That is safe, because no entry is acknowledged without it.
+  persist_log(std::nullopt);
+  operate_server([&](RaftCore& core, TimePoint now) { core.expedite_election(get_election_delay({}), now); });
+}
+
+void LogReplica::start_server(Generation generation, std::optional<Snapshot> snapshot) {
+  generation_ = generation;
+  core_ = std::make_unique<RaftCore>(messenger_.get_self(), std::move(snapshot), platform_.clock.get_time(),
+                                     platform_.process.generate_random());
+  is_retired_ = false;
+  is_file_of_server_ = false;
+}
+
+void LogReplica::promise_generation(Generation generation) {
+  promised_generation_ = std::max(promised_generation_, generation);
+  if (generation_ >= promised_generation_) return;
+  is_retired_ = true;
+  raft_timer_.cancel();
+}
+
+void LogReplica::retire_if_removed(const Ledger& ledger) {
+  if (get_server() == nullptr || core_->is_leader()) return;
+  const LogPosition position{generation_, core_->find_term(core_->get_last_index()), core_->get_last_index()};
+  if (ledger.position < position) return;
+  if (ledger.position.generation == generation_ && find_server(ledger.configuration, messenger_.get_self()) != nullptr) return;
+  is_retired_ = true;
+  raft_timer_.cancel();
+}
+
+void LogReplica::receive_envelope(NodeId source, Envelope envelope) {
+  if (envelope.generation < std::max(generation_, promised_generation_)) return;
+  const bool is_from_leader = envelope.message.kind == RaftMessageKind::kAppendEntries ||
+                              envelope.message.kind == RaftMessageKind::kInstallSnapshot;
+  if (envelope.generation > generation_) {
+    if (!is_from_leader) return;
+    start_server(envelope.generation, std::nullopt);
+  }
+  if (is_from_leader) is_retired_ = false;
+  if (is_retired_) return;
+  if (find_server(core_->get_configuration(), source) != nullptr) history_steps_[source] = envelope.history_step;
+  operate_server([&](RaftCore& core, TimePoint now) { core.receive_message(source, std::move(envelope.message), now); });
+  on_change_();
+}
+
+void LogReplica::handle_link_reset(NodeId peer) {
+  if (get_server() == nullptr || core_->get_leader() != peer) return;
+  operate_server([&](RaftCore& core, TimePoint now) { core.expedite_election(get_election_delay(peer), now); });
+}
+
+Duration LogReplica::get_election_delay(NodeId failed_leader) const {
+  Duration delay{};
+  for (const Server& server : core_->get_configuration()) {
+    if (server.id == messenger_.get_self()) break;
+    if (server.is_voter && server.id != failed_leader) delay += kElectionStagger;
+  }
+  return delay;
+}
+
+void LogReplica::operate_server(const std::function<void(RaftCore&, TimePoint)>& operation) {
+  operation(*core_, platform_.clock.get_time());
+  flush_output();
+}
+
+void LogReplica::flush_output() {
+  RaftOutput output = core_->take_output();
+  for (auto& [destination, message] : output.messages) {
+    messenger_.send(destination, Envelope{generation_, history_.get_synced_step(), std::move(message)});
+  }
+  if (output.has_new_snapshot || output.first_new_index) {
+    persist_log(output.has_new_snapshot ? std::nullopt : output.first_new_index);
+  }
+  // A timer that fires early is harmless, so it is not restarted for every message that moves the deadline later.
+  const TimePoint deadline = core_->get_deadline();
+  if (raft_timer_.is_pending() && scheduled_deadline_ <= deadline) return;
+  scheduled_deadline_ = deadline;
+  raft_timer_.start(std::max(deadline - platform_.clock.get_time(), kMinTimerDelay));
+}
+
+void LogReplica::persist_log(std::optional<LogIndex> first_index) {
+  const Snapshot& snapshot = core_->get_snapshot();
+  if (snapshot.position.index == 0 || (write_retry_timer_.is_pending() && !file_.can_append())) return;
+  if (!is_file_of_server_ || !file_.can_append()) first_index.reset();
+
+  const LogIndex last_index = core_->get_last_index();
+  const LogPosition position{generation_, core_->find_term(last_index), last_index};
+  BufferChain records;
+  for (LogIndex index = first_index.value_or(snapshot.position.index + 1); index <= last_index; ++index) {
+    records.push_back(encode_log_record(index, core_->get_entry(index)));
+  }
+  auto callback = [this, position](bool is_synced) {
+    if (!is_synced) return write_retry_timer_.start_unless_pending(kWriteRetryDelay);
+    if (get_server() == nullptr || generation_ != position.generation) return;
+    operate_server([&](RaftCore& core, TimePoint now) { core.handle_persisted(position.index, position.term, now); });
+    on_change_();
+  };
+  if (first_index) return file_.append_records(std::move(records), position, callback);
+  is_file_of_server_ = true;
+  file_.replace_contents({snapshot.state}, records, position, callback);
+}
+
+void LogReplica::compact_log(const Ledger& ledger, bool is_forced) {
+  if (get_server() == nullptr || ledger.position.generation != generation_) return;
+  const LogIndex index = ledger.position.index;
+  if (index < core_->get_snapshot().position.index + (is_forced ? 1 : kCompactionEntryCount)) return;
+  if (core_->find_term(index) != ledger.position.term) return;
+  if (index > std::min(core_->get_commit_index(), core_->get_persisted_index())) return;
+  operate_server([&](RaftCore& core, TimePoint now) { core.compact_log(create_snapshot(ledger), now); });
+}
+
+void LogReplica::save_ledger(const Ledger& ledger, std::function<void()> callback) {
+  const bool is_file_current = is_file_of_server_ && get_server() != nullptr;
+  if (is_file_current || ledger.position < file_.get_position()) return callback();
+  is_file_of_server_ = false;
+  file_.replace_contents(encode_ledger(ledger, false), {}, ledger.position,
+                         [callback = std::move(callback)](bool /*is_synced*/) { callback(); });
+}
+
+Ledger LogReplica::build_head_ledger() const {
+  Ledger ledger = decode_ledger({core_->get_snapshot().state});
+  while (ledger.position.index < core_->get_last_index()) ledger.apply_entry(core_->get_entry(ledger.position.index + 1));
+  return ledger;
+}
+
+std::optional<Ledger> LogReplica::build_latest_ledger(const std::optional<Ledger>& acknowledged) const {
+  std::optional<Ledger> latest = stored_ledger_;
+  const auto consider_ledger = [&](const Ledger& ledger) {
+    if (!latest || latest->run_id != ledger.run_id || latest->position < ledger.position) latest = ledger;
+  };
+  if (acknowledged) consider_ledger(*acknowledged);
+  if (core_ && core_->get_last_index() > 0) consider_ledger(build_head_ledger());
+  return latest;
+}
+
+Step LogReplica::get_common_history_step() const {
+  Step step = history_.get_synced_step();
+  for (const Server& server : core_->get_configuration()) {
+    if (!server.is_voter || server.id == messenger_.get_self()) continue;
+    const auto found = history_steps_.find(server.id);
+    step = std::min(step, found == history_steps_.end() ? Step{} : found->second);
+  }
+  return step;
+}
+
+}  // namespace nudge

@@ -1,0 +1,81 @@
+// This node's copy of the log: its Raft server, if it is one, wired to the network, the clock and the log file.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "consensus/commit_history.h"
+#include "consensus/log_file.h"
+#include "consensus/raft_core.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+class LogReplica {
+ public:
+  /// `stored_ledger` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
+  /// inside a method of this class.
+  LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
+             std::optional<Ledger> stored_ledger, std::function<void()> on_change);
+
+  /// Makes this node a founding voter of the snapshot's generation, unless it has promised a later one.
+  void install_generation(const Snapshot& snapshot);
+  /// Stops serving every generation before `generation`, for the rest of this incarnation.
+  void promise_generation(Generation generation);
+  /// Compacts a server's log up to the acknowledged `ledger` if enough entries precede it, or if `is_forced`.
+  void compact_log(const Ledger& ledger, bool is_forced);
+  /// Saves the acknowledged `ledger` unless the file holds a later position. `callback` may run inside the call.
+  void save_ledger(const Ledger& ledger, std::function<void()> callback);
+  /// Silences a server that the acknowledged `ledger` shows to be removed or of an earlier generation.
+  void retire_if_removed(const Ledger& ledger);
+  void handle_link_reset(NodeId peer);
+
+  /// Calls `operation` on the server, then sends and persists its output.
+  void operate_server(const std::function<void(RaftCore&, TimePoint)>& operation);
+  /// Null unless this node is a Raft server.
+  [[nodiscard]] const RaftCore* get_server() const { return is_retired_ ? nullptr : core_.get(); }
+  [[nodiscard]] Generation get_generation() const { return generation_; }
+  [[nodiscard]] Generation get_promised_generation() const { return promised_generation_; }
+  /// The server's snapshot with its whole log applied. Requires a server that is not empty.
+  [[nodiscard]] Ledger build_head_ledger() const;
+  /// The latest of what the disk held at the start, the server's log and `acknowledged`, committed or not.
+  [[nodiscard]] std::optional<Ledger> build_latest_ledger(const std::optional<Ledger>& acknowledged) const;
+  /// On the leader: the step up to which every voter has synced its history.
+  [[nodiscard]] Step get_common_history_step() const;
+
+ private:
+  struct Envelope {
+    static constexpr MessageTraits kTraits{Protocol::kConsensus, 0, Lane::kControl, MessageScope::kAlways};
+    Generation generation;
+    Step history_step;
+    RaftMessage message;
+    NUDGE_FIELDS(generation, history_step, message)
+  };
+
+  void start_server(Generation generation, std::optional<Snapshot> snapshot);
+  void receive_envelope(NodeId source, Envelope envelope);
+  void flush_output();
+  /// Without `first_index`, replaces the whole file.
+  void persist_log(std::optional<LogIndex> first_index);
+  [[nodiscard]] Duration get_election_delay(NodeId failed_leader) const;
+
+  Platform platform_;
+  Messenger& messenger_;
+  const CommitHistory& history_;
+  std::optional<Ledger> stored_ledger_;
+  std::function<void()> on_change_;
+  LogFile file_;
+  bool is_file_of_server_ = false;
+  std::unique_ptr<RaftCore> core_;
+  bool is_retired_ = false;  ///< The core is kept, because it must remember its votes if it is added again.
+  Generation generation_;
+  Generation promised_generation_;
+  std::map<NodeId, Step> history_steps_;
+  TimePoint scheduled_deadline_;
+  Timer raft_timer_;
+  Timer write_retry_timer_;
+};
+
+}  // namespace nudge

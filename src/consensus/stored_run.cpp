@@ -1,0 +1,52 @@
+#include "consensus/stored_run.h"
+
+#include <algorithm>
+
+#include "consensus/disk_label.h"
+#include "consensus/history_segment.h"
+#include "consensus/log_file.h"
+
+namespace nudge {
+
+std::optional<Ledger> read_stored_ledger(Disk& disk) {
+  std::optional<Ledger> ledger = read_log_file(disk);
+  if (!ledger) return std::nullopt;
+  // A node that is not a voter rewrites its log file only when something other than the commits changes.
+  const std::vector<Step> base_steps = list_history_segments(disk);
+  std::vector<CommitRecord> commits;
+  for (auto base = base_steps.rbegin(); base != base_steps.rend() && commits.size() <= kMaxReductionLag; ++base) {
+    const HistorySegment segment = read_history_segment(disk, *base);
+    if (!commits.empty() && segment.get_last_step() != commits.front().previous_step) break;
+    const auto count = static_cast<std::ptrdiff_t>(std::min(segment.commits.size(), kMaxReductionLag + 1));
+    commits.insert(commits.begin(), segment.commits.end() - count, segment.commits.end());
+  }
+  if (!commits.empty() && commits.back().step > ledger->committed_step) {
+    ledger->committed_step = commits.back().step;
+    ledger->recent_commits = std::move(commits);
+  }
+  return ledger;
+}
+
+std::optional<StoredRun> read_stored_run(Disk& disk) {
+  const std::optional<Ledger> ledger = read_stored_ledger(disk);
+  if (!ledger) return std::nullopt;
+  return StoredRun{.run_id = ledger->run_id,
+                   .disk = read_disk_label(disk).value_or(DiskLabel{}).id,
+                   .identity = ledger->identity,
+                   .settings = ledger->settings,
+                   .variables = ledger->variables,
+                   .committed_step = ledger->committed_step,
+                   .is_finished = ledger->outcome == Outcome::kFinished,
+                   .is_failed = ledger->outcome == Outcome::kFailed,
+                   .reason = ledger->outcome_reason};
+}
+
+std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count) {
+  const HistorySegment segment = read_history_segment(disk, find_segment_base(list_history_segments(disk), first_step));
+  std::vector<CommitRecord> commits = select_commits(segment.commits, first_step, max_count);
+  if (!commits.empty()) return commits;
+  const std::optional<Ledger> ledger = read_log_file(disk);
+  return ledger ? select_commits(ledger->recent_commits, first_step, max_count) : commits;
+}
+
+}  // namespace nudge
