@@ -61,7 +61,8 @@ struct DrainNode {
   NUDGE_FIELDS(name)
 };
 
-using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode>;
+using Command =
+    std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode>;
 
 [[nodiscard]] inline Buffer encode_command(const Command& command) { return flatten_chain(encode(command)); }
 

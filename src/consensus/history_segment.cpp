@@ -49,7 +49,8 @@ Step find_segment_base(std::span<const Step> base_steps, Step step) {
   return next == base_steps.begin() ? Step{} : *std::prev(next);
 }
 
-std::vector<CommitRecord> select_commits(std::span<const CommitRecord> commits, Step first_step, std::size_t max_count) {
+std::vector<CommitRecord> select_commits(std::span<const CommitRecord> commits, Step first_step,
+                                         std::size_t max_count) {
   const auto first = std::partition_point(commits.begin(), commits.end(),
                                           [&](const CommitRecord& commit) { return commit.step < first_step; });
   if (first == commits.end() || first->previous_step >= std::max(first_step, Step{1})) return {};

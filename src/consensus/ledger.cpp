@@ -75,7 +75,8 @@ void apply_command(Ledger& ledger, const ChangeMembers& command) {
   finish_at_final_step(ledger);
   if (!ledger.members) return;
   ledger.members = intern_member_table(ledger.run_id, ledger.position, [&] {
-    return MemberTable(ledger.epoch, ledger.base_step, change_members(ledger.members->get_view().get_members(), command));
+    return MemberTable(ledger.epoch, ledger.base_step,
+                       change_members(ledger.members->get_view().get_members(), command));
   });
 }
 
@@ -108,13 +109,20 @@ void apply_command(Ledger& /*ledger*/, const DrainNode& /*command*/) {}
 
 }  // namespace
 
-void Ledger::apply_entry(const LogEntry& entry) {
+bool Ledger::apply_entry(const LogEntry& entry) {
+  const std::optional<Command> command =
+      entry.command.empty() ? std::nullopt : std::optional(decode_command(entry.command));
   position.term = entry.term;
   ++position.index;
   if (entry.configuration) configuration = *entry.configuration;
-  if (entry.command.empty()) return;
-  const Command command = decode_command(entry.command);
-  if (!is_redundant(command)) std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, command);
+  if (!command || is_redundant(*command)) return true;
+  std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, *command);
+  return !std::holds_alternative<CommitSteps>(*command) || outcome != Outcome::kNone;
+}
+
+void Ledger::attach_members(const Buffer& encoding) {
+  members = intern_member_table(run_id, epoch_position,
+                                [&] { return MemberTable(epoch, base_step, decode<std::vector<Member>>({encoding})); });
 }
 
 bool Ledger::is_redundant(const Command& command) const {
@@ -127,13 +135,8 @@ BufferChain encode_ledger(const Ledger& ledger, bool has_members) {
 
 Ledger decode_ledger(const BufferChain& bytes) {
   auto decoded = decode<std::pair<Ledger, Buffer>>(bytes);
-  Ledger& ledger = decoded.first;
-  if (!decoded.second.empty()) {
-    ledger.members = intern_member_table(ledger.run_id, ledger.epoch_position, [&] {
-      return MemberTable(ledger.epoch, ledger.base_step, decode<std::vector<Member>>({decoded.second}));
-    });
-  }
-  return std::move(ledger);
+  if (!decoded.second.empty()) decoded.first.attach_members(decoded.second);
+  return std::move(decoded.first);
 }
 
 Snapshot create_snapshot(const Ledger& ledger) {

@@ -24,34 +24,38 @@ struct Ledger {
   RunSettings settings;
 
   Epoch epoch;
-  LogPosition epoch_position;  ///< Of the entry that began the epoch, or of the start of the generation.
+  LogPosition epoch_position;            ///< Of the entry that began the epoch, or of the start of the generation.
+  LogPosition inherited_epoch_position;  ///< The last epoch of the previous generation, whose members may stay.
   Step base_step;
   std::uint32_t member_count = 0;  ///< Of the last epoch, also if that was in an earlier generation.
   bool is_recovered = false;
   std::map<std::string, std::string> pause_reasons;  ///< By source.
 
   Step committed_step;
-  /// Consecutive, up to committed_step: at least the last kMaxReductionLag + 1, and all that a voter's history may lack.
+  /// Consecutive, up to committed_step: at least the last kMaxReductionLag + 1, and all that a voter's history may
+  /// lack.
   std::vector<CommitRecord> recent_commits;
   Outcome outcome = Outcome::kNone;
   std::string outcome_reason;
   std::map<std::string, std::string> variables;
 
-  NUDGE_FIELDS(position, configuration, run_id, identity, settings, epoch, epoch_position, base_step, member_count,
-               is_recovered, pause_reasons, committed_step, recent_commits, outcome, outcome_reason, variables)
+  NUDGE_FIELDS(position, configuration, run_id, identity, settings, epoch, epoch_position, inherited_epoch_position,
+               base_step, member_count, is_recovered, pause_reasons, committed_step, recent_commits, outcome,
+               outcome_reason, variables)
 
   /// Empty until the generation's first epoch. Null in a ledger from a disk: incarnations do not outlive a restart.
   MemberTablePointer members;
 
-  /// Applies the entry after `position`. Throws Error on a malformed command.
-  void apply_entry(const LogEntry& entry);
+  /// Applies the entry after `position`. Returns false if it only committed steps. Throws Error on a malformed command.
+  bool apply_entry(const LogEntry& entry);
+  /// Sets `members` from a MemberTable's encoding. Throws Error.
+  void attach_members(const Buffer& encoding);
   /// True if `command` is void, or the state already reflects it.
   [[nodiscard]] bool is_redundant(const Command& command) const;
   [[nodiscard]] const Member* find_member(NodeId id) const { return members ? members->find_member(id) : nullptr; }
   [[nodiscard]] bool has_epoch_in_generation() const { return members && members->get_view().get_size() > 0; }
 };
 
-/// Without `has_members` the receiver keeps its own table, which must be of the same epoch_position.
 [[nodiscard]] BufferChain encode_ledger(const Ledger& ledger, bool has_members);
 /// Throws Error.
 [[nodiscard]] Ledger decode_ledger(const BufferChain& bytes);

@@ -107,7 +107,8 @@ raft_message to_libraft_message(NodeId source, const RaftMessage& message) {
     }
     case RaftMessageKind::kTimeoutNow:
       result.type = RAFT_TIMEOUT_NOW;
-      result.timeout_now = {.term = message.term, .last_log_index = message.log_index, .last_log_term = message.log_term};
+      result.timeout_now = {
+          .term = message.term, .last_log_index = message.log_index, .last_log_term = message.log_term};
       break;
   }
   return result;

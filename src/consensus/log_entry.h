@@ -42,7 +42,8 @@ struct Server {
 using Configuration = std::vector<Server>;
 
 [[nodiscard]] inline const Server* find_server(const Configuration& configuration, NodeId id) {
-  const auto found = std::find_if(configuration.begin(), configuration.end(), [&](const Server& s) { return s.id == id; });
+  const auto found =
+      std::find_if(configuration.begin(), configuration.end(), [&](const Server& s) { return s.id == id; });
   return found == configuration.end() ? nullptr : &*found;
 }
 

@@ -21,6 +21,8 @@ std::optional<Ledger> read_log_file(Disk& disk) {
     entries.push_back(std::move(entry));
   }
   for (const LogEntry& entry : entries) ledger.apply_entry(entry);
+  // A founding that never reached its first epoch has promised nothing.
+  if (ledger.epoch == Epoch{}) return std::nullopt;
   return ledger;
 }
 

@@ -28,9 +28,10 @@ LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const Com
                     on_change_();
                   }),
       write_retry_timer_(platform.clock, [this] {
-        if (get_server() != nullptr && !file_.can_append()) persist_log(std::nullopt);
+        if (generation_ >= promised_generation_ && !file_.can_append()) persist_log(std::nullopt);
       }) {
-  messenger.subscribe<Envelope>([this](NodeId source, Envelope envelope) { receive_envelope(source, std::move(envelope)); });
+  messenger.subscribe<Envelope>(
+      [this](NodeId source, Envelope envelope) { receive_envelope(source, std::move(envelope)); });
 }
 
 void LogReplica::install_generation(const Snapshot& snapshot) {
@@ -44,6 +45,7 @@ void LogReplica::install_generation(const Snapshot& snapshot) {
 
 void LogReplica::start_server(Generation generation, std::optional<Snapshot> snapshot) {
   generation_ = generation;
+  peers_.clear();
   core_ = std::make_unique<RaftCore>(messenger_.get_self(), std::move(snapshot), platform_.clock.get_time(),
                                      platform_.process.generate_random());
   is_retired_ = false;
@@ -61,7 +63,8 @@ void LogReplica::retire_if_removed(const Ledger& ledger) {
   if (get_server() == nullptr || core_->is_leader()) return;
   const LogPosition position{generation_, core_->find_term(core_->get_last_index()), core_->get_last_index()};
   if (ledger.position < position) return;
-  if (ledger.position.generation == generation_ && find_server(ledger.configuration, messenger_.get_self()) != nullptr) return;
+  if (ledger.position.generation == generation_ && find_server(ledger.configuration, messenger_.get_self()) != nullptr)
+    return;
   is_retired_ = true;
   raft_timer_.cancel();
 }
@@ -76,8 +79,12 @@ void LogReplica::receive_envelope(NodeId source, Envelope envelope) {
   }
   if (is_from_leader) is_retired_ = false;
   if (is_retired_) return;
-  if (find_server(core_->get_configuration(), source) != nullptr) history_steps_[source] = envelope.history_step;
-  operate_server([&](RaftCore& core, TimePoint now) { core.receive_message(source, std::move(envelope.message), now); });
+  if (is_from_leader && envelope.message.term >= core_->get_term()) leader_time_ = envelope.leader_time;
+  if (envelope.message.kind == RaftMessageKind::kAppendResult && envelope.message.term == core_->get_term()) {
+    peers_[source] = {envelope.history_step, TimePoint{envelope.leader_time}};
+  }
+  operate_server(
+      [&](RaftCore& core, TimePoint now) { core.receive_message(source, std::move(envelope.message), now); });
   on_change_();
 }
 
@@ -102,15 +109,16 @@ void LogReplica::operate_server(const std::function<void(RaftCore&, TimePoint)>&
 
 void LogReplica::flush_output() {
   RaftOutput output = core_->take_output();
+  if (core_->is_leader()) leader_time_ = platform_.clock.get_time().time_since_epoch();
   for (auto& [destination, message] : output.messages) {
-    messenger_.send(destination, Envelope{generation_, history_.get_synced_step(), std::move(message)});
+    messenger_.send(destination, Envelope{generation_, history_.get_synced_step(), leader_time_, std::move(message)});
   }
   if (output.has_new_snapshot || output.first_new_index) {
     persist_log(output.has_new_snapshot ? std::nullopt : output.first_new_index);
   }
   // A timer that fires early is harmless, so it is not restarted for every message that moves the deadline later.
   const TimePoint deadline = core_->get_deadline();
-  if (raft_timer_.is_pending() && scheduled_deadline_ <= deadline) return;
+  if (is_retired_ || (raft_timer_.is_pending() && scheduled_deadline_ <= deadline)) return;
   scheduled_deadline_ = deadline;
   raft_timer_.start(std::max(deadline - platform_.clock.get_time(), kMinTimerDelay));
 }
@@ -128,7 +136,7 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
   }
   auto callback = [this, position](bool is_synced) {
     if (!is_synced) return write_retry_timer_.start_unless_pending(kWriteRetryDelay);
-    if (get_server() == nullptr || generation_ != position.generation) return;
+    if (std::max(generation_, promised_generation_) != position.generation) return;
     operate_server([&](RaftCore& core, TimePoint now) { core.handle_persisted(position.index, position.term, now); });
     on_change_();
   };
@@ -143,6 +151,8 @@ void LogReplica::compact_log(const Ledger& ledger, bool is_forced) {
   if (index < core_->get_snapshot().position.index + (is_forced ? 1 : kCompactionEntryCount)) return;
   if (core_->find_term(index) != ledger.position.term) return;
   if (index > std::min(core_->get_commit_index(), core_->get_persisted_index())) return;
+  std::erase_if(peers_,
+                [&](const auto& peer) { return find_server(core_->get_configuration(), peer.first) == nullptr; });
   operate_server([&](RaftCore& core, TimePoint now) { core.compact_log(create_snapshot(ledger), now); });
 }
 
@@ -156,28 +166,38 @@ void LogReplica::save_ledger(const Ledger& ledger, std::function<void()> callbac
 
 Ledger LogReplica::build_head_ledger() const {
   Ledger ledger = decode_ledger({core_->get_snapshot().state});
-  while (ledger.position.index < core_->get_last_index()) ledger.apply_entry(core_->get_entry(ledger.position.index + 1));
+  while (ledger.position.index < core_->get_last_index())
+    ledger.apply_entry(core_->get_entry(ledger.position.index + 1));
   return ledger;
 }
 
 std::optional<Ledger> LogReplica::build_latest_ledger(const std::optional<Ledger>& acknowledged) const {
   std::optional<Ledger> latest = stored_ledger_;
   const auto consider_ledger = [&](const Ledger& ledger) {
-    if (!latest || latest->run_id != ledger.run_id || latest->position < ledger.position) latest = ledger;
+    if (!latest || latest->position <= ledger.position) latest = ledger;
   };
   if (acknowledged) consider_ledger(*acknowledged);
   if (core_ && core_->get_last_index() > 0) consider_ledger(build_head_ledger());
-  return latest;
+  return latest && latest->epoch != Epoch{} ? latest : std::nullopt;
 }
 
 Step LogReplica::get_common_history_step() const {
   Step step = history_.get_synced_step();
   for (const Server& server : core_->get_configuration()) {
     if (!server.is_voter || server.id == messenger_.get_self()) continue;
-    const auto found = history_steps_.find(server.id);
-    step = std::min(step, found == history_steps_.end() ? Step{} : found->second);
+    const auto found = peers_.find(server.id);
+    step = std::min(step, found == peers_.end() ? Step{} : found->second.history_step);
   }
   return step;
+}
+
+bool LogReplica::has_quorum_since(TimePoint time) const {
+  std::size_t contact_count = 1;
+  for (const Server& server : core_->get_configuration()) {
+    const auto found = peers_.find(server.id);
+    if (server.is_voter && found != peers_.end() && found->second.contact_time >= time) ++contact_count;
+  }
+  return 2 * contact_count > count_voters(core_->get_configuration());
 }
 
 }  // namespace nudge

@@ -44,14 +44,22 @@ class LogReplica {
   [[nodiscard]] std::optional<Ledger> build_latest_ledger(const std::optional<Ledger>& acknowledged) const;
   /// On the leader: the step up to which every voter has synced its history.
   [[nodiscard]] Step get_common_history_step() const;
+  /// On the leader: true if a majority of the voters has answered a message that was sent after `time`.
+  [[nodiscard]] bool has_quorum_since(TimePoint time) const;
 
  private:
   struct Envelope {
     static constexpr MessageTraits kTraits{Protocol::kConsensus, 0, Lane::kControl, MessageScope::kAlways};
     Generation generation;
     Step history_step;
+    Duration leader_time{};  ///< The leader's clock, which the other servers echo.
     RaftMessage message;
-    NUDGE_FIELDS(generation, history_step, message)
+    NUDGE_FIELDS(generation, history_step, leader_time, message)
+  };
+
+  struct PeerProgress {
+    Step history_step;
+    TimePoint contact_time;
   };
 
   void start_server(Generation generation, std::optional<Snapshot> snapshot);
@@ -72,7 +80,8 @@ class LogReplica {
   bool is_retired_ = false;  ///< The core is kept, because it must remember its votes if it is added again.
   Generation generation_;
   Generation promised_generation_;
-  std::map<NodeId, Step> history_steps_;
+  std::map<NodeId, PeerProgress> peers_;
+  Duration leader_time_{};
   TimePoint scheduled_deadline_;
   Timer raft_timer_;
   Timer write_retry_timer_;

@@ -247,7 +247,8 @@ void RaftCore::collect_messages(const raft_update& update) {
 void RaftCore::finish_event() {
   const LogIndex index = raft_->configuration_uncommitted_index;
   if (index != 0 && index <= get_commit_index() && !raft_->snapshot.installing) {
-    raft_event event{.type = RAFT_CONFIGURATION, .configuration = {index, to_libraft_configuration(get_configuration())}};
+    raft_event event{.type = RAFT_CONFIGURATION,
+                     .configuration = {index, to_libraft_configuration(get_configuration())}};
     run_step(event);
   }
   if (!is_leader()) return;

@@ -80,7 +80,9 @@ class RaftCore {
   [[nodiscard]] const Snapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] LogIndex get_last_index() const { return snapshot_.position.index + entries_.size(); }
   /// `index` is after the snapshot.
-  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const { return entries_.at(index - snapshot_.position.index - 1); }
+  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
+    return entries_.at(index - snapshot_.position.index - 1);
+  }
   /// Zero if the log does not hold `index`.
   [[nodiscard]] Term find_term(LogIndex index) const;
 

@@ -38,7 +38,8 @@ void check_file_header(const std::string& name, const Buffer& payload) {
   decoder(header);
   if (header.magic != FileHeader{}.magic) throw_error("{} is not a Nudge control file", name);
   if (header.version != FileHeader{}.version) {
-    throw_error("{} has format version {}, and this build reads version {}", name, header.version, FileHeader{}.version);
+    throw_error("{} has format version {}, and this build reads version {}", name, header.version,
+                FileHeader{}.version);
   }
 }
 

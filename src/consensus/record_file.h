@@ -16,7 +16,7 @@ namespace nudge {
 [[nodiscard]] Buffer frame_record(const BufferChain& payload);
 
 struct RecordFile {
-  std::vector<Buffer> payloads;     ///< After the header, up to the first torn or corrupt record.
+  std::vector<Buffer> payloads;    ///< After the header, up to the first torn or corrupt record.
   std::uint64_t intact_bytes = 0;  ///< Zero if the header is not intact.
 };
 

@@ -37,9 +37,13 @@ struct ControlOptions {
   /// Build id, numerical fingerprint and application configuration. A node that differs from the run is refused.
   RunIdentity run_identity;
   RunSettings settings;
+  bool is_draining = false;  ///< Joins only to hand over what its disk holds.
   /// Optional. Called on the founder only, if no disk holds a run. Returns nothing for an empty archive. Throws Error.
   std::function<std::optional<ArchivedRun>()> open_archive;
 };
+
+/// A draining node exits once this variable holds the current epoch in decimal.
+inline constexpr const char* kRepairedEpochVariable = "storage/repaired_epoch";
 
 enum class RunState : std::uint8_t { kRunning, kRecovering, kPaused, kFinished, kFailed };
 
@@ -75,6 +79,7 @@ class ControlPlane {
   virtual void start(ControlObserver& observer) = 0;
 
   [[nodiscard]] virtual DiskId get_disk_id() const = 0;
+  [[nodiscard]] virtual const RunIdentity& get_run_identity() const = 0;
   /// Never kRunning on a node that has lost contact with the coordinator.
   [[nodiscard]] virtual RunStatus get_status() const = 0;
   /// Valid from the first view, and constant within an epoch.

@@ -1,0 +1,138 @@
+#include "membership/applicant.h"
+
+#include "membership/joiner_table.h"
+#include "membership/timing.h"
+
+namespace nudge {
+namespace {
+
+/// A Raft server gives an election this long to succeed before it promises a new generation.
+constexpr Duration kPromiseDelay = 3 * kElectionTimeout;
+
+}  // namespace
+
+Applicant::Applicant(const Platform& platform, Messenger& messenger, const ControlOptions& options,
+                     const ControlTree& tree, RequestQueue& requests, LogReplica& replica, const CommitHistory& history,
+                     const std::optional<Ledger>& ledger, std::function<void()> on_server_change)
+    : platform_(platform),
+      messenger_(messenger),
+      options_(options),
+      tree_(tree),
+      requests_(requests),
+      replica_(replica),
+      history_(history),
+      ledger_(ledger),
+      on_server_change_(std::move(on_server_change)) {
+  const std::optional<DiskLabel> label = read_disk_label(platform.disk);
+  label_ = label ? *label : DiskLabel{.id = {platform.process.generate_random() | 1U}};
+  is_label_saved_ = label.has_value();
+  messenger.subscribe<Prepare>([this](NodeId source, Prepare prepare) { receive_prepare(source, prepare.generation); });
+  messenger.subscribe<InstallGeneration>([this](NodeId /*source*/, const InstallGeneration& installation) {
+    if (installation.snapshot.position.generation != replica_.get_promised_generation()) return;
+    installation_time_ = platform_.clock.get_time();
+    replica_.install_generation(installation.snapshot);
+    on_server_change_();
+  });
+}
+
+void Applicant::save_label(std::function<void(bool)> callback) {
+  ++label_write_count_;
+  write_disk_label(platform_.disk, label_, [this, callback = std::move(callback)](std::error_code error) {
+    --label_write_count_;
+    if (error) platform_.process.log(LogLevel::kWarning, fmt::format("can't write control.id: {}", error.message()));
+    is_label_saved_ |= !error;
+    callback(!error);
+  });
+}
+
+void Applicant::request_admission(bool is_urgent) {
+  if (!is_label_saved_) {
+    if (label_write_count_ == 0) save_label([this](bool is_saved) { is_saved ? request_admission(true) : void(); });
+    return;
+  }
+  const Route& route = tree_.get_route();
+  const bool is_member = ledger_ && ledger_->find_member(messenger_.get_self()) != nullptr;
+  if (is_member && (route.has_coordinator() ? route.root.generation == ledger_->position.generation
+                                            : tree_.get_leaderless_time() < kElectionGracePeriod / 2)) {
+    return;
+  }
+  const TimePoint now = platform_.clock.get_time();
+  if (!is_urgent && now < next_request_time_) return;
+  const std::size_t node_count = std::max(options_.expected_node_count, ledger_ ? ledger_->member_count : 0);
+  next_request_time_ = now + get_join_interval(node_count) - kTickInterval / 2;
+  JoinRequest request = build_request(replica_.build_latest_ledger(ledger_));
+  if (route.has_coordinator()) request.log.reset();
+  requests_.send_request({.join = std::move(request)});
+}
+
+JoinRequest Applicant::build_request(const std::optional<Ledger>& latest) {
+  const NodeId self = messenger_.get_self();
+  // An epoch that is in the log but not acknowledged keeps a member's soft state valid, too.
+  if (member_position_ && latest && latest->find_member(self) != nullptr) member_position_ = latest->epoch_position;
+  JoinRequest request{.member = {.id = self,
+                                 .disk = label_.id,
+                                 .name = options_.name,
+                                 .address = options_.address,
+                                 .failure_domain = options_.failure_domain,
+                                 .worker_count = static_cast<std::uint32_t>(platform_.executor.get_worker_count()),
+                                 .is_draining = options_.is_draining},
+                      .known_epoch = ledger_ ? ledger_->epoch : Epoch{},
+                      .member_position = member_position_,
+                      .promised_generation = std::max(label_.promised_generation, replica_.get_generation())};
+  if (!latest) return request;
+  request.run_id = latest->run_id;
+  request.log = {.position = latest->position,
+                 .configuration = latest->configuration,
+                 .epoch = latest->epoch,
+                 .committed_step = latest->committed_step,
+                 .acknowledged_step = std::min(history_.get_last_step(), latest->committed_step),
+                 .member_count = latest->member_count,
+                 .is_abandoned = label_.abandoned_generation == latest->position.generation};
+  return request;
+}
+
+void Applicant::receive_prepare(NodeId source, Generation generation) {
+  const bool is_newly_installed =
+      installation_time_ && platform_.clock.get_time() - *installation_time_ < kPromiseDelay;
+  const bool may_elect =
+      replica_.get_server() != nullptr && (is_newly_installed || tree_.get_leaderless_time() < kPromiseDelay);
+  if (generation <= std::max(label_.promised_generation, replica_.get_generation()) || may_elect ||
+      tree_.get_route().has_coordinator()) {
+    return messenger_.send(source, Promise{generation, false});
+  }
+  label_.promised_generation = generation;
+  replica_.promise_generation(generation);
+  on_server_change_();
+  save_label([this, source, generation](bool is_saved) {
+    std::optional<Ledger> latest = replica_.build_latest_ledger(ledger_);
+    JoinRequest request = build_request(latest);
+    const bool is_granted = is_saved && generation == label_.promised_generation;
+    messenger_.send(source, Promise{generation, is_granted, std::move(request), std::move(latest)});
+  });
+}
+
+void Applicant::follow_ledger() {
+  if (!ledger_ || ledger_->find_member(messenger_.get_self()) == nullptr) return;
+  member_position_ = std::max(ledger_->epoch_position, member_position_.value_or(LogPosition{}));
+  if (label_.abandoned_generation == Generation{}) return;
+  label_.abandoned_generation = {};
+  save_label([](bool /*is_saved*/) {});
+}
+
+std::optional<std::string> Applicant::find_restart_cause() const {
+  if (member_position_ && ledger_ && ledger_->has_epoch_in_generation() &&
+      ledger_->find_member(messenger_.get_self()) == nullptr) {
+    return fmt::format("epoch {} does not have this node as a member", ledger_->epoch);
+  }
+  const RootAnnouncement& root = tree_.get_route().root;
+  if (root.generation == Generation{}) return std::nullopt;
+  if (root.generation < replica_.get_promised_generation())
+    return "the log that this node gave up has a coordinator again";
+  if (member_position_ && member_position_->generation < root.generation &&
+      *member_position_ != root.inherited_epoch_position) {
+    return "the log was restarted from an epoch that this node has not seen";
+  }
+  return std::nullopt;
+}
+
+}  // namespace nudge

@@ -1,0 +1,52 @@
+// This node's side of joining and of bootstrapping: its disk label, its join requests and its promises.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "consensus/disk_label.h"
+#include "consensus/log_replica.h"
+#include "membership/request_queue.h"
+
+namespace nudge {
+
+class Applicant {
+ public:
+  /// Reads the disk label, or draws a new one. `ledger` is the acknowledged one. `on_server_change` runs after a
+  /// promise or an installation.
+  Applicant(const Platform& platform, Messenger& messenger, const ControlOptions& options, const ControlTree& tree,
+            RequestQueue& requests, LogReplica& replica, const CommitHistory& history,
+            const std::optional<Ledger>& ledger, std::function<void()> on_server_change);
+
+  /// Asks the root for admission if this node needs it, at once with `is_urgent` and otherwise at the join interval.
+  void request_admission(bool is_urgent);
+  /// Notes whether the ledger has this node as a member.
+  void follow_ledger();
+  /// Why this incarnation can't take part in the coordinator's log, if so.
+  [[nodiscard]] std::optional<std::string> find_restart_cause() const;
+
+  [[nodiscard]] DiskId get_disk_id() const { return label_.id; }
+
+ private:
+  void save_label(std::function<void(bool)> callback);
+  void receive_prepare(NodeId source, Generation generation);
+  [[nodiscard]] JoinRequest build_request(const std::optional<Ledger>& latest);
+
+  Platform platform_;
+  Messenger& messenger_;
+  const ControlOptions& options_;
+  const ControlTree& tree_;
+  RequestQueue& requests_;
+  LogReplica& replica_;
+  const CommitHistory& history_;
+  const std::optional<Ledger>& ledger_;
+  std::function<void()> on_server_change_;
+  DiskLabel label_;
+  bool is_label_saved_ = false;
+  std::size_t label_write_count_ = 0;  ///< In progress.
+  std::optional<LogPosition> member_position_;
+  TimePoint next_request_time_;
+  std::optional<TimePoint> installation_time_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,267 @@
+#include "membership/bootstrapper.h"
+
+#include <algorithm>
+
+#include "membership/pause_reason.h"
+#include "membership/timing.h"
+#include "membership/voter_plan.h"
+#include "membership/voter_quorum.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using Joiners = std::span<const JoinRequest* const>;
+
+/// With fewer nodes than expected, a generation starts once none has arrived for this long.
+constexpr Duration kStartupQuietTime = 10s;
+constexpr Duration kContinuationQuietTime = 2s;
+/// Missing voters may hold a later log than stale disks do. If they don't refuse connections, they may also be
+/// running behind a partition.
+constexpr Duration kDeadVoterWait = 5s;
+constexpr Duration kSilentVoterWait = 30s;
+/// Time for a new generation's first election.
+constexpr Duration kInstallationTime = 3s;
+constexpr unsigned kGenerationRandomBits = 24;
+
+bool is_abandoned(Joiners joiners) {
+  return std::any_of(joiners.begin(), joiners.end(),
+                     [](const JoinRequest* j) { return j->log && j->log->is_abandoned; });
+}
+
+/// True if the invocation is still running on some nodes.
+bool has_former_member(Joiners joiners) {
+  return std::any_of(joiners.begin(), joiners.end(),
+                     [](const JoinRequest* j) { return j->member_position.has_value(); });
+}
+
+std::vector<Member> list_members(Joiners joiners) {
+  std::vector<Member> members;
+  for (const JoinRequest* joiner : joiners) members.push_back(joiner->member);
+  return members;
+}
+
+/// Keeps the empty disks and those of the most frequent run.
+std::vector<const JoinRequest*> select_main_run(std::vector<const JoinRequest*> joiners) {
+  std::map<RunId, std::size_t> counts;
+  for (const JoinRequest* joiner : joiners) counts[joiner->run_id] += joiner->run_id == RunId{} ? 0 : 1;
+  const auto main_run = std::max_element(
+      counts.begin(), counts.end(), [](const auto& left, const auto& right) { return left.second < right.second; });
+  std::erase_if(joiners, [&](const JoinRequest* j) { return j->run_id != RunId{} && j->run_id != main_run->first; });
+  return joiners;
+}
+
+Configuration choose_new_voters(Joiners joiners) { return choose_initial_voters(View({}, {}, list_members(joiners))); }
+
+}  // namespace
+
+Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const ControlOptions& options,
+                           JoinerTable& joiners, CommitHistory& history)
+    : platform_(platform), messenger_(messenger), options_(options), joiners_(joiners), history_(history) {
+  messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
+}
+
+RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
+  const TimePoint now = platform_.clock.get_time();
+  if (round_ && now > round_->deadline) round_.reset();
+  if (round_ || now < earliest_round_time_) return {.reason = "starting the log"};
+  const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
+  if (joiners.size() < kMinNodeCount) {
+    return {.is_paused = true,
+            .reason = describe_node_shortage(list_members(joiners), former, options_.expected_node_count)};
+  }
+  const Plan plan = plan_generation(joiners, is_founder);
+  if (!plan.voters.empty()) begin_round(plan, joiners);
+  return {.is_paused = plan.is_paused, .reason = plan.reason};
+}
+
+Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founder) {
+  const bool is_forced = is_abandoned(joiners);
+  const JoinRequest* latest = find_latest_log(joiners, is_forced);
+  const LogSummary* log = latest != nullptr && latest->log ? &*latest->log : nullptr;
+  const bool has_run =
+      std::any_of(joiners.begin(), joiners.end(), [](const JoinRequest* j) { return j->run_id != RunId{}; });
+  if (log == nullptr && (!is_founder || has_run)) {
+    return {
+        .is_paused = true,
+        .reason = fmt::format(
+            "none of the {} reachable nodes holds the run's log, and only the first --join address founds a new run.",
+            joiners.size())};
+  }
+  Plan plan =
+      log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
+  if (plan.voters.empty()) return plan;
+
+  const bool is_continuation = log != nullptr && has_former_member(joiners);
+  const std::size_t expected_count = is_continuation ? log->member_count : options_.expected_node_count;
+  const Duration quiet_time = platform_.clock.get_time() - joiners_.get_growth_time();
+  if (joiners.size() < expected_count && quiet_time < (is_continuation ? kContinuationQuietTime : kStartupQuietTime)) {
+    return {.reason = describe_formation(joiners.size(), expected_count)};
+  }
+  for (const Server& voter : plan.voters) {
+    if (joiners_.find_joiner(voter.id) != nullptr) plan.participants.insert(voter.id);
+  }
+  if (latest != nullptr) plan.participants.insert(latest->member.id);
+  plan.reason = "starting the log";
+  return plan;
+}
+
+Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSummary& log) {
+  VoterQuorum quorum = match_voters(log.configuration, joiners);
+  std::vector<std::string> missing_names;
+  Duration wait{};
+  for (const Server& voter : quorum.missing_voters) {
+    missing_names.push_back(voter.name);
+    wait = std::max(wait, refusing_addresses_.contains(voter.address) ? kDeadVoterWait : kSilentVoterWait);
+  }
+  if (quorum.is_sufficient && platform_.clock.get_time() - joiners_.get_growth_time() >= wait) {
+    return {.voters = std::move(quorum.configuration)};
+  }
+  for (const Server& voter : quorum.missing_voters) messenger_.send_to_address(voter.address, Heartbeat{});
+  if (quorum.is_sufficient) {
+    return {.is_paused = true,
+            .reason = fmt::format("waiting up to {} s for the voters {}, whose logs may be newer.", to_seconds(wait),
+                                  format_names(missing_names))};
+  }
+  return {.is_paused = true,
+          .reason =
+              fmt::format("the log has no quorum: too few of its {} voters are reachable with their disks.{} The run "
+                          "continues when they return. If they are lost for good, run `nudge recover`.",
+                          quorum.configuration.size(),
+                          missing_names.empty() ? "" : fmt::format(" Unreachable: {}.", format_names(missing_names)))};
+}
+
+void Bootstrapper::begin_round(const Plan& plan, Joiners joiners) {
+  Round round{.deadline = platform_.clock.get_time() + kFirstContactTimeout,
+              .participants = plan.participants,
+              .is_forced = is_abandoned(joiners),
+              .is_continuation = has_former_member(joiners)};
+  for (const JoinRequest* joiner : joiners) {
+    round.generation = std::max(round.generation, joiner->promised_generation);
+    if (!joiner->log) continue;
+    round.generation = std::max(round.generation, joiner->log->position.generation);
+    round.epoch = std::max(round.epoch, joiner->log->epoch);
+    round.acknowledged_step = std::max(round.acknowledged_step, joiner->log->acknowledged_step);
+  }
+  // The random bits keep the generations of competing roots distinct.
+  round.generation.value = ((round.generation.value >> kGenerationRandomBits) + 1) << kGenerationRandomBits |
+                           platform_.process.generate_random() >> (64 - kGenerationRandomBits);
+  messenger_.send_to_all({plan.participants.begin(), plan.participants.end()}, Prepare{round.generation});
+  round_ = std::move(round);
+}
+
+void Bootstrapper::receive_promise(NodeId source, Promise promise) {
+  if (!round_ || promise.generation != round_->generation || !round_->participants.contains(source)) return;
+  if (!promise.is_granted) {
+    earliest_round_time_ = platform_.clock.get_time() + kTickInterval;
+    return round_.reset();
+  }
+  round_->promises[source] = std::move(promise);
+  if (round_->promises.size() < round_->participants.size()) return;
+  const Round round = std::move(*round_);
+  round_.reset();
+  try {
+    finish_round(round);
+  } catch (const Error& error) {
+    platform_.process.exit(ExitCode::kFailed, error.what());
+  }
+}
+
+/// Decides again from the promises, because the logs may have grown since the join requests.
+void Bootstrapper::finish_round(const Round& round) {
+  std::vector<const JoinRequest*> promisers;
+  for (const auto& [id, promise] : round.promises) promisers.push_back(&promise.join);
+  const JoinRequest* latest = find_latest_log(promisers, round.is_forced);
+  const std::optional<Ledger> previous = latest != nullptr ? round.promises.at(latest->member.id).ledger : std::nullopt;
+  earliest_round_time_ = platform_.clock.get_time() + kTickInterval;
+  if (previous ? previous->committed_step < round.acknowledged_step : round.epoch != Epoch{}) return;
+
+  Ledger ledger = previous ? *previous : create_first_ledger();
+  if (previous && !round.is_forced) {
+    const VoterQuorum quorum = match_voters(previous->configuration, promisers);
+    if (!quorum.is_sufficient) return;
+    ledger.configuration = quorum.configuration;
+  } else {
+    ledger.configuration = choose_new_voters(promisers);
+  }
+  if (!round.is_continuation) {
+    ledger.settings = options_.settings;
+    ledger.outcome = Outcome::kNone;
+    ledger.outcome_reason.clear();
+  }
+  ledger.position = {round.generation, 1, 1};
+  if (ledger.epoch_position.index > 1) ledger.inherited_epoch_position = ledger.epoch_position;
+  ledger.epoch_position = ledger.position;
+  ledger.epoch = std::max(ledger.epoch, round.epoch);
+  ledger.member_count = joiners_.get_size();
+  ledger.members = std::make_shared<const MemberTable>(ledger.epoch, ledger.base_step, std::vector<Member>{});
+
+  platform_.process.log(LogLevel::kInfo, fmt::format("{} run {:016x} at step {}", previous ? "resuming" : "founding",
+                                                     ledger.run_id, ledger.committed_step));
+  const InstallGeneration installation{create_snapshot(ledger)};
+  for (const Server& voter : ledger.configuration) {
+    if (round.promises.contains(voter.id)) messenger_.send(voter.id, installation);
+  }
+  earliest_round_time_ = platform_.clock.get_time() + kInstallationTime;
+}
+
+Ledger Bootstrapper::create_first_ledger() {
+  Ledger ledger{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
+  const std::optional<ArchivedRun> archive = options_.open_archive ? options_.open_archive() : std::nullopt;
+  if (archive) import_archive(*archive, ledger);
+  return ledger;
+}
+
+void Bootstrapper::import_archive(const ArchivedRun& archive, Ledger& ledger) {
+  if (archive.identity != options_.run_identity) {
+    throw_error("the archive holds a different run: {}",
+                describe_identity_difference(archive.identity, options_.run_identity));
+  }
+  ledger.committed_step = archive.base_step;
+  ledger.variables = archive.variables;
+  Step step = archive.base_step - std::min(archive.base_step.value, kMaxReductionLag + 1);
+  while (step < archive.base_step) {
+    const std::vector<CommitRecord> commits = archive.read_commits(step + 1);
+    if (commits.empty() || commits.back().step <= step) throw_error("the archive lacks the commit after step {}", step);
+    std::copy_if(commits.begin(), commits.end(), std::back_inserter(ledger.recent_commits),
+                 [&](const CommitRecord& commit) { return commit.step <= archive.base_step; });
+    step = commits.back().step;
+  }
+  copy_archived_commits(archive);
+}
+
+/// In the background. The other nodes copy the history from this one.
+void Bootstrapper::copy_archived_commits(const ArchivedRun& archive) {
+  const Step step = history_.get_last_step();
+  if (step >= archive.base_step) return;
+  try {
+    std::vector<CommitRecord> commits = archive.read_commits(step + 1);
+    std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step > archive.base_step; });
+    history_.append_commits(commits);
+  } catch (const Error& error) {
+    platform_.process.log(LogLevel::kWarning,
+                          fmt::format("can't read the archived commit after step {}: {}", step, error.what()));
+  }
+  const Duration delay = history_.get_last_step() > step ? Duration::zero() : kStartupQuietTime;
+  history_.flush_commits([this, archive, delay] {
+    platform_.clock.start_timer(delay, [this, archive] { copy_archived_commits(archive); });
+  });
+}
+
+void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, LinkFailure failure) {
+  if (failure == LinkFailure::kTimeout) {
+    refusing_addresses_.erase(address);
+  } else if (peer == NodeId{}) {
+    refusing_addresses_.insert(address);
+  }
+  if (!round_ || !round_->participants.contains(peer)) return;
+  joiners_.remove_joiner(peer);
+  round_.reset();
+}
+
+void Bootstrapper::cancel_round() {
+  round_.reset();
+  refusing_addresses_.clear();
+}
+
+}  // namespace nudge

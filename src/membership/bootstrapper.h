@@ -1,0 +1,69 @@
+// On the root of a control tree without a coordinator: starts a generation of the log, for a new run or from the disks.
+//
+// As in Paxos, the chosen voters first promise to serve no earlier generation and return their logs. The latest log
+// then becomes the snapshot of a new Raft group with the same voter positions, so its quorums intersect the old ones.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "consensus/commit_history.h"
+#include "membership/control_plane.h"
+#include "membership/joiner_table.h"
+
+namespace nudge {
+
+class Bootstrapper {
+ public:
+  /// The references must stay valid.
+  Bootstrapper(const Platform& platform, Messenger& messenger, const ControlOptions& options, JoinerTable& joiners,
+               CommitHistory& history);
+
+  /// Begins a round if the joiners allow one. Otherwise returns why not. `former` are the members of the last epoch.
+  RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
+  void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
+  /// This node is no longer a root without a coordinator.
+  void cancel_round();
+
+ private:
+  struct Plan {
+    Configuration voters;  ///< Empty if a generation can't start yet.
+    std::set<NodeId> participants;
+    bool is_paused = false;
+    std::string reason;
+  };
+  struct Round {
+    Generation generation;
+    TimePoint deadline;
+    std::set<NodeId> participants;
+    std::map<NodeId, Promise> promises;
+    bool is_forced = false;
+    bool is_continuation = false;
+    Epoch epoch;
+    Step acknowledged_step;
+  };
+
+  [[nodiscard]] Plan plan_generation(std::span<const JoinRequest* const> joiners, bool is_founder);
+  [[nodiscard]] Plan plan_resumption(std::span<const JoinRequest* const> joiners, const LogSummary& log);
+  void begin_round(const Plan& plan, std::span<const JoinRequest* const> joiners);
+  void receive_promise(NodeId source, Promise promise);
+  void finish_round(const Round& round);
+  [[nodiscard]] Ledger create_first_ledger();
+  void import_archive(const ArchivedRun& archive, Ledger& ledger);
+  void copy_archived_commits(const ArchivedRun& archive);
+
+  Platform platform_;
+  Messenger& messenger_;
+  const ControlOptions& options_;
+  JoinerTable& joiners_;
+  CommitHistory& history_;
+  std::optional<Round> round_;
+  TimePoint earliest_round_time_;
+  std::set<Address> refusing_addresses_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,297 @@
+// Wires the parts of the control plane together.
+#include "membership/control_plane.h"
+
+#include <algorithm>
+
+#include "consensus/stored_run.h"
+#include "membership/applicant.h"
+#include "membership/failure_detector.h"
+#include "membership/root_role.h"
+#include "membership/timing.h"
+
+namespace nudge {
+namespace {
+
+/// The end of an invocation is shown once it is on this node's disk, or after this long.
+constexpr Duration kFinalSaveTimeout = std::chrono::seconds(2);
+constexpr Duration kQuorumLifetime = 3 * kElectionTimeout / 2;
+
+std::optional<Ledger> read_matching_ledger(Disk& disk, const RunIdentity& identity) {
+  std::optional<Ledger> ledger = read_stored_ledger(disk);
+  if (ledger && ledger->identity != identity) {
+    throw_error("the data directory holds a different run: {}",
+                describe_identity_difference(ledger->identity, identity));
+  }
+  return ledger;
+}
+
+class ReplicatedControlPlane final : public ControlPlane {
+ public:
+  ReplicatedControlPlane(const Platform& platform, Messenger& messenger, ControlOptions options)
+      : platform_(platform),
+        messenger_(messenger),
+        options_(std::move(options)),
+        stored_ledger_(read_matching_ledger(platform.disk, options_.run_identity)),
+        history_(platform.disk),
+        replica_(platform, messenger, history_, stored_ledger_, [this] { root_.handle_server_change(); }),
+        tree_(
+            platform, messenger, options_, ledger_, stored_ledger_,
+            {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
+             .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
+             .has_quorum = [this] { return replica_.has_quorum_since(platform_.clock.get_time() - kQuorumLifetime); }}),
+        stream_(platform, messenger, tree_, ledger_, stored_ledger_,
+                [this](bool is_significant) { follow_ledger(is_significant); }),
+        requests_(platform.clock, messenger, tree_,
+                  [this](Request request) { root_.handle_request(std::move(request)); }),
+        detector_(platform.clock, messenger),
+        history_service_(platform, messenger, tree_, history_, ledger_, [this] { notify_observer(); }),
+        feed_(messenger.get_self(), history_service_, ledger_, options_.settings, [this] { notify_observer(); }),
+        applicant_(platform, messenger, options_, tree_, requests_, replica_, history_, ledger_,
+                   [this] { root_.handle_server_change(); }),
+        root_(platform, messenger, options_, tree_, replica_, stream_, history_, feed_, ledger_),
+        tick_timer_(platform.clock, [this] { handle_tick(); }),
+        route_timer_(platform.clock, [this] { follow_route(); }),
+        final_save_timer_(platform.clock, [this] { show_outcome(); }) {
+    messenger.set_address_resolver([this](NodeId peer) { return find_address(peer); });
+    messenger.add_link_failure_handler(
+        [this](NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+          handle_link_failure(peer, address, failure, detail);
+        });
+  }
+
+  void start(ControlObserver& observer) override {
+    observer_ = &observer;
+    tick_timer_.start(Duration::zero());
+  }
+
+  [[nodiscard]] DiskId get_disk_id() const override { return applicant_.get_disk_id(); }
+  [[nodiscard]] const RunIdentity& get_run_identity() const override { return options_.run_identity; }
+  [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
+  [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }
+
+  [[nodiscard]] RunStatus get_status() const override {
+    const RootAnnouncement& root = tree_.get_route().root;
+    RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
+    if (!ledger_ && stored_ledger_) status.committed_step = history_.get_last_step();
+    if (ledger_ && is_outcome_shown_ && status.committed_step == ledger_->committed_step) {
+      status.state = ledger_->outcome == Outcome::kFailed ? RunState::kFailed : RunState::kFinished;
+      status.reason = ledger_->outcome_reason;
+    } else if (!root.reason.empty()) {
+      if (root.is_paused) status.state = RunState::kPaused;
+    } else if (!ledger_ || !tree_.is_current()) {
+      status.reason = "looking for the coordinator";
+    } else if (!feed_.has_delivered_view()) {
+      status.reason = "joining the cluster";
+    } else if (!ledger_->pause_reasons.empty()) {
+      status.state = RunState::kPaused;
+      status.reason = ledger_->pause_reasons.begin()->second;
+    } else if (ledger_->is_recovered) {
+      status.state = RunState::kRunning;
+    }
+    return status;
+  }
+
+  void read_commits(Step first_step, std::size_t max_count,
+                    std::function<void(std::vector<CommitRecord>)> callback) override {
+    platform_.clock.start_timer(Duration::zero(), [=, this, callback = std::move(callback)] {
+      history_service_.read_commits(first_step, max_count, callback);
+    });
+  }
+
+  void propose_commit(Epoch epoch, CommitRecord commit) override { requests_.submit_commit(epoch, std::move(commit)); }
+  void report_recovered(Epoch epoch) override { requests_.submit_command("recovered", MarkRecovered{epoch}); }
+  void report_pause(Epoch epoch, const std::string& source, const std::string& reason) override {
+    requests_.submit_command("pause/" + source, SetPause{epoch, source, reason});
+  }
+  void report_failure(const std::string& reason) override {
+    requests_.submit_command("end", EndInvocation{Outcome::kFailed, reason});
+  }
+  void request_stop(const std::string& reason) override {
+    requests_.submit_command("end", EndInvocation{Outcome::kFinished, reason});
+  }
+  void request_drain(const std::string& node_name) override {
+    requests_.submit_command("drain/" + node_name, DrainNode{node_name});
+  }
+  void set_variable(const std::string& key, const std::string& value, Epoch epoch) override {
+    requests_.submit_command("variable/" + key, SetVariable{epoch, key, value});
+  }
+
+ private:
+  void handle_tick() {
+    tick_timer_.start(kTickInterval);
+    if (is_leaving_) return;
+    detector_.handle_tick();
+    tree_.handle_tick();
+    applicant_.request_admission(false);
+    report_suspicions();
+    requests_.handle_tick();
+    root_.handle_tick();
+    history_service_.handle_tick();
+    if (ledger_ && std::exchange(has_unsaved_ledger_, false)) replica_.save_ledger(*ledger_, [] {});
+    notify_observer();
+  }
+
+  void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+    const std::vector<Address>& seeds = options_.join_addresses;
+    if (failure == LinkFailure::kRefused && !ledger_ && !tree_.get_parent() &&
+        std::count(seeds.begin(), seeds.end(), address) > 0) {
+      return platform_.process.exit(ExitCode::kFailed, fmt::format("{} refused this node: {}", address, detail));
+    }
+    tree_.handle_link_failure(peer);
+    root_.handle_link_failure(peer, address, failure);
+    if (peer == NodeId{}) return;
+    if (failure == LinkFailure::kReset) replica_.handle_link_reset(peer);
+    if (ledger_ && ledger_->find_member(peer) != nullptr && detector_.add_link_failure(peer, failure))
+      report_suspicions();
+  }
+
+  void handle_parent_position(const LogPosition& position) {
+    stream_.request_ledger_if_behind(position);
+    notify_observer();
+  }
+
+  void report_suspicions() {
+    if (!tree_.get_route().has_coordinator()) return;
+    std::vector<Suspicion> suspicions = detector_.get_suspicions();
+    if (!suspicions.empty()) requests_.send_request({.suspicions = std::move(suspicions)});
+  }
+
+  /// Requests that were on the old path may be lost.
+  void follow_route() {
+    const Route& route = tree_.get_route();
+    if (std::exchange(followed_path_, route.path) != route.path ||
+        std::exchange(followed_term_, route.root.term) != route.root.term) {
+      applicant_.request_admission(true);
+      report_suspicions();
+      requests_.resend_commands();
+    }
+    notify_observer();
+  }
+
+  void follow_ledger(bool is_significant) {
+    if (!ledger_) return;
+    const Ledger& ledger = *ledger_;
+    history_service_.follow_ledger();
+    requests_.retire_commands(ledger);
+    replica_.compact_log(ledger, false);
+    if (is_significant) {
+      has_unsaved_ledger_ = true;
+      has_new_variables_ |= variables_ != ledger.variables;
+      variables_ = ledger.variables;
+      applicant_.follow_ledger();
+      replica_.retire_if_removed(ledger);
+      detector_.update_peers(ledger);
+      if (ledger.has_epoch_in_generation() && ledger.members != members_) follow_members(ledger.members);
+      if (ledger.outcome != Outcome::kNone && !is_outcome_shown_ && !final_save_timer_.is_pending())
+        save_outcome(ledger);
+    }
+    notify_observer();
+  }
+
+  void follow_members(const MemberTablePointer& members) {
+    std::vector<NodeId> removed;
+    if (members_)
+      std::ranges::set_difference(members_->get_sorted_ids(), members->get_sorted_ids(), std::back_inserter(removed));
+    members_ = members;
+    for (const NodeId id : removed) {
+      if (id == messenger_.get_self()) continue;
+      platform_.network.disconnect(id);
+      tree_.handle_link_failure(id);
+    }
+    tree_.seek_preferred_parent();
+  }
+
+  void save_outcome(const Ledger& ledger) {
+    final_save_timer_.start(kFinalSaveTimeout);
+    replica_.save_ledger(ledger,
+                         [this] { history_.flush_commits([this] { final_save_timer_.start(Duration::zero()); }); });
+  }
+
+  void show_outcome() {
+    is_outcome_shown_ = true;
+    notify_observer();
+  }
+
+  void notify_observer() {
+    if (observer_ == nullptr || leave_if_due()) return;
+    feed_.deliver_updates(*observer_);
+    RunStatus status = get_status();
+    const bool has_new_status = status.state != notified_status_.state || status.reason != notified_status_.reason ||
+                                status.coordinator != notified_status_.coordinator;
+    const bool has_new_settings = std::exchange(notified_settings_, get_settings()) != get_settings();
+    notified_status_ = std::move(status);
+    if (std::exchange(has_new_variables_, false) || has_new_status || has_new_settings) observer_->on_status_change();
+  }
+
+  /// Restarts an evicted node and ends a drained one. After the end of the invocation, the node's owner decides.
+  bool leave_if_due() {
+    if (is_leaving_ || (ledger_ && ledger_->outcome != Outcome::kNone)) return is_leaving_;
+    if (const std::optional<std::string> cause = applicant_.find_restart_cause()) {
+      platform_.process.log(LogLevel::kWarning, fmt::format("restarting: {}", *cause));
+      platform_.process.restart();
+      is_leaving_ = true;
+    } else if (is_drained()) {
+      history_.flush_commits([this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); });
+      is_leaving_ = true;
+    }
+    return is_leaving_;
+  }
+
+  [[nodiscard]] bool is_drained() const {
+    const Member* self = ledger_ ? ledger_->find_member(messenger_.get_self()) : nullptr;
+    if (self == nullptr || !self->is_draining || !ledger_) return false;
+    const auto repaired = variables_.find(kRepairedEpochVariable);
+    return repaired != variables_.end() && repaired->second == std::to_string(ledger_->epoch.value) &&
+           find_server(ledger_->configuration, self->id) == nullptr;
+  }
+
+  [[nodiscard]] std::optional<Address> find_address(NodeId peer) const {
+    if (const Member* member = members_ ? members_->find_member(peer) : nullptr) return member->address;
+    const RaftCore* core = replica_.get_server();
+    if (const Server* server = core != nullptr ? find_server(core->get_configuration(), peer) : nullptr)
+      return server->address;
+    const std::optional<Address> address = tree_.find_address(peer);
+    return address ? address : root_.find_address(peer);
+  }
+
+  Platform platform_;
+  Messenger& messenger_;
+  ControlOptions options_;
+  ControlObserver* observer_ = nullptr;
+  std::optional<Ledger> stored_ledger_;  ///< What the disk held at the start.
+  std::optional<Ledger> ledger_;         ///< The acknowledged state.
+  MemberTablePointer members_;           ///< Of the last epoch.
+  std::map<std::string, std::string> variables_;
+
+  CommitHistory history_;
+  LogReplica replica_;
+  ControlTree tree_;
+  LedgerStream stream_;
+  RequestQueue requests_;
+  FailureDetector detector_;
+  HistoryService history_service_;
+  ObserverFeed feed_;
+  Applicant applicant_;
+  RootRole root_;
+
+  Timer tick_timer_;
+  Timer route_timer_;
+  Timer final_save_timer_;
+  std::vector<NodeId> followed_path_;
+  Term followed_term_ = 0;
+  RunStatus notified_status_;
+  RunSettings notified_settings_;
+  bool has_new_variables_ = false;
+  bool has_unsaved_ledger_ = false;
+  bool is_outcome_shown_ = false;
+  bool is_leaving_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ControlPlane> create_control_plane(const Platform& platform, Messenger& messenger,
+                                                   ControlOptions options) {
+  return std::make_unique<ReplicatedControlPlane>(platform, messenger, std::move(options));
+}
+
+}  // namespace nudge

@@ -1,0 +1,312 @@
+#include "membership/control_tree.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "membership/overlay.h"
+#include "membership/timing.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Shorter than the failure detector's, so that the tree has healed when the reports and the eviction need it.
+constexpr Duration kParentTimeout = 1100ms;
+constexpr Duration kChildTimeout = 4s;
+constexpr Duration kConfirmationLifetime = 2s;
+constexpr Duration kExclusionTime = 4s;
+/// Nodes start at about the same time, so the founder may not listen yet.
+constexpr Duration kFirstSeedRetryDelay = 10ms;
+constexpr std::size_t kMaxJoinerChildCount = 24;
+/// A node that has a parent but no coordinator probes one member in this many ticks.
+constexpr std::uint64_t kSearchTickCount = 8;
+
+/// Greater is better. Lower ids win among equals, as in the overlay.
+auto rank_root(const Route& route) {
+  return std::tuple(route.root.generation, route.root.term, route.is_root_founder, ~route.path.front().value);
+}
+
+}  // namespace
+
+ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
+                         const std::optional<Ledger>& ledger, const std::optional<Ledger>& stored_ledger,
+                         ControlTreeCallbacks callbacks)
+    : platform_(platform),
+      messenger_(messenger),
+      options_(options),
+      ledger_(ledger),
+      stored_ledger_(stored_ledger),
+      callbacks_(std::move(callbacks)),
+      self_(messenger.get_self()),
+      is_founder_(options.join_addresses.empty() || options.join_addresses.front() == options.address),
+      route_(build_own_route()),
+      coordinator_loss_time_(platform.clock.get_time()),
+      seed_timer_(platform.clock, [this] { probe_seeds(); }),
+      seed_retry_delay_(kFirstSeedRetryDelay) {
+  messenger.subscribe<Advertisement>(
+      [this](NodeId source, const Advertisement& m) { receive_advertisement(source, m); });
+  messenger.subscribe<Subscribe>([this](NodeId source, Subscribe m) { receive_subscription(source, std::move(m)); });
+  messenger.subscribe<RouteUpdate>([this](NodeId source, const RouteUpdate& m) { receive_route(source, m); });
+  messenger.subscribe<Redirect>([this](NodeId source, const Redirect& m) { receive_redirect(source, m); });
+  messenger.subscribe<Unsubscribe>([this](NodeId source, Unsubscribe /*message*/) { children_.erase(source); });
+}
+
+void ControlTree::handle_tick() {
+  const TimePoint now = platform_.clock.get_time();
+  ++tick_count_;
+  std::erase_if(children_, [&](const auto& child) { return now - child.second.arrival_time > kChildTimeout; });
+  std::erase_if(unreachable_until_, [&](const auto& entry) { return entry.second < now; });
+  if (parent_ && now > parent_->deadline) return drop_parent(true);
+  if (!parent_) return probe_for_parent();
+
+  send_subscription();
+  seek_preferred_parent();
+  if (get_leaderless_time() > kElectionGracePeriod && is_member() && tick_count_ % kSearchTickCount == 0) {
+    const std::vector<NodeId>& ids = ledger_->members->get_sorted_ids();
+    messenger_.send(ids[platform_.process.generate_random() % ids.size()], build_advertisement(true));
+  }
+}
+
+void ControlTree::handle_link_failure(NodeId peer) {
+  if (peer == NodeId{}) {
+    if (parent_ || seed_retry_delay_ >= kTickInterval || seed_timer_.is_pending()) return;
+    return seed_timer_.start(std::exchange(seed_retry_delay_, seed_retry_delay_ * 3 / 2));
+  }
+  children_.erase(peer);
+  if (get_parent() == peer) return drop_parent(true);
+  if (find_preferred_parent() != peer) return;
+  unreachable_until_[peer] = platform_.clock.get_time() + kExclusionTime;
+  seek_preferred_parent();
+}
+
+void ControlTree::seek_preferred_parent() {
+  const std::optional<NodeId> preferred = find_preferred_parent();
+  if (preferred && preferred != get_parent()) messenger_.send(*preferred, build_advertisement(true));
+}
+
+void ControlTree::probe_for_parent() {
+  probe_seeds();
+  if (route_.has_coordinator()) return;
+  const Advertisement advertisement = build_advertisement(true);
+  if (!is_member()) {
+    const std::optional<Ledger>& ledger = ledger_ ? ledger_ : stored_ledger_;
+    for (const Server& server : ledger ? ledger->configuration : Configuration{}) {
+      if (server.address != options_.address) messenger_.send_to_address(server.address, advertisement);
+    }
+    return;
+  }
+  const std::vector<NodeId>& ids = ledger_->members->get_sorted_ids();
+  const std::vector<NodeId> neighbors = find_ring_neighbors(ids, self_);
+  std::set<NodeId> peers(neighbors.begin(), neighbors.end());
+  for (const Server& server : ledger_->configuration) peers.insert(server.id);
+  if (get_leaderless_time() > kElectionGracePeriod) peers.insert(ids[platform_.process.generate_random() % ids.size()]);
+  peers.erase(self_);
+  messenger_.send_to_all({peers.begin(), peers.end()}, advertisement);
+  seek_preferred_parent();
+}
+
+/// A coordinator probes too, so that a seed that lost its disk finds the run instead of founding another.
+void ControlTree::probe_seeds() {
+  const std::vector<Address>& seeds = options_.join_addresses;
+  if (parent_ || seeds.empty()) return;
+  if (is_member() && !route_.has_coordinator() && get_leaderless_time() < kElectionGracePeriod) return;
+  const auto is_member_address = [&](const Address& address) {
+    const std::vector<Member>& members = ledger_->members->get_view().get_members();
+    return std::any_of(members.begin(), members.end(), [&](const Member& m) { return m.address == address; });
+  };
+  Advertisement advertisement = build_advertisement(true);
+  advertisement.is_to_first_seed = true;
+  const bool is_coordinating = route_.has_coordinator();
+  if (!is_founder_ && !(is_coordinating && ledger_ && is_member_address(seeds.front()) && is_current() &&
+                        announcement_.reason.empty())) {
+    messenger_.send_to_address(seeds.front(), advertisement);
+  }
+  if (is_coordinating || seeds.size() == 1) return;
+  advertisement.is_to_first_seed = false;
+  messenger_.send_to_address(seeds[1 + (self_.value + tick_count_) % (seeds.size() - 1)], advertisement);
+}
+
+void ControlTree::set_announcement(RootAnnouncement announcement) {
+  announcement_ = std::move(announcement);
+  if (!parent_) return set_route(build_own_route());
+  if (announcement_.generation == Generation{}) return;
+  const NodeId former_parent = parent_->id;
+  drop_parent(false);
+  advertise_to({former_parent});
+}
+
+void ControlTree::advertise_to(const std::vector<NodeId>& peers) {
+  messenger_.send_to_all(peers, build_advertisement(false));
+}
+
+void ControlTree::receive_advertisement(NodeId source, const Advertisement& advertisement) {
+  if (source == self_) {
+    is_founder_ |= advertisement.is_to_first_seed;
+    if (!parent_) set_route(build_own_route());
+    return;
+  }
+  const bool is_same_identity = advertisement.identity == options_.run_identity;
+  if (is_same_identity && is_usable_route(advertisement.route) && announcement_.generation == Generation{} &&
+      source != get_parent()) {
+    const bool is_better = rank_root(advertisement.route) > rank_root(route_);
+    // A joiner that was redirected waits for its new parent.
+    const bool is_waiting = parent_ && !parent_->confirmation_time && route_.path.size() == 1;
+    if ((is_better && !is_waiting) ||
+        (source == find_preferred_parent() && rank_root(advertisement.route) == rank_root(route_))) {
+      const std::optional<NodeId> former_parent = get_parent();
+      adopt_parent(source, advertisement.address);
+      set_route(advertisement.route);
+      if (is_better && former_parent) advertise_to({*former_parent});
+      return;
+    }
+  }
+  if (advertisement.needs_reply && is_route_confirmed()) messenger_.send(source, build_advertisement(false));
+  if (!is_same_identity) refuse_if_outranked(advertisement);
+}
+
+void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
+  const bool is_reply = !advertisement.needs_reply;
+  if (advertisement.authority <= get_authority() || (!is_reply && advertisement.authority != Authority::kMember))
+    return;
+  platform_.process.exit(ExitCode::kFailed,
+                         fmt::format("this node does not match the run at {}: {}", advertisement.address,
+                                     describe_identity_difference(advertisement.identity, options_.run_identity)));
+}
+
+void ControlTree::receive_subscription(NodeId source, Subscribe subscription) {
+  if (!subscription.is_member && !children_.contains(source)) {
+    std::vector<NodeId> joiners;
+    for (const auto& [id, child] : children_) {
+      if (!child.subscription.is_member) joiners.push_back(id);
+    }
+    if (joiners.size() >= kMaxJoinerChildCount) {
+      const NodeId target = joiners[redirect_count_++ % joiners.size()];
+      return messenger_.send(source, Redirect{target, children_.at(target).subscription.address});
+    }
+  }
+  const Child& child = children_[source] = {std::move(subscription), platform_.clock.get_time()};
+  if (is_route_confirmed()) send_route(source, child);
+}
+
+void ControlTree::receive_route(NodeId source, const RouteUpdate& update) {
+  if (!parent_ || source != parent_->id) return messenger_.send(source, Unsubscribe{});
+  if (!is_usable_route(update.route)) return drop_parent(false);
+  if (is_founder_ && rank_root(build_own_route()) > rank_root(update.route) && !is_member()) {
+    drop_parent(false);
+    return advertise_to({source});
+  }
+  parent_->deadline = platform_.clock.get_time() + kParentTimeout;
+  parent_->confirmation_time = TimePoint{update.echoed_time};
+  parent_->ledger_position = update.ledger_position;
+  set_route(update.route);
+  callbacks_.on_parent_position(update.ledger_position);
+}
+
+void ControlTree::receive_redirect(NodeId source, const Redirect& redirect) {
+  if (source != get_parent() || redirect.id == self_) return;
+  parent_.reset();
+  if (!is_member()) platform_.network.disconnect(source);
+  adopt_parent(redirect.id, redirect.address);
+  set_route(build_own_route());
+}
+
+void ControlTree::adopt_parent(NodeId id, const Address& address) {
+  if (parent_) messenger_.send(parent_->id, Unsubscribe{});
+  // A member that changes parents within a tree stays current, as the new parent vouched for the same root.
+  const auto confirmation_time = parent_ && route_.has_coordinator() ? parent_->confirmation_time : std::nullopt;
+  parent_ = {id, address, platform_.clock.get_time() + kFirstContactTimeout, confirmation_time};
+  send_subscription();
+}
+
+void ControlTree::drop_parent(bool is_unreachable) {
+  if (!parent_) return;
+  if (is_unreachable) {
+    unreachable_until_[parent_->id] = platform_.clock.get_time() + kExclusionTime;
+  } else {
+    messenger_.send(parent_->id, Unsubscribe{});
+  }
+  parent_.reset();
+  set_route(build_own_route());
+  if (is_unreachable) probe_for_parent();
+}
+
+/// `route` is this node's own or its parent's.
+void ControlTree::set_route(Route route) {
+  if (route.path.back() != self_) route.path.push_back(self_);
+  if (route == route_) return;
+  if (route_.has_coordinator()) coordinator_loss_time_ = platform_.clock.get_time();
+  route_ = std::move(route);
+  for (const auto& [id, child] : children_) send_route(id, child);
+  callbacks_.on_route_change();
+}
+
+void ControlTree::send_subscription() {
+  if (!parent_) return;
+  messenger_.send(parent_->id, Subscribe{platform_.clock.get_time().time_since_epoch(), options_.address, is_member()});
+}
+
+void ControlTree::send_route(NodeId id, const Child& child) {
+  messenger_.send(id, RouteUpdate{route_, child.subscription.send_time, ledger_ ? ledger_->position : LogPosition{}});
+}
+
+Advertisement ControlTree::build_advertisement(bool needs_reply) const {
+  return {route_, options_.address, options_.run_identity, get_authority(), needs_reply};
+}
+
+Route ControlTree::build_own_route() const { return {announcement_, is_founder_ && !is_member(), {self_}}; }
+
+bool ControlTree::is_usable_route(const Route& route) const {
+  if (route.path.empty() || std::find(route.path.begin(), route.path.end(), self_) != route.path.end()) return false;
+  return !is_member() || !route.has_coordinator() || route.root.run_id == ledger_->run_id;
+}
+
+/// False on a node that was paused, until its parent or its voters have answered a new message.
+bool ControlTree::is_route_confirmed() const {
+  if (!route_.has_coordinator()) return true;
+  if (!parent_) return callbacks_.has_quorum();
+  const TimePoint now = platform_.clock.get_time();
+  return parent_->confirmation_time ? now - *parent_->confirmation_time < kConfirmationLifetime
+                                    : now < parent_->deadline;
+}
+
+bool ControlTree::is_current() const {
+  if (!route_.has_coordinator() || !ledger_ || ledger_->position.generation != route_.root.generation) return false;
+  return is_route_confirmed() &&
+         (!parent_ || (parent_->confirmation_time && ledger_->position >= parent_->ledger_position));
+}
+
+Duration ControlTree::get_leaderless_time() const {
+  return route_.has_coordinator() ? Duration::zero() : platform_.clock.get_time() - coordinator_loss_time_;
+}
+
+std::optional<NodeId> ControlTree::find_preferred_parent() const {
+  if (!is_member() || announcement_.generation != Generation{}) return std::nullopt;
+  const auto is_excluded = [this](NodeId id) { return unreachable_until_.contains(id); };
+  if (const auto parent = find_overlay_parent(ledger_->members->get_sorted_ids(), self_, is_excluded)) return parent;
+  if (route_.has_coordinator() && !is_excluded(route_.path.front())) return route_.path.front();
+  return std::nullopt;
+}
+
+Authority ControlTree::get_authority() const {
+  if (is_member()) return Authority::kMember;
+  if (stored_ledger_ || ledger_) return Authority::kStoredRun;
+  return is_founder_ ? Authority::kFounder : Authority::kNone;
+}
+
+std::optional<NodeId> ControlTree::get_parent() const { return parent_ ? std::optional(parent_->id) : std::nullopt; }
+
+std::vector<NodeId> ControlTree::get_children() const {
+  std::vector<NodeId> ids;
+  ids.reserve(children_.size());
+  for (const auto& [id, child] : children_) ids.push_back(id);
+  return ids;
+}
+
+std::optional<Address> ControlTree::find_address(NodeId peer) const {
+  if (parent_ && parent_->id == peer) return parent_->address;
+  const auto child = children_.find(peer);
+  return child == children_.end() ? std::nullopt : std::optional(child->second.subscription.address);
+}
+
+}  // namespace nudge

@@ -1,0 +1,110 @@
+// A self-healing spanning tree over members and joiners. The log flows down it and requests flow up.
+//
+// A node without a parent is a root. It adopts any peer whose route leads to a better root, and then tells its former
+// parent, so trees merge. Routes carry their whole path, which rules out lasting cycles.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "membership/control_plane.h"
+#include "membership/messages.h"
+
+namespace nudge {
+
+struct ControlTreeCallbacks {
+  /// The parent or the route changed. May run inside any method.
+  std::function<void()> on_route_change;
+  /// The parent's ledger is at this position.
+  std::function<void(const LogPosition&)> on_parent_position;
+  /// On a coordinator: whether its voters have confirmed it recently.
+  std::function<bool()> has_quorum;
+};
+
+class ControlTree {
+ public:
+  /// `ledger` is the acknowledged one, and `stored_ledger` what the disk held at the start. The references must stay
+  /// valid.
+  ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
+              const std::optional<Ledger>& ledger, const std::optional<Ledger>& stored_ledger,
+              ControlTreeCallbacks callbacks);
+
+  /// Sends heartbeats, expires silent peers and looks for a better parent.
+  void handle_tick();
+  void handle_link_failure(NodeId peer);
+  /// The members changed.
+  void seek_preferred_parent();
+  /// Sets what this node announces while it is a root. A coordinator always is one.
+  void set_announcement(RootAnnouncement announcement);
+  /// On a coordinator: offers itself as the parent.
+  void advertise_to(const std::vector<NodeId>& peers);
+
+  [[nodiscard]] const Route& get_route() const { return route_; }
+  [[nodiscard]] std::optional<NodeId> get_parent() const;
+  [[nodiscard]] std::vector<NodeId> get_children() const;
+  [[nodiscard]] bool has_child(NodeId id) const { return children_.contains(id); }
+  [[nodiscard]] bool is_founder() const { return is_founder_; }
+  /// True if the route to a coordinator was confirmed recently, and the ledger is as new as the parent's was then.
+  [[nodiscard]] bool is_current() const;
+  /// How long the route has had no coordinator.
+  [[nodiscard]] Duration get_leaderless_time() const;
+  [[nodiscard]] std::optional<Address> find_address(NodeId peer) const;
+
+ private:
+  struct Parent {
+    NodeId id;
+    Address address;
+    TimePoint deadline;
+    std::optional<TimePoint> confirmation_time;  ///< When the last answered Subscribe was sent.
+    LogPosition ledger_position;
+  };
+  struct Child {
+    Subscribe subscription;
+    TimePoint arrival_time;
+  };
+
+  void receive_advertisement(NodeId source, const Advertisement& advertisement);
+  void refuse_if_outranked(const Advertisement& advertisement);
+  void receive_subscription(NodeId source, Subscribe subscription);
+  void receive_route(NodeId source, const RouteUpdate& update);
+  void receive_redirect(NodeId source, const Redirect& redirect);
+  void adopt_parent(NodeId id, const Address& address);
+  void drop_parent(bool is_unreachable);
+  void set_route(Route route);
+  void probe_for_parent();
+  void probe_seeds();
+  void send_subscription();
+  void send_route(NodeId id, const Child& child);
+
+  [[nodiscard]] Advertisement build_advertisement(bool needs_reply) const;
+  [[nodiscard]] Route build_own_route() const;
+  [[nodiscard]] bool is_usable_route(const Route& route) const;
+  [[nodiscard]] bool is_route_confirmed() const;
+  [[nodiscard]] bool is_member() const { return ledger_ && ledger_->find_member(self_) != nullptr; }
+  [[nodiscard]] std::optional<NodeId> find_preferred_parent() const;
+  [[nodiscard]] Authority get_authority() const;
+
+  Platform platform_;
+  Messenger& messenger_;
+  const ControlOptions& options_;
+  const std::optional<Ledger>& ledger_;
+  const std::optional<Ledger>& stored_ledger_;
+  ControlTreeCallbacks callbacks_;
+  NodeId self_;
+  bool is_founder_;
+  RootAnnouncement announcement_;
+  Route route_;
+  TimePoint coordinator_loss_time_;
+  std::optional<Parent> parent_;
+  std::map<NodeId, Child> children_;
+  std::map<NodeId, TimePoint> unreachable_until_;
+  std::uint64_t tick_count_ = 0;
+  std::uint64_t redirect_count_ = 0;
+  Timer seed_timer_;
+  Duration seed_retry_delay_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,124 @@
+#include "membership/coordinator.h"
+
+#include "membership/pause_reason.h"
+
+namespace nudge {
+
+Coordinator::Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, LedgerStream& stream,
+                         const std::optional<Ledger>& acknowledged, JoinerTable& joiners)
+    : platform_(platform),
+      replica_(replica),
+      stream_(stream),
+      acknowledged_(acknowledged),
+      joiners_(joiners),
+      term_(get_core().get_term()),
+      head_(replica.build_head_ledger()),
+      epochs_(platform, messenger, head_, joiners),
+      voters_(platform, replica),
+      epoch_timer_(platform.clock, [this] { advance_log(); }) {}
+
+bool Coordinator::is_expired() const {
+  const RaftCore* core = replica_.get_server();
+  return core == nullptr || !core->is_leader() || core->get_term() != term_ ||
+         replica_.get_generation() != head_.position.generation;
+}
+
+void Coordinator::handle_request(Request request) {
+  if (get_core().is_transferring()) return;
+  if (request.join) epochs_.add_joiner(std::move(*request.join));
+  for (const Suspicion& suspicion : request.suspicions) epochs_.add_suspicion(request.origin, suspicion);
+  if (!request.commands.empty() && request.sequence_number > sequence_numbers_[request.origin]) {
+    sequence_numbers_[request.origin] = request.sequence_number;
+    try {
+      for (const Buffer& command : request.commands) handle_command(decode_command(command));
+    } catch (const Error& error) {
+      platform_.process.log(LogLevel::kWarning,
+                            fmt::format("dropped a request from {:x}: {}", request.origin, error.what()));
+    }
+  }
+  if (epochs_.get_deadline()) advance_log();
+}
+
+void Coordinator::handle_command(Command command) {
+  if (!head_.has_epoch_in_generation() || std::holds_alternative<ChangeMembers>(command) || head_.is_redundant(command))
+    return;
+  if (const auto* drain = std::get_if<DrainNode>(&command)) return epochs_.add_drain(drain->name);
+  if (auto* steps = std::get_if<CommitSteps>(&command)) {
+    std::erase_if(steps->commits, [&](const CommitRecord& commit) { return commit.step <= head_.committed_step; });
+    if (steps->commits.front().previous_step != head_.committed_step) return;
+    steps->history_step = replica_.get_common_history_step();
+  }
+  submit_command(command);
+}
+
+void Coordinator::handle_probe_reply(NodeId source) {
+  epochs_.add_probe_reply(source);
+  advance_log();
+}
+
+void Coordinator::handle_tick() {
+  voters_.handle_tick(head_);
+  advance_log();
+}
+
+void Coordinator::advance_log() {
+  if (get_core().is_transferring()) return;
+  publish_acknowledged_entries();
+  if (const std::optional<ChangeMembers> change = epochs_.plan_change()) {
+    submit_command(*change);
+    voters_.request_review();
+    std::erase_if(sequence_numbers_, [&](const auto& entry) { return head_.find_member(entry.first) == nullptr; });
+  }
+  voters_.improve_configuration(head_, acknowledged_);
+  update_head();
+  if (const std::optional<TimePoint> deadline = epochs_.get_deadline()) {
+    epoch_timer_.start(std::max(*deadline - platform_.clock.get_time(), Duration::zero()));
+  }
+}
+
+void Coordinator::submit_command(const Command& command) {
+  replica_.operate_server([&](RaftCore& core, TimePoint now) { core.submit_command(encode_command(command), now); });
+  update_head();
+}
+
+void Coordinator::update_head() {
+  while (head_.position.index < get_core().get_last_index())
+    head_.apply_entry(get_core().get_entry(head_.position.index + 1));
+}
+
+void Coordinator::publish_acknowledged_entries() {
+  const LogIndex last_index = voters_.find_acknowledged_index();
+  if (last_index == 0) return;
+  const Snapshot& snapshot = get_core().get_snapshot();
+  if (!acknowledged_ || acknowledged_->position < snapshot.position)
+    stream_.publish_ledger(decode_ledger({snapshot.state}));
+  if (!acknowledged_ || acknowledged_->position.generation != head_.position.generation) return;
+  std::vector<LogEntry> entries;
+  for (LogIndex index = acknowledged_->position.index + 1; index <= last_index; ++index) {
+    entries.push_back(get_core().get_entry(index));
+  }
+  if (!entries.empty()) stream_.publish_entries(std::move(entries));
+}
+
+RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, std::span<const Member> former) const {
+  RootAnnouncement announcement{head_.position.generation, term_, head_.run_id, head_.inherited_epoch_position,
+                                options.name};
+  const std::vector<std::string> stalled_names = voters_.get_stalled_voter_names();
+  if (!head_.has_epoch_in_generation()) {
+    announcement.is_paused = !stalled_names.empty() && joiners_.get_size() < kMinNodeCount;
+    announcement.reason = describe_formation(joiners_.get_size(), head_.member_count);
+  } else if (head_.member_count < kMinNodeCount) {
+    announcement.is_paused = true;
+    announcement.reason =
+        describe_node_shortage(head_.members->get_view().get_members(), former, options.expected_node_count);
+  } else if (!stalled_names.empty()) {
+    announcement.is_paused = true;
+    announcement.reason = fmt::format(
+        "the log can't be synced on {}, and a commit needs {} nodes with a writable disk. The run continues when the "
+        "disk works again or another node joins.",
+        format_names(stalled_names), kMinNodeCount);
+  }
+  return announcement;
+}
+
+}  // namespace nudge

@@ -1,0 +1,52 @@
+// The Raft leader's role, for one term: turns requests into log entries and publishes the acknowledged ones.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "membership/epoch_planner.h"
+#include "membership/ledger_stream.h"
+#include "membership/voter_manager.h"
+
+namespace nudge {
+
+class Coordinator {
+ public:
+  /// `replica` is the leader. The object must be destroyed as soon as is_expired().
+  Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, LedgerStream& stream,
+              const std::optional<Ledger>& acknowledged, JoinerTable& joiners);
+
+  void handle_request(Request request);
+  void handle_probe_reply(NodeId source);
+  void handle_tick();
+  /// Does everything that is due. Call after each event of the Raft server.
+  void advance_log();
+
+  [[nodiscard]] bool is_expired() const;
+  /// The ledger with the whole log applied.
+  [[nodiscard]] const Ledger& get_head() const { return head_; }
+  /// `former` are the members of the last epoch that ran.
+  [[nodiscard]] RootAnnouncement build_announcement(const ControlOptions& options,
+                                                    std::span<const Member> former) const;
+
+ private:
+  void handle_command(Command command);
+  void submit_command(const Command& command);
+  void update_head();
+  void publish_acknowledged_entries();
+  [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
+
+  Platform platform_;
+  LogReplica& replica_;
+  LedgerStream& stream_;
+  const std::optional<Ledger>& acknowledged_;
+  const JoinerTable& joiners_;
+  Term term_;
+  Ledger head_;
+  EpochPlanner epochs_;
+  VoterManager voters_;
+  std::map<NodeId, std::uint64_t> sequence_numbers_;  ///< Of each origin's last commands: older ones were overtaken.
+  Timer epoch_timer_;
+};
+
+}  // namespace nudge

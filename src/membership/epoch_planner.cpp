@@ -1,0 +1,151 @@
+#include "membership/epoch_planner.h"
+
+#include <algorithm>
+
+#include "membership/timing.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Joiners are admitted together, once none has arrived for kJoinQuietTime or the first has waited kMaxJoinDelay.
+constexpr Duration kJoinQuietTime = 100ms;
+constexpr Duration kMaxJoinDelay = 2s;
+/// The same for the first epoch of a generation, whose nodes were all present when it was bootstrapped.
+constexpr Duration kFormationQuietTime = 3s;
+/// The wait before a node may join again doubles with each eviction after the second.
+constexpr Duration kMinRejoinDelay = 1s;
+constexpr Duration kMaxRejoinDelay = 30s;
+constexpr Duration kEvictionMemory = 60s;
+
+Duration get_rejoin_delay(unsigned eviction_count) {
+  if (eviction_count <= 2) return Duration::zero();
+  return std::min(kMinRejoinDelay * (1U << std::min(eviction_count - 3, 8U)), kMaxRejoinDelay);
+}
+
+}  // namespace
+
+EpochPlanner::EpochPlanner(const Platform& platform, Messenger& messenger, const Ledger& head, JoinerTable& joiners)
+    : platform_(platform), messenger_(messenger), head_(head), joiners_(joiners), suspicions_(messenger.get_self()) {
+  for (const JoinRequest* request : joiners.get_joiners()) {
+    if (!is_admissible(*request)) joiners.remove_joiner(request->member.id);
+  }
+}
+
+bool EpochPlanner::is_admissible(const JoinRequest& request) const {
+  if (request.run_id != RunId{} && request.run_id != head_.run_id) return false;
+  if (head_.find_member(request.member.id) != nullptr) return false;
+  // A node's soft state is valid only if no epoch has run without the node.
+  if (request.member_position) {
+    return !head_.has_epoch_in_generation() && *request.member_position == head_.inherited_epoch_position;
+  }
+  const auto found = evictions_.find(request.member.disk);
+  if (found == evictions_.end()) return true;
+  const Eviction& eviction = found->second;
+  const bool is_needed = head_.member_count < kMinNodeCount;
+  if (eviction.id == request.member.id && request.known_epoch < eviction.epoch && !is_needed) return false;
+  return is_needed || platform_.clock.get_time() >= eviction.time + get_rejoin_delay(eviction.count);
+}
+
+void EpochPlanner::add_joiner(JoinRequest request) {
+  if (!is_admissible(request)) return;
+  const TimePoint now = platform_.clock.get_time();
+  if (joiners_.get_size() == 0) first_join_time_ = now;
+  joiners_.add_joiner(std::move(request), now);
+}
+
+void EpochPlanner::add_suspicion(NodeId observer, const Suspicion& suspicion) {
+  if (head_.find_member(observer) == nullptr || head_.find_member(suspicion.suspect) == nullptr) return;
+  if (suspicions_.add_report(observer, suspicion, head_.epoch, platform_.clock.get_time())) {
+    messenger_.send(suspicion.suspect, Probe{});
+  }
+}
+
+void EpochPlanner::add_drain(const std::string& name) {
+  // One drain at a time, so that each is checked against the nodes that the previous one leaves.
+  if (!draining_.empty()) return;
+  for (const Member& member : head_.members->get_view().get_members()) {
+    if (member.name == name) draining_.insert(member.id);
+  }
+}
+
+std::optional<TimePoint> EpochPlanner::get_admission_time() const {
+  const std::size_t count = joiners_.get_size();
+  if (count == 0) return std::nullopt;
+  const TimePoint growth_time = joiners_.get_growth_time();
+  if (head_.has_epoch_in_generation()) {
+    return std::min(growth_time + kJoinQuietTime, first_join_time_.value_or(growth_time) + kMaxJoinDelay);
+  }
+  if (count < kMinNodeCount || joiners_.find_joiner(messenger_.get_self()) == nullptr) return std::nullopt;
+  if (count >= head_.member_count) return growth_time;
+  return growth_time + std::max(kFormationQuietTime, 2 * get_join_interval(head_.member_count));
+}
+
+std::optional<TimePoint> EpochPlanner::get_deadline() const {
+  if (!draining_.empty()) return platform_.clock.get_time();
+  const std::optional<TimePoint> admission = get_admission_time();
+  const std::optional<TimePoint> verdict = suspicions_.get_deadline();
+  if (admission && verdict) return std::min(*admission, *verdict);
+  return admission ? admission : verdict;
+}
+
+std::vector<Member> EpochPlanner::take_joiners() {
+  std::vector<Member> members;
+  std::set<DiskId> disks;
+  const Member* self = head_.find_member(messenger_.get_self());
+  if (self != nullptr) disks.insert(self->disk);
+  for (const JoinRequest* request : joiners_.get_joiners()) {
+    if (disks.insert(request->member.disk).second) members.push_back(request->member);
+  }
+  joiners_ = {};
+  return members;
+}
+
+/// Two processes can't share a disk or an address, so a joiner proves that the member with its disk or address is gone.
+void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict& verdict) const {
+  if (added.empty()) return;
+  std::set<DiskId> disks;
+  std::set<std::string_view> addresses;
+  for (const Member& member : added) {
+    disks.insert(member.disk);
+    addresses.insert(member.address);
+  }
+  for (const Member& member : head_.members->get_view().get_members()) {
+    if (member.id == messenger_.get_self()) continue;
+    if (disks.contains(member.disk) || addresses.contains(member.address))
+      verdict.evictions.emplace(member.id, "it was restarted");
+  }
+}
+
+void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
+  const TimePoint now = platform_.clock.get_time();
+  Eviction& eviction = evictions_[member.disk];
+  eviction = {member.id, head_.epoch + 1, now, eviction.count + 1};
+  platform_.process.log(member.is_draining ? LogLevel::kInfo : LogLevel::kWarning,
+                        fmt::format("evicting {} at {}: {}", member.name, member.address, cause));
+}
+
+std::optional<ChangeMembers> EpochPlanner::plan_change() {
+  const TimePoint now = platform_.clock.get_time();
+  if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
+  std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.time > kEvictionMemory; });
+
+  Verdict verdict = suspicions_.take_verdict(now);
+  std::vector<Member> added;
+  if (head_.has_epoch_in_generation() || get_admission_time().value_or(TimePoint::max()) <= now) added = take_joiners();
+  evict_predecessors(added, verdict);
+  ChangeMembers change{.draining = {draining_.begin(), draining_.end()}, .added = flatten_chain(encode(added))};
+  draining_.clear();
+  for (const auto& [id, cause] : verdict.evictions) {
+    const Member* member = head_.find_member(id);
+    if (member == nullptr) continue;
+    record_eviction(*member, cause);
+    change.removed.push_back(id);
+  }
+  if (added.empty() && change.removed.empty() && change.draining.empty() && !verdict.needs_epoch) return std::nullopt;
+  change.member_count = head_.members->get_view().get_size() + added.size() - change.removed.size();
+  return change;
+}
+
+}  // namespace nudge

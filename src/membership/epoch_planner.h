@@ -1,0 +1,53 @@
+// On the coordinator: decides when the next epoch starts, and with which members.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "membership/joiner_table.h"
+#include "membership/suspicion_table.h"
+
+namespace nudge {
+
+class EpochPlanner {
+ public:
+  /// `head` is the ledger with the whole log applied. The references must stay valid.
+  EpochPlanner(const Platform& platform, Messenger& messenger, const Ledger& head, JoinerTable& joiners);
+
+  void add_joiner(JoinRequest request);
+  void add_suspicion(NodeId observer, const Suspicion& suspicion);
+  void add_probe_reply(NodeId suspect) { suspicions_.add_probe_reply(suspect, platform_.clock.get_time()); }
+  void add_drain(const std::string& name);
+
+  /// When plan_change may next return a change.
+  [[nodiscard]] std::optional<TimePoint> get_deadline() const;
+  /// The caller submits the result at once.
+  [[nodiscard]] std::optional<ChangeMembers> plan_change();
+
+ private:
+  struct Eviction {
+    NodeId id;
+    Epoch epoch;  ///< The first without it.
+    TimePoint time;
+    unsigned count = 0;  ///< Of this disk's recent incarnations.
+  };
+
+  [[nodiscard]] bool is_admissible(const JoinRequest& request) const;
+  [[nodiscard]] std::optional<TimePoint> get_admission_time() const;
+  [[nodiscard]] std::vector<Member> take_joiners();
+  void evict_predecessors(const std::vector<Member>& added, Verdict& verdict) const;
+  void record_eviction(const Member& member, const std::string& cause);
+
+  Platform platform_;
+  Messenger& messenger_;
+  const Ledger& head_;
+  JoinerTable& joiners_;
+  SuspicionTable suspicions_;
+  std::set<NodeId> draining_;
+  std::map<DiskId, Eviction> evictions_;
+  std::optional<TimePoint> first_join_time_;
+};
+
+}  // namespace nudge

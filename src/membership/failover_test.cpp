@@ -1,0 +1,177 @@
+// Failures of a running cluster. Times are virtual, so the limits on them are deterministic.
+#include <gmock/gmock.h>
+
+#include "consensus/stored_run.h"
+#include "membership/testing/control_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class FailoverTest : public testing::Test {
+ protected:
+  ControlCluster& start_cluster(std::size_t node_count, std::uint64_t seed = 0) {
+    ControlCluster& cluster = *(cluster_ = std::make_unique<ControlCluster>(ControlClusterOptions{node_count, seed}));
+    cluster.start_all_nodes();
+    EXPECT_TRUE(cluster.wait_until_running(node_count));
+    cluster.get_simulator().run_for(1s + seed * 37ms);
+    cluster.take_max_commit_gap();
+    return cluster;
+  }
+
+  /// Fails the coordinator and one other node, and returns the commit gap.
+  Duration measure_gap(std::uint64_t seed, void (Machine::*fail)()) {
+    ControlCluster& cluster = start_cluster(24, seed);
+    const MachineIndex coordinator = cluster.find_coordinator();
+    (cluster.get_machine(coordinator).*fail)();
+    (cluster.get_machine((coordinator + 1 + seed) % 24).*fail)();
+    EXPECT_TRUE(cluster.wait_until_running(22));
+    return cluster.take_max_commit_gap();
+  }
+
+  std::unique_ptr<ControlCluster> cluster_;
+};
+
+TEST_F(FailoverTest, KillingTheCoordinatorAndAnotherNodeNeedsNoTimeout) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) EXPECT_LT(to_seconds(measure_gap(seed, &Machine::kill)), 0.3) << seed;
+}
+
+TEST_F(FailoverTest, SilentFailureOfTheCoordinatorAndAnotherNodeIsDetected) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_LT(to_seconds(measure_gap(seed, &Machine::cut_power)), 2.5) << seed;
+}
+
+TEST_F(FailoverTest, ShrinksToThreeNodesThenPausesAndResumes) {
+  ControlCluster& cluster = start_cluster(8);
+  for (MachineIndex index = 0; index < 5; ++index) {
+    cluster.get_machine(index).kill();
+    ASSERT_TRUE(cluster.wait_until_running(7 - index));
+  }
+  cluster.get_machine(5).kill();
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kPaused));
+  for (const MachineIndex index : {6, 7}) {
+    EXPECT_THAT(cluster.get_status(index).reason,
+                HasSubstr("2 of 8 nodes are reachable, and a commit needs 3. Unreachable: n05."));
+  }
+  const Step paused_step = cluster.get_acknowledged_step();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_EQ(cluster.get_acknowledged_step(), paused_step);
+  cluster.start_node(0);
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
+TEST_F(FailoverTest, SurvivorsKeepTheirIncarnationsWhenALostQuorumReturns) {
+  ControlCluster& cluster = start_cluster(9);
+  for (const MachineIndex index : {0, 1, 2}) cluster.get_machine(index).kill();
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kPaused));
+  cluster.get_simulator().run_for(5s);
+  for (MachineIndex index = 3; index < 9; ++index)
+    EXPECT_THAT(cluster.get_status(index).reason, HasSubstr("no quorum"));
+  cluster.start_node(1);
+  ASSERT_TRUE(cluster.wait_until_running(7));
+  for (MachineIndex index = 3; index < 9; ++index) EXPECT_EQ(cluster.get_machine(index).get_incarnation_count(), 1U);
+}
+
+TEST_F(FailoverTest, LinkResetStartsAnEpochWithTheSameMembers) {
+  ControlCluster& cluster = start_cluster(5);
+  const Epoch epoch = cluster.get_latest_epoch();
+  cluster.get_machine(3).reset_links(cluster.get_machine(4));
+  cluster.get_simulator().run_for(100ms);
+  EXPECT_EQ(cluster.get_latest_epoch(), epoch + 1);
+  EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
+}
+
+TEST_F(FailoverTest, OneEndOfABrokenLinkIsEvictedAndRejoinsWithBackoff) {
+  ControlCluster& cluster = start_cluster(5);
+  cluster.get_simulator().get_fabric().block_direction(3, 4);
+  cluster.get_simulator().get_fabric().block_direction(4, 3);
+  cluster.get_simulator().run_for(300s);
+  const std::size_t restart_count =
+      cluster.get_machine(3).get_incarnation_count() + cluster.get_machine(4).get_incarnation_count() - 2;
+  EXPECT_GE(restart_count, 2U);
+  EXPECT_LE(restart_count, 20U);
+  cluster.get_simulator().get_fabric().heal();
+  EXPECT_TRUE(cluster.wait_until_running(5));
+}
+
+TEST_F(FailoverTest, StaleNodeNeverReportsRunning) {
+  for (const bool is_coordinator : {false, true}) {
+    ControlCluster& cluster = start_cluster(7);
+    const MachineIndex index = is_coordinator ? cluster.find_coordinator() : 6;
+    cluster.get_machine(index).pause();
+    cluster.get_simulator().run_for(4s);
+    cluster.get_machine(index).resume();
+    const NodeId evicted_id = cluster.get_node(index)->get_id();
+    EXPECT_TRUE(cluster.get_simulator().run_until(
+        [&] {
+          ControlNode* node = cluster.get_node(index);
+          if (node == nullptr || node->get_id() != evicted_id) return true;
+          EXPECT_NE(node->get_control().get_status().state, RunState::kRunning);
+          return false;
+        },
+        10s));
+    EXPECT_TRUE(cluster.wait_until_running(7));
+  }
+}
+
+TEST_F(FailoverTest, MinorityPausesWhileTheMajorityContinues) {
+  ControlCluster& cluster = start_cluster(12);
+  cluster.get_simulator().get_fabric().partition({0, 1, 7, 8});
+  ASSERT_TRUE(cluster.wait_until_running(8));
+  cluster.get_simulator().run_for(60s);
+  for (const MachineIndex index : {0, 1, 7, 8}) EXPECT_EQ(cluster.get_status(index).state, RunState::kPaused);
+  cluster.get_simulator().get_fabric().heal();
+  EXPECT_TRUE(cluster.wait_until_running(12));
+}
+
+TEST_F(FailoverTest, VoterWithAFailingDiskIsReplaced) {
+  for (const bool is_coordinator : {false, true}) {
+    ControlCluster& cluster = start_cluster(6);
+    const MachineIndex index = (cluster.find_coordinator() + (is_coordinator ? 0 : 1)) % 5;
+    cluster.get_machine(index).get_volume().is_failing = true;
+    cluster.get_simulator().run_for(100ms);
+    const Step step = cluster.get_acknowledged_step();
+    cluster.get_simulator().run_for(2s);
+    EXPECT_EQ(cluster.get_acknowledged_step(), step) << "a commit must be synced on all voters";
+    cluster.get_simulator().run_for(10s);
+    EXPECT_GT(cluster.get_acknowledged_step(), step);
+  }
+}
+
+TEST_F(FailoverTest, ThreeNodesPauseWhileOneDiskFails) {
+  ControlCluster& cluster = start_cluster(3);
+  cluster.get_machine(2).get_volume().is_failing = true;
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kPaused));
+  EXPECT_THAT(cluster.get_status(0).reason, HasSubstr("can't be synced on n02"));
+  cluster.get_machine(2).get_volume().is_failing = false;
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
+TEST_F(FailoverTest, DrainedCoordinatorHandsOverAndExits) {
+  ControlCluster& cluster = start_cluster(5);
+  const MachineIndex index = cluster.find_coordinator();
+  ControlPlane& control = cluster.get_node((index + 1) % 5)->get_control();
+  control.request_drain(cluster.get_machine(index).get_name());
+  cluster.get_simulator().run_for(3s);
+  ASSERT_TRUE(cluster.get_machine(index).is_running());
+  EXPECT_NE(cluster.find_coordinator(), index);
+  control.set_variable(kRepairedEpochVariable, std::to_string(cluster.get_latest_epoch().value));
+  EXPECT_TRUE(cluster.wait_until_running(4));
+  EXPECT_EQ(cluster.get_machine(index).get_exit_status().value_or(ExitStatus{ExitCode::kFailed}).code,
+            ExitCode::kFinished);
+}
+
+TEST_F(FailoverTest, SlowFirstContactCausesNoEviction) {
+  ControlCluster cluster({.node_count = 80, .step_interval = 200ms, .profile = {.connect_time = 2500ms}});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(80));
+  cluster.get_machine(cluster.find_coordinator()).kill();
+  ASSERT_TRUE(cluster.wait_until_running(79));
+  cluster.get_simulator().run_for(30s);
+  for (MachineIndex index = 0; index < 80; ++index) EXPECT_EQ(cluster.get_machine(index).get_incarnation_count(), 1U);
+}
+
+}  // namespace
+}  // namespace nudge

@@ -1,0 +1,92 @@
+#include "membership/history_service.h"
+
+#include "membership/timing.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::uint64_t kFlushTickCount = 3;
+constexpr std::size_t kMaxReplyCommitCount = 8192;
+
+}  // namespace
+
+HistoryService::HistoryService(const Platform& platform, Messenger& messenger, const ControlTree& tree,
+                               CommitHistory& history, const std::optional<Ledger>& ledger,
+                               std::function<void()> on_growth)
+    : platform_(platform),
+      messenger_(messenger),
+      tree_(tree),
+      history_(history),
+      ledger_(ledger),
+      on_growth_(std::move(on_growth)) {
+  messenger.subscribe<HistoryRequest>([this](NodeId source, const HistoryRequest& request) {
+    read_commits(request.first_step, kMaxReplyCommitCount, [this, source](std::vector<CommitRecord> commits) {
+      messenger_.send(source, HistoryReply{std::move(commits)});
+    });
+  });
+  messenger.subscribe<HistoryReply>(
+      [this](NodeId source, const HistoryReply& reply) { receive_commits(source, reply); });
+}
+
+void HistoryService::follow_ledger() {
+  if (!ledger_) return;
+  history_.append_commits(ledger_->recent_commits);
+  if (!request_deadline_) request_commits();
+}
+
+void HistoryService::handle_tick() {
+  if (++tick_count_ % kFlushTickCount == 0 && !std::exchange(is_flushing_, true)) {
+    history_.flush_commits([this] { is_flushing_ = false; });
+  }
+  if (request_deadline_ && *request_deadline_ < platform_.clock.get_time()) {
+    request_deadline_.reset();
+    source_ = {};
+    ++failed_request_count_;
+  }
+  follow_ledger();
+}
+
+void HistoryService::request_commits() {
+  if (!ledger_ || history_.get_last_step() >= ledger_->committed_step || history_.is_backlogged()) return;
+  if (source_ == NodeId{}) source_ = choose_source();
+  request_deadline_ = platform_.clock.get_time() + kFirstContactTimeout / 2;
+  messenger_.send(source_, HistoryRequest{history_.get_last_step() + 1});
+}
+
+/// The parent, a child, a voter and any member, in turn.
+NodeId HistoryService::choose_source() {
+  NUDGE_CHECK(ledger_.has_value());
+  const std::uint64_t random = platform_.process.generate_random();
+  const std::uint64_t turn = failed_request_count_ % 4;
+  const std::optional<NodeId> parent = tree_.get_parent();
+  const std::vector<NodeId> children = tree_.get_children();
+  const std::vector<NodeId>& members = ledger_->members->get_sorted_ids();
+  if (turn == 0 && parent) return *parent;
+  if (turn == 1 && !children.empty()) return children[random % children.size()];
+  if (turn == 3 && !members.empty()) return members[random % members.size()];
+  return ledger_->configuration[random % ledger_->configuration.size()].id;
+}
+
+void HistoryService::receive_commits(NodeId source, const HistoryReply& reply) {
+  const Step former_step = history_.get_last_step();
+  history_.append_commits(reply.commits);
+  if (history_.get_last_step() == former_step) {
+    if (source == source_) request_deadline_ = platform_.clock.get_time();
+    return;
+  }
+  history_.flush_commits([this] {
+    request_deadline_.reset();
+    follow_ledger();
+  });
+  on_growth_();
+}
+
+void HistoryService::read_commits(Step first_step, std::size_t max_count, CommitHistory::ReadCallback callback) {
+  if (ledger_) {
+    std::vector<CommitRecord> commits = select_commits(ledger_->recent_commits, first_step, max_count);
+    if (!commits.empty()) return callback(std::move(commits));
+  }
+  history_.read_commits(first_step, max_count, std::move(callback));
+}
+
+}  // namespace nudge

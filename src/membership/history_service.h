@@ -1,0 +1,43 @@
+// Keeps this node's commit history complete and on disk, and serves it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "consensus/commit_history.h"
+#include "membership/control_tree.h"
+
+namespace nudge {
+
+class HistoryService {
+ public:
+  /// `ledger` is the acknowledged one. `on_growth` runs when commits have arrived from a peer.
+  HistoryService(const Platform& platform, Messenger& messenger, const ControlTree& tree, CommitHistory& history,
+                 const std::optional<Ledger>& ledger, std::function<void()> on_growth);
+
+  /// Buffers the ledger's new commits, and fetches earlier ones from a peer if the history has fallen behind it.
+  void follow_ledger();
+  /// Flushes now and then, and tries another peer if one has not helped.
+  void handle_tick();
+  /// As ControlPlane::read_commits, but the callback may run inside the call.
+  void read_commits(Step first_step, std::size_t max_count, CommitHistory::ReadCallback callback);
+
+ private:
+  void request_commits();
+  void receive_commits(NodeId source, const HistoryReply& reply);
+  [[nodiscard]] NodeId choose_source();
+
+  Platform platform_;
+  Messenger& messenger_;
+  const ControlTree& tree_;
+  CommitHistory& history_;
+  const std::optional<Ledger>& ledger_;
+  std::function<void()> on_growth_;
+  NodeId source_;
+  std::optional<TimePoint> request_deadline_;
+  std::uint64_t failed_request_count_ = 0;
+  std::uint64_t tick_count_ = 0;
+  bool is_flushing_ = false;
+};
+
+}  // namespace nudge

@@ -1,0 +1,84 @@
+#include "membership/ledger_stream.h"
+
+#include "membership/timing.h"
+
+namespace nudge {
+
+LedgerStream::LedgerStream(const Platform& platform, Messenger& messenger, ControlTree& tree,
+                           std::optional<Ledger>& ledger, const std::optional<Ledger>& stored_ledger,
+                           std::function<void(bool)> on_change)
+    : platform_(platform),
+      messenger_(messenger),
+      tree_(tree),
+      ledger_(ledger),
+      stored_ledger_(stored_ledger),
+      on_change_(std::move(on_change)) {
+  messenger.subscribe<LedgerRequest>([this](NodeId source, const LedgerRequest& request) {
+    if (!ledger_ || !tree_.has_child(source)) return;
+    const bool has_members = request.epoch_position == ledger_->epoch_position;
+    messenger_.send(source, LedgerUpdate{*ledger_, has_members ? Buffer{} : ledger_->members->get_encoding()});
+  });
+  messenger.subscribe<LedgerUpdate>([this](NodeId source, LedgerUpdate m) { receive_ledger(source, std::move(m)); });
+  messenger.subscribe<EntryUpdate>([this](NodeId source, EntryUpdate m) { receive_entries(source, std::move(m)); });
+}
+
+void LedgerStream::publish_entries(std::vector<LogEntry> entries) {
+  NUDGE_CHECK(ledger_.has_value());
+  const EntryUpdate update{ledger_->position, std::move(entries)};
+  messenger_.send_to_all(tree_.get_children(), update);
+  for (const LogEntry& entry : update.entries) on_change_(ledger_->apply_entry(entry));
+}
+
+void LedgerStream::publish_ledger(Ledger ledger) {
+  const bool is_same_epoch = ledger_ && ledger_->epoch_position == ledger.epoch_position;
+  messenger_.send_to_all(tree_.get_children(),
+                         LedgerUpdate{ledger, is_same_epoch ? Buffer{} : ledger.members->get_encoding()});
+  ledger_ = std::move(ledger);
+  on_change_(true);
+}
+
+void LedgerStream::request_ledger_if_behind(const LogPosition& parent_position) {
+  const std::optional<NodeId> parent = tree_.get_parent();
+  if (!parent || parent_position <= (ledger_ ? ledger_->position : LogPosition{})) return;
+  const TimePoint now = platform_.clock.get_time();
+  if (*parent == requested_parent_ && now - request_time_ < kTickInterval) return;
+  requested_parent_ = *parent;
+  request_time_ = now;
+  messenger_.send(*parent, LedgerRequest{ledger_ ? ledger_->epoch_position : LogPosition{}});
+}
+
+void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
+  if (source != tree_.get_parent()) return;
+  Ledger& ledger = update.ledger;
+  const std::optional<Ledger>& known = ledger_ && ledger_->epoch != Epoch{} ? ledger_ : stored_ledger_;
+  if (known && known->run_id != ledger.run_id) {
+    if (!tree_.get_route().has_coordinator()) return;
+    return platform_.process.exit(
+        ExitCode::kFailed, fmt::format("the data directory holds run {:016x}, but the cluster is running run {:016x}. "
+                                       "Join the directory's own cluster, or use an empty directory.",
+                                       known->run_id, ledger.run_id));
+  }
+  if (known && ledger.position.generation < known->position.generation) return;
+  requested_parent_ = {};
+  if (ledger_ && ledger.position <= ledger_->position) return;
+  if (ledger_ && ledger.epoch_position == ledger_->epoch_position) {
+    ledger.members = ledger_->members;
+  } else if (update.members.empty()) {
+    return request_ledger_if_behind(ledger.position);
+  } else {
+    ledger.attach_members(update.members);
+  }
+  publish_ledger(std::move(ledger));
+}
+
+void LedgerStream::receive_entries(NodeId source, EntryUpdate update) {
+  if (source != tree_.get_parent() || update.entries.empty()) return;
+  const LogPosition& previous = update.previous_position;
+  const LogPosition last{previous.generation, update.entries.back().term, previous.index + update.entries.size()};
+  if (!ledger_ || ledger_->position < previous) return request_ledger_if_behind(last);
+  if (ledger_->position >= last) return;
+  update.entries.erase(update.entries.begin(), update.entries.begin() + (ledger_->position.index - previous.index));
+  publish_entries(std::move(update.entries));
+}
+
+}  // namespace nudge

@@ -1,0 +1,214 @@
+// The messages of the membership protocols.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "consensus/ledger.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+[[nodiscard]] constexpr MessageTraits make_membership_traits(std::uint8_t index, Lane lane = Lane::kControl) {
+  return {Protocol::kMembership, index, lane, MessageScope::kAlways};
+}
+
+// The control tree.
+
+/// What the root of a control tree announces: the coordinator, or without one the node that bootstraps the log.
+struct RootAnnouncement {
+  Generation generation;  ///< Nonzero if the root is a coordinator.
+  Term term = 0;
+  RunId run_id;
+  LogPosition inherited_epoch_position;
+  std::string name;
+  bool is_paused = false;
+  std::string reason;  ///< Why the root can't run an epoch, or empty.
+  friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
+  NUDGE_FIELDS(generation, term, run_id, inherited_epoch_position, name, is_paused, reason)
+};
+
+struct Route {
+  RootAnnouncement root;
+  bool is_root_founder = false;
+  std::vector<NodeId> path;  ///< From the root to the sender.
+
+  [[nodiscard]] bool has_coordinator() const { return root.generation != Generation{}; }
+  friend bool operator==(const Route&, const Route&) = default;
+  NUDGE_FIELDS(root, is_root_founder, path)
+};
+
+/// Whose run identity holds when two nodes differ.
+enum class Authority : std::uint8_t { kNone, kFounder, kStoredRun, kMember };
+
+struct Advertisement {
+  static constexpr MessageTraits kTraits = make_membership_traits(0);
+  Route route;
+  Address address;
+  RunIdentity identity;
+  Authority authority = Authority::kNone;
+  bool needs_reply = false;
+  bool is_to_first_seed = false;
+  NUDGE_FIELDS(route, address, identity, authority, needs_reply, is_to_first_seed)
+};
+
+/// Also the heartbeat to the parent.
+struct Subscribe {
+  static constexpr MessageTraits kTraits = make_membership_traits(1);
+  Duration send_time{};
+  Address address;
+  bool is_member = false;
+  NUDGE_FIELDS(send_time, address, is_member)
+};
+
+struct RouteUpdate {
+  static constexpr MessageTraits kTraits = make_membership_traits(2);
+  Route route;
+  Duration echoed_time{};  ///< Of the last Subscribe.
+  LogPosition ledger_position;
+  NUDGE_FIELDS(route, echoed_time, ledger_position)
+};
+
+struct Redirect {
+  static constexpr MessageTraits kTraits = make_membership_traits(3);
+  NodeId id;
+  Address address;
+  NUDGE_FIELDS(id, address)
+};
+
+struct Unsubscribe {
+  static constexpr MessageTraits kTraits = make_membership_traits(4);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+// Down the tree: the acknowledged log.
+
+struct LedgerRequest {
+  static constexpr MessageTraits kTraits = make_membership_traits(5);
+  LogPosition epoch_position;
+  NUDGE_FIELDS(epoch_position)
+};
+
+struct LedgerUpdate {
+  static constexpr MessageTraits kTraits = make_membership_traits(6);
+  Ledger ledger;
+  Buffer members;  ///< Empty if the receiver should have the epoch's table.
+  NUDGE_FIELDS(ledger, members)
+};
+
+struct EntryUpdate {
+  static constexpr MessageTraits kTraits = make_membership_traits(7);
+  LogPosition previous_position;
+  std::vector<LogEntry> entries;
+  NUDGE_FIELDS(previous_position, entries)
+};
+
+// Up the tree: requests.
+
+/// The latest ledger that a node has, committed or not.
+struct LogSummary {
+  LogPosition position;
+  Configuration configuration;
+  Epoch epoch;
+  Step committed_step;
+  Step acknowledged_step;
+  std::uint32_t member_count = 0;
+  bool is_abandoned = false;  ///< By `nudge recover`.
+  NUDGE_FIELDS(position, configuration, epoch, committed_step, acknowledged_step, member_count, is_abandoned)
+};
+
+struct JoinRequest {
+  Member member;
+  RunId run_id;  ///< Zero on an empty disk.
+  Epoch known_epoch;
+  /// Of the last epoch of which this incarnation was a member, if any: it then holds soft state.
+  std::optional<LogPosition> member_position;
+  Generation promised_generation;
+  std::optional<LogSummary> log;  ///< Sent only while there is no coordinator.
+  NUDGE_FIELDS(member, run_id, known_epoch, member_position, promised_generation, log)
+};
+
+enum class Symptom : std::uint8_t { kSilence, kLinkReset, kLinkTimeout };
+
+struct Suspicion {
+  NodeId suspect;
+  Symptom symptom = Symptom::kSilence;
+  Epoch epoch;
+  NUDGE_FIELDS(suspect, symptom, epoch)
+};
+
+struct Request {
+  NodeId origin;
+  std::uint64_t sequence_number = 0;
+  std::optional<JoinRequest> join;
+  std::vector<Suspicion> suspicions;
+  std::vector<Buffer> commands;
+  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands)
+};
+
+struct RequestBatch {
+  static constexpr MessageTraits kTraits = make_membership_traits(8);
+  std::vector<Request> requests;
+  NUDGE_FIELDS(requests)
+};
+
+// Failure detection.
+
+struct Heartbeat {
+  static constexpr MessageTraits kTraits = make_membership_traits(9);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+struct Probe {
+  static constexpr MessageTraits kTraits = make_membership_traits(10);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+struct ProbeReply {
+  static constexpr MessageTraits kTraits = make_membership_traits(11);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+// Bootstrapping a generation.
+
+struct Prepare {
+  static constexpr MessageTraits kTraits = make_membership_traits(12);
+  Generation generation;
+  NUDGE_FIELDS(generation)
+};
+
+struct Promise {
+  static constexpr MessageTraits kTraits = make_membership_traits(13);
+  Generation generation;
+  bool is_granted = false;
+  JoinRequest join;
+  std::optional<Ledger> ledger;
+  NUDGE_FIELDS(generation, is_granted, join, ledger)
+};
+
+struct InstallGeneration {
+  static constexpr MessageTraits kTraits = make_membership_traits(14);
+  Snapshot snapshot;
+  NUDGE_FIELDS(snapshot)
+};
+
+// Filling in the commit history.
+
+struct HistoryRequest {
+  static constexpr MessageTraits kTraits = make_membership_traits(15);
+  Step first_step;
+  NUDGE_FIELDS(first_step)
+};
+
+struct HistoryReply {
+  static constexpr MessageTraits kTraits = make_membership_traits(16, Lane::kBulk);
+  std::vector<CommitRecord> commits;
+  NUDGE_FIELDS(commits)
+};
+
+}  // namespace nudge

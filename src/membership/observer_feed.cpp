@@ -1,0 +1,52 @@
+#include "membership/observer_feed.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxReadCommitCount = 1024;
+
+}  // namespace
+
+void ObserverFeed::deliver_updates(ControlObserver& observer) {
+  if (!ledger_) return;
+  const Ledger& ledger = *ledger_;
+  if (!has_delivered_view() && ledger.member_count >= kMinNodeCount && ledger.find_member(self_) != nullptr) {
+    if (!view_) {
+      const Step lag_start = ledger.base_step - std::min(ledger.base_step.value, kMaxReductionLag + 1);
+      delivered_step_ = std::max(delivered_step_, lag_start);
+    }
+    if (!deliver_commits(observer, ledger.base_step)) return;
+    settings_ = ledger.settings;
+    view_ = ViewPointer(ledger.members, &ledger.members->get_view());
+    observer.on_view(view_);
+  }
+  if (view_) deliver_commits(observer, ledger.committed_step);
+}
+
+bool ObserverFeed::deliver_commits(ControlObserver& observer, Step last_step) {
+  while (delivered_step_ < last_step) {
+    if (fetched_commits_.empty() && !is_reading_) {
+      is_reading_ = true;
+      history_.read_commits(delivered_step_ + 1, kMaxReadCommitCount, [this](std::vector<CommitRecord> commits) {
+        is_reading_ = false;
+        fetched_commits_ = std::move(commits);
+        if (std::exchange(is_waiting_, false) && !fetched_commits_.empty()) on_commits_read_();
+      });
+      is_waiting_ = is_reading_;
+    }
+    if (fetched_commits_.empty()) return false;
+    for (const CommitRecord& commit : std::exchange(fetched_commits_, {})) {
+      if (commit.step <= delivered_step_ || commit.step > last_step) continue;
+      delivered_step_ = commit.step;
+      observer.on_commit(commit);
+    }
+  }
+  return true;
+}
+
+Step ObserverFeed::get_committed_step() const {
+  if (view_) return delivered_step_;
+  return ledger_ ? ledger_->committed_step : Step{};
+}
+
+}  // namespace nudge

@@ -1,0 +1,59 @@
+#include "membership/overlay.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr unsigned kBitsPerLevel = 3;
+constexpr std::size_t kRadix = 1U << kBitsPerLevel;
+constexpr std::size_t kRingDistance = 2;
+
+/// Enough levels for at most kRadix ids in an average smallest interval.
+unsigned count_levels(std::size_t member_count) {
+  unsigned level_count = 0;
+  for (std::size_t capacity = kRadix; capacity < member_count; capacity *= kRadix) ++level_count;
+  return level_count;
+}
+
+NodeId get_interval_start(NodeId id, unsigned level) {
+  const unsigned shift = 64 - level * kBitsPerLevel;
+  return NodeId{id.value >> shift << shift};
+}
+
+}  // namespace
+
+std::optional<NodeId> find_overlay_parent(std::span<const NodeId> sorted_ids, NodeId self,
+                                          const std::function<bool(NodeId)>& is_excluded) {
+  for (unsigned level = count_levels(sorted_ids.size()); level > 0; --level) {
+    auto candidate = std::lower_bound(sorted_ids.begin(), sorted_ids.end(), get_interval_start(self, level));
+    for (; candidate != sorted_ids.end() && *candidate < self; ++candidate) {
+      if (!is_excluded(*candidate)) return *candidate;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> find_overlay_heads(std::span<const NodeId> sorted_ids) {
+  const bool is_flat = count_levels(sorted_ids.size()) == 0;
+  std::vector<NodeId> heads;
+  for (const NodeId id : sorted_ids) {
+    if (is_flat || heads.empty() || heads.back() < get_interval_start(id, 1)) heads.push_back(id);
+  }
+  return heads;
+}
+
+std::vector<NodeId> find_ring_neighbors(std::span<const NodeId> sorted_ids, NodeId self) {
+  const std::size_t count = sorted_ids.size();
+  const std::size_t index = std::lower_bound(sorted_ids.begin(), sorted_ids.end(), self) - sorted_ids.begin();
+  std::vector<NodeId> neighbors;
+  for (std::size_t distance = 1; distance <= kRingDistance && distance < count; ++distance) {
+    neighbors.push_back(sorted_ids[(index + distance) % count]);
+    neighbors.push_back(sorted_ids[(index + count - distance) % count]);
+  }
+  std::sort(neighbors.begin(), neighbors.end());
+  neighbors.erase(std::unique(neighbors.begin(), neighbors.end()), neighbors.end());
+  return neighbors;
+}
+
+}  // namespace nudge

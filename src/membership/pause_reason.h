@@ -1,0 +1,20 @@
+// The texts that explain why the control plane can't run an epoch.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "collective/view.h"
+
+namespace nudge {
+
+/// For example "n03, n04, n05 and 19 more".
+[[nodiscard]] std::string format_names(const std::vector<std::string>& names);
+
+/// `present` are too few. `former` are the members of the last epoch that ran, if this node knows them.
+[[nodiscard]] std::string describe_node_shortage(std::span<const Member> present, std::span<const Member> former,
+                                                 std::size_t expected_count);
+[[nodiscard]] std::string describe_formation(std::size_t present_count, std::size_t expected_count);
+
+}  // namespace nudge

@@ -1,0 +1,110 @@
+#include "membership/request_queue.h"
+
+namespace nudge {
+namespace {
+
+/// Joins of a subtree are batched for this long. Other requests leave at once.
+constexpr Duration kJoinBatchDelay = std::chrono::milliseconds(5);
+
+}  // namespace
+
+RequestQueue::RequestQueue(Clock& clock, Messenger& messenger, const ControlTree& tree,
+                           std::function<void(Request)> on_request)
+    : messenger_(messenger),
+      tree_(tree),
+      on_request_(std::move(on_request)),
+      command_timer_(clock, [this] { send_commands(); }),
+      flush_timer_(clock, [this] { flush_requests(); }) {
+  messenger.subscribe<RequestBatch>([this](NodeId source, RequestBatch batch) {
+    if (!tree_.has_child(source)) return;
+    for (Request& request : batch.requests) enqueue_request(std::move(request));
+  });
+}
+
+void RequestQueue::submit_command(const std::string& key, Command command) {
+  std::deque<Command>& queue = commands_[key];
+  if (queue.size() > 1) queue.pop_back();
+  queue.push_back(std::move(command));
+  has_unsent_commands_ = true;
+  command_timer_.start_unless_pending(Duration::zero());
+}
+
+void RequestQueue::submit_commit(Epoch epoch, CommitRecord commit) {
+  if (epoch < commits_.epoch) return;
+  if (epoch > commits_.epoch) {
+    commits_ = {.epoch = epoch};
+    sent_commit_count_ = 0;
+  }
+  if (commits_.commits.empty()) has_progressed_ = true;
+  commits_.commits.push_back(std::move(commit));
+  command_timer_.start_unless_pending(Duration::zero());
+}
+
+void RequestQueue::retire_commands(const Ledger& ledger) {
+  ledger_ = &ledger;
+  const bool are_commits_void = ledger.is_redundant(commits_);
+  const std::size_t retired_count = std::erase_if(commits_.commits, [&](const CommitRecord& commit) {
+    return are_commits_void || commit.step <= ledger.committed_step;
+  });
+  sent_commit_count_ -= std::min(sent_commit_count_, retired_count);
+  has_progressed_ |= retired_count > 0;
+  for (auto& [key, queue] : commands_) {
+    while (!queue.empty() && ledger.is_redundant(queue.front())) {
+      queue.pop_front();
+      has_unsent_commands_ |= !queue.empty();
+    }
+  }
+  std::erase_if(commands_, [](const auto& entry) { return entry.second.empty(); });
+  if (has_unsent_commands_) command_timer_.start_unless_pending(Duration::zero());
+}
+
+void RequestQueue::resend_commands() {
+  sent_commit_count_ = 0;
+  has_unsent_commands_ = true;
+  command_timer_.start_unless_pending(Duration::zero());
+}
+
+void RequestQueue::handle_tick() {
+  if (!std::exchange(has_progressed_, false)) sent_commit_count_ = 0;
+  has_unsent_commands_ = true;
+  send_commands();
+}
+
+void RequestQueue::send_commands() {
+  if (!tree_.get_route().has_coordinator()) return;
+  const bool needs_commands = std::exchange(has_unsent_commands_, false);
+  if (ledger_ != nullptr) retire_commands(*ledger_);
+  Request request;
+  if (sent_commit_count_ < commits_.commits.size()) {
+    const CommitSteps unsent{commits_.epoch, {commits_.commits.begin() + sent_commit_count_, commits_.commits.end()}};
+    request.commands.push_back(encode_command(unsent));
+    sent_commit_count_ = commits_.commits.size();
+  }
+  for (const auto& [key, queue] : commands_) {
+    if (needs_commands) request.commands.push_back(encode_command(queue.front()));
+  }
+  if (!request.commands.empty()) send_request(std::move(request));
+}
+
+void RequestQueue::send_request(Request request) {
+  request.origin = messenger_.get_self();
+  request.sequence_number = ++sequence_number_;
+  enqueue_request(std::move(request));
+}
+
+void RequestQueue::enqueue_request(Request request) {
+  if (request.join) {
+    flush_timer_.start_unless_pending(kJoinBatchDelay);
+  } else {
+    flush_timer_.start(Duration::zero());
+  }
+  outbox_.requests.push_back(std::move(request));
+}
+
+void RequestQueue::flush_requests() {
+  RequestBatch batch = std::exchange(outbox_, {});
+  if (const std::optional<NodeId> parent = tree_.get_parent()) return messenger_.send(*parent, batch);
+  for (Request& request : batch.requests) on_request_(std::move(request));
+}
+
+}  // namespace nudge

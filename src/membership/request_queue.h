@@ -1,0 +1,52 @@
+// Sends this node's requests up the control tree until they have taken effect, and forwards those of its subtree.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "membership/control_tree.h"
+
+namespace nudge {
+
+class RequestQueue {
+ public:
+  /// `on_request` receives the requests that reach this node while it is a root, never inside a method.
+  RequestQueue(Clock& clock, Messenger& messenger, const ControlTree& tree, std::function<void(Request)> on_request);
+
+  /// Commands with equal `key` take effect in order, and one that is still waiting is superseded.
+  void submit_command(const std::string& key, Command command);
+  void submit_commit(Epoch epoch, CommitRecord commit);
+  /// Sends once.
+  void send_request(Request request);
+
+  /// Drops what the acknowledged `ledger` shows to be done or void.
+  void retire_commands(const Ledger& ledger);
+  /// The route changed, so requests may have been lost.
+  void resend_commands();
+  /// Sends again what has been pending for a whole tick.
+  void handle_tick();
+
+ private:
+  void enqueue_request(Request request);
+  void flush_requests();
+  void send_commands();
+
+  Messenger& messenger_;
+  const ControlTree& tree_;
+  std::function<void(Request)> on_request_;
+  const Ledger* ledger_ = nullptr;
+  std::map<std::string, std::deque<Command>> commands_;  ///< Only the front of each queue is sent.
+  CommitSteps commits_;
+  std::size_t sent_commit_count_ = 0;
+  bool has_unsent_commands_ = false;
+  bool has_progressed_ = false;  ///< Since the last tick.
+  std::uint64_t sequence_number_ = 0;
+  RequestBatch outbox_;
+  Timer command_timer_;
+  Timer flush_timer_;
+};
+
+}  // namespace nudge

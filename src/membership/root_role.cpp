@@ -1,0 +1,100 @@
+#include "membership/root_role.h"
+
+#include "membership/overlay.h"
+#include "membership/timing.h"
+
+namespace nudge {
+
+RootRole::RootRole(const Platform& platform, Messenger& messenger, const ControlOptions& options, ControlTree& tree,
+                   LogReplica& replica, LedgerStream& stream, CommitHistory& history, const ObserverFeed& feed,
+                   const std::optional<Ledger>& ledger)
+    : platform_(platform),
+      messenger_(messenger),
+      options_(options),
+      tree_(tree),
+      replica_(replica),
+      stream_(stream),
+      feed_(feed),
+      ledger_(ledger),
+      bootstrapper_(platform, messenger, options, joiners_, history),
+      bootstrap_timer_(platform.clock, [this] { update_announcement(); }) {
+  messenger.subscribe<ProbeReply>([this](NodeId source, ProbeReply /*message*/) {
+    if (coordinator_) coordinator_->handle_probe_reply(source);
+  });
+}
+
+void RootRole::handle_server_change() {
+  if (coordinator_ && coordinator_->is_expired()) {
+    coordinator_.reset();
+    joiners_ = {};
+    tree_.set_announcement({});
+  }
+  const RaftCore* server = replica_.get_server();
+  if (!coordinator_ && server != nullptr && server->is_leader()) {
+    platform_.process.log(LogLevel::kInfo, fmt::format("coordinating in term {}", server->get_term()));
+    bootstrapper_.cancel_round();
+    coordinator_.emplace(platform_, messenger_, replica_, stream_, ledger_, joiners_);
+    update_announcement();
+    advertise_coordinator(true);
+  }
+  if (coordinator_) coordinator_->advance_log();
+}
+
+void RootRole::handle_request(Request request) {
+  if (coordinator_) return coordinator_->handle_request(std::move(request));
+  if (!request.join) return;
+  const std::size_t former_count = joiners_.get_size();
+  joiners_.add_joiner(std::move(*request.join), platform_.clock.get_time());
+  if (former_count < joiners_.get_size() && joiners_.get_size() == options_.expected_node_count) {
+    bootstrap_timer_.start_unless_pending(Duration::zero());
+  }
+}
+
+void RootRole::handle_link_failure(NodeId peer, const Address& address, LinkFailure failure) {
+  if (!coordinator_ && !tree_.get_parent()) bootstrapper_.handle_link_failure(peer, address, failure);
+}
+
+void RootRole::handle_tick() {
+  const std::size_t node_count = std::max(options_.expected_node_count, ledger_ ? ledger_->member_count : 0);
+  joiners_.expire_joiners(platform_.clock.get_time() - 4 * get_join_interval(node_count));
+  if (coordinator_) {
+    coordinator_->handle_tick();
+    advertise_coordinator(false);
+  }
+  update_announcement();
+}
+
+void RootRole::update_announcement() {
+  const ViewPointer& view = feed_.get_view();
+  const auto former = view ? std::span(view->get_members()) : std::span<const Member>{};
+  if (coordinator_) return tree_.set_announcement(coordinator_->build_announcement(options_, former));
+  // The nodes of an invocation that has ended are exiting.
+  if (tree_.get_parent() || (ledger_ && ledger_->outcome != Outcome::kNone)) {
+    bootstrapper_.cancel_round();
+    return tree_.set_announcement({});
+  }
+  RootAnnouncement announcement = bootstrapper_.attempt_bootstrap(tree_.is_founder(), former);
+  if (tree_.get_leaderless_time() < kElectionGracePeriod) announcement = {};
+  tree_.set_announcement(std::move(announcement));
+}
+
+/// The voters are told only at first. Later they and the heads find the coordinator through any tree that has it.
+void RootRole::advertise_coordinator(bool is_new) {
+  if (!coordinator_) return;
+  const Ledger& head = coordinator_->get_head();
+  std::vector<NodeId> peers = find_overlay_heads(head.members->get_sorted_ids());
+  for (const Server& server : head.configuration) {
+    if (is_new || !head.has_epoch_in_generation()) peers.push_back(server.id);
+  }
+  std::erase_if(peers, [&](NodeId id) { return id == messenger_.get_self() || tree_.has_child(id); });
+  tree_.advertise_to(peers);
+}
+
+std::optional<Address> RootRole::find_address(NodeId peer) const {
+  if (const Member* member = coordinator_ ? coordinator_->get_head().find_member(peer) : nullptr)
+    return member->address;
+  const JoinRequest* joiner = joiners_.find_joiner(peer);
+  return joiner == nullptr ? std::nullopt : std::optional(joiner->member.address);
+}
+
+}  // namespace nudge

@@ -1,0 +1,45 @@
+// What a node does at the root of the control tree: coordinate if it is the Raft leader, and otherwise bootstrap.
+#pragma once
+
+#include <optional>
+
+#include "membership/bootstrapper.h"
+#include "membership/coordinator.h"
+#include "membership/observer_feed.h"
+
+namespace nudge {
+
+class RootRole {
+ public:
+  /// `ledger` is the acknowledged one. The references must stay valid.
+  RootRole(const Platform& platform, Messenger& messenger, const ControlOptions& options, ControlTree& tree,
+           LogReplica& replica, LedgerStream& stream, CommitHistory& history, const ObserverFeed& feed,
+           const std::optional<Ledger>& ledger);
+
+  /// Call after each event of the Raft server.
+  void handle_server_change();
+  void handle_request(Request request);
+  void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
+  void handle_tick();
+
+  [[nodiscard]] std::optional<Address> find_address(NodeId peer) const;
+
+ private:
+  void update_announcement();
+  void advertise_coordinator(bool is_new);
+
+  Platform platform_;
+  Messenger& messenger_;
+  const ControlOptions& options_;
+  ControlTree& tree_;
+  LogReplica& replica_;
+  LedgerStream& stream_;
+  const ObserverFeed& feed_;
+  const std::optional<Ledger>& ledger_;
+  JoinerTable joiners_;
+  Bootstrapper bootstrapper_;
+  std::optional<Coordinator> coordinator_;
+  Timer bootstrap_timer_;
+};
+
+}  // namespace nudge

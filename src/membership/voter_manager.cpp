@@ -1,0 +1,96 @@
+#include "membership/voter_manager.h"
+
+#include "membership/timing.h"
+#include "membership/voter_plan.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For a voter to sync what a majority has synced. Longer than failure detection, which handles dead voters.
+constexpr Duration kSyncTimeout = 3s;
+constexpr Duration kStallPenaltyTime = 20s;
+
+}  // namespace
+
+LogIndex VoterManager::find_acknowledged_index() const {
+  const RaftCore& core = get_core();
+  if (!core.can_change_configuration() || count_voters(core.get_configuration()) < kMinNodeCount) return 0;
+  LogIndex index = core.get_commit_index();
+  for (const Server& server : core.get_configuration()) {
+    if (server.is_voter) index = std::min(index, core.get_match_index(server.id));
+  }
+  // Only an entry of this term shows that all voters have stored the generation and this leader's configuration.
+  return core.find_term(index) == core.get_term() ? index : 0;
+}
+
+void VoterManager::handle_tick(const Ledger& head) {
+  const TimePoint now = platform_.clock.get_time();
+  const RaftCore& core = get_core();
+  std::erase_if(stalled_until_, [&](const auto& entry) { return entry.second < now; });
+  std::erase_if(progress_,
+                [&](const auto& entry) { return find_server(core.get_configuration(), entry.first) == nullptr; });
+  for (const Server& server : core.get_configuration()) {
+    Progress& progress = progress_[server.id];
+    if (core.get_match_index(server.id) >= progress.target_index) {
+      progress = {core.get_commit_index(),
+                  now + (server.is_voter ? kSyncTimeout : kSyncTimeout + kFirstContactTimeout)};
+    } else if (now > progress.deadline) {
+      progress.is_late = true;
+      stalled_until_[server.id] = now + kStallPenaltyTime;
+    }
+  }
+  needs_review_ = true;
+  const NodeId self = platform_.process.get_node_id();
+  const Member* member = head.find_member(self);
+  if (progress_[self].is_late || (member != nullptr && member->is_draining)) hand_over_leadership(head);
+}
+
+void VoterManager::hand_over_leadership(const Ledger& head) {
+  const RaftCore& core = get_core();
+  if (!core.can_change_configuration()) return;
+  for (const Server& server : core.get_configuration()) {
+    const Member* member = head.find_member(server.id);
+    if (!server.is_voter || member == nullptr || member->is_draining || stalled_until_.contains(server.id)) continue;
+    if (server.id == platform_.process.get_node_id()) continue;
+    platform_.process.log(LogLevel::kInfo, fmt::format("handing the coordination over to {}", server.name));
+    const NodeId successor = server.id;
+    return replica_.operate_server(
+        [&](RaftCore& leader, TimePoint now) { leader.transfer_leadership(successor, now); });
+  }
+}
+
+void VoterManager::improve_configuration(const Ledger& head, const std::optional<Ledger>& acknowledged) {
+  const RaftCore& core = get_core();
+  if (!needs_review_ || !core.can_change_configuration() || !head.has_epoch_in_generation()) return;
+  const Configuration& current = core.get_configuration();
+  const bool is_same_generation = acknowledged && acknowledged->position.generation == head.position.generation;
+  const LogIndex required_index =
+      is_same_generation ? acknowledged->position.index : core.get_snapshot().position.index;
+  const VoterHealth health{.leader = platform_.process.get_node_id(),
+                           .is_stalled = [this](NodeId id) { return stalled_until_.contains(id); },
+                           .is_caught_up =
+                               [&](NodeId id) {
+                                 const LogIndex match_index = core.get_match_index(id);
+                                 return match_index >= required_index &&
+                                        match_index > core.get_snapshot().position.index;
+                               }};
+  std::optional<Configuration> next = plan_voter_change(current, *head.members, health);
+  needs_review_ = next || count_voters(current) < current.size();
+  if (!next) return;
+  // The new server replaces its log file with the snapshot, which must not drop an acknowledged commit from its disk.
+  if (next->size() > current.size() && acknowledged) replica_.compact_log(*acknowledged, true);
+  replica_.operate_server([&](RaftCore& leader, TimePoint now) { leader.submit_configuration(std::move(*next), now); });
+}
+
+std::vector<std::string> VoterManager::get_stalled_voter_names() const {
+  std::vector<std::string> names;
+  for (const Server& server : get_core().get_configuration()) {
+    const auto found = progress_.find(server.id);
+    if (server.is_voter && found != progress_.end() && found->second.is_late) names.push_back(server.name);
+  }
+  return names;
+}
+
+}  // namespace nudge

@@ -1,0 +1,45 @@
+// On the coordinator: keeps 5 healthy voters, and decides how much of the log is acknowledged.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "consensus/log_replica.h"
+
+namespace nudge {
+
+class VoterManager {
+ public:
+  VoterManager(const Platform& platform, LogReplica& replica) : platform_(platform), replica_(replica) {}
+
+  /// The index up to which the log is committed and synced on all voters, or zero during a configuration change.
+  [[nodiscard]] LogIndex find_acknowledged_index() const;
+  /// Finds the servers that have stopped syncing. Hands the leadership over if this node is one, or is draining.
+  void handle_tick(const Ledger& head);
+  /// The members changed.
+  void request_review() { needs_review_ = true; }
+  /// Submits the next change of voters, if one is due. `acknowledged` becomes a new server's snapshot.
+  void improve_configuration(const Ledger& head, const std::optional<Ledger>& acknowledged);
+  /// The names of the voters that hold up acknowledgements.
+  [[nodiscard]] std::vector<std::string> get_stalled_voter_names() const;
+
+ private:
+  struct Progress {
+    LogIndex target_index = 0;
+    TimePoint deadline;
+    bool is_late = false;
+  };
+
+  void hand_over_leadership(const Ledger& head);
+  [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
+
+  Platform platform_;
+  LogReplica& replica_;
+  std::map<NodeId, Progress> progress_;
+  std::map<NodeId, TimePoint> stalled_until_;
+  bool needs_review_ = true;
+};
+
+}  // namespace nudge

@@ -1,0 +1,147 @@
+#include "membership/voter_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+
+namespace nudge {
+namespace {
+
+using DomainCounts = std::map<std::string_view, std::size_t>;
+
+std::size_t get_count(const DomainCounts& counts, const Member& member) {
+  const auto found = counts.find(member.failure_domain);
+  return found == counts.end() ? 0 : found->second;
+}
+
+/// The eligible member in the failure domain with the fewest voters.
+const Member* find_candidate(const View& view, const Configuration& configuration, const DomainCounts& counts,
+                             const std::function<bool(const Member&)>& is_eligible) {
+  const Member* best = nullptr;
+  for (const Member& member : view.get_members()) {
+    if (best != nullptr && get_count(counts, member) >= get_count(counts, *best)) continue;
+    if (find_server(configuration, member.id) != nullptr || !is_eligible(member)) continue;
+    best = &member;
+    if (get_count(counts, member) == 0) break;
+  }
+  return best;
+}
+
+Configuration remove_server(Configuration configuration, NodeId id) {
+  std::erase_if(configuration, [&](const Server& server) { return server.id == id; });
+  return configuration;
+}
+
+class VoterPlanner {
+ public:
+  VoterPlanner(const Configuration& configuration, const MemberTable& members, const VoterHealth& health)
+      : configuration_(configuration), members_(members), health_(health) {
+    for (const Server& server : configuration) {
+      const Member* member = members.find_member(server.id);
+      if (!server.is_voter || member == nullptr || !is_fit(*member)) continue;
+      ++fit_voter_count_;
+      ++domain_counts_[member->failure_domain];
+    }
+  }
+
+  /// Dead servers go first, because they hold up acknowledgements.
+  [[nodiscard]] std::optional<Configuration> plan_removal() const {
+    const bool can_remove_voter = count_voters(configuration_) > kMinNodeCount;
+    for (const bool is_dead_only : {true, false}) {
+      for (const Server& server : configuration_) {
+        const Member* member = members_.find_member(server.id);
+        if (server.id == health_.leader || (server.is_voter && !can_remove_voter)) continue;
+        if (member == nullptr || (!is_dead_only && is_replaceable(server, *member)))
+          return remove_server(configuration_, server.id);
+      }
+    }
+    if (fit_voter_count_ <= kTargetVoterCount) return std::nullopt;
+    return remove_server(configuration_, find_most_crowded_voter()->id);
+  }
+
+  [[nodiscard]] std::optional<Configuration> plan_growth() const {
+    Configuration next = configuration_;
+    const auto standby = std::find_if(next.begin(), next.end(), [](const Server& server) { return !server.is_voter; });
+    if (standby != next.end()) {
+      standby->is_voter = true;
+      return health_.is_caught_up(standby->id) ? std::optional(next) : std::nullopt;
+    }
+    const bool is_full = fit_voter_count_ >= kTargetVoterCount;
+    if (is_full && domain_counts_.size() == fit_voter_count_) return std::nullopt;
+    const View& view = members_.get_view();
+    const Member* candidate = find_candidate(view, next, domain_counts_, [this](const Member& m) { return is_fit(m); });
+    if (candidate == nullptr && count_live_voters() < kMinNodeCount) {
+      candidate = find_candidate(view, next, domain_counts_, [](const Member& /*member*/) { return true; });
+    }
+    if (candidate == nullptr) return std::nullopt;
+    if (is_full && get_count(domain_counts_, *candidate) + 1 >= get_count(domain_counts_, *find_most_crowded_voter())) {
+      return std::nullopt;
+    }
+    next.push_back(create_server(*candidate, false));
+    return next;
+  }
+
+ private:
+  [[nodiscard]] bool is_fit(const Member& member) const {
+    return !member.is_draining && !health_.is_stalled(member.id);
+  }
+
+  /// A draining server stays while the log can't do without it.
+  [[nodiscard]] bool is_replaceable(const Server& server, const Member& member) const {
+    return server.is_voter ? !is_fit(member) : !is_fit(member) && count_live_voters() >= kMinNodeCount;
+  }
+
+  [[nodiscard]] std::size_t count_live_voters() const {
+    return std::count_if(configuration_.begin(), configuration_.end(), [this](const Server& server) {
+      return server.is_voter && members_.find_member(server.id) != nullptr;
+    });
+  }
+
+  /// Never the leader. Requires two voters that are members.
+  [[nodiscard]] const Member* find_most_crowded_voter() const {
+    const Member* result = nullptr;
+    for (const Server& server : configuration_) {
+      const Member* member = members_.find_member(server.id);
+      if (!server.is_voter || member == nullptr || server.id == health_.leader) continue;
+      if (result == nullptr || get_count(domain_counts_, *member) > get_count(domain_counts_, *result)) result = member;
+    }
+    NUDGE_CHECK(result != nullptr);
+    return result;
+  }
+
+  const Configuration& configuration_;
+  const MemberTable& members_;
+  const VoterHealth& health_;
+  std::size_t fit_voter_count_ = 0;
+  DomainCounts domain_counts_;
+};
+
+}  // namespace
+
+Server create_server(const Member& member, bool is_voter) {
+  return {member.id, member.disk, member.name, member.address, is_voter};
+}
+
+Configuration choose_initial_voters(const View& members) {
+  Configuration voters;
+  DomainCounts counts;
+  while (voters.size() < kTargetVoterCount) {
+    const bool is_required = voters.size() < kMinNodeCount;
+    const Member* member = find_candidate(members, voters, counts, [](const Member& m) { return !m.is_draining; });
+    if (member == nullptr && is_required)
+      member = find_candidate(members, voters, counts, [](const Member& /*m*/) { return true; });
+    if (member == nullptr) break;
+    voters.push_back(create_server(*member, true));
+    ++counts[member->failure_domain];
+  }
+  return voters;
+}
+
+std::optional<Configuration> plan_voter_change(const Configuration& configuration, const MemberTable& members,
+                                               const VoterHealth& health) {
+  const VoterPlanner planner(configuration, members, health);
+  const std::optional<Configuration> removal = planner.plan_removal();
+  return removal ? removal : planner.plan_growth();
+}
+
+}  // namespace nudge
