@@ -18,9 +18,15 @@ void sync_directory(const std::filesystem::path& path) {
   check_system_call(::fsync(FileHandle(path, O_RDONLY | O_DIRECTORY).get_descriptor()));
 }
 
-FileHandle create_file(const std::filesystem::path& path) {
-  create_private_directory(path.parent_path());
-  return {path, O_WRONLY | O_CREAT};
+void create_subdirectory(const std::filesystem::path& path) {
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) check_system_call(-1);
+  sync_directory(path.parent_path());
+}
+
+/// Creates one missing subdirectory, but never `directory` itself: its file system may be unmounted.
+FileHandle create_file(const std::filesystem::path& directory, const std::filesystem::path& name) {
+  if (name.has_parent_path()) create_subdirectory(directory / name.parent_path());
+  return {directory / name, O_WRONLY | O_CREAT};
 }
 
 void write_bytes(const FileHandle& file, std::uint64_t offset, ConstBytes bytes) {
@@ -59,14 +65,17 @@ Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, 
     if (count == 0) break;
     read_bytes += count;
   }
+  // Whole blocks are read to check the medium, so the next such read must not come from the page cache.
+  if (offset % kBlockBytes == 0 && size_bytes % kBlockBytes == 0) {
+    ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes), POSIX_FADV_DONTNEED);
+  }
   return buffer.slice(0, read_bytes);
 }
 
 void create_private_directory(const std::filesystem::path& path) {
   if (std::filesystem::is_directory(path)) return;
   create_private_directory(path.parent_path());
-  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) check_system_call(-1);
-  sync_directory(path.parent_path());
+  create_subdirectory(path);
 }
 
 void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
@@ -84,9 +93,10 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   files_.erase(name);
   const std::filesystem::path path = directory_ / name;
   // Unique, because several nodes may replace one file of the archive.
-  const std::filesystem::path temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), std::random_device()());
+  const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
+  const std::filesystem::path temporary_path = directory_ / temporary_name;
   try {
-    OpenFile file{create_file(temporary_path)};
+    OpenFile file{create_file(directory_, temporary_name)};
     write_chain(file, 0, data);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
     std::filesystem::rename(temporary_path, path);
@@ -110,7 +120,7 @@ void DirectoryWriter::close_idle_files(std::size_t max_count) {
 
 DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
   auto found = files_.find(name);
-  if (found == files_.end()) found = files_.emplace(name, OpenFile{create_file(directory_ / name)}).first;
+  if (found == files_.end()) found = files_.emplace(name, OpenFile{create_file(directory_, name)}).first;
   found->second.last_use = ++use_count_;
   return found->second;
 }

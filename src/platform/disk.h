@@ -16,6 +16,7 @@ struct FileInfo {
   std::uint64_t size_bytes = 0;
 };
 
+/// A name may have the form SUBDIRECTORY/FILE; list_files need not return such files.
 /// Operations on one file take effect in call order. Callbacks run on the event loop, never inside the call.
 /// After a power loss, an unfinished write may be missing, torn or partly garbage; finished ones are intact.
 class Disk {

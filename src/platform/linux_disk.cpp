@@ -226,6 +226,8 @@ std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const fs::path& direc
 }
 
 std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const fs::path& directory) {
+  // The error is reported by the first write.
+  capture_error([&] { create_private_directory(fs::absolute(directory)); });
   return std::make_unique<LinuxDisk>(loop, directory, FileHandle(), 0);
 }
 

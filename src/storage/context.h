@@ -23,6 +23,13 @@ struct StorageContext {
     const std::optional<Rank> rank = view ? view->find_rank(id) : std::nullopt;
     return rank ? &view->get_members()[*rank] : nullptr;
   }
+  /// Returns a function that calls `callback` only while the current epoch lasts.
+  template <typename Callback>
+  [[nodiscard]] auto bind_to_epoch(Callback callback) const {
+    return [this, epoch = view->get_epoch(), callback = std::move(callback)](auto&&... arguments) {
+      if (view->get_epoch() == epoch) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
   template <typename... Arguments>
   void log(LogLevel level, fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     platform.process.log(level, fmt::format(format, std::forward<Arguments>(arguments)...));

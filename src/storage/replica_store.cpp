@@ -31,9 +31,9 @@ ReplicaStore::ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandl
 void ReplicaStore::index_file(const FileInfo& file) {
   std::optional<SegmentIndex> index = scan_segment(disk_, file);
   if (!index) return context_.log(LogLevel::kWarning, "segment file {} has no intact batch", file.name);
-  const std::uint64_t end_offset = index->get_batches().back().get_end_offset();
+  const std::uint64_t last_offset = index->get_batches().back().offset;
   for (const BatchLocation& batch : index->get_batches()) {
-    if (batch.get_end_offset() + kRepairWindowBytes < end_offset) continue;
+    if (batch.offset + kRepairWindowBytes < last_offset) continue;
     const Buffer bytes = read_or_return_empty(disk_, file.name, batch.offset, batch.get_end_offset() - batch.offset);
     if (!is_batch_intact(index->get_id(), batch, bytes)) index->mark_corrupt(batch.offset);
   }

@@ -9,8 +9,8 @@
 
 namespace nudge {
 
-/// Repair writes at most this much of a segment at a time, so only that much of its end can be torn.
-inline constexpr std::uint64_t kRepairWindowBytes = kBatchTargetBytes;
+/// The batches that repair writes at a time start within this many bytes, so only so much of a copy can be torn.
+inline constexpr std::uint64_t kRepairWindowBytes = 1 << 20;
 
 /// Appends the batches that writers and repair send, and deletes the segments that retention has dropped.
 class ReplicaStore {

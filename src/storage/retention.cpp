@@ -13,15 +13,6 @@ std::uint64_t find_period(const RetentionState& state, Step step) {
   return next == state.periods.begin() ? 0 : std::prev(next)->second;
 }
 
-bool is_periodic_in(const RetentionState& state, Step step) {
-  const std::uint64_t period = find_period(state, step);
-  return period != 0 && step.value % period == 0;
-}
-
-bool is_dropped_in(const RetentionState& state, Step step) {
-  return step <= state.horizon && (!is_periodic_in(state, step) || step <= state.archived);
-}
-
 /// A value that is not a number counts as step 0, which holds back all deletion.
 Step find_last_consumed_step(const Variables& variables) {
   Step minimum{std::numeric_limits<std::uint64_t>::max()};
@@ -42,6 +33,11 @@ Step compute_horizon(const RunSettings& settings, Step committed_step) {
 }
 
 }  // namespace
+
+bool RetentionState::is_periodic(Step step) const {
+  const std::uint64_t period = find_period(*this, step);
+  return period != 0 && step.value % period == 0;
+}
 
 std::string format_retention_state(const RetentionState& state) {
   return nlohmann::json{
@@ -77,7 +73,7 @@ Retention::Retention(const RunSettings& settings, const Variables& variables, St
   target_state_.horizon = std::max(horizon, std::min(compute_horizon(settings, committed_step), last_consumed_step_));
 }
 
-bool Retention::is_saved(Step step) const { return !is_dropped_in(target_state_, step); }
+bool Retention::is_saved(Step step) const { return !target_state_.is_dropped(step); }
 
 std::optional<std::string> Retention::explain_drop(Step step) const {
   if (is_saved(step)) return std::nullopt;
@@ -89,9 +85,7 @@ std::optional<std::string> Retention::explain_drop(Step step) const {
 }
 
 bool Retention::is_deletable(Step step) const {
-  return step <= last_consumed_step_ && is_dropped_in(logged_state_, step);
+  return step <= last_consumed_step_ && logged_state_.is_dropped(step);
 }
-
-bool Retention::is_periodic(Step step) const { return is_periodic_in(target_state_, step); }
 
 }  // namespace nudge

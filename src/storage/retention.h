@@ -23,7 +23,12 @@ struct RetentionState {
   /// For the steps from each key to the next, up to the horizon: the --keep-every that applied.
   std::map<std::uint64_t, std::uint64_t> periods;
 
+  /// True if the --keep-every that applies to `step` selects it.
+  [[nodiscard]] bool is_periodic(Step step) const;
+  [[nodiscard]] bool is_dropped(Step step) const { return step <= horizon && (!is_periodic(step) || step <= archived); }
+
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
+  NUDGE_FIELDS(horizon, archived, periods)
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);
@@ -42,8 +47,7 @@ class Retention {
   [[nodiscard]] std::optional<std::string> explain_drop(Step step) const;
   /// True if the log has authorized the deletion of `step`, which lags behind is_saved.
   [[nodiscard]] bool is_deletable(Step step) const;
-  /// True if the --keep-every that applies to `step` selects it.
-  [[nodiscard]] bool is_periodic(Step step) const;
+  [[nodiscard]] bool is_periodic(Step step) const { return target_state_.is_periodic(step); }
 
   [[nodiscard]] const RetentionState& get_logged_state() const { return logged_state_; }
   /// The logged state, advanced to the current settings and commit.

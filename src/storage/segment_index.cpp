@@ -9,6 +9,28 @@ bool covers_extent(const std::vector<Extent>& extents, const Extent& extent) {
       extents, [&](const Extent& other) { return other.begin <= extent.begin && extent.end <= other.end; });
 }
 
+std::vector<Extent> merge_extents(std::vector<Extent> extents, std::uint64_t end) {
+  std::ranges::sort(extents, {}, &Extent::begin);
+  std::vector<Extent> merged;
+  for (const Extent& extent : extents) {
+    if (extent.begin >= end) break;
+    if (merged.empty() || merged.back().end < extent.begin) merged.push_back({extent.begin});
+    merged.back().end = std::max(merged.back().end, std::min(extent.end, end));
+  }
+  return merged;
+}
+
+std::uint64_t count_common_bytes(const std::vector<Extent>& left, const std::vector<Extent>& right) {
+  std::uint64_t size_bytes = 0;
+  for (const Extent& first : left) {
+    for (const Extent& second : right) {
+      const std::uint64_t begin = std::max(first.begin, second.begin);
+      size_bytes += std::max(begin, std::min(first.end, second.end)) - begin;
+    }
+  }
+  return size_bytes;
+}
+
 void SegmentIndex::add_batch(const BatchLocation& batch) {
   const auto position = std::ranges::lower_bound(batches_, batch.offset, {}, &BatchLocation::offset);
   if (position == batches_.end()) {

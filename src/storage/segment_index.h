@@ -21,6 +21,11 @@ struct Extent {
 /// `extents` are sorted, and neither overlap nor touch.
 [[nodiscard]] bool covers_extent(const std::vector<Extent>& extents, const Extent& extent);
 
+/// The union of `extents`, cut off at `end`, in that form.
+[[nodiscard]] std::vector<Extent> merge_extents(std::vector<Extent> extents, std::uint64_t end);
+/// Both lists are in that form.
+[[nodiscard]] std::uint64_t count_common_bytes(const std::vector<Extent>& left, const std::vector<Extent>& right);
+
 /// One entry per batch. Records are indexed only while a step is being read.
 class SegmentIndex {
  public:

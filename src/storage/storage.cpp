@@ -1,35 +1,41 @@
 #include "storage/storage.h"
 
+#include <algorithm>
+
+#include "storage/archiver.h"
+#include "storage/auditor.h"
 #include "storage/commit_reporter.h"
-#include "storage/record_server.h"
+#include "storage/disk_forecast.h"
+#include "storage/record_source.h"
 #include "storage/record_writer.h"
+#include "storage/scrubber.h"
+#include "storage/segment_copier.h"
 
 namespace nudge {
 namespace {
 
 constexpr Duration kRetentionInterval = std::chrono::seconds(1);
 
+/// Wires the parts together.
 class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
               StorageCallbacks callbacks)
-      : context_{platform, messenger, control, counters},
-        callbacks_(std::move(callbacks)),
-        store_(context_, [](const SegmentId&) {}),
-        server_(context_, store_),
-        writer_(context_, [this] { report_progress(); }),
-        reporter_(context_),
-        retention_timer_(platform.clock, [this] { log_retention(); }) {}
+      : context_{platform, messenger, control, counters}, callbacks_(std::move(callbacks)) {}
 
   void on_view(const ViewPointer& view) override {
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     context_.committed_step = std::max(context_.committed_step, view->get_base_step());
-    on_status_change();
+    update_retention();
     writer_.on_view();
     reporter_.on_view();
     server_.on_view();
-    report_progress();
+    copier_.on_view();
+    auditor_.on_view();
+    archiver_.on_view();
+    store_.delete_dropped_segments();
+    progress_timer_.start_unless_pending({});
   }
 
   void on_commit(const CommitRecord& commit) override {
@@ -38,12 +44,17 @@ class NodeStorage final : public Storage {
     update_retention();
     writer_.on_commit();
     reporter_.on_commit();
+    source_.on_commit();
+    archiver_.archive_due_step();
+    forecaster_.on_commit(commit);
   }
 
   void on_status_change() override {
     if (!context_.view) return;
     update_retention();
     store_.delete_dropped_segments();
+    archiver_.archive_due_step();
+    if (exit_callback_) exit_timer_.start({});
   }
 
   void write_record(PatchRecord record) override {
@@ -51,46 +62,36 @@ class NodeStorage final : public Storage {
     writer_.add_record(std::move(record));
   }
 
-  void finish_step(Step step, const AppliedWork& work,
-                   std::optional<std::vector<ReductionResult>> reductions) override {
+  void finish_step(Step step, const AppliedWork& work, std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
     writer_.flush_records(step);
-    progress_timer_.start_unless_pending(Duration::zero());
+    progress_timer_.start_unless_pending({});
   }
 
   [[nodiscard]] std::uint64_t get_chunk_generation() const override { return writer_.get_chunk_generation(); }
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
 
-  void list_records(Step step, std::optional<PatchRange> /*home_range*/,
+  void list_records(Step step, std::optional<PatchRange> home_range,
                     std::function<void(std::vector<RecordSummary>)> callback) override {
-    context_.platform.clock.start_timer({}, [this, step, callback = std::move(callback)] {
-      store_.open_catalog(step, [callback](const CatalogPointer& catalog) {
-        std::vector<RecordSummary> summaries;
-        for (const ListedRecord& record : catalog->list_records()) summaries.push_back(record.summary);
-        callback(std::move(summaries));
-      });
-    });
+    source_.list_records(step, home_range, std::move(callback));
   }
-
   void read_record(Step step, PatchId patch, StepCatalog::RecordCallback callback) override {
-    context_.platform.clock.start_timer({}, [=, this] {
-      store_.open_catalog(step, [=, this](const CatalogPointer& catalog) {
-        catalog->read_record(patch, [=, this](std::optional<PatchRecord> record) {
-          record ? callback(std::move(record)) : server_.search_record(step, patch, callback);
-        });
-      });
-    });
+    source_.read_record(step, patch, std::move(callback));
   }
 
-  [[nodiscard]] std::optional<std::uint32_t> get_min_copies() const override { return std::nullopt; }
+  [[nodiscard]] std::optional<std::uint32_t> get_min_copies() const override { return auditor_.get_min_copies(); }
+
   void prepare_exit(std::function<void()> callback) override {
-    context_.platform.clock.start_timer({}, std::move(callback));
+    exit_callback_ = std::move(callback);
+    exit_timer_.start({});
+    log_retention();
   }
 
  private:
   void report_progress() {
     reporter_.report_synced_steps([this](Step step) { return writer_.is_step_synced(step); });
-    if (std::exchange(is_congested_, writer_.is_congested()) != is_congested_) callbacks_.on_congestion_change();
+    const bool was_congested = std::exchange(is_congested_, writer_.is_congested());
+    if (was_congested != is_congested_) callbacks_.on_congestion_change();
   }
 
   void update_retention() {
@@ -99,19 +100,35 @@ class NodeStorage final : public Storage {
   }
 
   void log_retention() {
-    const RetentionState& state = context_.retention.get_target_state();
+    RetentionState state = context_.retention.get_target_state();
+    state.archived = std::max(state.archived, archiver_.get_archived_step());
     if (!context_.is_root() || state == context_.retention.get_logged_state()) return;
     context_.control.set_variable(kRetentionVariable, format_retention_state(state), context_.view->get_epoch());
   }
 
+  void exit_if_archived() {
+    const bool awaits_archive = context_.view && context_.platform.archive != nullptr &&
+                                context_.control.get_status().state != RunState::kFailed &&
+                                context_.retention.get_logged_state().archived < context_.committed_step;
+    if (!awaits_archive) std::exchange(exit_callback_, {})();
+  }
+
   StorageContext context_;
   StorageCallbacks callbacks_;
-  ReplicaStore store_;
-  RecordServer server_;
-  RecordWriter writer_;
-  CommitReporter reporter_;
-  Timer retention_timer_;
+  ReplicaStore store_{context_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); }};
+  RecordServer server_{context_, store_};
+  RecordSource source_{context_, store_, server_};
+  RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }};
+  CommitReporter reporter_{context_};
+  SegmentCopier copier_{context_, store_};
+  Auditor auditor_{context_, store_};
+  Scrubber scrubber_{context_, store_, [this] { auditor_.request_audit(); }};
+  Archiver archiver_{context_, store_, [this] { log_retention(); }};
+  DiskForecaster forecaster_{context_};
   Timer progress_timer_{context_.platform.clock, [this] { report_progress(); }};
+  Timer retention_timer_{context_.platform.clock, [this] { log_retention(); }};
+  Timer exit_timer_{context_.platform.clock, [this] { exit_if_archived(); }};
+  std::function<void()> exit_callback_;
   bool is_congested_ = false;
 };
 

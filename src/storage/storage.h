@@ -63,7 +63,7 @@ class Storage {
   /// reachable copy is intact.
   virtual void read_record(Step step, PatchId patch, std::function<void(std::optional<PatchRecord>)> callback) = 0;
 
-  /// On the tree root: the fewest copies that any saved step has among the members, once it is known.
+  /// On the tree root: a lower bound of the fewest copies that any saved step has among the members, once it is known.
   [[nodiscard]] virtual std::optional<std::uint32_t> get_min_copies() const = 0;
   /// After the run has finished or stopped: calls back when this node may exit, with the archive complete.
   virtual void prepare_exit(std::function<void()> callback) = 0;

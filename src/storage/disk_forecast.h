@@ -1,0 +1,38 @@
+// Predicts from the first steps whether a node's disk will last until the final step.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "storage/context.h"
+
+namespace nudge {
+
+struct DiskUsage {
+  Step step;
+  std::uint64_t free_bytes = 0;      ///< This node's share of the file system.
+  double written_bytes_per_step = 0;
+  double state_bytes = 0;            ///< This node's share of the 3 copies of one whole step.
+  Duration step_time{};
+  bool has_archive = false;
+};
+
+/// Says when the disk will be full and which option to set, or nothing if it lasts.
+[[nodiscard]] std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunSettings& settings);
+
+/// Measures the first commits of an invocation, and logs the forecast on the tree root.
+class DiskForecaster {
+ public:
+  explicit DiskForecaster(const StorageContext& context) : context_(context) {}
+
+  void on_commit(const CommitRecord& commit);
+
+ private:
+  const StorageContext& context_;
+  std::uint64_t commit_count_ = 0;
+  Step start_step_;
+  TimePoint start_time_;
+  std::uint64_t start_stored_bytes_ = 0;
+};
+
+}  // namespace nudge

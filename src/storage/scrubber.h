@@ -1,0 +1,37 @@
+// Reads this node's segments in the background, to find corruption before a second copy fails.
+#pragma once
+
+#include <map>
+
+#include "storage/replica_store.h"
+
+namespace nudge {
+
+class Scrubber {
+ public:
+  /// `on_corruption` is called for each corrupt batch, after `store` has recorded it.
+  Scrubber(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption);
+
+  /// Checks the segment next, and faster, because a read of it has failed.
+  void prioritize_segment(const SegmentId& id);
+
+ private:
+  /// The offset at which the check of each segment continues.
+  using Queue = std::map<SegmentId, std::uint64_t>;
+
+  void start_pass();
+  void check_next_batch();
+
+  StorageContext& context_;
+  ReplicaStore& store_;
+  std::function<void()> on_corruption_;
+  Queue suspects_;
+  Queue pass_;
+  /// A pass takes the segments that existed before the previous one, and so skips those that retention drops soon.
+  Queue next_pass_;
+  bool is_reading_ = false;
+  Timer batch_timer_;
+  Timer pass_timer_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,69 @@
+#include "storage/segment_copier.h"
+
+namespace nudge {
+namespace {
+
+constexpr double kRepairBytesPerSecond = 32 << 20;
+
+}  // namespace
+
+SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store)
+    : context_(context), store_(store), window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
+  context.messenger.subscribe<CopySegment>([this](NodeId, CopySegment order) { add_order(std::move(order)); });
+  context.messenger.subscribe<RepairReply>([this](NodeId, RepairReply reply) { finish_batch(reply.is_stored); });
+}
+
+void SegmentCopier::on_view() {
+  queued_orders_.clear();
+  current_order_.reset();
+  unfinished_batch_count_ = 0;
+}
+
+void SegmentCopier::add_order(CopySegment order) {
+  if (current_order_ && current_order_->segment == order.segment && current_order_->target == order.target) return;
+  const std::tuple key(order.last_step, order.segment, order.target);
+  queued_orders_[key] = std::move(order);
+  if (unfinished_batch_count_ == 0) window_timer_.start_unless_pending({});
+}
+
+void SegmentCopier::copy_next_window() {
+  std::vector<BatchLocation> batches;
+  while ((batches = take_window()).empty()) {
+    current_order_.reset();
+    if (queued_orders_.empty()) return;
+    current_order_ = std::move(queued_orders_.extract(std::prev(queued_orders_.end())).mapped());
+    next_offset_ = 0;
+  }
+  unfinished_batch_count_ = batches.size();
+  next_window_time_ = context_.platform.clock.get_time();
+  for (const BatchLocation& batch : batches) {
+    next_window_time_ += from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / kRepairBytesPerSecond);
+    store_.read_verified_batch(current_order_->segment, batch,
+                               context_.bind_to_epoch([this, target = current_order_->target](Buffer bytes) {
+                                 if (bytes.empty()) return finish_batch(false);
+                                 context_.messenger.send(target, AppendBatch{true, {{std::move(bytes)}}});
+                               }));
+  }
+}
+
+std::vector<BatchLocation> SegmentCopier::take_window() {
+  const SegmentIndex* segment = current_order_ ? store_.find_segment(current_order_->segment) : nullptr;
+  std::vector<BatchLocation> batches;
+  while (segment != nullptr && (batches.empty() || next_offset_ - batches.front().offset < kRepairWindowBytes)) {
+    const std::optional<BatchLocation> batch = segment->find_intact_batch(next_offset_);
+    if (!batch || batch->offset >= current_order_->end_offset) break;
+    next_offset_ = batch->get_end_offset();
+    if (!covers_extent(current_order_->target_extents, {batch->offset, next_offset_})) batches.push_back(*batch);
+  }
+  return batches;
+}
+
+void SegmentCopier::finish_batch(bool is_stored) {
+  if (unfinished_batch_count_ == 0) return;
+  if (!is_stored) current_order_.reset();
+  if (--unfinished_batch_count_ == 0) {
+    window_timer_.start(std::max<Duration>(next_window_time_ - context_.platform.clock.get_time(), {}));
+  }
+}
+
+}  // namespace nudge
