@@ -67,7 +67,8 @@ Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, 
   }
   // Whole blocks are read to check the medium, so the next such read must not come from the page cache.
   if (offset % kBlockBytes == 0 && size_bytes % kBlockBytes == 0) {
-    ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes), POSIX_FADV_DONTNEED);
+    ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes),
+                    POSIX_FADV_DONTNEED);
   }
   return buffer.slice(0, read_bytes);
 }

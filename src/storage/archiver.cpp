@@ -39,7 +39,8 @@ void Archiver::archive_due_step() {
   const bool is_finished = context_.control.get_status().state == RunState::kFinished;
   if (retry_timer_.is_pending() && (!is_finished || final_failure_count_ > 0)) return;
   const Step committed_step = context_.committed_step;
-  while (handled_step_ + 1 < committed_step && !context_.retention.is_periodic(handled_step_ + 1)) ++handled_step_.value;
+  while (handled_step_ + 1 < committed_step && !context_.retention.is_periodic(handled_step_ + 1))
+    ++handled_step_.value;
   if (handled_step_ >= committed_step) {
     if (!skipped_step_error_.empty()) context_.control.report_failure(std::exchange(skipped_step_error_, {}));
     return;
@@ -49,7 +50,7 @@ void Archiver::archive_due_step() {
   is_busy_ = true;
   retry_timer_.cancel();
   current_step_ = handled_step_ + 1;
-  manifest_ = {context_.control.get_run_identity()};
+  manifest_ = {context_.run_identity};
   claim_directory([this] {
     read_manifest_file(format_manifest_name(archived_step_), [this](const std::optional<ArchiveManifest>& previous) {
       collect_commits(previous ? archived_step_ + 1 : Step{1});
@@ -86,7 +87,7 @@ void Archiver::write_manifest_file(const std::string& name, const ArchiveManifes
 
 void Archiver::claim_directory(std::function<void()> callback) {
   read_manifest_file(kArchiveIdentityName, [this, callback = std::move(callback)](const auto& owner) {
-    const RunIdentity& identity = context_.control.get_run_identity();
+    const RunIdentity& identity = context_.run_identity;
     if (!owner) return write_manifest_file(kArchiveIdentityName, {identity}, callback);
     if (owner->run_identity == identity) return callback();
     context_.control.report_failure(fmt::format("the --archive directory belongs to another run: {}",
@@ -126,11 +127,12 @@ void Archiver::check_parts_visible() {
     error->empty() ? publish_manifest() : fail_attempt(*error);
   }));
   for (const ArchivePart& part : manifest_.parts) {
-    context_.platform.archive->read(
-        part.file_name, 0, kBatchHeaderBytes, [error, join, name = part.file_name](std::error_code, const Buffer& bytes) {
-          if (!decode_batch_header({bytes})) *error = fmt::format("{} is not visible to all nodes", name);
-          join();
-        });
+    context_.platform.archive->read(part.file_name, 0, kBatchHeaderBytes,
+                                    [error, join, name = part.file_name](std::error_code, const Buffer& bytes) {
+                                      if (!decode_batch_header({bytes}))
+                                        *error = fmt::format("{} is not visible to all nodes", name);
+                                      join();
+                                    });
   }
 }
 

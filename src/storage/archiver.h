@@ -44,7 +44,7 @@ class Archiver {
   Step current_step_;
   ArchiveManifest manifest_;  ///< Of current_step_.
   bool is_busy_ = false;
-  std::uint32_t failure_count_ = 0;  ///< Of consecutive attempts.
+  std::uint32_t failure_count_ = 0;        ///< Of consecutive attempts.
   std::uint32_t final_failure_count_ = 0;  ///< Those of them after the run finished.
   std::string skipped_step_error_;
   Timer retry_timer_;

@@ -32,7 +32,8 @@ struct Inventory {
 };
 
 NodeId find_home(const View& view, const SegmentId& segment) {
-  return view.find_rank(segment.writer) ? segment.writer : view.get_id(mix_bits(segment.writer.value) % view.get_size());
+  return view.find_rank(segment.writer) ? segment.writer
+                                        : view.get_id(mix_bits(segment.writer.value) % view.get_size());
 }
 
 }  // namespace
@@ -83,14 +84,13 @@ void Auditor::start_round() {
   const Scope scope{last_step, first_counted_step, context_.retention.get_target_state()};
   inventory_wave_.start_wave(scope, [this, scope](UnwritableMembers unwritable) {
     evaluation_wave_.start_wave(std::move(unwritable), [this, scope](const Findings& findings) {
-      context_.control.read_commits(
-          scope.first_counted_step, kCountedCommitCount + 1,
-          context_.bind_to_epoch([this, scope, findings](std::vector<CommitRecord> commits) {
-            std::erase_if(commits, [&](const CommitRecord& commit) {
-              return commit.step > scope.last_step || scope.retention.is_dropped(commit.step);
-            });
-            finish_round(findings, commits);
-          }));
+      context_.control.read_commits(scope.first_counted_step, kCountedCommitCount + 1,
+                                    context_.bind_to_epoch([this, scope, findings](std::vector<CommitRecord> commits) {
+                                      std::erase_if(commits, [&](const CommitRecord& commit) {
+                                        return commit.step > scope.last_step || scope.retention.is_dropped(commit.step);
+                                      });
+                                      finish_round(findings, commits);
+                                    }));
     });
   });
 }

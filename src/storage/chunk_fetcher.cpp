@@ -5,6 +5,9 @@
 namespace nudge {
 namespace {
 
+/// After this long without any answer, the next replicas are asked as well.
+constexpr Duration kStallTimeout = std::chrono::seconds(1);
+
 std::vector<NodeId> list_replicas_first(const View& view, const ReplicaDisks& replicas) {
   std::vector<std::pair<std::ptrdiff_t, NodeId>> candidates;
   for (const Member& member : view.get_members()) {
@@ -18,7 +21,12 @@ std::vector<NodeId> list_replicas_first(const View& view, const ReplicaDisks& re
 
 }  // namespace
 
-ChunkFetcher::ChunkFetcher(StorageContext& context) : context_(context) {
+ChunkFetcher::ChunkFetcher(StorageContext& context) : context_(context), stall_timer_(context.platform.clock, [this] {
+  for (auto& [request_id, run] : runs_) {
+    if (run.asked_count < kReplicaCount) ask_next_node(request_id, run);
+  }
+  if (is_fetching()) stall_timer_.start(kStallTimeout);
+}) {
   context.messenger.subscribe<ExtentReply>([this](NodeId, const ExtentReply& reply) { receive_run(reply); });
 }
 
@@ -27,9 +35,12 @@ void ChunkFetcher::fetch_chunks(const std::vector<ChunkRequest>& requests, std::
   for (const ChunkRequest& request : requests) {
     const auto nodes =
         std::make_shared<const std::vector<NodeId>>(list_replicas_first(*context_.view, request.replicas));
-    for (const auto run : split_into_runs(request.chunks))
-      request_run({request.segment, {run.begin(), run.end()}, nodes});
+    for (const auto chunks : split_into_runs(request.chunks)) {
+      Run& run = runs_[++last_request_id_] = {request.segment, {chunks.begin(), chunks.end()}, nodes};
+      ask_next_node(last_request_id_, run);
+    }
   }
+  stall_timer_.start(kStallTimeout);
 }
 
 void ChunkFetcher::cancel_fetch() {
@@ -37,16 +48,15 @@ void ChunkFetcher::cancel_fetch() {
   chunks_ = {};
 }
 
-void ChunkFetcher::request_run(Run run) {
-  context_.messenger.send((*run.nodes)[run.asked_count++],
-                          ReadExtent{++last_request_id_, run.segment, get_run_extent(run.chunks)});
-  runs_.emplace(last_request_id_, std::move(run));
+void ChunkFetcher::ask_next_node(std::uint64_t request_id, Run& run) {
+  context_.messenger.send((*run.nodes)[run.asked_count++], ReadExtent{request_id, run.segment, get_run_extent(run.chunks)});
 }
 
 void ChunkFetcher::receive_run(const ExtentReply& reply) {
-  auto entry = runs_.extract(reply.request_id);
-  if (entry.empty()) return;
-  Run& run = entry.mapped();
+  const auto found = runs_.find(reply.request_id);
+  if (found == runs_.end()) return;
+  stall_timer_.start(kStallTimeout);
+  Run& run = found->second;
   bool is_complete = true;
   for (const ChunkExtent& chunk : run.chunks) {
     if (chunks_.contains(chunk.hash)) continue;
@@ -54,7 +64,11 @@ void ChunkFetcher::receive_run(const ExtentReply& reply) {
     is_complete &= !data.empty();
     if (!data.empty()) chunks_.emplace(chunk.hash, std::move(data));
   }
-  if (!is_complete && run.asked_count < run.nodes->size()) request_run(std::move(run));
+  if (is_complete || ++run.answered_count == run.nodes->size()) {
+    runs_.erase(found);
+  } else if (run.asked_count < run.nodes->size()) {
+    ask_next_node(found->first, run);
+  }
   if (runs_.empty()) std::exchange(callback_, {})(std::exchange(chunks_, {}));
 }
 

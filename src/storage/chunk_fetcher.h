@@ -23,7 +23,7 @@ class ChunkFetcher {
  public:
   explicit ChunkFetcher(StorageContext& context);
 
-  /// Asks the replicas of each segment, then the other members. Passes the chunks that one of them had intact.
+  /// Asks the replicas of each segment, then the other members, and does not wait for a slow disk. Passes the chunks that one of them had intact.
   /// `requests` is not empty, and no other fetch is running.
   void fetch_chunks(const std::vector<ChunkRequest>& requests, std::function<void(ChunkMap)> callback);
   /// The callback will not run.
@@ -36,9 +36,10 @@ class ChunkFetcher {
     std::vector<ChunkExtent> chunks;                   ///< Contiguous.
     std::shared_ptr<const std::vector<NodeId>> nodes;  ///< In the order in which they are asked.
     std::size_t asked_count = 0;
+    std::size_t answered_count = 0;
   };
 
-  void request_run(Run run);
+  void ask_next_node(std::uint64_t request_id, Run& run);
   void receive_run(const ExtentReply& reply);
 
   StorageContext& context_;
@@ -46,6 +47,7 @@ class ChunkFetcher {
   std::uint64_t last_request_id_ = 0;
   ChunkMap chunks_;
   std::function<void(ChunkMap)> callback_;
+  Timer stall_timer_;
 };
 
 }  // namespace nudge

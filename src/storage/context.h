@@ -12,6 +12,7 @@ struct StorageContext {
   Messenger& messenger;
   ControlPlane& control;
   NodeCounters& counters;
+  RunIdentity run_identity;
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;

@@ -20,7 +20,8 @@ std::uint64_t count_members_on_root_host(const View& view) {
 }  // namespace
 
 std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunSettings& settings) {
-  const auto remaining_steps = static_cast<double>((std::max(settings.final_step, usage.step) - usage.step.value).value);
+  const auto remaining_steps =
+      static_cast<double>((std::max(settings.final_step, usage.step) - usage.step.value).value);
   const auto free_bytes = static_cast<double>(usage.free_bytes);
   double growth_bytes = usage.written_bytes_per_step;
   const char* remedy = "Set --keep-last N, with --keep-every M and --archive DIR for the steps to keep";

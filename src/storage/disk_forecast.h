@@ -10,9 +10,9 @@ namespace nudge {
 
 struct DiskUsage {
   Step step;
-  std::uint64_t free_bytes = 0;      ///< This node's share of the file system.
+  std::uint64_t free_bytes = 0;  ///< This node's share of the file system.
   double written_bytes_per_step = 0;
-  double state_bytes = 0;            ///< This node's share of the 3 copies of one whole step.
+  double state_bytes = 0;  ///< This node's share of the 3 copies of one whole step.
   Duration step_time{};
   bool has_archive = false;
 };

@@ -47,7 +47,8 @@ void RecordSource::read_record(Step step, PatchId patch, StepCatalog::RecordCall
 }
 
 void RecordSource::open_local_catalog(Step step, std::function<void(CatalogPointer)> callback) {
-  context_.platform.clock.start_timer({}, [this, step, callback = std::move(callback)] { store_.open_catalog(step, callback); });
+  context_.platform.clock.start_timer(
+      {}, [this, step, callback = std::move(callback)] { store_.open_catalog(step, callback); });
 }
 
 void RecordSource::list_archived_records(Step step, PatchRange range,
@@ -63,12 +64,12 @@ void RecordSource::list_archived_records(Step step, PatchRange range,
     } catch (const Error& manifest_error) {
       context_.log(LogLevel::kWarning, "{}", manifest_error.what());
     }
-    StepCatalog::load_catalog(
-        std::make_shared<StepCatalog>(step, std::move(parts), create_async_read_function(archive), [](const SegmentId&) {}),
-        [=, this](const CatalogPointer& catalog) {
-          if (context_.view->get_epoch() == epoch) archive_catalog_ = {step, catalog};
-          callback(list_summaries(*catalog, range));
-        });
+    StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(parts), create_async_read_function(archive),
+                                                            [](const SegmentId&) {}),
+                              [=, this](const CatalogPointer& catalog) {
+                                if (context_.view->get_epoch() == epoch) archive_catalog_ = {step, catalog};
+                                callback(list_summaries(*catalog, range));
+                              });
   });
 }
 

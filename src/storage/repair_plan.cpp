@@ -46,7 +46,8 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
   };
   const std::size_t first_target_index = holders.size();
   for (const auto& [rank, copy] : copies) {
-    if (holders.size() < kReplicaCount && std::ranges::count(holders, rank) == 0 && is_eligible(view.get_members()[rank])) {
+    if (holders.size() < kReplicaCount && std::ranges::count(holders, rank) == 0 &&
+        is_eligible(view.get_members()[rank])) {
       holders.push_back(rank);
     }
   }

@@ -31,8 +31,8 @@ struct CopySegment {
 };
 
 struct RepairPlan {
-  std::uint32_t copy_count = kReplicaCount;  ///< A lower bound for every needed batch, at most 3.
-  bool needs_repair = false;                 ///< Fewer than 3 complete copies are on members that stay.
+  std::uint32_t copy_count = kReplicaCount;          ///< A lower bound for every needed batch, at most 3.
+  bool needs_repair = false;                         ///< Fewer than 3 complete copies are on members that stay.
   std::vector<std::pair<Rank, CopySegment>> orders;  ///< With the member that executes each.
 };
 

@@ -84,8 +84,6 @@ std::optional<std::string> Retention::explain_drop(Step step) const {
                      target_state_.horizon);
 }
 
-bool Retention::is_deletable(Step step) const {
-  return step <= last_consumed_step_ && logged_state_.is_dropped(step);
-}
+bool Retention::is_deletable(Step step) const { return step <= last_consumed_step_ && logged_state_.is_dropped(step); }
 
 }  // namespace nudge

@@ -37,7 +37,8 @@ void SegmentCopier::copy_next_window() {
   unfinished_batch_count_ = batches.size();
   next_window_time_ = context_.platform.clock.get_time();
   for (const BatchLocation& batch : batches) {
-    next_window_time_ += from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / kRepairBytesPerSecond);
+    next_window_time_ +=
+        from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / kRepairBytesPerSecond);
     store_.read_verified_batch(current_order_->segment, batch,
                                context_.bind_to_epoch([this, target = current_order_->target](Buffer bytes) {
                                  if (bytes.empty()) return finish_batch(false);

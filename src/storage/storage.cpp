@@ -20,8 +20,8 @@ constexpr Duration kRetentionInterval = std::chrono::seconds(1);
 class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
-              StorageCallbacks callbacks)
-      : context_{platform, messenger, control, counters}, callbacks_(std::move(callbacks)) {}
+              RunIdentity run_identity, StorageCallbacks callbacks)
+      : context_{platform, messenger, control, counters, std::move(run_identity)}, callbacks_(std::move(callbacks)) {}
 
   void on_view(const ViewPointer& view) override {
     context_.view = view;
@@ -62,7 +62,8 @@ class NodeStorage final : public Storage {
     writer_.add_record(std::move(record));
   }
 
-  void finish_step(Step step, const AppliedWork& work, std::optional<std::vector<ReductionResult>> reductions) override {
+  void finish_step(Step step, const AppliedWork& work,
+                   std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
     writer_.flush_records(step);
     progress_timer_.start_unless_pending({});
@@ -135,8 +136,9 @@ class NodeStorage final : public Storage {
 }  // namespace
 
 std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger, ControlPlane& control,
-                                        NodeCounters& counters, StorageCallbacks callbacks) {
-  return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(callbacks));
+                                        NodeCounters& counters, RunIdentity run_identity, StorageCallbacks callbacks) {
+  return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(run_identity),
+                                       std::move(callbacks));
 }
 
 }  // namespace nudge

@@ -19,8 +19,10 @@ class TreeWave {
   using Handler = std::function<void(const Request&, ResultCallback)>;
 
   TreeWave(StorageContext& context, Handler handler) : context_(context), handler_(std::move(handler)) {
-    context.messenger.subscribe<RequestMessage>([this](NodeId, const RequestMessage& message) { run_request(message); });
-    context.messenger.subscribe<ResultMessage>([this](NodeId, ResultMessage message) { add_result(std::move(message.result)); });
+    context.messenger.subscribe<RequestMessage>(
+        [this](NodeId, const RequestMessage& message) { run_request(message); });
+    context.messenger.subscribe<ResultMessage>(
+        [this](NodeId, ResultMessage message) { add_result(std::move(message.result)); });
   }
 
   /// On the root.

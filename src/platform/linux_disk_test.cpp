@@ -1,0 +1,90 @@
+#include "platform/linux_disk.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/testing/temporary_directory.h"
+
+namespace nudge {
+namespace {
+
+namespace fs = std::filesystem;
+
+Buffer create_pattern(std::size_t size_bytes, unsigned seed) {
+  Buffer buffer = Buffer::allocate(size_bytes);
+  for (std::byte& byte : buffer.get_mutable_bytes()) byte = static_cast<std::byte>((seed = seed * 69069 + 1) >> 24U);
+  return buffer;
+}
+
+void expect_success(std::error_code error) { EXPECT_FALSE(error) << error.message(); }
+
+TEST(LinuxDisk, AppliesAlignedAndUnalignedOperationsInOrder) {
+  const TemporaryDirectory directory;
+  EventLoop loop;
+  const auto disk = open_data_directory(loop, directory.get_path() / "parent" / "node");
+  const Buffer expected = create_pattern((9 << 20) + 5000, 1);
+  disk->write("file", 0, {expected.slice(0, 100), expected.slice(100, (9 << 20) - 100)}, expect_success);
+  disk->write("file", 9 << 20, {expected.slice(9 << 20, 5000)}, expect_success);
+  disk->write("replaced", 0, {expected.slice(0, 8192)}, expect_success);
+  disk->replace("replaced", {expected.slice(7, 3)}, expect_success);
+  disk->write("replaced", 3, {expected.slice(10, 1)}, expect_success);
+  disk->write("removed", 0, {expected.slice(0, 1)}, expect_success);
+  disk->remove("removed", expect_success);
+  disk->read("removed", 0, 1,
+             [](std::error_code error, const Buffer&) { EXPECT_EQ(error, std::errc::no_such_file_or_directory); });
+  Buffer actual;
+  disk->read("file", 0, 20 << 20, [&](std::error_code, Buffer bytes) {
+    actual = std::move(bytes);
+    loop.stop();
+  });
+  loop.run();
+
+  EXPECT_EQ(actual, expected);
+  EXPECT_EQ(disk->read_blocking("replaced", 0, 100), expected.slice(7, 4));
+  EXPECT_THAT(disk->list_files(),
+              testing::ElementsAre(testing::FieldsAre("file", expected.size()), testing::FieldsAre("replaced", 4)));
+  EXPECT_GT(disk->get_free_bytes(), 0);
+}
+
+TEST(LinuxDisk, DataDirectoryIsPrivateAndLocked) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "node";
+  EventLoop loop;
+  auto disk = open_data_directory(loop, path);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_all);
+  EXPECT_THAT([&] { return open_data_directory(loop, path); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("in use")));
+  EXPECT_TRUE(open_directory_read_only(path)->list_files().empty());
+  disk.reset();
+  EXPECT_NO_THROW(disk = open_data_directory(loop, path));
+}
+
+TEST(LinuxDisk, RefusesUnusableDirectory) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "file") << "text";
+  EventLoop loop;
+  EXPECT_THAT([&] { return open_data_directory(loop, directory.get_path() / "file" / "node"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("is not writable")));
+  EXPECT_THROW(static_cast<void>(open_directory_read_only(directory.get_path() / "missing")), Error);
+}
+
+TEST(LinuxDisk, ArchiveThatDisappearsIsNotCreatedAgain) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "archive";
+  EventLoop loop;
+  const auto archive = open_archive_directory(loop, path);
+  archive->write("step/part", 0, {create_pattern(4096, 1)}, [&](std::error_code error) {
+    expect_success(error);
+    EXPECT_EQ(fs::remove_all(path), 3);
+    archive->write("step/part", 0, {create_pattern(4096, 1)}, [&](std::error_code second_error) {
+      EXPECT_EQ(second_error, std::errc::no_such_file_or_directory);
+      loop.stop();
+    });
+  });
+  loop.run();
+  EXPECT_FALSE(fs::exists(path));
+}
+
+}  // namespace
+}  // namespace nudge

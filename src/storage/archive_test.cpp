@@ -1,0 +1,131 @@
+#include "storage/archive_format.h"
+#include "storage/testing/matchers.h"
+#include "storage/testing/storage_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr PatchLayout kLayout{.patch_count = 7, .static_chunk_count = 2};
+constexpr RunSettings kSettings{.keep_last = 1, .keep_every = 4};
+
+void expect_archive_holds(StorageCluster& cluster, const std::vector<Step>& steps) {
+  Disk& archive = cluster.get_archive();
+  ASSERT_EQ(list_archived_steps(archive), steps);
+  for (const Step step : steps)
+    EXPECT_EQ(cluster.export_from_disks({&archive}, step), cluster.get_expected_export(step));
+  Step last_step;
+  read_archived_commits(archive, [&](const CommitRecord& commit) {
+    last_step = last_step + 1;
+    EXPECT_EQ(commit.digest, cluster.get_commit(last_step).digest);
+  });
+  EXPECT_EQ(last_step, steps.back());
+}
+
+TEST(Archive, ReceivesPeriodicAndLastStepsAndReleasesLocalCopies) {
+  StorageCluster cluster(5, kLayout, kSettings, true);
+  ASSERT_TRUE(cluster.commit_steps(10));
+  ASSERT_TRUE(cluster.finish_run());
+  expect_archive_holds(cluster, {{4}, {8}, {10}});
+  EXPECT_LT(cluster.get_simulator().get_archive().get_used_bytes(), 4 * cluster.get_commit({10}).size_bytes);
+  EXPECT_EQ(cluster.verify_step({4}).min_copies, 0);
+  EXPECT_EQ(cluster.verify_step({10}).min_copies, 3);
+  EXPECT_THAT([&] { return cluster.export_from_cluster({4}, 0); }, throws_error_with("is in the --archive directory"));
+}
+
+TEST(Archive, FullArchiveLosesNoStep) {
+  StorageCluster cluster(4, kLayout, kSettings, true);
+  Volume& archive = cluster.get_simulator().get_archive();
+  archive.capacity_bytes = 300'000;
+  ASSERT_TRUE(cluster.commit_steps(9));
+  cluster.get_simulator().run_for(30s);
+  EXPECT_TRUE(list_archived_steps(cluster.get_archive()).empty());
+  EXPECT_EQ(cluster.verify_step({4}).min_copies, 3);
+
+  archive.capacity_bytes = 1 << 30;
+  ASSERT_TRUE(cluster.finish_run());
+  expect_archive_holds(cluster, {{4}, {8}, {9}});
+}
+
+TEST(Archive, FailingArchiveFailsFinishedRunAndKeepsSteps) {
+  StorageCluster cluster(3, kLayout, kSettings, true);
+  cluster.get_simulator().get_archive().is_failing = true;
+  ASSERT_TRUE(cluster.commit_steps(9));
+  ASSERT_TRUE(cluster.finish_run());
+  EXPECT_THAT(cluster.get_log().failure, HasSubstr("cannot archive step 4"));
+  for (const Step step : {Step{4}, Step{8}, Step{9}}) EXPECT_EQ(cluster.verify_step(step).min_copies, 3);
+}
+
+TEST(Archive, CompletesAfterRootDeathWithDuplicateAndCorruptRecords) {
+  StorageCluster cluster(5, kLayout, kSettings, true);
+  cluster.get_simulator().get_archive().is_failing = true;
+  ASSERT_TRUE(cluster.commit_steps(7));
+  cluster.compute_step({8});
+  cluster.get_machine(0).pause();
+  cluster.get_simulator().run_for(100ms);
+  cluster.get_machine(0).kill();
+  cluster.get_machine(1).kill();
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.commit_steps(1));
+  for (auto& [name, file] : cluster.get_machine(2).get_volume().files) file.corrupt_byte(200);
+  cluster.get_simulator().get_archive().is_failing = false;
+  ASSERT_TRUE(cluster.finish_run());
+  expect_archive_holds(cluster, {{4}, {8}});
+}
+
+TEST(Archive, RefusesDirectoryOfAnotherRun) {
+  StorageCluster cluster(3, kLayout, kSettings, true);
+  cluster.get_simulator().run_for(1s);
+  cluster.get_simulator().get_archive().files[kArchiveIdentityName].write(0,
+                                                                          encode_manifest({{{"workload", "other"}}}));
+  cluster.start_epoch();
+  cluster.get_simulator().run_for(1s);
+  EXPECT_THAT(cluster.get_log().failure, HasSubstr("belongs to another run"));
+}
+
+TEST(Archive, NewClusterReadsBaseStepByHomeRange) {
+  StorageCluster first(5, kLayout, kSettings, true);
+  ASSERT_TRUE(first.commit_steps(6));
+  ASSERT_TRUE(first.finish_run());
+  StorageCluster second(3, kLayout, kSettings, true);
+  second.get_simulator().get_archive().files = first.get_simulator().get_archive().files;
+  const ArchivedRun run = find_archived_run(second.get_archive()).value_or(ArchivedRun{});
+  ASSERT_EQ(run.base_step, Step{6});
+  EXPECT_EQ(run.read_commits({3}).front().step, Step{3});
+  second.update_log([&](SharedLog& log) {
+    log.commits = first.get_log().commits;
+    log.variables = run.variables;
+  });
+  second.start_epoch();
+
+  std::vector<Hash128> hashes;
+  Storage& storage = second.get_storage(1);
+  storage.list_records({6}, PatchRange{{15}, {30}}, [&](const std::vector<RecordSummary>& summaries) {
+    for (const RecordSummary& summary : summaries) {
+      storage.read_record({6}, summary.patch, [&](const auto& record) { hashes.push_back(record.value().hash); });
+    }
+  });
+  second.get_simulator().run_for(1s);
+  EXPECT_THAT(hashes, ElementsAre(first.create_record({6}, 2).hash, first.create_record({6}, 3).hash));
+  EXPECT_TRUE(second.wait_for_min_copies(3));
+  ASSERT_TRUE(second.commit_steps(3));
+  ASSERT_TRUE(second.finish_run());
+  expect_archive_holds(second, {{4}, {6}, {8}, {9}});
+}
+
+TEST(Archive, CorruptManifestIsAnError) {
+  const Buffer file = flatten_chain(encode_manifest({{{"workload", "test"}}, {}, {{.step = {1}}}}));
+  for (std::size_t offset = 0; offset < file.size(); ++offset) {
+    Buffer corrupt = Buffer::copy_from(file.get_bytes());
+    corrupt.get_mutable_bytes()[offset] ^= std::byte{1};
+    EXPECT_THAT([&] { return decode_manifest("name", corrupt); }, throws_error_with("name is unreadable"));
+    EXPECT_THAT([&] { return decode_manifest("name", file.slice(0, offset)); },
+                throws_error_with("name is unreadable"));
+  }
+}
+
+}  // namespace
+}  // namespace nudge

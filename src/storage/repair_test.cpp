@@ -1,0 +1,154 @@
+#include <set>
+
+#include "storage/auditor.h"
+#include "storage/testing/matchers.h"
+#include "storage/testing/storage_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr PatchLayout kLayout{.patch_count = 6, .static_chunk_count = 2};
+
+/// Inverts one byte of every segment on the machine. Offset 200 is in the first chunk.
+void corrupt_segments(Machine& machine, std::uint64_t offset) {
+  for (auto& [name, file] : machine.get_volume().files) {
+    if (is_segment_name(name)) file.corrupt_byte(offset);
+  }
+}
+
+void expect_three_copies_of_all_steps(StorageCluster& cluster) {
+  for (const CommitRecord& commit : cluster.get_log().commits) {
+    EXPECT_GE(cluster.verify_step(commit.step).min_copies, 3) << "step " << commit.step.value;
+  }
+}
+
+TEST(Repair, StepsStayReadableWithoutAnyPairOfNodes) {
+  for (std::size_t first = 0; first < 6; ++first) {
+    for (std::size_t second = first + 1; second < 6; ++second) {
+      StorageCluster cluster(6, kLayout);
+      ASSERT_TRUE(cluster.commit_steps(2));
+      cluster.get_machine(first).kill();
+      cluster.get_machine(second).cut_power();
+      const std::size_t contact_index = first > 0 ? 0 : second > 1 ? 1 : 2;
+      EXPECT_EQ(cluster.export_from_cluster({2}, contact_index), cluster.get_expected_export({2}));
+    }
+  }
+}
+
+TEST(Repair, RestoresThreeCopiesAsClusterShrinks) {
+  StorageCluster cluster(7, kLayout);
+  for (const std::size_t index : {0, 3, 6, 4}) {
+    ASSERT_TRUE(cluster.commit_steps(3));
+    cluster.compute_step({cluster.get_log().commits.size() + 1});
+    cluster.get_machine(index).cut_power();
+    cluster.start_epoch();
+    EXPECT_EQ(cluster.verify_step({1}).min_copies, 2);
+    ASSERT_TRUE(cluster.wait_for_min_copies(3));
+    expect_three_copies_of_all_steps(cluster);
+  }
+}
+
+TEST(Repair, CompletesStaleAndEmptyDisks) {
+  StorageCluster cluster(3, kLayout);
+  ASSERT_TRUE(cluster.commit_steps(2));
+  const auto stale_files = cluster.get_machine(1).get_volume().files;
+  ASSERT_TRUE(cluster.commit_steps(3));
+  for (const std::size_t index : {1, 2}) cluster.get_machine(index).kill();
+  cluster.get_machine(1).get_volume().files = stale_files;
+  cluster.get_machine(2).get_volume().files.clear();
+  for (const std::size_t index : {1, 2}) cluster.restart_node(index);
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.wait_for_min_copies(1));
+  ASSERT_TRUE(cluster.wait_for_min_copies(3));
+  expect_three_copies_of_all_steps(cluster);
+}
+
+TEST(Repair, ScrubbingFindsAndRepairsCorruptHeaderAndData) {
+  StorageCluster cluster(3, kLayout);
+  ASSERT_TRUE(cluster.commit_steps(3));
+  corrupt_segments(cluster.get_machine(0), 10);
+  corrupt_segments(cluster.get_machine(1), 200);
+  EXPECT_EQ(cluster.verify_step({1}).min_copies, 1);
+  EXPECT_GT(cluster.verify_step({1}).corrupt_copy_count, 0);
+  cluster.get_simulator().run_for(60s);
+  expect_three_copies_of_all_steps(cluster);
+  EXPECT_TRUE(cluster.commit_steps(1));
+}
+
+TEST(Repair, CorruptRecordIsReadFromAnotherCopy) {
+  StorageCluster cluster(6, kLayout);
+  ASSERT_TRUE(cluster.commit_steps(1));
+  corrupt_segments(cluster.get_machine(0), 200);
+  corrupt_segments(cluster.get_machine(2), 200);
+  std::optional<PatchRecord> record;
+  cluster.get_storage(0).read_record({1}, {0}, [&](std::optional<PatchRecord> result) { record = std::move(result); });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return record.has_value(); }, 1s));
+  EXPECT_EQ(flatten_chain(encode(record)), flatten_chain(encode(std::optional(cluster.create_record({1}, 0)))));
+  EXPECT_EQ(cluster.export_from_cluster({1}, 0), cluster.get_expected_export({1}));
+}
+
+TEST(Repair, NamesPatchesWhoseCopiesAreAllCorrupt) {
+  StorageCluster cluster(3, kLayout);
+  ASSERT_TRUE(cluster.commit_steps(1));
+  for (std::size_t index = 0; index < 3; ++index) corrupt_segments(cluster.get_machine(index), 200);
+  const std::string loss = "step 1 is incomplete: no available copy is intact for patch 0, 10, 20";
+  EXPECT_EQ(cluster.verify_step({1}).loss, loss);
+  EXPECT_THAT([&] { return cluster.export_from_disks(cluster.list_running_disks(), {1}); }, throws_error_with(loss));
+  EXPECT_THAT([&] { return cluster.export_from_cluster({1}, 0); }, throws_error_with(loss));
+  EXPECT_TRUE(cluster.wait_for_min_copies(0));
+}
+
+TEST(Repair, ReportsZeroCopiesUntilDiskOfLostTripleReturns) {
+  StorageCluster cluster(6, kLayout);
+  ASSERT_TRUE(cluster.commit_steps(2));
+  for (const std::size_t index : {1, 3, 5}) cluster.get_machine(index).kill();
+  cluster.start_epoch();
+  EXPECT_TRUE(cluster.wait_for_min_copies(0));
+  EXPECT_THAT([&] { return cluster.export_from_cluster({2}, 0); }, throws_error_with("3 of its 6 records"));
+
+  cluster.restart_node(3);
+  cluster.start_epoch();
+  EXPECT_TRUE(cluster.wait_for_min_copies(3));
+  expect_three_copies_of_all_steps(cluster);
+}
+
+TEST(Repair, DrainMovesCopiesAway) {
+  StorageCluster cluster(5, kLayout);
+  ASSERT_TRUE(cluster.commit_steps(3));
+  cluster.drain_node(2);
+  ASSERT_TRUE(cluster.commit_steps(1));
+  const Variables& variables = cluster.get_log().variables;
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return variables.contains(kRepairedEpochVariable); }, 60s));
+  EXPECT_EQ(variables.at(kRepairedEpochVariable), "2");
+  cluster.get_machine(2).kill();
+  expect_three_copies_of_all_steps(cluster);
+}
+
+TEST(Placement, TriplesSpanFailureDomainsAndShareLoadEvenly) {
+  for (const Rank size : {3, 8, 24, 25, 100}) {
+    std::vector<Member> members;
+    for (Rank rank = 0; rank < size; ++rank) {
+      members.push_back({{rank + 1}, {rank + 1}, fmt::format("n{}", rank), "", fmt::format("rack{}", 4 * rank / size)});
+    }
+    const auto view = std::make_shared<const View>(Epoch{1}, Step{}, members);
+    std::vector<int> loads(size);
+    for (Rank origin = 0; origin < size; ++origin) {
+      std::vector<Rank> triple;
+      PlacementRing(view).complete_triple(
+          origin, [](const Member&) { return true; }, triple);
+      std::set<std::string> domains;
+      for (const Rank rank : triple) {
+        domains.insert(members[rank].failure_domain);
+        ++loads[rank];
+      }
+      EXPECT_EQ(triple.front(), origin);
+      EXPECT_EQ(domains.size(), 3);
+    }
+    EXPECT_THAT(loads, testing::Each(3)) << size << " members";
+  }
+}
+
+}  // namespace
+}  // namespace nudge

@@ -1,0 +1,88 @@
+#include "storage/disk_forecast.h"
+#include "storage/testing/matchers.h"
+#include "storage/testing/storage_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::vector<std::uint64_t> list_saved_steps(const RunSettings& settings, const Variables& variables, Step committed) {
+  const Retention retention(settings, variables, committed);
+  std::vector<std::uint64_t> steps;
+  for (Step step{1}; step <= committed; step = step + 1) {
+    if (is_commit_step(step, settings.commit_interval, committed) && retention.is_saved(step))
+      steps.push_back(step.value);
+  }
+  return steps;
+}
+
+TEST(Retention, SelectsStepsByRule) {
+  EXPECT_THAT(list_saved_steps({}, {}, {3}), ElementsAre(1, 2, 3));
+  EXPECT_THAT(list_saved_steps({.keep_last = 2}, {}, {10}), ElementsAre(9, 10));
+  EXPECT_THAT(list_saved_steps({.keep_every = 4}, {}, {10}), ElementsAre(4, 8, 10));
+  EXPECT_THAT(list_saved_steps({.commit_interval = 4, .keep_last = 2}, {}, {10}), ElementsAre(8, 10));
+  EXPECT_THAT(list_saved_steps({.keep_last = 1}, {{"consumer/plot", "7"}}, {10}), ElementsAre(8, 9, 10));
+}
+
+TEST(Retention, LaterSettingsNeitherDropNorRestoreEarlierSteps) {
+  const Retention first({.keep_last = 1, .keep_every = 4}, {}, {10});
+  EXPECT_FALSE(first.is_deletable({1}));
+  const Variables variables{{kRetentionVariable, format_retention_state(first.get_target_state())}};
+  EXPECT_TRUE(Retention({}, variables, {10}).is_deletable({1}));
+  EXPECT_THAT(list_saved_steps({}, variables, {12}), ElementsAre(4, 8, 10, 11, 12));
+  EXPECT_THAT(list_saved_steps({.keep_every = 5}, variables, {16}), ElementsAre(4, 8, 10, 15, 16));
+}
+
+TEST(Retention, DiskUseStaysFlatWhenOneChunkChangesPerStep) {
+  constexpr PatchLayout kLayout{.patch_count = 1, .static_chunk_count = 16};
+  StorageCluster cluster(3, kLayout, {.keep_last = 2});
+  std::uint64_t max_used_bytes = 0;
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_TRUE(cluster.commit_steps(10));
+    max_used_bytes = std::max(max_used_bytes, cluster.count_used_bytes());
+  }
+  EXPECT_LT(max_used_bytes, 3 * 9 * kLayout.static_chunk_count * kChunkSizeBytes);
+  EXPECT_EQ(cluster.verify_step({999}).min_copies, 3);
+  EXPECT_THAT([&] { return cluster.export_from_cluster({998}, 1); }, throws_error_with("dropped by retention"));
+}
+
+TEST(Retention, KeepsOnlyBytesOfPeriodicSteps) {
+  StorageCluster cluster(4, {.patch_count = 4, .static_chunk_count = 3}, {.keep_last = 1, .keep_every = 100});
+  ASSERT_TRUE(cluster.commit_steps(330));
+  cluster.get_simulator().run_for(2s);
+  for (const Step step : {Step{100}, Step{200}, Step{300}, Step{330}}) {
+    EXPECT_EQ(cluster.verify_step(step).min_copies, 3);
+    EXPECT_EQ(cluster.export_from_cluster(step, 0), cluster.get_expected_export(step));
+  }
+  for (const Step step : {Step{99}, Step{101}, Step{201}}) EXPECT_EQ(cluster.verify_step(step).min_copies, 0);
+}
+
+TEST(Retention, WaitsForConsumer) {
+  StorageCluster cluster(3, {}, {.keep_last = 1});
+  cluster.update_log([](SharedLog& log) { log.variables["consumer/plot"] = "0"; });
+  ASSERT_TRUE(cluster.commit_steps(200));
+  EXPECT_EQ(cluster.export_from_cluster({1}, 0), cluster.get_expected_export({1}));
+
+  cluster.update_log([](SharedLog& log) { log.variables["consumer/plot"] = "150"; });
+  cluster.get_simulator().run_for(2s);
+  EXPECT_EQ(cluster.verify_step({1}).min_copies, 0);
+  EXPECT_EQ(cluster.export_from_cluster({151}, 0), cluster.get_expected_export({151}));
+}
+
+TEST(DiskForecast, NamesStepAndOption) {
+  const DiskUsage usage{{10}, 1'000'000'000, 1e6, 2e6, 36s};
+  const auto forecast = [&](const RunSettings& settings) { return forecast_full_disk(usage, settings).value_or(""); };
+  EXPECT_EQ(forecast({.final_step = {1000}}), "");
+  EXPECT_THAT(forecast({.final_step = {5000}}),
+              testing::AllOf(HasSubstr("step 1010 of 5000, in about 10.0 h"), HasSubstr("Set --keep-last")));
+  EXPECT_EQ(forecast({.final_step = {50000}, .keep_last = 2}), "");
+  EXPECT_THAT(forecast({.final_step = {50000}, .keep_last = 2000}), HasSubstr("Lower --keep-last"));
+  EXPECT_THAT(forecast({.final_step = {50000}, .keep_every = 10}),
+              testing::AllOf(HasSubstr("step 5010"), HasSubstr("Set --archive")));
+}
+
+}  // namespace
+}  // namespace nudge

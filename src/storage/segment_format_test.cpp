@@ -1,0 +1,85 @@
+#include "storage/segment_format.h"
+
+#include <random>
+
+#include "storage/testing/matchers.h"
+#include "storage/testing/storage_cluster.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::uint64_t kChecksumBytes = sizeof(Hash128);
+constexpr SegmentId kSegment{{7}, 1};
+
+Buffer mutate_bytes(const Buffer& original, std::mt19937_64& random) {
+  Buffer result = Buffer::copy_from(original.get_bytes());
+  for (std::uint64_t count = random() % 4 + 1; count > 0; --count) {
+    const MutableBytes rest = result.get_mutable_bytes().subspan(random() % result.size());
+    const MutableBytes range = rest.first(std::min<std::size_t>(rest.size(), 1U << (random() % 8)));
+    std::ranges::fill(range, static_cast<std::byte>(random() % 2 == 0 ? random() : 0xff));
+  }
+  return result;
+}
+
+void recompute_checksum(MutableBytes section, std::uint64_t seed) {
+  const Hash128 checksum = hash_bytes(section.first(section.size() - kChecksumBytes), seed);
+  std::memcpy(section.last(kChecksumBytes).data(), &checksum, kChecksumBytes);
+}
+
+TEST(SegmentFormat, RefusesOtherVersion) {
+  const StorageCluster cluster(3);
+  Buffer batch = flatten_chain(SegmentEncoder(kSegment, {}).encode_records({cluster.create_record({1}, 0)})[0].bytes);
+  batch.get_mutable_bytes()[4] = std::byte{2};
+  EXPECT_FALSE(decode_batch_header({batch}));
+  recompute_checksum(batch.get_mutable_bytes().first(kBatchHeaderBytes), 0);
+  EXPECT_THAT([&] { return decode_batch_header({batch}); }, throws_error_with("format version 2"));
+}
+
+TEST(SegmentFormat, FuzzedFileNeverYieldsWrongBytes) {
+  StorageCluster cluster(3, {.patch_count = 1, .rewritten_bytes = 3700});
+  ASSERT_TRUE(cluster.commit_steps(3));
+  SimulatedFile& file = cluster.get_machine(0).get_volume().files.begin()->second;
+  const Buffer original = file.read(0, file.get_size_bytes());
+  std::mt19937_64 random(1);
+  int refusal_count = 0;
+  for (int trial = 0; trial < 5000; ++trial) {
+    file = {};
+    file.write(
+        0, {mutate_bytes(original, random).slice(0, trial % 4 == 0 ? random() % original.size() : original.size())});
+    const Step step{random() % 3 + 1};
+    try {
+      ASSERT_EQ(cluster.export_from_disks({cluster.list_running_disks()[0]}, step), cluster.get_expected_export(step));
+    } catch (const Error&) {
+      ++refusal_count;
+    }
+  }
+  EXPECT_GT(refusal_count, 1000);
+  EXPECT_LT(refusal_count, 4000);
+}
+
+TEST(SegmentFormat, FuzzedMetadataWithValidChecksumStaysInBounds) {
+  const StorageCluster cluster(3, {.rewritten_bytes = 16});
+  const EncodedBatch batch =
+      SegmentEncoder(kSegment, {}).encode_records({cluster.create_record({1}, 0), cluster.create_record({1}, 1)})[0];
+  const BatchLocation& location = batch.location;
+  const Buffer original = flatten_chain(batch.bytes).slice(location.get_metadata_offset(), location.metadata_bytes);
+  std::mt19937_64 random(2);
+  int accepted_count = 0;
+  for (int trial = 0; trial < 20000; ++trial) {
+    Buffer bytes = mutate_bytes(original, random);
+    recompute_checksum(bytes.get_mutable_bytes(), kSegment.writer.value ^ mix_bits(kSegment.sequence ^ mix_bits(0)));
+    const std::optional<BatchMetadata> metadata = decode_batch_metadata(kSegment, location, bytes);
+    if (!metadata) continue;
+    ++accepted_count;
+    std::vector<ChunkExtent> chunks = metadata->chunks;
+    for (const StoredRecord& record : metadata->records) std::ranges::copy(record.chunks, std::back_inserter(chunks));
+    for (const ChunkExtent& chunk : chunks) {
+      ASSERT_LT(chunk.offset, location.get_metadata_offset());
+      ASSERT_LE(chunk.offset + chunk.size_bytes, location.get_metadata_offset());
+    }
+  }
+  EXPECT_GT(accepted_count, 100);
+}
+
+}  // namespace
+}  // namespace nudge
