@@ -21,12 +21,13 @@ std::vector<NodeId> list_replicas_first(const View& view, const ReplicaDisks& re
 
 }  // namespace
 
-ChunkFetcher::ChunkFetcher(StorageContext& context) : context_(context), stall_timer_(context.platform.clock, [this] {
-  for (auto& [request_id, run] : runs_) {
-    if (run.asked_count < kReplicaCount) ask_next_node(request_id, run);
-  }
-  if (is_fetching()) stall_timer_.start(kStallTimeout);
-}) {
+ChunkFetcher::ChunkFetcher(StorageContext& context)
+    : context_(context), stall_timer_(context.platform.clock, [this] {
+        for (auto& [request_id, run] : runs_) {
+          if (run.asked_count < kReplicaCount) ask_next_node(request_id, run);
+        }
+        if (is_fetching()) stall_timer_.start(kStallTimeout);
+      }) {
   context.messenger.subscribe<ExtentReply>([this](NodeId, const ExtentReply& reply) { receive_run(reply); });
 }
 
@@ -49,7 +50,8 @@ void ChunkFetcher::cancel_fetch() {
 }
 
 void ChunkFetcher::ask_next_node(std::uint64_t request_id, Run& run) {
-  context_.messenger.send((*run.nodes)[run.asked_count++], ReadExtent{request_id, run.segment, get_run_extent(run.chunks)});
+  context_.messenger.send((*run.nodes)[run.asked_count++],
+                          ReadExtent{request_id, run.segment, get_run_extent(run.chunks)});
 }
 
 void ChunkFetcher::receive_run(const ExtentReply& reply) {

@@ -23,8 +23,8 @@ class ChunkFetcher {
  public:
   explicit ChunkFetcher(StorageContext& context);
 
-  /// Asks the replicas of each segment, then the other members, and does not wait for a slow disk. Passes the chunks that one of them had intact.
-  /// `requests` is not empty, and no other fetch is running.
+  /// Asks the replicas of each segment, then the other members, and does not wait for a slow disk. Passes the chunks
+  /// that one of them had intact. `requests` is not empty, and no other fetch is running.
   void fetch_chunks(const std::vector<ChunkRequest>& requests, std::function<void(ChunkMap)> callback);
   /// The callback will not run.
   void cancel_fetch();
