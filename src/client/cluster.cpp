@@ -58,7 +58,7 @@ void Cluster::refresh_addresses() {
   if (location_.addresses.empty() && !is_in_use_) addresses_.clear();
   add_addresses(use.endpoints.addresses);
   if (!connection_ && !addresses_.empty()) {
-    connection_ = std::make_unique<Connection>(read_secret_file(use.endpoints.secret_file));
+    connection_ = std::make_unique<ClientConnection>(read_secret_file(use.endpoints.secret_file));
   }
 }
 

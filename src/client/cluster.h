@@ -56,8 +56,8 @@ class Cluster {
   [[nodiscard]] std::optional<CommitRecord> find_commit_on_nodes(Step step);
 
   ClusterLocation location_;
-  std::unique_ptr<Connection> connection_;  ///< Null until there is an address.
-  std::vector<Address> addresses_;          ///< The first is the node in use.
+  std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
+  std::vector<Address> addresses_;                ///< The first is the node in use.
   std::optional<Address> session_address_;
   std::size_t failure_count_ = 0;  ///< Of consecutive polls.
   bool has_had_contact_ = false;

@@ -6,7 +6,7 @@
 namespace nudge {
 
 template <typename Reply>
-void Connection::subscribe_reply() {
+void ClientConnection::subscribe_reply() {
   messenger_.subscribe<Reply>([this](NodeId source, Reply reply) {
     const std::scoped_lock lock(mutex_);
     const auto call = pending_calls_.find(reply.request_id);
@@ -17,33 +17,33 @@ void Connection::subscribe_reply() {
   });
 }
 
-Connection::Connection(const std::string& secret)
+ClientConnection::ClientConnection(const std::string& secret)
     : host_({.secret = secret}),
       messenger_(host_.get_event_loop(), host_.get_network(), host_.get_process()),
       reader_(host_.get_event_loop(), messenger_) {
   subscribe_reply<StatusReply>();
   subscribe_reply<CommitsReply>();
   subscribe_reply<CommandReply>();
-  messenger_.add_link_failure_handler(std::bind_front(&Connection::record_link_failure, this));
+  messenger_.add_link_failure_handler(std::bind_front(&ClientConnection::record_link_failure, this));
   loop_thread_ = std::thread([this] { static_cast<void>(host_.run()); });
 }
 
-Connection::~Connection() {
+ClientConnection::~ClientConnection() {
   host_.get_event_loop().post([this] { host_.get_process().exit(ExitCode::kFinished, ""); });
   loop_thread_.join();
 }
 
-std::string Connection::get_last_failure() {
+std::string ClientConnection::get_last_failure() {
   const std::scoped_lock lock(mutex_);
   return last_failure_;
 }
 
-void Connection::end_session(const Address& address) {
+void ClientConnection::end_session(const Address& address) {
   host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionEnd{}); });
 }
 
-void Connection::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
-                           const ClusterReader::RecordConsumer& consume_record) {
+void ClientConnection::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
+                                 const ClusterReader::RecordConsumer& consume_record) {
   std::exception_ptr exception;
   const auto consume_unless_failed = [&](const PatchRecord& record) {
     try {
@@ -63,7 +63,8 @@ void Connection::read_step(const std::vector<Address>& addresses, const CommitRe
   if (!error.empty()) throw Error(error);
 }
 
-void Connection::record_link_failure(NodeId peer, Address address, LinkFailure failure, const std::string& detail) {
+void ClientConnection::record_link_failure(NodeId peer, Address address, LinkFailure failure,
+                                           const std::string& detail) {
   const std::scoped_lock lock(mutex_);
   if (auto known = addresses_by_node_.extract(peer)) address = known.mapped();
   bool is_refused = false;
@@ -75,10 +76,10 @@ void Connection::record_link_failure(NodeId peer, Address address, LinkFailure f
   call_finished_.notify_one();
 }
 
-std::vector<std::any> Connection::exchange_messages(const std::vector<Address>& addresses,
-                                                    std::function<void(const Address&, std::uint64_t)> send,
-                                                    Duration timeout,
-                                                    const std::function<bool(const std::any&)>& is_sufficient) {
+std::vector<std::any> ClientConnection::exchange_messages(const std::vector<Address>& addresses,
+                                                          std::function<void(const Address&, std::uint64_t)> send,
+                                                          Duration timeout,
+                                                          const std::function<bool(const std::any&)>& is_sufficient) {
   std::unique_lock lock(mutex_);
   const std::uint64_t first_id = last_request_id_ + 1;
   for (const Address& address : addresses) pending_calls_[++last_request_id_] = {address};

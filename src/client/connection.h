@@ -18,10 +18,10 @@
 namespace nudge {
 
 /// Runs a client's event loop on a thread of its own. For use by one other thread.
-class Connection {
+class ClientConnection {
  public:
-  explicit Connection(const std::string& secret);
-  ~Connection();
+  explicit ClientConnection(const std::string& secret);
+  ~ClientConnection();
 
   /// Sends `request` to every address. Returns the replies by index, once all have answered or failed, `timeout` has
   /// passed, or `is_sufficient` accepts a reply. Throws Error if no node answered and one refused the handshake.

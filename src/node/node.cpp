@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "engine/auditor.h"
 #include "engine/migrator.h"
+#include "engine/task_auditor.h"
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
 #include "storage/archive_format.h"
@@ -81,7 +81,7 @@ class Node::Components final : public ControlObserver {
   Engine engine;
   Dispatcher dispatcher;
   Migrator migrator;
-  Auditor auditor;
+  TaskAuditor auditor;
   Census census;
   DeadlockDetector deadlock_detector;
   std::unique_ptr<StealingPolicy> policy;

@@ -83,7 +83,7 @@ struct ProbeDisk {
   NUDGE_FIELDS(size_bytes)
 };
 
-struct ProbeReply {
+struct DiskProbeReply {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kProbeReply);
   std::string disk_error;
   NUDGE_FIELDS(disk_error)

@@ -20,7 +20,7 @@ ReplicaSelector::ReplicaSelector(StorageContext& context, std::function<void()> 
     : context_(context),
       on_disk_writable_(std::move(on_disk_writable)),
       probe_timer_(context.platform.clock, [this] { probe_unwritable_disks(); }) {
-  context.messenger.subscribe<ProbeReply>([this](NodeId source, const ProbeReply& reply) {
+  context.messenger.subscribe<DiskProbeReply>([this](NodeId source, const DiskProbeReply& reply) {
     if (reply.disk_error.empty() && disk_errors_.erase(source) != 0) on_disk_writable_();
   });
 }

@@ -111,7 +111,7 @@ void ReplicaStore::send_append_reply(const Requester& requester, const BatchHead
 
 void ReplicaStore::probe_disk(NodeId source, std::uint64_t size_bytes) {
   disk_.replace(kProbeFileName, encode(size_bytes), [this, source, size_bytes](std::error_code error) {
-    context_.messenger.send(source, ProbeReply{error ? error.message() : explain_missing_space(size_bytes)});
+    context_.messenger.send(source, DiskProbeReply{error ? error.message() : explain_missing_space(size_bytes)});
   });
 }
 

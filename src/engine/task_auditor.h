@@ -7,9 +7,9 @@ namespace nudge {
 
 /// An audited task runs on a copy of its patch here and on the next member, with different garbage in payloads and on
 /// the stack. If the effects differ, the run fails.
-class Auditor {
+class TaskAuditor {
  public:
-  Auditor(const EngineContext& context, Dispatcher& dispatcher, double audit_fraction);
+  TaskAuditor(const EngineContext& context, Dispatcher& dispatcher, double audit_fraction);
 
   void on_view(const View& view);
 

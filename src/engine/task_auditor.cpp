@@ -1,4 +1,4 @@
-#include "engine/auditor.h"
+#include "engine/task_auditor.h"
 
 #include <cmath>
 #include <memory>
@@ -7,7 +7,7 @@
 
 namespace nudge {
 
-struct Auditor::AuditRequest {
+struct TaskAuditor::AuditRequest {
   static constexpr MessageTraits kTraits{Protocol::kMigration, 2, Lane::kBulk};
   BufferChain encoded_execution;
   TaskIndex task = 0;
@@ -16,7 +16,7 @@ struct Auditor::AuditRequest {
   NUDGE_FIELDS(encoded_execution, task, description, effects_hash)
 };
 
-Auditor::Auditor(const EngineContext& context, Dispatcher& dispatcher, double audit_fraction)
+TaskAuditor::TaskAuditor(const EngineContext& context, Dispatcher& dispatcher, double audit_fraction)
     : context_(context), dispatcher_(dispatcher) {
   context.messenger.subscribe<AuditRequest>(
       [this](NodeId, AuditRequest request) { check_request(std::move(request)); });
@@ -27,11 +27,11 @@ Auditor::Auditor(const EngineContext& context, Dispatcher& dispatcher, double au
   });
 }
 
-void Auditor::on_view(const View& view) {
+void TaskAuditor::on_view(const View& view) {
   partner_ = view.get_id((view.find_rank(context_.messenger.get_self()).value() + 1) % view.get_size());
 }
 
-void Auditor::start_audit(Activation& activation, TaskIndex task) {
+void TaskAuditor::start_audit(Activation& activation, TaskIndex task) {
   const auto request = std::make_shared<AuditRequest>(
       AuditRequest{encode(activation.execution), task, activation.execution.describe_task(context_.application, task)});
   activation.execution.prepare_writes();
@@ -42,7 +42,7 @@ void Auditor::start_audit(Activation& activation, TaskIndex task) {
                           [this, request] { context_.messenger.send(partner_, *request); }});
 }
 
-void Auditor::check_request(AuditRequest request) {
+void TaskAuditor::check_request(AuditRequest request) {
   dispatcher_.submit_job({[this, request = std::move(request)] {
                             if (replay_task(context_.application, request.encoded_execution, request.task,
                                             std::byte{0x7f}) != request.effects_hash) {
