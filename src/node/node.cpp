@@ -24,7 +24,7 @@ class Node::Components final : public ControlObserver {
       : platform(node_platform),
         messenger(platform.clock, platform.network, platform.process),
         control(create_control_plane(platform, messenger, add_archive(options.control, platform.archive))),
-        storage(create_storage(platform, messenger, *control, counters, options.control.run_identity,
+        storage(create_storage(platform, messenger, *control, counters,
                                {.on_congestion_change = [this] { engine.open_window(); }})),
         context{platform, messenger, application, *control, *storage, counters},
         engine(context),

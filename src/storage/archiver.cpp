@@ -50,7 +50,7 @@ void Archiver::archive_due_step() {
   is_busy_ = true;
   retry_timer_.cancel();
   current_step_ = handled_step_ + 1;
-  manifest_ = {context_.run_identity};
+  manifest_ = {context_.control.get_run_identity()};
   claim_directory([this] {
     read_manifest_file(format_manifest_name(archived_step_), [this](const std::optional<ArchiveManifest>& previous) {
       collect_commits(previous ? archived_step_ + 1 : Step{1});
@@ -87,7 +87,7 @@ void Archiver::write_manifest_file(const std::string& name, const ArchiveManifes
 
 void Archiver::claim_directory(std::function<void()> callback) {
   read_manifest_file(kArchiveIdentityName, [this, callback = std::move(callback)](const auto& owner) {
-    const RunIdentity& identity = context_.run_identity;
+    const RunIdentity& identity = context_.control.get_run_identity();
     if (!owner) return write_manifest_file(kArchiveIdentityName, {identity}, callback);
     if (owner->run_identity == identity) return callback();
     context_.control.report_failure(fmt::format("the --archive directory belongs to another run: {}",

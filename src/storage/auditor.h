@@ -9,9 +9,6 @@
 
 namespace nudge {
 
-/// Set to the epoch, in decimal, once no saved step depends on a draining member.
-inline constexpr const char* kRepairedEpochVariable = "storage/repaired_epoch";
-
 /// A round has two waves. In the first, every member describes its copies of each segment to the segment's home: its
 /// writer, or a member chosen by hash if that has left. In the second, the homes plan repairs. The root starts rounds
 /// after each new epoch or corruption, until nothing needs repair.

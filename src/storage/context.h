@@ -12,7 +12,6 @@ struct StorageContext {
   Messenger& messenger;
   ControlPlane& control;
   NodeCounters& counters;
-  RunIdentity run_identity;
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;

@@ -20,8 +20,8 @@ constexpr Duration kRetentionInterval = std::chrono::seconds(1);
 class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
-              RunIdentity run_identity, StorageCallbacks callbacks)
-      : context_{platform, messenger, control, counters, std::move(run_identity)}, callbacks_(std::move(callbacks)) {}
+              StorageCallbacks callbacks)
+      : context_{platform, messenger, control, counters}, callbacks_(std::move(callbacks)) {}
 
   void on_view(const ViewPointer& view) override {
     context_.view = view;
@@ -136,9 +136,8 @@ class NodeStorage final : public Storage {
 }  // namespace
 
 std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger, ControlPlane& control,
-                                        NodeCounters& counters, RunIdentity run_identity, StorageCallbacks callbacks) {
-  return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(run_identity),
-                                       std::move(callbacks));
+                                        NodeCounters& counters, StorageCallbacks callbacks) {
+  return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(callbacks));
 }
 
 }  // namespace nudge

@@ -72,6 +72,6 @@ class Storage {
 /// Indexes this node's segment files.
 [[nodiscard]] std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger,
                                                       ControlPlane& control, NodeCounters& counters,
-                                                      RunIdentity run_identity, StorageCallbacks callbacks);
+                                                      StorageCallbacks callbacks);
 
 }  // namespace nudge

@@ -40,7 +40,7 @@ class StorageCluster::TestNode final : public ControlPlane {
       const std::optional<Rank> rank = view ? view->find_rank(id) : std::nullopt;
       return rank ? std::optional(view->get_members()[*rank].address) : std::nullopt;
     });
-    storage = create_storage(platform, messenger, *this, counters, {{"workload", "test"}}, {[] {}});
+    storage = create_storage(platform, messenger, *this, counters, {[] {}});
   }
 
   void start(ControlObserver& /*observer*/) override {}
@@ -48,6 +48,7 @@ class StorageCluster::TestNode final : public ControlPlane {
   [[nodiscard]] RunStatus get_status() const override { return {log_.state}; }
   [[nodiscard]] const RunSettings& get_settings() const override { return log_.settings; }
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
+  [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
   void report_recovered(Epoch /*epoch*/) override {}
   void request_stop(const std::string& /*reason*/) override {}
   void request_drain(const std::string& /*node_name*/) override {}
@@ -91,6 +92,7 @@ class StorageCluster::TestNode final : public ControlPlane {
  private:
   StorageCluster& cluster_;
   SharedLog& log_ = cluster_.log_;
+  RunIdentity identity_{{"workload", "test"}};
 };
 
 StorageCluster::StorageCluster(std::size_t node_count, const PatchLayout& layout, const RunSettings& settings,
