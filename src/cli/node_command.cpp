@@ -44,7 +44,7 @@ void bind_options(CLI::App& command, NodeConfig& config) {
 }
 
 /// Takes the options of the invocation from a node that has them. Returns false if none answers.
-bool inherit_options(Connection& connection, const std::vector<Address>& addresses, RunOptions& options) {
+bool inherit_options(ClientConnection& connection, const std::vector<Address>& addresses, RunOptions& options) {
   const auto is_usable = [](const StatusReply& reply) { return !has_ended(reply.status.state); };
   for (const auto& reply : connection.call_all(addresses, StatusRequest{}, kQueryTimeout, is_usable)) {
     if (!reply || !is_usable(*reply)) continue;
@@ -67,7 +67,7 @@ void complete_options(NodeConfig& config, const std::string& secret) {
         return address == config.advertised_address || is_own_address(address, config.listen_address);
       }) > 0;
   peers.resize(std::min(peers.size(), kMaxQueryCount));
-  Connection connection(secret);
+  ClientConnection connection(secret);
   for (int attempt = 1; !inherit_options(connection, peers, options); ++attempt) {
     if (is_listed) break;
     if (attempt % 100 == 10) {
