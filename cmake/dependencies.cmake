@@ -6,7 +6,7 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL hwloc libxxhash raft>=0.22)
+pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib hwloc libxxhash raft>=0.22)
 
 set(NUDGE_DEPENDENCIES
     tomlplusplus::tomlplusplus Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings fmt::fmt spdlog::spdlog

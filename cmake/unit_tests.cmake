@@ -16,3 +16,6 @@ foreach(component ${components})
     set_tests_properties(${component} PROPERTIES LABELS unit)
   endif()
 endforeach()
+
+add_executable(print_random_workload tests/print_random_workload.cpp)
+target_link_libraries(print_random_workload PRIVATE nudge_stencil)

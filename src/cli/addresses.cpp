@@ -12,12 +12,6 @@
 #include "base/check.h"
 
 namespace nudge {
-namespace {
-
-struct HostAndPort {
-  std::string host;
-  std::string port;
-};
 
 HostAndPort split_address(const Address& address) {
   const std::size_t colon = address.rfind(':');
@@ -25,6 +19,8 @@ HostAndPort split_address(const Address& address) {
   const std::size_t bracket_count = address.starts_with('[') && colon >= 2 ? 1 : 0;
   return {address.substr(bracket_count, colon - 2 * bracket_count), address.substr(colon + 1)};
 }
+
+namespace {
 
 /// Only an address of one of this machine's interfaces can be bound.
 bool is_local_host(const std::string& host) {

@@ -55,6 +55,7 @@ void add_reference_command(CommandLine& command_line);
 void add_simulate_command(CommandLine& command_line);
 void add_watch_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);
+void add_metrics_command(CommandLine& command_line);
 void add_export_command(CommandLine& command_line);
 void add_verify_command(CommandLine& command_line);
 /// stop, drain and remove-consumer.

@@ -106,7 +106,7 @@ HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, 
   options.control.join_addresses = config.join_addresses;
   Node node(platform, *workload.application, options);
   Telemetry telemetry(platform, node);
-  ClientService service(platform, node, telemetry, encode_shared_options(config.run));
+  ClientService service(platform, node, telemetry, options.control.run_identity, encode_shared_options(config.run));
   NodeSupervisor supervisor(config, state, host, node, telemetry, service);
   node.start();
   supervisor.start();
@@ -133,6 +133,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   EndpointFile endpoint_file(config.data_directory);
   endpoint_file.publish({{config.advertised_address}, config.secret_file});
   check_output_path(config.run.workload.report_path);
+  prepare_output_directory(config.run.archive_directory);
 
   WorkloadOptions& workload_options = config.run.workload;
   // A bad workload is reported before any wait for other nodes.

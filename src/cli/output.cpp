@@ -67,4 +67,14 @@ void check_output_path(const std::filesystem::path& path) {
   }
 }
 
+void prepare_output_directory(const std::filesystem::path& directory) {
+  if (directory.empty()) return;
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  }
+  if (!error && access(directory.c_str(), W_OK) != 0) error = {errno, std::generic_category()};
+  if (error) throw_error("cannot write to the directory {}: {}", directory.string(), error.message());
+}
+
 }  // namespace nudge

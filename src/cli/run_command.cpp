@@ -159,6 +159,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   EndpointFile endpoint_file(options.directory);
   const std::filesystem::path& report_path = options.run.workload.report_path;
   check_output_path(report_path);
+  prepare_output_directory(options.run.archive_directory);
   const Workload workload = load_or_resume_workload(options, create_application);
   const std::filesystem::path secret_file = options.directory / "secret";
   create_secret_file(secret_file);

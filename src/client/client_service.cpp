@@ -13,10 +13,12 @@ constexpr Duration kStuckTime = std::chrono::seconds(5);
 
 }  // namespace
 
-ClientService::ClientService(const Platform& platform, Node& node, Telemetry& telemetry, Buffer shared_options)
+ClientService::ClientService(const Platform& platform, Node& node, Telemetry& telemetry, RunIdentity identity,
+                             Buffer shared_options)
     : clock_(platform.clock),
       node_(node),
       telemetry_(telemetry),
+      identity_(std::move(identity)),
       shared_options_(std::move(shared_options)),
       answer_timer_(clock_, [this] { answer_held_requests(); }),
       expiry_timer_(clock_, [this] {
@@ -67,6 +69,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
                     .status = control.get_status(),
                     .consumers = list_consumers(control.get_variables()),
                     .totals = telemetry_.get_totals(),
+                    .identity = identity_,
                     .shared_options = shared_options_};
   if (!view_) return reply;
   reply.epoch = view_->get_epoch();

@@ -16,7 +16,8 @@ class ClientService final : public NodeObserver {
  public:
   /// Adds itself to the observers of `node`, which has not started. `shared_options` is passed on unread to nodes
   /// that join without options of their own.
-  ClientService(const Platform& platform, Node& node, Telemetry& telemetry, Buffer shared_options);
+  ClientService(const Platform& platform, Node& node, Telemetry& telemetry, RunIdentity identity,
+                Buffer shared_options);
 
   /// After the run has ended: calls back once every client that follows the commits through this node has received
   /// the last one, or has been silent for a timeout.
@@ -43,6 +44,7 @@ class ClientService final : public NodeObserver {
   Clock& clock_;
   Node& node_;
   Telemetry& telemetry_;
+  RunIdentity identity_;
   Buffer shared_options_;
   ViewPointer view_;
   TimePoint progress_time_;  ///< Of the latest commit or view.

@@ -153,6 +153,11 @@ StatusReply Cluster::get_status() {
   return reply;
 }
 
+RunIdentity Cluster::get_run_identity() {
+  if (location_.directories.empty()) return query_running_cluster(0).identity;
+  return StoredCluster(location_.directories).get_run().identity;
+}
+
 PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {
   if (addresses_.empty()) return poll_without_nodes(next_step, consume_commit);
   if (session_address_ != addresses_.front()) end_session();

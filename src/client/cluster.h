@@ -34,6 +34,7 @@ class Cluster {
   [[nodiscard]] StatusReply query_running_cluster(std::uint64_t max_member_count);
   /// Includes all members and the copy count. Falls back on the directories.
   [[nodiscard]] StatusReply get_status();
+  [[nodiscard]] RunIdentity get_run_identity();
 
   /// Passes the available commits from `next_step` on, and advances it. Returns within about 2 seconds while the
   /// cluster runs. Each failure, or lack of progress, makes the next call use another node.

@@ -32,9 +32,10 @@ struct StatusReply {
   std::map<std::string, std::uint64_t> consumers;
   std::string waiting_tasks;  ///< Empty unless the run is stuck.
   RunTotals totals;
+  RunIdentity identity;
   Buffer shared_options;  ///< See ClientService.
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, consumers, waiting_tasks,
-               totals, shared_options)
+               totals, identity, shared_options)
 };
 
 struct StatusRequest {

@@ -16,9 +16,9 @@ double compute_core_fraction(const RunTotals& totals, Duration time) {
 
 /// A core is idle only while its worker sleeps and no other thread of the node runs. Each condition gives a bound.
 double compute_idle_fraction(const RunTotals& totals) {
-  const IdleTimes& idle = totals.usage.counters.idle_times;
-  const double worker_idle_fraction =
-      compute_core_fraction(totals, idle.halo_wait + idle.reduction_wait + idle.no_work + idle.storage + idle.recovery);
+  Duration wait_time{};
+  for (const auto& [cause, field] : kWaitCauses) wait_time += totals.usage.counters.idle_times.*field;
+  const double worker_idle_fraction = compute_core_fraction(totals, wait_time);
   const double unused_cpu_fraction = 1 - compute_core_fraction(totals, totals.usage.process_cpu_time);
   return std::max(0.0, std::min({worker_idle_fraction, unused_cpu_fraction, compute_lost_fraction(totals)}));
 }
@@ -56,12 +56,11 @@ Duration find_percentile(const DurationHistogram& histogram, std::uint64_t perce
 }
 
 Json build_wait_fractions(const RunTotals& totals) {
-  const IdleTimes& idle = totals.usage.counters.idle_times;
-  return {{"halo", compute_core_fraction(totals, idle.halo_wait)},
-          {"reduction", compute_core_fraction(totals, idle.reduction_wait)},
-          {"no_work", compute_core_fraction(totals, idle.no_work)},
-          {"storage", compute_core_fraction(totals, idle.storage)},
-          {"recovery", compute_core_fraction(totals, idle.recovery)}};
+  Json fractions;
+  for (const auto& [cause, field] : kWaitCauses) {
+    fractions[cause] = compute_core_fraction(totals, totals.usage.counters.idle_times.*field);
+  }
+  return fractions;
 }
 
 }  // namespace

@@ -19,8 +19,7 @@ void combine_counters(NodeCounters& target, const NodeCounters& source, Combine 
   for (const auto field : {&NodeCounters::task_cpu_time, &NodeCounters::steal_cpu_time}) {
     target.*field = combine(target.*field, source.*field);
   }
-  for (const auto field : {&IdleTimes::halo_wait, &IdleTimes::reduction_wait, &IdleTimes::no_work, &IdleTimes::storage,
-                           &IdleTimes::recovery}) {
+  for (const auto& [cause, field] : kWaitCauses) {
     target.idle_times.*field = combine(target.idle_times.*field, source.idle_times.*field);
   }
   std::vector<std::uint64_t>& buckets = target.halo_task_wait.bucket_counts;

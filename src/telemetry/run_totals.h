@@ -1,6 +1,7 @@
 // What a whole cluster has done during a period. The totals of consecutive periods add up.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <vector>
@@ -8,6 +9,15 @@
 #include "base/counters.h"
 
 namespace nudge {
+
+/// The fields of IdleTimes, by their names in reports and metrics.
+inline constexpr std::array<std::pair<const char*, Duration IdleTimes::*>, 5> kWaitCauses{{
+    {"halo", &IdleTimes::halo_wait},
+    {"reduction", &IdleTimes::reduction_wait},
+    {"no_work", &IdleTimes::no_work},
+    {"storage", &IdleTimes::storage},
+    {"recovery", &IdleTimes::recovery},
+}};
 
 /// The resource use of a set of nodes. Adding takes the sum of each field, or the maximum of those named *_max.
 struct ResourceUsage {
