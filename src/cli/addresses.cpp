@@ -10,15 +10,9 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "transport/listener.h"
 
 namespace nudge {
-
-HostAndPort split_address(const Address& address) {
-  const std::size_t colon = address.rfind(':');
-  if (colon == Address::npos) throw_error("the address '{}' is not HOST:PORT", address);
-  const std::size_t bracket_count = address.starts_with('[') && colon >= 2 ? 1 : 0;
-  return {address.substr(bracket_count, colon - 2 * bracket_count), address.substr(colon + 1)};
-}
 
 namespace {
 
@@ -47,7 +41,7 @@ std::string get_host_name() {
 
 Address get_reachable_address(const Address& listen_address) {
   const auto [host, port] = split_address(listen_address);
-  return host == "0.0.0.0" || host == "::" || host.empty() ? get_host_name() + ":" + port : listen_address;
+  return host == "0.0.0.0" || host == "::" ? get_host_name() + ":" + port : listen_address;
 }
 
 bool is_own_address(const Address& address, const Address& listen_address) {

@@ -7,13 +7,6 @@
 
 namespace nudge {
 
-struct HostAndPort {
-  std::string host;
-  std::string port;
-};
-
-/// Throws Error if `address` has no colon.
-[[nodiscard]] HostAndPort split_address(const Address& address);
 [[nodiscard]] std::string get_host_name();
 /// Replaces a wildcard host by the host name.
 [[nodiscard]] Address get_reachable_address(const Address& listen_address);

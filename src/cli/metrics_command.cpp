@@ -1,13 +1,12 @@
 // `metrics`: prints the cluster's Prometheus metrics, or serves them over HTTP.
-#include <absl/strings/numbers.h>
 #include <httplib.h>
 
 #include <mutex>
 
-#include "cli/addresses.h"
 #include "cli/commands.h"
 #include "client/cluster.h"
 #include "client/prometheus.h"
+#include "transport/listener.h"
 
 namespace nudge {
 namespace {
@@ -41,10 +40,10 @@ void serve_metrics(Cluster& cluster, const Address& listen_address) {
     }
   });
   const auto [host, port_text] = split_address(listen_address);
-  int port = -1;
-  if (absl::SimpleAtoi(port_text, &port) && port == 0) {
+  int port = std::stoi(port_text);
+  if (port == 0) {
     port = server.bind_to_any_port(host);
-  } else if (port < 0 || port > 65535 || !server.bind_to_port(host, port)) {
+  } else if (!server.bind_to_port(host, port)) {
     port = -1;
   }
   if (port < 0) throw_error("cannot listen on {}: the port is in use, or the address is not local", listen_address);

@@ -104,6 +104,7 @@ HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, 
   options.control.address = config.advertised_address;
   options.control.failure_domain = config.failure_domain;
   options.control.join_addresses = config.join_addresses;
+  options.control.is_draining = config.is_draining;
   Node node(platform, *workload.application, options);
   Telemetry telemetry(platform, node);
   ClientService service(platform, node, telemetry, options.control.run_identity, encode_shared_options(config.run));

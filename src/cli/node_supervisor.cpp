@@ -57,7 +57,6 @@ void NodeSupervisor::on_view(const ViewPointer& view) {
   const bool is_first_view = !final_step_;
   final_step_ = control.get_settings().final_step;
   if (!is_first_view) return;
-  if (config_.is_draining) control.request_drain(config_.name);
   for (const std::string& consumer : config_.process.consumers) {
     const std::string key = kConsumerVariablePrefix + consumer;
     if (view->get_id(0) == node_.get_messenger().get_self() && !control.get_variables().contains(key)) {

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <random>
 #include <system_error>
 
 #include "base/check.h"
@@ -26,7 +27,7 @@ void print_step_line(Step step, std::string_view digest) {
 }
 
 OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
-  if (!is_written_directly(path_)) partial_path_ = fmt::format("{}.{}.partial", path_.string(), getpid());
+  if (!is_written_directly(path_)) partial_path_ = fmt::format("{}.{}.partial", path_.string(), std::random_device()());
   stream_.open(partial_path_.empty() ? path_ : partial_path_, std::ios::binary);
   check_stream();
 }

@@ -73,7 +73,6 @@ void ProgressDisplay::draw_line() {
 }
 
 std::string format_status(const RunStatus& status) {
-  if (status.reason.starts_with(format_state(status.state))) return status.reason;
   return fmt::format("{} at step {}{}{}", format_state(status.state), status.committed_step,
                      status.reason.empty() ? "" : ": ", status.reason);
 }

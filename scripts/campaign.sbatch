@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Runs a campaign as a Slurm job that requeues itself until the last step is archived.
+#
+#   sbatch --nodes=64 --cpus-per-task=32 --time=12:00:00 campaign.sbatch PROGRAM CAMPAIGN_DIRECTORY WORKLOAD [OPTION...]
+#
+# CAMPAIGN_DIRECTORY is on a shared file system. OPTIONs are those of `node`, such as --keep-last 2 --keep-every 400.
+# The data directories are on each node's own disk, under NUDGE_SCRATCH or else TMPDIR.
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
+#SBATCH --signal=USR1@600
+set -euo pipefail
+
+program=$1
+archive_directory=$2/archive
+secret_file=$2/secret
+shift 2
+data_directory=${NUDGE_SCRATCH:-${TMPDIR:-/tmp}}/nudge-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+
+get_archived_step() { "$program" status --archive "$archive_directory" 2>/dev/null | sed -n 's/^committed_step: //p'; }
+
+umask 077
+mkdir -p "$archive_directory"
+[[ -s $secret_file ]] || head --bytes 32 /dev/urandom | base64 >"$secret_file"
+first_step=$(get_archived_step) || first_step=0
+
+# The run survives the death of a node or a task, so Slurm must not end the others.
+exit_code=0
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" "$program" node "$@" \
+  --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" || exit_code=$?
+
+# srun returns the worst exit code of its tasks, so one killed task hides the outcome. A job that advanced the archive
+# is therefore requeued. If the run has finished or fails again, the next job ends without advancing it.
+last_step=$(get_archived_step) || last_step=0
+if ((exit_code != 0 && last_step > first_step)); then
+  echo "archived step $last_step; requeueing job $SLURM_JOB_ID" >&2
+  scontrol requeue "$SLURM_JOB_ID"
+fi
+exit "$exit_code"

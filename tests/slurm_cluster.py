@@ -1,0 +1,73 @@
+"""A private single-host Slurm, with its own MUNGE key, that listens on loopback only."""
+
+import getpass
+import os
+import subprocess
+from pathlib import Path
+
+from cluster_harness import TIMEOUT_S, ProcessGroup, wait_until
+
+CONFIGURATION = """\
+ClusterName=test
+SlurmctldHost=localhost(127.0.0.1)
+SlurmctldPort={controller_port}
+SlurmdPort={daemon_port}
+CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
+SlurmUser={user}
+SlurmdUser={user}
+AuthType=auth/munge
+AuthInfo=socket={directory}/munge.socket
+StateSaveLocation={directory}/state
+SlurmdSpoolDir={directory}/spool
+SlurmctldPidFile={directory}/slurmctld.pid
+SlurmdPidFile={directory}/slurmd.pid
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+MailProg=/bin/true
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
+SchedulerParameters=sched_interval=1,batch_sched_delay=0
+SlurmdParameters=config_overrides
+ReturnToService=2
+NodeName=localhost NodeAddr=127.0.0.1 CPUs=8
+PartitionName=test Nodes=localhost Default=YES State=UP
+"""
+
+
+class SlurmCluster:
+    def __init__(self, processes: ProcessGroup, directory: Path) -> None:
+        """`directory` has a short path, for the socket, and all users may traverse it, as munged requires."""
+        controller_port, daemon_port = (processes.reserve_address().rpartition(":")[2] for _ in range(2))
+        configuration_path = directory / "slurm.conf"
+        configuration_path.write_text(CONFIGURATION.format(
+            directory=directory, user=getpass.getuser(), controller_port=controller_port, daemon_port=daemon_port))
+        self.environment = {name: value for name, value in os.environ.items() if not name.startswith("SLURM")}
+        self.environment["SLURM_CONF"] = str(configuration_path)
+        for name in ("state", "spool"):
+            (directory / name).mkdir()
+
+        key_path = directory / "munge.key"
+        key_path.touch(mode=0o600)
+        key_path.write_bytes(os.urandom(128))
+        munged = processes.start_process(
+            "/usr/sbin/munged", "--foreground", f"--key-file={key_path}", f"--socket={directory}/munge.socket",
+            f"--pid-file={directory}/munged.pid", f"--seed-file={directory}/munged.seed")
+        munged.wait_for_output((directory / "munge.socket").exists, "munged listens")
+        processes.start_process("/usr/sbin/slurmctld", "-D", environment=self.environment)
+        slurmd = processes.start_process("/usr/sbin/slurmd", "-D", "-N", "localhost", environment=self.environment)
+        slurmd.wait_for_output(lambda: self.run_command("sinfo", "--noheader", "--format=%T") == "idle",
+                               "the Slurm node is idle")
+
+    def run_command(self, *argv: object) -> str:
+        result = subprocess.run([str(argument) for argument in argv], env=self.environment, capture_output=True,
+                                text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 0, f"{argv} exited with {result.returncode}:\n{result.stderr}"
+        return result.stdout.strip()
+
+    def get_job_state(self, job_id: str) -> str:
+        return self.run_command("squeue", "--noheader", "--states=all", "--format=%T", "--jobs", job_id)
+
+    def cancel_jobs(self) -> None:
+        self.run_command("scancel", "--partition=test")
+        wait_until(lambda: not self.run_command("squeue", "--noheader"), "all jobs have ended")
