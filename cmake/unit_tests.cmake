@@ -19,3 +19,7 @@ endforeach()
 
 add_executable(print_random_workload tests/print_random_workload.cpp)
 target_link_libraries(print_random_workload PRIVATE nudge_stencil)
+target_compile_definitions(simulator_test PRIVATE NUDGE_WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/workloads")
+add_executable(fault_campaign tests/fault_campaign.cpp)
+target_link_libraries(fault_campaign PRIVATE nudge_testing)
+add_test(NAME fault_campaign COMMAND fault_campaign --seeds 300 --timeout 600)

@@ -19,7 +19,7 @@ struct HardwareProfile {
   Duration message_cpu_time = Duration(500);                 ///< Per end, for each message of a packet.
   double link_cpu_seconds_per_byte = 0.5e-9;                 ///< Per end.
   Duration connect_time = std::chrono::microseconds(200);    ///< In addition to a round trip.
-  Duration link_timeout = std::chrono::seconds(5);           ///< A link without progress fails after this.
+  Duration link_timeout = std::chrono::seconds(7);           ///< A link without progress fails after this.
 
   Duration sync_latency = std::chrono::milliseconds(1);
   Duration read_latency = std::chrono::microseconds(100);

@@ -146,6 +146,7 @@ void SimulatedNetwork::fail_link(Link& link, LinkFailure failure) {
   const NodeId peer = link.peer;
   const Address address = link.address;
   erase_link(link.id);
+  if (peer != NodeId{}) disconnect(peer);
   if (handler_ == nullptr) return;
   handler_->on_link_failure(peer, address, failure,
                             failure == LinkFailure::kReset ? "connection reset" : "connection timed out");

@@ -1,0 +1,75 @@
+// Simulated clusters of production nodes against the reference, with every checker.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "simulator/testing/fault_scenario.h"
+#include "stencil/application.h"
+#include "stencil/random_workload.h"
+
+namespace nudge {
+namespace {
+
+FaultScenario create_fault_free_scenario(const stencil::Workload& workload, std::size_t node_count,
+                                         std::size_t worker_count, const std::string& policy) {
+  FaultScenario scenario{.workload = workload};
+  ClusterOptions& cluster = scenario.simulation.cluster;
+  cluster.node_count = node_count;
+  cluster.machine.worker_count = worker_count;
+  cluster.node.policy = policy;
+  cluster.node.control.settings.final_step = {static_cast<std::uint64_t>(workload.steps.count)};
+  return scenario;
+}
+
+/// The node count and the worker count.
+class EquivalenceTest : public testing::TestWithParam<std::tuple<std::size_t, std::size_t>> {};
+
+TEST_P(EquivalenceTest, RandomWorkloadsMatchTheReferenceUnderEveryPolicy) {
+  const auto [node_count, worker_count] = GetParam();
+  std::uint64_t seed = 1000 * node_count + 100 * worker_count;
+  for (const std::string& policy : list_policy_names()) {
+    for (int repetition = 0; repetition < 2; ++repetition, ++seed) {
+      SCOPED_TRACE(fmt::format("policy {}, workload seed {}", policy, seed));
+      EXPECT_NO_THROW(run_fault_scenario(
+          create_fault_free_scenario(stencil::generate_workload(seed), node_count, worker_count, policy)));
+    }
+  }
+}
+
+TEST_P(EquivalenceTest, PublicWorkloadsMatchTheReference) {
+  const auto [node_count, worker_count] = GetParam();
+  for (const auto& entry : std::filesystem::directory_iterator(NUDGE_WORKLOAD_DIRECTORY)) {
+    if (entry.path().extension() != ".toml") continue;
+    SCOPED_TRACE(entry.path());
+    stencil::Workload workload = stencil::load_workload(entry.path());
+    workload.steps.count = 5;
+    EXPECT_NO_THROW(
+        run_fault_scenario(create_fault_free_scenario(workload, node_count, worker_count, kDefaultPolicyName)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, EquivalenceTest, testing::Combine(testing::Values(3, 5, 24), testing::Values(1, 4)));
+
+TEST(ReplayTest, SeedReplaysARunWithFaults) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    const FaultScenario scenario = generate_fault_scenario(seed);
+    EXPECT_EQ(run_fault_scenario(scenario), run_fault_scenario(scenario)) << "seed " << seed;
+  }
+}
+
+TEST(ReplayTest, ThreadCountDoesNotChangeARun) {
+  const stencil::Workload workload = stencil::generate_workload(3);
+  const auto application = stencil::create_application(workload, 4);
+  const auto encode_totals = [&](std::size_t thread_count) {
+    SimulationOptions options = create_fault_free_scenario(workload, 20, 1, kDefaultPolicyName).simulation;
+    options.cluster.simulator.thread_count = thread_count;
+    SimulationRun run(*application, options);
+    run.start();
+    run.run_until_finished();
+    return flatten_chain(encode(run.collect_totals()));
+  };
+  EXPECT_EQ(encode_totals(1), encode_totals(3));
+}
+
+}  // namespace
+}  // namespace nudge
