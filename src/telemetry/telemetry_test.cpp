@@ -105,7 +105,7 @@ TEST_F(TelemetryTest, EveryNodeHasTheClusterTotals) {
     EXPECT_EQ(report["steps_committed"], 8);
     EXPECT_EQ(report["tasks_applied"], 800);
     EXPECT_EQ(report["migrations"], 4 * kNodeCount);
-    EXPECT_NEAR(report["wall_s"], 4.01, 0.005);
+    EXPECT_NEAR(report["wall_s"], 4.0, 0.005);
     EXPECT_NEAR(report["lost_fraction"], 0.5, 0.005);
     EXPECT_NEAR(report["commit_gap_s_median"], 1.0, 0.005) << "a batch of steps counts once";
   }
@@ -120,7 +120,7 @@ TEST_F(TelemetryTest, RestartedRootAndInnerNodeInheritTheTotals) {
   for (const Json& report : finish_run()) {
     EXPECT_EQ(report["tasks_applied"], 200);
     EXPECT_EQ(report["migrations"], 2 * kNodeCount);
-    EXPECT_NEAR(report["wall_s"], 6.02, 0.01);
+    EXPECT_NEAR(report["wall_s"], 6.01, 0.005);
     EXPECT_NEAR(report["commit_gap_s_max"], 5.01, 0.015);
   }
 }
