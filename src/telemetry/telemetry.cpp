@@ -6,8 +6,9 @@ namespace nudge {
 namespace {
 
 constexpr Duration kFlushInterval = std::chrono::seconds(1);
-/// After the run's end, the wait for nodes that may have died.
-constexpr Duration kFinalTimeout = std::chrono::seconds(3);
+/// After the run's end, the wait for nodes that may have died. Meanwhile the sums of the others move on.
+constexpr Duration kFinalTimeout = std::chrono::seconds(2);
+constexpr Duration kFinalFlushInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -41,9 +42,9 @@ Telemetry::Telemetry(TelemetrySources sources)
       batch_timer_(sources_.platform.clock, [] {}),
       flush_timer_(sources_.platform.clock,
                    [this] {
-                     sample_usage();
+                     if (!has_run_ended_) sample_usage();
                      flush_usage(false);
-                     flush_timer_.start(kFlushInterval);
+                     flush_timer_.start(has_run_ended_ ? kFinalFlushInterval : kFlushInterval);
                    }),
       final_timer_(sources_.platform.clock, [this] { finalize(); }) {
   Messenger& messenger = sources_.messenger;
@@ -99,10 +100,10 @@ void Telemetry::on_status_change() {
   const RunState state = sources_.get_status().state;
   if (has_run_ended_ || (state != RunState::kFinished && state != RunState::kFailed)) return;
   has_run_ended_ = true;
-  flush_timer_.cancel();
   final_timer_.start(view_ ? kFinalTimeout : Duration::zero());
   if (!view_) return;
   sample_usage();
+  flush_timer_.start(kFinalFlushInterval);
   flush_last_usage_if_complete();
 }
 
@@ -130,6 +131,7 @@ void Telemetry::flush_usage(bool is_last) {
 void Telemetry::flush_last_usage_if_complete() {
   if (!has_run_ended_ || !view_ || !unfinished_children_.empty() || has_sent_last_usage_) return;
   has_sent_last_usage_ = true;
+  flush_timer_.cancel();
   flush_usage(true);
 }
 
@@ -157,7 +159,7 @@ void Telemetry::receive_earlier_totals(NodeId source, EarlierTotals message) {
 
 void Telemetry::finalize() {
   if (std::exchange(is_final_, true)) return;
-  if (view_ && !position_.parent && !has_sent_last_usage_) flush_usage(true);
+  flush_timer_.cancel();
   for (const std::function<void()>& callback : std::exchange(final_callbacks_, {})) callback();
 }
 
