@@ -22,6 +22,9 @@ constexpr Duration kDeadVoterWait = 5s;
 constexpr Duration kSilentVoterWait = 30s;
 /// Time for a new generation's first election.
 constexpr Duration kInstallationTime = 3s;
+/// A coordinator announces itself to the first join address on every tick, so a founder that has lost its disk hears
+/// of the run within this time.
+constexpr Duration kFoundingDelay = kTickInterval + 200ms;
 constexpr unsigned kGenerationRandomBits = 24;
 
 bool is_abandoned(Joiners joiners) {
@@ -57,7 +60,7 @@ Configuration choose_new_voters(Joiners joiners) { return choose_initial_voters(
 
 Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const ControlOptions& options,
                            JoinerTable& joiners, CommitHistory& history)
-    : platform_(platform), messenger_(messenger), options_(options), joiners_(joiners), history_(history) {
+    : platform_(platform), messenger_(messenger), options_(options), joiners_(joiners), history_(history), founding_time_(platform.clock.get_time() + kFoundingDelay) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
 }
 
@@ -88,8 +91,8 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
             "none of the {} reachable nodes holds the run's log, and only the first --join address founds a new run.",
             joiners.size())};
   }
-  Plan plan =
-      log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
+  if (log == nullptr && platform_.clock.get_time() < founding_time_) return {.reason = "looking for an existing run"};
+  Plan plan = log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
   if (plan.voters.empty()) return plan;
 
   const bool is_continuation = log != nullptr && has_former_member(joiners);

@@ -28,6 +28,8 @@ class Bootstrapper {
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
   /// This node is no longer a root without a coordinator.
   void cancel_round();
+  /// No new run is founded before this.
+  [[nodiscard]] TimePoint get_founding_time() const { return founding_time_; }
 
  private:
   struct Plan {
@@ -61,6 +63,7 @@ class Bootstrapper {
   const ControlOptions& options_;
   JoinerTable& joiners_;
   CommitHistory& history_;
+  TimePoint founding_time_;
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
   std::set<Address> refusing_addresses_;

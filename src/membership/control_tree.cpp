@@ -111,17 +111,10 @@ void ControlTree::probe_seeds() {
   const std::vector<Address>& seeds = options_.join_addresses;
   if (parent_ || seeds.empty()) return;
   if (is_member() && !route_.has_coordinator() && get_leaderless_time() < kElectionGracePeriod) return;
-  const auto is_member_address = [&](const Address& address) {
-    const std::vector<Member>& members = ledger_->members->get_view().get_members();
-    return std::any_of(members.begin(), members.end(), [&](const Member& m) { return m.address == address; });
-  };
-  Advertisement advertisement = build_advertisement(true);
-  advertisement.is_to_first_seed = true;
   const bool is_coordinating = route_.has_coordinator();
-  if (!is_founder_ && !(is_coordinating && ledger_ && is_member_address(seeds.front()) && is_current() &&
-                        announcement_.reason.empty())) {
-    messenger_.send_to_address(seeds.front(), advertisement);
-  }
+  Advertisement advertisement = build_advertisement(!is_coordinating);
+  advertisement.is_to_first_seed = true;
+  if (!is_founder_) messenger_.send_to_address(seeds.front(), advertisement);
   if (is_coordinating || seeds.size() == 1) return;
   advertisement.is_to_first_seed = false;
   messenger_.send_to_address(seeds[1 + (self_.value + tick_count_) % (seeds.size() - 1)], advertisement);

@@ -125,6 +125,7 @@ Duration ControlCluster::take_max_commit_gap() {
 }
 
 void ControlCluster::check_view(const View& view) {
+  if (testing::Test::HasFailure()) return;
   EXPECT_GE(view.get_size(), 3U);
   const auto [known, is_new] =
       views_.emplace(view.get_epoch(), ViewSummary{view.get_base_step(), view.get_size(), view.get_id(0)});
@@ -140,6 +141,7 @@ void ControlCluster::check_view(const View& view) {
 
 void ControlCluster::check_commit(const CommitRecord& commit) {
   const auto [known, is_new] = commits_.emplace(commit.step, commit.digest);
+  if (testing::Test::HasFailure()) return;
   EXPECT_TRUE(known->second == commit.digest) << "two commits of step " << commit.step.value;
   if (!is_new) return;
   const auto next_view = views_.upper_bound(Epoch{commit.digest.high});

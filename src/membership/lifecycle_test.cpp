@@ -1,0 +1,254 @@
+// Founding, joining, ending and resuming a run.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "consensus/stored_run.h"
+#include "membership/recover.h"
+#include "membership/testing/control_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+std::string get_exit_reason(ControlCluster& cluster, MachineIndex index) {
+  return cluster.get_machine(index).get_exit_status().value_or(ExitStatus{}).reason;
+}
+
+Disk& get_disk(ControlCluster& cluster, MachineIndex index) { return cluster.get_machine(index).get_platform().disk; }
+
+void cut_all_power(ControlCluster& cluster) {
+  for (MachineIndex index = 0; index < cluster.get_simulator().get_machine_count(); ++index) {
+    cluster.get_machine(index).cut_power();
+  }
+}
+
+/// Reads the whole history through the node at `index`, and returns its last step.
+Step read_history(ControlCluster& cluster, MachineIndex index) {
+  Step step;
+  for (bool has_more = true; has_more;) {
+    bool is_done = false;
+    cluster.get_node(index)->get_control().read_commits(step + 1, 1000, [&](const std::vector<CommitRecord>& commits) {
+      for (const CommitRecord& commit : commits) EXPECT_EQ(commit.previous_step, std::exchange(step, commit.step));
+      has_more = !commits.empty();
+      is_done = true;
+    });
+    EXPECT_TRUE(cluster.get_simulator().run_until([&] { return is_done; }, 1s));
+  }
+  return step;
+}
+
+TEST(LifecycleTest, FirstEpochWaitsForTheExpectedNodes) {
+  ControlCluster cluster({.node_count = 6});
+  for (MachineIndex index = 6; index-- > 0;) {
+    EXPECT_EQ(cluster.get_latest_epoch(), Epoch{});
+    cluster.start_node(index);
+    cluster.get_simulator().run_for(4s);
+  }
+  EXPECT_TRUE(cluster.wait_until_running(6));
+  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
+}
+
+TEST(LifecycleTest, StartsWithoutAMissingNodeAfterATimeoutButNeverWithTwo) {
+  ControlCluster cluster({.node_count = 4});
+  for (const MachineIndex index : {0, 1}) cluster.start_node(index);
+  cluster.get_simulator().run_for(60s);
+  EXPECT_EQ(cluster.get_status(1).state, RunState::kPaused);
+  EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("2 of 4 nodes"));
+  cluster.start_node(2);
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
+TEST(LifecycleTest, WipedFounderRejoinsTheRun) {
+  ControlCluster cluster({.node_count = 5});
+  cluster.get_node_options().expected_node_count = 3;
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  const RunId run_id = read_stored_run(get_disk(cluster, 1)).value_or(StoredRun{}).run_id;
+  cluster.get_machine(0).kill();
+  cluster.get_machine(0).get_volume().files.clear();
+  // With two new nodes, the founder has as many empty disks as a new run needs.
+  for (const MachineIndex index : {0, 5, 6}) cluster.start_node(index);
+  ASSERT_TRUE(cluster.wait_until_running(7));
+  cluster.get_simulator().run_for(1s);
+  EXPECT_EQ(read_stored_run(get_disk(cluster, 0)).value_or(StoredRun{}).run_id, run_id);
+}
+
+TEST(LifecycleTest, RefusesAJoinerWithAnotherIdentity) {
+  ControlCluster cluster({.node_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.get_node_options().run_identity["build"] = "other";
+  cluster.start_node(3);
+  cluster.get_simulator().run_for(1s);
+  EXPECT_THAT(get_exit_reason(cluster, 3), HasSubstr("build is 'test' in the run and 'other' on this node"));
+  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
+
+  cluster.start_all_nodes();
+  cluster.get_simulator().run_for(1s);
+  EXPECT_THAT(get_exit_reason(cluster, 1), HasSubstr("build is 'test' in the run and 'other' on this node"));
+}
+
+TEST(LifecycleTest, RefusesADiskOfAnotherRun) {
+  ControlCluster other({.node_count = 3, .seed = 1});
+  ControlCluster cluster({.node_count = 3, .seed = 2});
+  for (ControlCluster* each : {&other, &cluster}) {
+    each->start_all_nodes();
+    ASSERT_TRUE(each->wait_until_running(3));
+  }
+  cluster.get_simulator().add_machine().get_volume() = other.get_machine(1).get_volume();
+  cluster.start_node(3);
+  cluster.get_simulator().run_for(2s);
+  EXPECT_THAT(get_exit_reason(cluster, 3), HasSubstr("the data directory holds run"));
+  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
+}
+
+TEST(LifecycleTest, ResumesAFinishedRunOnOtherAddressesWithNewSettings) {
+  ControlCluster cluster({.node_count = 7, .final_step = Step{50}});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kFinished));
+  for (MachineIndex index = 0; index < 7; ++index) {
+    EXPECT_EQ(read_stored_commits(get_disk(cluster, index), Step{1}, 100).size(), 50U);
+    EXPECT_TRUE(read_stored_run(get_disk(cluster, index)).value_or(StoredRun{}).is_finished);
+  }
+  cut_all_power(cluster);
+  for (MachineIndex index = 0; index < 9; ++index) {
+    Machine& machine = cluster.get_simulator().add_machine();
+    if (index >= 2) machine.get_volume() = cluster.get_machine(index - 2).get_volume();
+  }
+  cluster.get_node_options().join_addresses = {cluster.get_machine(7).get_address()};
+  cluster.get_node_options().expected_node_count = 9;
+  cluster.get_node_options().settings.final_step = Step{80};
+  for (MachineIndex index = 7; index < 16; ++index) cluster.start_node(index);
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kFinished, 2s));
+  EXPECT_EQ(cluster.get_acknowledged_step(), Step{80});
+  EXPECT_EQ(read_history(cluster, 7), Step{80});
+}
+
+TEST(LifecycleTest, FailureAndVariablesReachAllNodesAndOnlyVariablesOutliveARestart) {
+  ControlCluster cluster({.node_count = 12});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(12));
+  ControlPlane& control = cluster.get_node(9)->get_control();
+  control.report_pause(cluster.get_latest_epoch(), "disks", "the disks are full");
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kPaused));
+  EXPECT_EQ(cluster.get_status(3).reason, "the disks are full");
+  control.report_failure("a task threw");
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kFailed));
+  EXPECT_EQ(cluster.get_status(3).reason, "a task threw");
+  control.set_variable("void", "value", cluster.get_latest_epoch() + 7);
+  for (const char* value : {"first", "", "last"}) control.set_variable("key", value);
+  cluster.get_simulator().run_for(1s);
+
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(12));
+  EXPECT_THAT(cluster.get_node(3)->get_control().get_variables(), testing::ElementsAre(testing::Pair("key", "last")));
+}
+
+/// The cluster's own checks fail if a step is lost or committed again.
+TEST(LifecycleTest, PowerLossWithTwoEmptyOrStaleDisksLosesNoCommit) {
+  for (const std::size_t node_count : {3, 4, 5, 6}) {
+    for (std::size_t pair_index = 0; pair_index < node_count * node_count; ++pair_index) {
+      ControlCluster cluster({.node_count = node_count, .seed = pair_index});
+      cluster.start_all_nodes();
+      ASSERT_TRUE(cluster.wait_until_running(node_count));
+      Machine& first = cluster.get_machine(pair_index / node_count);
+      Machine& second = cluster.get_machine(pair_index % node_count);
+      const Volume first_copy = pair_index % 3 == 0 ? Volume{} : first.get_volume();
+      const Volume second_copy = pair_index % 3 == 2 ? second.get_volume() : Volume{};
+      cluster.get_simulator().run_for(300ms + pair_index * 300us);
+      cut_all_power(cluster);
+      first.get_volume() = first_copy;
+      second.get_volume() = second_copy;
+      cluster.start_all_nodes();
+      ASSERT_TRUE(cluster.wait_until_running(node_count, 2s)) << node_count << " nodes, pair " << pair_index;
+    }
+  }
+}
+
+TEST(LifecycleTest, RecoverRebuildsTheLogWhenTheVotersAreLost) {
+  ControlCluster cluster({.node_count = 8});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(8));
+  cluster.get_simulator().run_for(2s);
+  cut_all_power(cluster);
+  cluster.get_node_options().join_addresses = {cluster.get_machine(7).get_address()};
+  cluster.get_node_options().expected_node_count = 4;
+  for (MachineIndex index = 4; index < 8; ++index) cluster.start_node(index);
+  cluster.get_simulator().run_for(60s);
+  EXPECT_THAT(cluster.get_status(5).reason, HasSubstr("run `nudge recover`"));
+
+  cluster.get_machine(6).kill();
+  cluster.get_machine(6).start([](const Platform& platform) {
+    abandon_stored_voters(platform.disk, [](std::error_code error) { EXPECT_FALSE(error); });
+    return nullptr;
+  });
+  cluster.get_simulator().run_for(1s);
+  cluster.start_node(6);
+  EXPECT_TRUE(cluster.wait_until_running(4));
+}
+
+TEST(LifecycleTest, FoundsARunFromAnArchive) {
+  constexpr Step kBaseStep{9000};
+  ControlCluster cluster({.node_count = 4, .final_step = kBaseStep + 300});
+  const auto read_commits = [&](Step first_step) {
+    std::vector<CommitRecord> commits;
+    for (Step step = first_step; step <= kBaseStep && commits.size() < 700; step = step + 1) commits.push_back({step, step - 1});
+    return commits;
+  };
+  cluster.get_node_options().open_archive = [&] {
+    return ArchivedRun{{{"build", "test"}}, kBaseStep, {{"key", "value"}}, read_commits};
+  };
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kFinished));
+  EXPECT_EQ(cluster.get_node(3)->get_view()->get_base_step(), kBaseStep);
+  EXPECT_EQ(cluster.get_node(3)->get_control().get_variables().size(), 1U);
+  EXPECT_EQ(read_history(cluster, 3), kBaseStep + 300);
+}
+
+TEST(LifecycleTest, LogStaysSmallAndHistoryIsCopiedAndRepaired) {
+  constexpr Step kFinalStep{30'000};
+  ControlCluster cluster({.node_count = 3, .step_interval = 500us, .final_step = kFinalStep});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kFinished));
+  EXPECT_LT(cluster.get_machine(1).get_volume().files.at("control.log").get_size_bytes(), 1U << 20U);
+  cluster.start_node(3);
+  cluster.get_simulator().run_for(3s);
+  EXPECT_EQ(read_history(cluster, 3), kFinalStep);
+
+  cluster.get_machine(2).get_volume().files.begin()->second.corrupt_byte(1000);
+  EXPECT_LT(read_history(cluster, 2), kFinalStep);
+  cluster.get_simulator().run_for(3s);
+  EXPECT_EQ(read_history(cluster, 2), kFinalStep);
+}
+
+TEST(LifecycleTest, VotersSpanFailureDomains) {
+  ControlCluster cluster({.node_count = 6});
+  for (MachineIndex index = 0; index < 10; ++index) cluster.set_failure_domain(index, index < 6 ? "rack" : std::to_string(index));
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(6));
+  for (MachineIndex index = 6; index < 10; ++index) cluster.start_node(index);
+  ASSERT_TRUE(cluster.wait_until_running(10));
+  cluster.get_simulator().run_for(1s);
+  for (MachineIndex index = 0; index < 6; ++index) cluster.get_machine(index).cut_power();
+  EXPECT_TRUE(cluster.wait_until_running(4));
+}
+
+TEST(LifecycleTest, LargeClusterHasFewLinksPerNodeAndSurvivesAMassFailure) {
+  constexpr std::size_t kNodeCount = 1000;
+  ControlCluster cluster({.node_count = kNodeCount, .step_interval = 500ms, .profile = get_hardware_profile("slow")});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(kNodeCount, 30s));
+  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
+  for (MachineIndex index = 0; index < kNodeCount; ++index) {
+    EXPECT_LT(cluster.get_machine(index).get_platform().network.get_peer_count(), 100U);
+    EXPECT_EQ(cluster.get_node(index)->get_view(), cluster.get_node(0)->get_view());
+  }
+  for (MachineIndex index = 0; index < kNodeCount; index += 10) cluster.get_machine(index).cut_power();
+  EXPECT_TRUE(cluster.wait_until_running(kNodeCount - kNodeCount / 10, 20s));
+}
+
+}  // namespace
+}  // namespace nudge
