@@ -58,6 +58,7 @@ void add_status_command(CommandLine& command_line);
 void add_metrics_command(CommandLine& command_line);
 void add_export_command(CommandLine& command_line);
 void add_verify_command(CommandLine& command_line);
+void add_recover_command(CommandLine& command_line);
 /// stop, drain and remove-consumer.
 void add_control_commands(CommandLine& command_line);
 

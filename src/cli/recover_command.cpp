@@ -12,7 +12,8 @@ struct RecoverOptions {
 };
 
 void bind_options(CLI::App& command, RecoverOptions& options) {
-  command.add_option("--data-dir", options.directories, "Surviving data directories, whose nodes are stopped")->required();
+  command.add_option("--data-dir", options.directories, "Surviving data directories, whose nodes are stopped")
+      ->required();
 }
 
 StoredRun mark_directory(const std::filesystem::path& directory) {
@@ -37,8 +38,10 @@ ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory
     committed_step = std::max(step, committed_step.value_or(step));
   }
   if (!committed_step) throw_error("{} holds no run", options.directories.front().string());
-  fmt::print("Start all surviving nodes. They rebuild the log from the disk with the most commits, and continue after step {} or later.\n",
-             *committed_step);
+  fmt::print(
+      "Start all surviving nodes. They rebuild the log from the disk with the most commits, and continue after step {} "
+      "or later.\n",
+      *committed_step);
   return ExitCode::kFinished;
 }
 

@@ -14,6 +14,7 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   add_metrics_command(command_line);
   add_export_command(command_line);
   add_verify_command(command_line);
+  add_recover_command(command_line);
   add_control_commands(command_line);
   return command_line.execute(argc, argv);
 }

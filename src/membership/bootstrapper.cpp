@@ -60,7 +60,12 @@ Configuration choose_new_voters(Joiners joiners) { return choose_initial_voters(
 
 Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const ControlOptions& options,
                            JoinerTable& joiners, CommitHistory& history)
-    : platform_(platform), messenger_(messenger), options_(options), joiners_(joiners), history_(history), founding_time_(platform.clock.get_time() + kFoundingDelay) {
+    : platform_(platform),
+      messenger_(messenger),
+      options_(options),
+      joiners_(joiners),
+      history_(history),
+      founding_time_(platform.clock.get_time() + kFoundingDelay) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
 }
 
@@ -92,7 +97,8 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
             joiners.size())};
   }
   if (log == nullptr && platform_.clock.get_time() < founding_time_) return {.reason = "looking for an existing run"};
-  Plan plan = log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
+  Plan plan =
+      log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
   if (plan.voters.empty()) return plan;
 
   const bool is_continuation = log != nullptr && has_former_member(joiners);

@@ -66,6 +66,8 @@ void Coordinator::advance_log() {
   publish_acknowledged_entries();
   if (const std::optional<ChangeMembers> change = epochs_.plan_change()) {
     submit_command(*change);
+    platform_.process.log(LogLevel::kInfo, fmt::format("epoch {} has {} members and starts after step {}", head_.epoch,
+                                                       head_.member_count, head_.base_step));
     voters_.request_review();
     std::erase_if(sequence_numbers_, [&](const auto& entry) { return head_.find_member(entry.first) == nullptr; });
   }

@@ -195,7 +195,8 @@ TEST(LifecycleTest, FoundsARunFromAnArchive) {
   ControlCluster cluster({.node_count = 4, .final_step = kBaseStep + 300});
   const auto read_commits = [&](Step first_step) {
     std::vector<CommitRecord> commits;
-    for (Step step = first_step; step <= kBaseStep && commits.size() < 700; step = step + 1) commits.push_back({step, step - 1});
+    for (Step step = first_step; step <= kBaseStep && commits.size() < 700; step = step + 1)
+      commits.push_back({step, step - 1});
     return commits;
   };
   cluster.get_node_options().open_archive = [&] {
@@ -226,7 +227,8 @@ TEST(LifecycleTest, LogStaysSmallAndHistoryIsCopiedAndRepaired) {
 
 TEST(LifecycleTest, VotersSpanFailureDomains) {
   ControlCluster cluster({.node_count = 6});
-  for (MachineIndex index = 0; index < 10; ++index) cluster.set_failure_domain(index, index < 6 ? "rack" : std::to_string(index));
+  for (MachineIndex index = 0; index < 10; ++index)
+    cluster.set_failure_domain(index, index < 6 ? "rack" : std::to_string(index));
   cluster.start_all_nodes();
   ASSERT_TRUE(cluster.wait_until_running(6));
   for (MachineIndex index = 6; index < 10; ++index) cluster.start_node(index);

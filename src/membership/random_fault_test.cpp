@@ -24,22 +24,44 @@ class FaultInjector {
     const MachineIndex other = (index + 1 + draw_below(count_ - 1)) % count_;
     Machine& machine = cluster_.get_machine(index);
     Fabric& fabric = cluster_.get_simulator().get_fabric();
-    switch (draw_below(16)) {
-      case 0: return machine.kill();
-      case 1: return machine.cut_power();
-      case 2: return cluster_.start_node(index);
-      case 3: return machine.pause();
-      case 4: return machine.reset_links(cluster_.get_machine(other));
-      case 5: return fabric.block_direction(index, other);
-      case 6: return fabric.partition({index, other});
-      case 7: return machine.jump_clock(draw_below(5000) * 1ms);
-      case 8: machine.get_volume().is_failing = true; return;
-      case 9: machine.get_volume().slowdown = static_cast<double>(1 + draw_below(2000)); return;
-      case 10: machine.get_link_conditions() = {.delay = draw_below(200) * 1ms, .jitter = 50ms, .loss_probability = 0.02}; return;
-      case 11: return replace_disk(index);
-      case 12: return restart_cluster();
-      case 13: backups_[index] = machine.get_volume().files; return;
-      default: return heal_cluster();
+    const std::uint64_t kind = draw_below(16);
+    cluster_.get_simulator().log(LogLevel::kInfo, machine.get_time(), machine.get_name(),
+                                 fmt::format("fault {}, with machine {}", kind, other));
+    switch (kind) {
+      case 0:
+        return machine.kill();
+      case 1:
+        return machine.cut_power();
+      case 2:
+        return cluster_.start_node(index);
+      case 3:
+        return machine.pause();
+      case 4:
+        return machine.reset_links(cluster_.get_machine(other));
+      case 5:
+        return fabric.block_direction(index, other);
+      case 6:
+        return fabric.partition({index, other});
+      case 7:
+        return machine.jump_clock(draw_below(5000) * 1ms);
+      case 8:
+        machine.get_volume().is_failing = true;
+        return;
+      case 9:
+        machine.get_volume().slowdown = static_cast<double>(1 + draw_below(2000));
+        return;
+      case 10:
+        machine.get_link_conditions() = {.delay = draw_below(200) * 1ms, .jitter = 50ms, .loss_probability = 0.02};
+        return;
+      case 11:
+        return replace_disk(index);
+      case 12:
+        return restart_cluster();
+      case 13:
+        backups_[index] = machine.get_volume().files;
+        return;
+      default:
+        return heal_cluster();
     }
   }
 
@@ -94,7 +116,8 @@ void run_seed(std::uint64_t seed) {
   cluster.get_simulator().run_for(8s);
   if (cluster.wait_until_running(node_count, 60s)) return;
   for (MachineIndex index = 0; index < node_count; ++index) {
-    ADD_FAILURE() << "node " << index << ": " << (cluster.get_node(index) != nullptr ? cluster.get_status(index).reason : "exited");
+    ADD_FAILURE() << "node " << index << ": "
+                  << (cluster.get_node(index) != nullptr ? cluster.get_status(index).reason : "exited");
   }
 }
 

@@ -21,7 +21,8 @@ RootRole::RootRole(const Platform& platform, Messenger& messenger, const Control
   messenger.subscribe<ProbeReply>([this](NodeId source, ProbeReply /*message*/) {
     if (coordinator_) coordinator_->handle_probe_reply(source);
   });
-  platform.clock.start_timer(bootstrapper_.get_founding_time() - platform.clock.get_time(), [this] { update_announcement(); });
+  platform.clock.start_timer(bootstrapper_.get_founding_time() - platform.clock.get_time(),
+                             [this] { update_announcement(); });
 }
 
 void RootRole::handle_server_change() {

@@ -12,6 +12,14 @@ using namespace std::chrono_literals;
 constexpr Duration kSyncTimeout = 3s;
 constexpr Duration kStallPenaltyTime = 20s;
 
+std::string format_configuration(const Configuration& configuration) {
+  std::string text;
+  for (const Server& server : configuration) {
+    text += fmt::format("{}{}{}", text.empty() ? "" : ", ", server.name, server.is_voter ? "" : " (catching up)");
+  }
+  return text;
+}
+
 }  // namespace
 
 LogIndex VoterManager::find_acknowledged_index() const {
@@ -79,6 +87,7 @@ void VoterManager::improve_configuration(const Ledger& head, const std::optional
   std::optional<Configuration> next = plan_voter_change(current, *head.members, health);
   needs_review_ = next || count_voters(current) < current.size();
   if (!next) return;
+  platform_.process.log(LogLevel::kDebug, fmt::format("voters: {}", format_configuration(*next)));
   // The new server replaces its log file with the snapshot, which must not drop an acknowledged commit from its disk.
   if (next->size() > current.size() && acknowledged) replica_.compact_log(*acknowledged, true);
   replica_.operate_server([&](RaftCore& leader, TimePoint now) { leader.submit_configuration(std::move(*next), now); });
