@@ -28,7 +28,7 @@ LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const Com
                     on_change_();
                   }),
       write_retry_timer_(platform.clock, [this] {
-        if (generation_ >= promised_generation_ && !file_.can_append()) persist_log(std::nullopt);
+        if (generation_ >= promised_generation_) persist_log(std::nullopt);
       }) {
   messenger.subscribe<Envelope>(
       [this](NodeId source, Envelope envelope) { receive_envelope(source, std::move(envelope)); });

@@ -68,10 +68,11 @@ class VoterPlanner {
     }
     const bool is_full = fit_voter_count_ >= kTargetVoterCount;
     if (is_full && domain_counts_.size() == fit_voter_count_) return std::nullopt;
-    const View& view = members_.get_view();
-    const Member* candidate = find_candidate(view, next, domain_counts_, [this](const Member& m) { return is_fit(m); });
+
+    const Member* candidate = find_fit_candidate();
     if (candidate == nullptr && count_live_voters() < kMinNodeCount) {
-      candidate = find_candidate(view, next, domain_counts_, [](const Member& /*member*/) { return true; });
+      candidate =
+          find_candidate(members_.get_view(), next, domain_counts_, [](const Member& /*member*/) { return true; });
     }
     if (candidate == nullptr) return std::nullopt;
     if (is_full && get_count(domain_counts_, *candidate) + 1 >= get_count(domain_counts_, *find_most_crowded_voter())) {
@@ -86,9 +87,15 @@ class VoterPlanner {
     return !member.is_draining && !health_.is_stalled(member.id);
   }
 
-  /// A draining server stays while the log can't do without it.
+  [[nodiscard]] const Member* find_fit_candidate() const {
+    return find_candidate(members_.get_view(), configuration_, domain_counts_,
+                          [this](const Member& m) { return is_fit(m); });
+  }
+
+  /// An unfit standby stays while the log can't do without it.
   [[nodiscard]] bool is_replaceable(const Server& server, const Member& member) const {
-    return server.is_voter ? !is_fit(member) : !is_fit(member) && count_live_voters() >= kMinNodeCount;
+    return !is_fit(member) &&
+           (server.is_voter || count_live_voters() >= kMinNodeCount || find_fit_candidate() != nullptr);
   }
 
   [[nodiscard]] std::size_t count_live_voters() const {
