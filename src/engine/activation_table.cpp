@@ -63,7 +63,10 @@ void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain 
 }
 
 void ActivationTable::drop_steps_through(Step step) {
-  std::erase_if(ledgers_, [step](const auto& entry) { return entry.first <= step && entry.second.live_count == 0; });
+  while (!ledgers_.empty() && ledgers_.begin()->first <= step) {
+    NUDGE_CHECK(ledgers_.begin()->second.live_count == 0);
+    ledgers_.erase(ledgers_.begin());
+  }
 }
 
 const Activation* ActivationTable::find_oldest_live() const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/activation.h"
+#include "storage/storage.h"
 
 namespace nudge {
 
@@ -36,7 +37,7 @@ struct StepLedger {
   std::vector<std::pair<Contribution, Token>> contributions;  ///< Likewise.
   std::map<PatchId, ActivationSnapshot> snapshots;
 
-  AppliedWork unreported_work;  ///< Of all steps that commit with this one.
+  FinishedWork unreported_work;  ///< Of all steps that commit with this one.
   /// The persistent reductions that commit with this step, once an activation has finished.
   std::vector<ReductionKey> commit_reductions;
   bool is_released = false;

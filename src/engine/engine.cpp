@@ -56,7 +56,7 @@ void Engine::on_commit(const CommitRecord& commit) {
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
-  discard_committed_activations();
+  table_.drop_steps_through(commit.step);
   open_window();
 }
 
@@ -132,7 +132,10 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   const auto [patch, step] = activation.id;
   cost_model_.finish_step(activation.cost);
   table_.move_to_finished(activation);
-  window_.add_finished_work(step, std::exchange(activation.work, {}));
+  Token output_token = finished.end.continues ? activation.execution.get_state().get_token() : Token{};
+  for (const PatchState& child : finished.end.spawned) output_token += child.get_token();
+  window_.add_finished_work(activation, output_token);
+  activation.work = {};
   context_.counters.computed_step = std::max(context_.counters.computed_step, step);
   request_settle();
 
@@ -180,7 +183,6 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
 
 void Engine::settle() {
   while (std::exchange(needs_settle_, false)) {
-    discard_committed_activations();
     reducer_.forward_partials();
     window_.report_finished_steps(policy_);
     while (policy_ != nullptr && !released_steps_.empty()) {
@@ -202,21 +204,6 @@ void Engine::make_live(Activation& activation) {
 void Engine::republish_outputs(const TaskOutputs& outputs, const Token& token) {
   for (const Contribution& contribution : outputs.contributions) reducer_.add_contribution(contribution, token);
   for (const PatchMessage& message : outputs.messages) router_.resend_message(message);
-}
-
-/// A step can commit before a patch that has handed its token to an heir has run its remaining tasks.
-void Engine::discard_committed_activations() {
-  const Step committed_step = window_.get_committed_step();
-  const auto& ledgers = table_.get_ledgers();
-  if (ledgers.empty() || ledgers.begin()->first > committed_step) return;
-  for (Activation* live : std::vector(table_.get_live())) {
-    if (live->id.step > committed_step || !live->is_movable()) continue;
-    table_.remove_live(*live);
-    router_.record_end(live->id);
-    table_.release(*live);
-    request_settle();
-  }
-  table_.drop_steps_through(committed_step);
 }
 
 void Engine::request_settle() {

@@ -85,7 +85,6 @@ class Engine {
   void deliver_results();
   void fill_reductions(Activation& activation);
   void republish_outputs(const TaskOutputs& outputs, const Token& token);
-  void discard_committed_activations();
   void request_settle();
   void wake_worker();
 

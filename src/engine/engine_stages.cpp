@@ -73,7 +73,6 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
     activation.outputs.contributions.push_back(std::move(contribution));
     request_settle();
   }
-  if (activation.id.step <= window_.get_committed_step()) request_settle();
   if (activation.execution.is_stage_done()) queue_advance(activation);
 }
 

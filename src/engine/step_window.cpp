@@ -32,9 +32,13 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
   return std::nullopt;
 }
 
-void StepWindow::add_finished_work(Step step, const AppliedWork& work) {
+void StepWindow::add_finished_work(const Activation& activation, const Token& output_token) {
+  const Step step = activation.id.step;
   StepLedger& ledger = table_.get_ledger(get_commit_step(step));
-  ledger.unreported_work += work;
+  ledger.unreported_work += {activation.work, activation.token};
+  // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
+  const std::uint64_t step_count = is_stored(step) ? step.value - get_previous_commit_step(step).value : 0;
+  for (std::uint64_t count = 0; count < step_count; ++count) ledger.unreported_work.token_balance -= output_token;
   ledger.is_storage_notified = false;
 }
 
@@ -50,6 +54,11 @@ void StepWindow::report_finished_steps(StealingPolicy* policy) {
     }
     if (policy != nullptr && !std::exchange(ledger.is_policy_notified, true)) policy->on_step_finished(step);
   }
+}
+
+Step StepWindow::get_previous_commit_step(Step step) const {
+  // A resumed run may have started between two multiples of the interval.
+  return std::max(committed_step_, step - 1 - (step.value - 1) % settings_.commit_interval);
 }
 
 Step StepWindow::get_commit_step(Step step) const {

@@ -33,13 +33,15 @@ class StepWindow {
   /// The oldest reduction without which a step that is finished here cannot commit.
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
 
-  void add_finished_work(Step step, const AppliedWork& work);
+  /// `output_token` is the sum over the finished activation's successors.
+  void add_finished_work(const Activation& activation, const Token& output_token);
   /// Tells storage, and `policy` unless it is null, of the steps up to which no activation is live.
   void report_finished_steps(StealingPolicy* policy);
 
  private:
   /// The first stored step at or after `step`.
   [[nodiscard]] Step get_commit_step(Step step) const;
+  [[nodiscard]] Step get_previous_commit_step(Step step) const;
   [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const StepLedger& ledger) const;
 
   const EngineContext& context_;

@@ -53,19 +53,18 @@ void CommitReporter::count_record(const PatchRecord& record) {
   local.is_reported = false;
 }
 
-void CommitReporter::finish_step(Step step, const AppliedWork& work,
+void CommitReporter::finish_step(Step step, const FinishedWork& work,
                                  std::optional<std::vector<ReductionResult>> reductions) {
-  unassigned_work_ += work;
   if (step <= context_.committed_step) return;
   LocalStep& last = local_steps_[step];
+  last.report.work += work;
+  if (work.token_balance != Token{} || work.applied.task_count > 0) last.is_reported = false;
   if (reductions && !last.report.reductions) {
     last.report.reductions = std::move(reductions);
     last.is_reported = false;
   }
   for (auto& [local_step, local] : local_steps_) {
-    if (local_step > step || std::exchange(local.is_finished, true) || local.report.tally.record_count == 0) continue;
-    // The step cannot complete without this report, so the work is counted.
-    local.report.work += std::exchange(unassigned_work_, {});
+    if (local_step <= step) local.is_finished = true;
   }
 }
 
@@ -99,14 +98,14 @@ void CommitReporter::propose_complete_steps() {
     const auto next = aggregates_.find(find_next_commit_step(proposed_step_, context_.control.get_settings()));
     if (next == aggregates_.end()) return;
     StepReport total = merge_reports(next->first, next->second.reports);
-    if (total.tally.token_sum != kTotalToken || !total.reductions) return;
+    if (total.tally.token_sum != kTotalToken || total.work.token_balance != Token{} || !total.reductions) return;
     context_.control.propose_commit(context_.view->get_epoch(), {.step = total.step,
                                                                  .previous_step = proposed_step_,
                                                                  .digest = total.tally.digest,
                                                                  .patch_count = total.tally.record_count,
                                                                  .size_bytes = total.tally.size_bytes,
                                                                  .reductions = std::move(*total.reductions),
-                                                                 .work = total.work});
+                                                                 .work = total.work.applied});
     proposed_step_ = total.step;
   }
 }

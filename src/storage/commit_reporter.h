@@ -14,7 +14,7 @@ struct StepReport {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kStepReport);
   Step step;
   RecordTally tally;
-  AppliedWork work;
+  FinishedWork work;
   std::optional<std::vector<ReductionResult>> reductions;
   NUDGE_FIELDS(step, tally, work, reductions)
 };
@@ -28,7 +28,7 @@ class CommitReporter {
 
   void count_record(const PatchRecord& record);
   /// See Storage::finish_step.
-  void finish_step(Step step, const AppliedWork& work, std::optional<std::vector<ReductionResult>> reductions);
+  void finish_step(Step step, const FinishedWork& work, std::optional<std::vector<ReductionResult>> reductions);
   /// Reports the finished steps that have changed since their last report.
   void report_synced_steps(const std::function<bool(Step)>& is_step_synced);
 
@@ -49,7 +49,6 @@ class CommitReporter {
 
   StorageContext& context_;
   std::map<Step, LocalStep> local_steps_;
-  AppliedWork unassigned_work_;
   std::map<Step, Aggregate> aggregates_;
   Step proposed_step_;
   Timer forward_timer_;

@@ -62,7 +62,7 @@ class NodeStorage final : public Storage {
     writer_.add_record(std::move(record));
   }
 
-  void finish_step(Step step, const AppliedWork& work,
+  void finish_step(Step step, const FinishedWork& work,
                    std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
     writer_.flush_records(step);

@@ -29,6 +29,20 @@ struct PatchRange {
   NUDGE_FIELDS(first, last)
 };
 
+/// What some activations of one commit's steps have done.
+struct FinishedWork {
+  AppliedWork applied;
+  /// Zero over all activations. It makes the commit wait for those that leave no record, so the counts are exact.
+  Token token_balance;
+
+  FinishedWork& operator+=(const FinishedWork& other) {
+    applied += other.applied;
+    token_balance += other.token_balance;
+    return *this;
+  }
+  NUDGE_FIELDS(applied, token_balance)
+};
+
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
@@ -49,7 +63,7 @@ class Storage {
   /// This node has no unfinished activation up to the commit step `step`, so batches should be flushed now. It may
   /// steal more of the step, and then calls again. `work` is what it finished since its previous call. `reductions`
   /// are the step's persistent results: the step is not proposed before some node has passed them.
-  virtual void finish_step(Step step, const AppliedWork& work,
+  virtual void finish_step(Step step, const FinishedWork& work,
                            std::optional<std::vector<ReductionResult>> reductions) = 0;
   /// When this changes, the next record of every patch must carry all of its chunks. May be called by any thread.
   [[nodiscard]] virtual std::uint64_t get_chunk_generation() const = 0;
