@@ -29,7 +29,7 @@ RunTotals run_with_checkers(const RingOptions& ring, const SimulationOptions& op
   SimulationRun run(application, options);
   run.add_checkers(expected);
   run.start();
-  run.run_until_finished();
+  EXPECT_NO_THROW(run.run_until_finished());
   EXPECT_EQ(run.get_cluster().get_acknowledged_step(), settings.final_step);
   return run.collect_totals();
 }

@@ -146,7 +146,11 @@ void StorageCluster::compute_step(Step step) {
     if (holder != nodes.end() && holdings_[patch_index].step >= step) continue;
     write_patch(holder != nodes.end() ? **holder : *nodes[patch_index % nodes.size()], step, patch_index);
   }
-  for (TestNode* node : nodes) node->storage->finish_step(step, {{.task_count = 1}}, std::vector<ReductionResult>{});
+  for (TestNode* node : nodes) {
+    const bool has_patch = std::ranges::any_of(
+        holdings_, [node](const auto& entry) { return entry.second.holder == node->messenger.get_self(); });
+    node->storage->finish_step(step, {{.task_count = has_patch ? 1U : 0U}}, std::vector<ReductionResult>{});
+  }
 }
 
 void StorageCluster::write_patch(TestNode& node, Step step, std::uint64_t patch_index) {
