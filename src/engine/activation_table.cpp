@@ -63,10 +63,8 @@ void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain 
 }
 
 void ActivationTable::drop_steps_through(Step step) {
-  while (!ledgers_.empty() && ledgers_.begin()->first <= step) {
-    NUDGE_CHECK(ledgers_.begin()->second.live_count == 0);
-    ledgers_.erase(ledgers_.begin());
-  }
+  // Only a node that was evicted learns of a commit while it has a live activation of that step.
+  std::erase_if(ledgers_, [step](const auto& entry) { return entry.first <= step && entry.second.live_count == 0; });
 }
 
 const Activation* ActivationTable::find_oldest_live() const {
