@@ -1,6 +1,6 @@
-// `export`: writes one saved step to a file.
+// `export`: writes one saved step to a file or a plotfile directory.
 #include "cli/commands.h"
-#include "cli/output.h"
+#include "cli/step_export.h"
 #include "client/cluster.h"
 
 namespace nudge {
@@ -9,23 +9,21 @@ namespace {
 struct ExportOptions {
   ClusterLocation location;
   std::uint64_t step = 0;
-  std::string format = "raw";
-  std::filesystem::path output_path;
+  ExportTarget target;
 };
 
 void bind_options(CLI::App& command, ExportOptions& options) {
   add_cluster_options(command, options.location);
   command.add_option("--step", options.step, "The step to export")->required()->check(require_integer(1));
-  command.add_option("--format", options.format, "raw: the stored bytes, in patch order")
-      ->check(CLI::IsMember({"raw"}));
-  command.add_option("--output", options.output_path, "The file to write")->required();
+  add_export_options(command, options.target)->required();
 }
 
 ExitCode execute_export(const ExportOptions& options, const ApplicationFactory& /*create_application*/) {
   Cluster cluster(options.location);
-  OutputFile file(options.output_path);
-  cluster.read_step(Step{options.step}, [&](const PatchRecord& record) { file.write(encode_raw_export(record)); });
-  file.commit();
+  const Step step{options.step};
+  export_step(
+      options.target, step, [&] { return cluster.get_run_identity(); },
+      [&](const RecordConsumer& consume_record) { cluster.read_step(step, consume_record); });
   return ExitCode::kFinished;
 }
 

@@ -1,0 +1,70 @@
+"""The mesh examples give the reference's digests under stealing and kills."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, TIMEOUT_S, ProcessGroup
+
+SMALL_INPUTS = {
+    "heat": None,
+    "blob": "[mesh]\nroot_patches = 3\npatch_cells = 4\nmax_level = 1\n[solver]\ntolerance = 1e-2\n",
+    "shock_tube": "[mesh]\nroot_patches = 6\npatch_cells = 8\n",
+}
+
+
+@pytest.fixture(params=SMALL_INPUTS)
+def example(request: pytest.FixtureRequest) -> str:
+    return str(request.param)
+
+
+@pytest.fixture
+def input_arguments(example: str, tmp_path: Path) -> list[Path]:
+    text = SMALL_INPUTS[example]
+    if text is None:
+        return []
+    (tmp_path / "input.toml").write_text(text)
+    return [tmp_path / "input.toml"]
+
+
+def run_example(example: str, *arguments: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
+    result = subprocess.run([BINARY_DIRECTORY / example, *map(str, arguments)], capture_output=True, text=True,
+                            timeout=TIMEOUT_S)
+    assert result.returncode == expected_code, result.stderr
+    return result
+
+
+@pytest.mark.parametrize("options", [["--policy", "shuffle"], ["--faults", "--fault-kinds", "kill,power-loss"]])
+def test_simulate_matches_the_reference(example: str, input_arguments: list[Path], options: list[str]) -> None:
+    expected = run_example(example, "reference", *input_arguments, "--steps", 12, "--check").stdout
+    actual = run_example(example, "simulate", *input_arguments, "--steps", 12, "--nodes", 5, "--workers", 2, *options)
+    assert actual.stdout == expected
+
+
+def test_run_matches_the_reference_while_nodes_are_killed(example: str, input_arguments: list[Path],
+                                                          processes: ProcessGroup, data_directory: Path) -> None:
+    run = processes.start_process(BINARY_DIRECTORY / example, "run", *input_arguments, "--nodes", 5, "--data-dir",
+                                  data_directory, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2)
+    for index in (1, 3):
+        run.wait_for_more_lines(5)
+        os.kill(json.loads((data_directory / "cluster.json").read_text())["nodes"][index]["pid"], signal.SIGKILL)
+    run.wait_for_more_lines(20)
+    lines = run.read_lines()
+    assert run_example(example, "reference", *input_arguments, "--steps", len(lines)).stdout.splitlines() == lines
+
+
+@pytest.mark.parametrize("name", ["blob", "shock_tube"])
+def test_the_shipped_input_file_holds_the_defaults(name: str) -> None:
+    input_path = REPOSITORY / "examples" / name / f"{name}.toml"
+    assert run_example(name, "reference", input_path, "--steps", 3).stdout == run_example(
+        name, "reference", "--steps", 3).stdout
+
+
+def test_an_unknown_key_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "input.toml").write_text("[blob]\nradus = 2\n")
+    stderr = run_example("blob", "reference", tmp_path / "input.toml", expected_code=1).stderr
+    assert "line 2: unknown key blob.radus" in stderr
