@@ -1,0 +1,69 @@
+"""An isolated network of test hosts on this machine, with silent packet loss between chosen hosts."""
+
+import subprocess
+
+PREFIX_LENGTH = 24
+UNUSED_MAC_ADDRESS = "02:00:00:00:00:ff"
+
+
+class Namespace:
+    """A network namespace that lives until `close`, or until this process ends. It needs no privileges."""
+
+    def __init__(self, parent: "Namespace | None" = None) -> None:
+        prefix = [*parent.get_command_prefix(), "unshare"] if parent else ["unshare", "--user", "--map-root-user"]
+        self.holder = subprocess.Popen([*prefix, "--net", "sh", "-c", "echo ready; exec cat"], stdin=subprocess.PIPE,
+                                       stdout=subprocess.PIPE, text=True)
+        assert self.holder.stdout and self.holder.stdout.readline() == "ready\n", "cannot create a network namespace"
+
+    def get_command_prefix(self) -> list[str]:
+        return ["nsenter", "--target", str(self.holder.pid), "--user", "--net", "--preserve-credentials"]
+
+    def run_ip_commands(self, *commands: str) -> None:
+        subprocess.run([*self.get_command_prefix(), "/bin/ip", "-batch", "-"], input="\n".join(commands) + "\n",
+                       text=True, check=True)
+
+    def close(self) -> None:
+        self.holder.kill()
+        self.holder.communicate()
+
+
+class IsolatedNetwork:
+    """`host_count` hosts on a bridge. Clients run in the bridge's namespace. No route leads outside."""
+
+    def __init__(self, host_count: int) -> None:
+        self.bridge = Namespace()
+        self.hosts = [Namespace(self.bridge) for _ in range(host_count)]
+        self.blocked_directions: set[tuple[int, int]] = set()
+        self.bridge.run_ip_commands("link add bridge0 up type bridge",
+                                    f"address add {self.get_ip_address(host_count)}/{PREFIX_LENGTH} dev bridge0")
+        for index, host in enumerate(self.hosts):
+            self.bridge.run_ip_commands(f"link add port{index} type veth peer name eth0 netns {host.holder.pid}",
+                                        f"link set port{index} master bridge0 up")
+            host.run_ip_commands("link set lo up", "link set eth0 up",
+                                 f"address add {self.get_ip_address(index)}/{PREFIX_LENGTH} dev eth0")
+
+    @staticmethod
+    def get_ip_address(index: int) -> str:
+        return f"10.77.0.{index + 1}"
+
+    def block_direction(self, source: int, destination: int) -> None:
+        """Drops the packets without any error at the sender, by addressing them to an unused MAC address."""
+        self.hosts[source].run_ip_commands(
+            f"neighbour replace {self.get_ip_address(destination)} lladdr {UNUSED_MAC_ADDRESS} dev eth0 nud permanent")
+        self.blocked_directions.add((source, destination))
+
+    def partition(self, first_side: list[int], second_side: list[int], is_one_way: bool = False) -> None:
+        for first in first_side:
+            for second in second_side:
+                self.block_direction(first, second)
+                if not is_one_way:
+                    self.block_direction(second, first)
+
+    def heal(self) -> None:
+        for source, destination in self.blocked_directions:
+            self.hosts[source].run_ip_commands(f"neighbour delete {self.get_ip_address(destination)} dev eth0")
+        self.blocked_directions.clear()
+
+    def close(self) -> None:
+        for namespace in [*self.hosts, self.bridge]:
+            namespace.close()

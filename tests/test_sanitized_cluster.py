@@ -1,0 +1,40 @@
+"""Exercises all threads of real nodes. `make test-asan` and `make test-tsan` run it on instrumented programs."""
+
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import SMALL_WORKLOAD, LocalCluster, compute_reference, export_step
+
+
+@pytest.mark.parametrize("policy", ["brokered", "shuffle"])
+def test_multi_worker_nodes_with_faults_report_nothing(
+        policy: str, start_cluster: Callable[..., LocalCluster], tmp_path: Path,
+        monkeypatch: pytest.MonkeyPatch) -> None:
+    for variable in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
+        monkeypatch.setenv(variable, f"log_path={tmp_path / 'sanitizer'}:halt_on_error=1")
+    cluster = start_cluster(5, "--workers", 3, "--policy", policy, "--cost-scale", 0.1, "--keep-last", 2,
+                            "--keep-every", 4, "--archive", tmp_path / "archive")
+
+    def read_reports() -> str:
+        return "".join(path.read_text() for path in tmp_path.glob("sanitizer.*"))
+
+    def wait_for_progress() -> None:
+        line_count = len(cluster.run.read_lines()) + 15
+        cluster.run.wait_for_output(lambda: bool(read_reports()) or len(cluster.run.read_lines()) >= line_count,
+                                    f"{line_count} steps are committed")
+        assert read_reports() == ""
+
+    wait_for_progress()
+    cluster.kill_nodes(1)
+    cluster.signal_node(2, signal.SIGSTOP)
+    wait_for_progress()
+    cluster.signal_node(2, signal.SIGCONT)
+    cluster.wait_for_status(state="running", node_count=4)
+    wait_for_progress()
+    export_step(4, tmp_path / "step.raw", *cluster.get_connect_arguments())
+    lines = cluster.stop_run()
+    assert read_reports() == ""
+    assert lines == compute_reference(SMALL_WORKLOAD, 3, len(lines))
