@@ -7,3 +7,6 @@ if(MPI_FOUND)
   target_include_directories(mpi_peer PRIVATE . ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(mpi_peer PRIVATE nudge_stencil ${NUDGE_DEPENDENCIES} MPI::MPI_CXX)
 endif()
+
+add_executable(platform_benchmark platform_benchmark.cpp)
+target_link_libraries(platform_benchmark PRIVATE nudge_testing)
