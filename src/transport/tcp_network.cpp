@@ -7,8 +7,8 @@
 #include <list>
 
 #include "base/check.h"
-#include "transport/connection.h"
 #include "transport/listener.h"
+#include "transport/tcp_connection.h"
 
 namespace nudge {
 namespace {
@@ -21,9 +21,9 @@ struct OutgoingMessage {
 };
 
 /// A connection with its routing state. The node lock guards the public fields.
-class Link final : public Connection {
+class Link final : public TcpConnection {
  public:
-  Link(LinkTable& table, ConnectionContext& context) : Connection(context), table_(table) {}
+  Link(LinkTable& table, ConnectionContext& context) : TcpConnection(context), table_(table) {}
 
   NodeId peer;      ///< Zero until the handshake ends, unless this node connected to a known peer.
   Address address;  ///< Empty if the peer connected.

@@ -27,10 +27,10 @@ struct ConnectionContext {
 };
 
 /// Used on the event loop's thread only. The methods that make system calls, and all hooks, run without the node lock.
-class Connection : public std::enable_shared_from_this<Connection> {
+class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
  public:
-  explicit Connection(ConnectionContext& context);
-  virtual ~Connection() = default;
+  explicit TcpConnection(ConnectionContext& context);
+  virtual ~TcpConnection() = default;
 
   /// A nonzero `expected_peer` must be the incarnation that answers.
   void start_as_connector(const Address& address, NodeId expected_peer);
@@ -66,7 +66,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   enum class State : std::uint8_t { kHandshake, kOpen, kClosing, kShuttingDown, kClosed };
-  using Continuation = void (Connection::*)();
+  using Continuation = void (TcpConnection::*)();
 
   /// Returns a completion handler that calls `continuation` on success, unless the connection has been closed.
   [[nodiscard]] auto continue_with(Continuation continuation);

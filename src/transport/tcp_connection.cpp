@@ -1,4 +1,4 @@
-#include "transport/connection.h"
+#include "transport/tcp_connection.h"
 
 #include <absl/container/inlined_vector.h>
 #include <sys/socket.h>
@@ -29,10 +29,10 @@ TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Connection::Connection(ConnectionContext& context)
+TcpConnection::TcpConnection(ConnectionContext& context)
     : context_(context), socket_(context.io_context), activity_time_(get_monotonic_time()) {}
 
-auto Connection::continue_with(Continuation continuation) {
+auto TcpConnection::continue_with(Continuation continuation) {
   return [self = shared_from_this(), continuation](std::error_code error, auto&&... /*results*/) {
     if (self->state_ == State::kClosed) return;
     if (error) return self->fail_with_error(error);
@@ -40,25 +40,25 @@ auto Connection::continue_with(Continuation continuation) {
   };
 }
 
-void Connection::abort() {
+void TcpConnection::abort() {
   state_ = State::kClosed;
   std::error_code ignored;
   socket_.close(ignored);
 }
 
-void Connection::fail(LinkFailure failure, const std::string& detail) {
+void TcpConnection::fail(LinkFailure failure, const std::string& detail) {
   abort();
   on_failure(failure, detail);
 }
 
-void Connection::fail_with_error(std::error_code error) {
+void TcpConnection::fail_with_error(std::error_code error) {
   if (error == asio::error::eof) return fail(LinkFailure::kReset, "the peer closed the connection");
   const bool is_reset = error == asio::error::connection_refused || error == asio::error::connection_reset ||
                         error == asio::error::broken_pipe;
   fail(is_reset ? LinkFailure::kReset : LinkFailure::kTimeout, error.message());
 }
 
-void Connection::check_timeouts(TimePoint now) {
+void TcpConnection::check_timeouts(TimePoint now) {
   if (state_ == State::kClosed) return;
   if (state_ == State::kHandshake) {
     if (now - activity_time_ < context_.limits.handshake_timeout) return;
@@ -74,7 +74,7 @@ void Connection::check_timeouts(TimePoint now) {
   fail(LinkFailure::kTimeout, fmt::format("no acknowledgement for {} s", to_seconds(context_.limits.silence_timeout)));
 }
 
-void Connection::start_as_connector(const Address& address, NodeId expected_peer) {
+void TcpConnection::start_as_connector(const Address& address, NodeId expected_peer) {
   is_connector_ = true;
   expected_peer_ = expected_peer;
   HostAndPort target;
@@ -88,26 +88,26 @@ void Connection::start_as_connector(const Address& address, NodeId expected_peer
                           [this, self = shared_from_this(), resolver](std::error_code error, const auto& endpoints) {
                             if (state_ == State::kClosed) return;
                             if (error) return fail_with_error(error);
-                            asio::async_connect(socket_, endpoints, continue_with(&Connection::send_hello));
+                            asio::async_connect(socket_, endpoints, continue_with(&TcpConnection::send_hello));
                           });
 }
 
-void Connection::start_as_acceptor(tcp::socket socket) {
+void TcpConnection::start_as_acceptor(tcp::socket socket) {
   socket_ = std::move(socket);
   send_hello();
 }
 
-void Connection::send_hello() {
+void TcpConnection::send_hello() {
   configure_tcp_socket(socket_.native_handle());
   own_hello_ = create_hello(context_.self);
-  asio::async_write(socket_, asio::buffer(&own_hello_, sizeof(Hello)), continue_with(&Connection::receive_hello));
+  asio::async_write(socket_, asio::buffer(&own_hello_, sizeof(Hello)), continue_with(&TcpConnection::receive_hello));
 }
 
-void Connection::receive_hello() {
-  asio::async_read(socket_, asio::buffer(&peer_hello_, sizeof(Hello)), continue_with(&Connection::check_hello));
+void TcpConnection::receive_hello() {
+  asio::async_read(socket_, asio::buffer(&peer_hello_, sizeof(Hello)), continue_with(&TcpConnection::check_hello));
 }
 
-void Connection::check_hello() {
+void TcpConnection::check_hello() {
   if (const std::string error = find_hello_error(peer_hello_); !error.empty()) {
     return fail(LinkFailure::kRefused, error);
   }
@@ -122,27 +122,27 @@ void Connection::check_hello() {
     return receive_proof();
   }
   secrets_ = derive_session_secrets(context_.secret, own_hello_, peer_hello_);
-  asio::async_write(socket_, asio::buffer(secrets_.connector_proof), continue_with(&Connection::receive_proof));
+  asio::async_write(socket_, asio::buffer(secrets_.connector_proof), continue_with(&TcpConnection::receive_proof));
 }
 
-void Connection::receive_proof() {
-  asio::async_read(socket_, asio::buffer(peer_proof_), continue_with(&Connection::check_proof));
+void TcpConnection::receive_proof() {
+  asio::async_read(socket_, asio::buffer(peer_proof_), continue_with(&TcpConnection::check_proof));
 }
 
-void Connection::check_proof() {
+void TcpConnection::check_proof() {
   if (is_connector_) return are_proofs_equal(peer_proof_, secrets_.acceptor_proof) ? open_session() : refuse_peer();
   if (are_proofs_equal(peer_proof_, secrets_.connector_proof)) {
-    asio::async_write(socket_, asio::buffer(secrets_.acceptor_proof), continue_with(&Connection::open_session));
+    asio::async_write(socket_, asio::buffer(secrets_.acceptor_proof), continue_with(&TcpConnection::open_session));
   } else {
-    asio::async_write(socket_, asio::buffer(kRefusalProof), continue_with(&Connection::refuse_peer));
+    asio::async_write(socket_, asio::buffer(kRefusalProof), continue_with(&TcpConnection::refuse_peer));
   }
 }
 
-void Connection::refuse_peer() {
+void TcpConnection::refuse_peer() {
   fail(LinkFailure::kRefused, "authentication failed: the peer has a different cluster secret");
 }
 
-void Connection::open_session() {
+void TcpConnection::open_session() {
   write_authenticator_.emplace(is_connector_ ? secrets_.connector_key : secrets_.acceptor_key);
   reader_.emplace(is_connector_ ? secrets_.acceptor_key : secrets_.connector_key);
   state_ = State::kOpen;
@@ -152,11 +152,12 @@ void Connection::open_session() {
   wait_for_input();
 }
 
-void Connection::wait_for_input() {
-  if (state_ != State::kClosed) socket_.async_wait(tcp::socket::wait_read, continue_with(&Connection::receive_frames));
+void TcpConnection::wait_for_input() {
+  if (state_ != State::kClosed)
+    socket_.async_wait(tcp::socket::wait_read, continue_with(&TcpConnection::receive_frames));
 }
 
-void Connection::receive_frames() {
+void TcpConnection::receive_frames() {
   try {
     if (!read_socket()) return;
   } catch (const Error& error) {
@@ -176,7 +177,7 @@ void Connection::receive_frames() {
   wait_for_input();
 }
 
-bool Connection::read_socket() {
+bool TcpConnection::read_socket() {
   const IovecQueue& destinations = reader_->get_destinations();
   const std::size_t direct_bytes = destinations.get_remaining_bytes();
   const bool is_large = direct_bytes >= context_.read_buffer.size();
@@ -195,13 +196,13 @@ bool Connection::read_socket() {
   return true;
 }
 
-void Connection::flush() {
+void TcpConnection::flush() {
   if (state_ == State::kHandshake || state_ == State::kClosed || is_write_blocked_) return;
   if (has_output() || is_close_frame_due()) write_socket();
   if (is_write_blocked_) return;
   if (has_output() || is_close_frame_due()) {
     is_write_blocked_ = true;
-    socket_.async_wait(tcp::socket::wait_write, continue_with(&Connection::resume_writing));
+    socket_.async_wait(tcp::socket::wait_write, continue_with(&TcpConnection::resume_writing));
   } else if (state_ == State::kShuttingDown) {
     shutdown(socket_.native_handle(), SHUT_WR);
   } else {
@@ -209,12 +210,12 @@ void Connection::flush() {
   }
 }
 
-void Connection::resume_writing() {
+void TcpConnection::resume_writing() {
   is_write_blocked_ = false;
   flush();
 }
 
-void Connection::write_socket() {
+void TcpConnection::write_socket() {
   const TimePoint start_time = get_monotonic_time();
   const bool is_new_frame = get_unsent_bytes() == 0;
   if (is_new_frame) {
@@ -239,7 +240,7 @@ void Connection::write_socket() {
   measure_throughput(size_bytes, start_time, activity_time_);
 }
 
-void Connection::measure_throughput(std::size_t written_bytes, TimePoint start_time, TimePoint end_time) {
+void TcpConnection::measure_throughput(std::size_t written_bytes, TimePoint start_time, TimePoint end_time) {
   if (backlog_bytes_ == 0) backlog_start_time_ = start_time;
   backlog_bytes_ += written_bytes;
   if (backlog_bytes_ >= kThroughputSampleBytes) {
@@ -248,22 +249,22 @@ void Connection::measure_throughput(std::size_t written_bytes, TimePoint start_t
   if (!has_output()) backlog_bytes_ = 0;
 }
 
-void Connection::begin_close() {
+void TcpConnection::begin_close() {
   if (state_ == State::kOpen) state_ = State::kClosing;
   flush();
 }
 
-void Connection::begin_shutdown() {
+void TcpConnection::begin_shutdown() {
   if (state_ != State::kOpen) return;
   state_ = State::kShuttingDown;
   flush();
 }
 
-bool Connection::is_close_frame_due() const {
+bool TcpConnection::is_close_frame_due() const {
   return is_closing() && sent_close_frame_count_ < std::min(reader_->get_close_frame_count() + 1, kCloseFrameCount);
 }
 
-void Connection::finish_close_if_confirmed() {
+void TcpConnection::finish_close_if_confirmed() {
   if (!is_closing() || has_output() || sent_close_frame_count_ < kCloseFrameCount ||
       reader_->get_close_frame_count() < kCloseFrameCount) {
     return;
