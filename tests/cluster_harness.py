@@ -17,7 +17,7 @@ NUDGE = BINARY_DIRECTORY / "nudge"
 WORKLOAD_DIRECTORY = REPOSITORY / "workloads"
 # Nine patches per node, with refinement and reductions.
 SMALL_WORKLOAD = REPOSITORY / "tests" / "small.toml"
-TIMEOUT_S = 180.0
+TIMEOUT_S = float(os.environ.get("NUDGE_TEST_TIMEOUT_S", 180))
 EXIT_RESUMABLE = 75
 # More steps than any test waits for.
 ENDLESS_STEP_COUNT = 1_000_000

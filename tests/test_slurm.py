@@ -55,7 +55,8 @@ def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, proce
 
     shutil.rmtree(tmp_path / "scratch")
     workload.write_text(SMALL_WORKLOAD.read_text().replace("count = 12", f"count = {stopped_step + 10}"))
-    slurm.run_command("scontrol", "update", f"JobId={job_id}", "StartTime=now")
+    # Slurm delays a requeued job by 2 minutes, and revokes its credential up to the second in which it ended.
+    slurm.run_command("scontrol", "update", f"JobId={job_id}", "StartTime=now+2")
     wait_until(lambda: slurm.get_job_state(job_id) in ("COMPLETED", "FAILED"), "the second job has ended")
     assert slurm.get_job_state(job_id) == "COMPLETED", (tmp_path / "job.log").read_text()
     assert run_nudge("watch", *archive).stdout.splitlines() == compute_reference(workload, 5)

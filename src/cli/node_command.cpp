@@ -11,6 +11,7 @@
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
+#include "consensus/ledger.h"
 #include "platform/linux_disk.h"
 
 namespace nudge {
@@ -18,7 +19,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kMinNodeCount = 3;
 /// A node of the --join list starts with its own options if no other has answered by then.
 constexpr Duration kQueryTimeout = 1s;
 constexpr std::size_t kMaxQueryCount = 8;
@@ -76,7 +76,8 @@ void complete_options(NodeConfig& config, const std::string& secret) {
     std::this_thread::sleep_for(attempt < 10 ? 50ms : 300ms);
   }
   if (options.node_count == 0) {
-    options.node_count = std::max(kMinNodeCount, static_cast<std::uint32_t>(config.join_addresses.size()));
+    options.node_count =
+        std::max<std::uint32_t>(kMinNodeCount, static_cast<std::uint32_t>(config.join_addresses.size()));
   }
   if (options.workload.scale) return;
   const std::optional<RunIdentity> stored = find_stored_identity({config.data_directory, options.archive_directory});
@@ -138,8 +139,8 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
 
   WorkloadOptions& workload_options = config.run.workload;
   // A bad workload is reported before any wait for other nodes.
-  Workload workload =
-      load_workload(workload_options, std::max(kMinNodeCount, config.run.node_count), create_application);
+  Workload workload = load_workload(workload_options, std::max<std::uint32_t>(kMinNodeCount, config.run.node_count),
+                                    create_application);
   const Buffer given_options = encode_shared_options(config.run);
   complete_options(config, secret);
   if (encode_shared_options(config.run) != given_options) {

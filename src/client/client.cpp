@@ -1,7 +1,5 @@
 #include "nudge/client.h"
 
-#include <algorithm>
-
 #include "client/operations.h"
 
 namespace nudge {
@@ -40,37 +38,9 @@ void Client::read_step(Step step, const std::function<void(const PatchData&)>& c
   cluster_->read_step(step, [&](const PatchRecord& record) { consume_patch(assemble_patch(record)); });
 }
 
-Step Client::stop_run() {
-  const auto is_ended = [](const StatusReply& reply) { return has_ended(reply.status.state); };
-  return repeat_command(*cluster_, {.kind = CommandKind::kStop}, is_ended).status.committed_step;
-}
+Step Client::stop_run() { return request_stop(*cluster_); }
 
-void Client::drain_node(const std::string& node) {
-  constexpr std::size_t kMinNodeCount = 3;
-  const std::vector<Member> members = cluster_->query_running_cluster(kAllMembers).members;
-  const auto target = std::ranges::find_if(
-      members, [&](const Member& member) { return member.name == node || member.address == node; });
-  if (target == members.end()) throw_error("the cluster has no node with the name or address {}", node);
-  const auto is_remaining = [&](const Member& member) { return !member.is_draining && member.id != target->id; };
-  if (const std::size_t count = std::ranges::count_if(members, is_remaining); count < kMinNodeCount) {
-    throw_error("cannot drain {}: {} nodes would remain, and a commit needs {}", node, count, kMinNodeCount);
-  }
-  const auto find_target = [&](const StatusReply& reply) {
-    return std::ranges::find(reply.members, target->name, &Member::name);
-  };
-  const auto has_left = [&](const StatusReply& reply) {
-    return reply.epoch != Epoch{} && find_target(reply) == reply.members.end();
-  };
-  StatusReply reply = repeat_command(
-      *cluster_, {.kind = CommandKind::kDrainNode, .name = target->name}, [&](const StatusReply& current) {
-        return has_left(current) || (current.epoch != Epoch{} && find_target(current)->is_draining);
-      });
-  while (!has_left(reply)) {
-    if (has_ended(reply.status.state)) throw_error("the run ended before {} was drained", node);
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
-    reply = cluster_->query_running_cluster(kAllMembers);
-  }
-}
+void Client::drain_node(const std::string& node) { request_drain(*cluster_, node); }
 
 void Client::remove_consumer(const std::string& name) {
   if (!cluster_->query_running_cluster(0).consumers.contains(name)) throw_error("no consumer is named {}", name);

@@ -26,13 +26,14 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
           return !entry.second.held_request && clock_.get_time() - entry.second.request_time > kSessionTimeout;
         });
         if (sessions_.empty()) return notify_if_clients_finished();
-        expiry_timer_.start(kMaxPollTime);
+        expiry_timer_.start(kSessionTimeout / 4);
       }) {
   Messenger& messenger = node.get_messenger();
   messenger.subscribe<StatusRequest>([this, &messenger](NodeId client, const StatusRequest& request) {
     messenger.send(client, build_status(request));
   });
   messenger.subscribe<CommandRequest>([this, &messenger](NodeId client, const CommandRequest& request) {
+    if (request.kind == CommandKind::kStop) renew_session(client);
     messenger.send(client, CommandReply{request.request_id, execute_command(request)});
   });
   messenger.subscribe<CommitsRequest>(
@@ -104,9 +105,13 @@ std::string ClientService::execute_command(const CommandRequest& request) {
   return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
 }
 
+ClientService::Session& ClientService::renew_session(NodeId client) {
+  expiry_timer_.start_unless_pending(kSessionTimeout / 4);
+  return sessions_[client] = {clock_.get_time()};
+}
+
 void ClientService::receive_commits_request(NodeId client, const CommitsRequest& request) {
-  Session& session = sessions_[client] = {clock_.get_time()};
-  expiry_timer_.start_unless_pending(kMaxPollTime);
+  Session& session = renew_session(client);
   if (request.first_step <= node_.get_control().get_status().committed_step || telemetry_.is_final()) {
     return answer_commits_request(client, request);
   }

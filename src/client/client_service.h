@@ -35,6 +35,7 @@ class ClientService final : public NodeObserver {
 
   [[nodiscard]] StatusReply build_status(const StatusRequest& request);
   [[nodiscard]] std::string execute_command(const CommandRequest& request);
+  Session& renew_session(NodeId client);
   void receive_commits_request(NodeId client, const CommitsRequest& request);
   void answer_commits_request(NodeId client, const CommitsRequest& request);
   void answer_held_requests();

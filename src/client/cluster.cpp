@@ -15,6 +15,8 @@ constexpr Duration kPollTimeout = kMaxPollTime + 1s;
 /// A status query waits this long for nodes that might know better, and for kContactTimeout if none has answered.
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kContactTimeout = 5s;
+/// A node refuses connections for a moment when it starts a new incarnation.
+constexpr Duration kRefusalTimeout = 1s;
 /// The nodes that are asked at once, and the members that are remembered as alternatives.
 constexpr std::size_t kQueryWidth = 8;
 constexpr std::size_t kMaxAddressCount = 4096;
@@ -91,30 +93,39 @@ std::string Cluster::describe_unreachability() {
                      failure.empty() ? "timeout" : failure);
 }
 
+std::optional<StatusReply> Cluster::query_group(const std::vector<Address>& group, const StatusRequest& request,
+                                                Duration timeout) {
+  auto replies = connection_->call_all(group, request, timeout, [](const StatusReply&) { return false; });
+  const auto best = std::ranges::max_element(replies, {}, [](const std::optional<StatusReply>& reply) {
+    return reply ? std::optional(get_recency(*reply)) : std::nullopt;
+  });
+  if (!*best) return std::nullopt;
+  has_had_contact_ = true;
+  std::iter_swap(addresses_.begin(), std::ranges::find(addresses_, group[best - replies.begin()]));
+  add_member_addresses(**best);
+  return std::move(*best);
+}
+
 std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) {
   const StatusRequest request{.max_member_count = std::max<std::uint64_t>(max_member_count, kQueryWidth)};
-  std::optional<StatusReply> best;
-  Address best_address;
-  for (const Duration timeout : {kQueryTimeout, kContactTimeout}) {
-    for (std::size_t first = 0; first < addresses_.size() && !best; first += kQueryWidth) {
+  const TimePoint deadline = get_time() + kRefusalTimeout;
+  Duration timeout = kQueryTimeout;
+  for (int round = 0; (round < 2 || get_time() < deadline) && !is_stopped(); ++round) {
+    for (std::size_t first = 0; first < addresses_.size(); first += kQueryWidth) {
       const std::span group = std::span(addresses_).subspan(first, std::min(kQueryWidth, addresses_.size() - first));
-      auto replies =
-          connection_->call_all({group.begin(), group.end()}, request, timeout, [](const auto&) { return false; });
-      for (std::size_t index = 0; index < replies.size(); ++index) {
-        std::optional<StatusReply>& reply = replies[index];
-        if (!reply || (best && get_recency(*reply) <= get_recency(*best))) continue;
-        best = std::move(reply);
-        best_address = group[index];
-      }
+      if (auto reply = query_group({group.begin(), group.end()}, request, timeout)) return reply;
     }
+    std::this_thread::sleep_for(20ms);
+    timeout = kContactTimeout;
   }
-  if (!best) return std::nullopt;
-  has_had_contact_ = true;
-  std::iter_swap(addresses_.begin(), std::ranges::find(addresses_, best_address));
-  for (std::size_t rank = 0; rank < std::min(kQueryWidth, best->members.size()); ++rank) {
-    add_addresses({best->members[rank].address});
+  return std::nullopt;
+}
+
+void Cluster::add_member_addresses(const StatusReply& reply) {
+  for (const Member& member : std::span(reply.members).first(std::min(kQueryWidth, reply.members.size()))) {
+    add_addresses({member.address});
+    member_query_time_ = get_time();
   }
-  return best;
 }
 
 StatusReply Cluster::query_running_cluster(std::uint64_t max_member_count) {
@@ -124,7 +135,6 @@ StatusReply Cluster::query_running_cluster(std::uint64_t max_member_count) {
 }
 
 StatusReply Cluster::get_status() {
-  refresh_addresses();
   const TimePoint deadline = get_time() + kCopyCountTimeout;
   while (std::optional<StatusReply> reply = query_nodes(kAllMembers)) {
     const bool is_running = reply->status.state == RunState::kRunning;
@@ -174,10 +184,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   session_address_ = address;
   if (!member_query_time_ || get_time() - *member_query_time_ > kMemberRefreshInterval) {
     const auto status = connection_->call(address, StatusRequest{.max_member_count = kQueryWidth}, kQueryTimeout);
-    for (const Member& member : status ? status->members : std::vector<Member>()) {
-      add_addresses({member.address});
-      member_query_time_ = get_time();
-    }
+    if (status) add_member_addresses(*status);
   }
 
   PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};
@@ -222,7 +229,6 @@ std::optional<CommitRecord> Cluster::find_commit_on_nodes(Step step) {
 }
 
 void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record) {
-  refresh_addresses();
   std::optional<PatchId> last_patch;
   const auto consume_once = [&](const PatchRecord& record) {
     if (last_patch && record.patch <= *last_patch) return;
@@ -251,6 +257,7 @@ void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>
 void Cluster::send_command(const CommandRequest& command) {
   if (addresses_.empty()) return;
   const std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
+  if (command.kind == CommandKind::kStop) session_address_ = addresses_.front();
   if (reply && !reply->error.empty()) throw Error(reply->error);
 }
 

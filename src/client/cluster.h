@@ -51,6 +51,10 @@ class Cluster {
  private:
   void refresh_addresses();
   void add_addresses(const std::vector<Address>& addresses);
+  void add_member_addresses(const StatusReply& reply);
+  /// Makes the node with the most current reply the one in use.
+  [[nodiscard]] std::optional<StatusReply> query_group(const std::vector<Address>& group, const StatusRequest& request,
+                                                       Duration timeout);
   void switch_node();
   void end_session();
   [[nodiscard]] PollResult poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit);

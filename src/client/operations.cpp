@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/ledger.h"
+
 namespace nudge {
 namespace {
 
@@ -11,13 +13,30 @@ constexpr Duration kCommandTimeout = 30s;
 constexpr Duration kFirstContactTimeout = 10s;
 constexpr Duration kConsumerUpdateInterval = 500ms;
 
+void check_deadline(TimePoint deadline, const RunStatus& status) {
+  if (std::chrono::steady_clock::now() <= deadline) return;
+  throw_error("the request has not taken effect after {} s. The run is {}: {}", to_seconds(kCommandTimeout),
+              format_state(status.state), status.reason);
+}
+
+Member find_drainable_member(const std::vector<Member>& members, const std::string& node) {
+  const auto target = std::ranges::find_if(
+      members, [&](const Member& member) { return member.name == node || member.address == node; });
+  if (target == members.end()) throw_error("the cluster has no node with the name or address {}", node);
+  const auto is_remaining = [&](const Member& member) { return !member.is_draining && member.id != target->id; };
+  if (const std::size_t count = std::ranges::count_if(members, is_remaining); count < kMinNodeCount) {
+    throw_error("cannot drain {}: {} nodes would remain, and a commit needs {}", node, count, kMinNodeCount);
+  }
+  return *target;
+}
+
 /// Registers the consumer if the cluster runs, and returns the first step to pass to it.
 Step register_consumer(Cluster& cluster, const WatchOptions& options) {
   check_consumer_name(options.consumer);
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   StatusReply reply = cluster.get_status();
   while (reply.epoch == Epoch{} && !cluster.is_stopped() && !has_ended(reply.status.state)) {
-    if (std::chrono::steady_clock::now() > deadline) throw_error("cannot register a consumer: {}", reply.status.reason);
+    check_deadline(deadline, reply.status);
     std::this_thread::sleep_for(20ms);
     reply = cluster.get_status();
   }
@@ -73,16 +92,45 @@ StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   StatusReply reply = cluster.query_running_cluster(kAllMembers);
   for (Duration delay = 10ms; !has_taken_effect(reply); delay = std::min<Duration>(2 * delay, 500ms)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw_error("the request has not taken effect after {} s. The run is {}: {}", to_seconds(kCommandTimeout),
-                  format_state(reply.status.state), reply.status.reason);
-    }
+    check_deadline(deadline, reply.status);
     cluster.send_command(command);
     std::this_thread::sleep_for(delay);
     std::optional<StatusReply> current = cluster.query_nodes(kAllMembers);
     reply = current ? std::move(*current) : cluster.get_status();
   }
   return reply;
+}
+
+Step request_stop(Cluster& cluster) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
+  RunStatus status = cluster.query_running_cluster(0).status;
+  // Polling keeps a session open, so the node does not exit before it has told the outcome.
+  for (Step next_step = status.committed_step + 1; !has_ended(status.state);) {
+    check_deadline(deadline, status);
+    cluster.send_command({.kind = CommandKind::kStop});
+    status = cluster.poll_commits(next_step, false, [](const CommitRecord&) { return true; }).status;
+  }
+  throw_if_failed(status);
+  return status.committed_step;
+}
+
+void request_drain(Cluster& cluster, const std::string& node) {
+  const Member target = find_drainable_member(cluster.query_running_cluster(kAllMembers).members, node);
+  const auto find_target = [&](const StatusReply& reply) {
+    return std::ranges::find(reply.members, target.name, &Member::name);
+  };
+  const auto has_left = [&](const StatusReply& reply) {
+    return reply.epoch != Epoch{} && find_target(reply) == reply.members.end();
+  };
+  const auto is_draining = [&](const StatusReply& reply) {
+    return has_left(reply) || (reply.epoch != Epoch{} && find_target(reply)->is_draining);
+  };
+  StatusReply reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .name = target.name}, is_draining);
+  while (!has_left(reply)) {
+    if (has_ended(reply.status.state)) throw_error("the run ended before {} was drained", node);
+    std::this_thread::sleep_for(200ms);
+    reply = cluster.query_running_cluster(kAllMembers);
+  }
 }
 
 PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,

@@ -15,6 +15,10 @@ namespace nudge {
 StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
                            const std::function<bool(const StatusReply&)>& has_taken_effect);
 
+/// See Client::stop_run and Client::drain_node.
+Step request_stop(Cluster& cluster);
+void request_drain(Cluster& cluster, const std::string& node);
+
 /// See Client::watch. Calls `on_poll` at least every few seconds, and returns the last result, also of a failed run.
 PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,
                          const std::function<void(const PollResult&)>& on_poll);
