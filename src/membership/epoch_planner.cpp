@@ -83,7 +83,7 @@ std::optional<TimePoint> EpochPlanner::get_admission_time() const {
 }
 
 std::optional<TimePoint> EpochPlanner::get_deadline() const {
-  if (!draining_.empty()) return platform_.clock.get_time();
+  if (!draining_.empty()) return TimePoint{};  // Already due.
   const std::optional<TimePoint> admission = get_admission_time();
   const std::optional<TimePoint> verdict = suspicions_.get_deadline();
   if (admission && verdict) return std::min(*admission, *verdict);
