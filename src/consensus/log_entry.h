@@ -39,6 +39,11 @@ struct Server {
   NUDGE_FIELDS(id, disk, name, address, is_voter)
 };
 
+/// True for two incarnations that can't be alive together.
+[[nodiscard]] inline bool is_same_machine(const Server& left, const Server& right) {
+  return left.disk == right.disk || left.address == right.address;
+}
+
 using Configuration = std::vector<Server>;
 
 [[nodiscard]] inline const Server* find_server(const Configuration& configuration, NodeId id) {

@@ -26,6 +26,9 @@ constexpr Duration kInstallationTime = 3s;
 /// of the run within this time.
 constexpr Duration kFoundingDelay = kTickInterval + 200ms;
 constexpr unsigned kGenerationRandomBits = 24;
+/// The position of a generation's first snapshot. libraft never sends a snapshot whose index is 1.
+constexpr Term kBaseTerm = 1;
+constexpr LogIndex kBaseIndex = 2;
 
 bool is_abandoned(Joiners joiners) {
   return std::any_of(joiners.begin(), joiners.end(),
@@ -198,8 +201,8 @@ void Bootstrapper::finish_round(const Round& round) {
     ledger.outcome = Outcome::kNone;
     ledger.outcome_reason.clear();
   }
-  ledger.position = {round.generation, 1, 1};
-  if (ledger.epoch_position.index > 1) ledger.inherited_epoch_position = ledger.epoch_position;
+  ledger.position = {round.generation, kBaseTerm, kBaseIndex};
+  if (ledger.epoch_position.index > kBaseIndex) ledger.inherited_epoch_position = ledger.epoch_position;
   ledger.epoch_position = ledger.position;
   ledger.epoch = std::max(ledger.epoch, round.epoch);
   ledger.member_count = joiners_.get_size();

@@ -11,9 +11,8 @@ void ObserverFeed::deliver_updates(ControlObserver& observer) {
   if (!ledger_) return;
   const Ledger& ledger = *ledger_;
   if (!has_delivered_view() && ledger.member_count >= kMinNodeCount && ledger.find_member(self_) != nullptr) {
-    if (!view_) {
-      const Step lag_start = ledger.base_step - std::min(ledger.base_step.value, kMaxReductionLag + 1);
-      delivered_step_ = std::max(delivered_step_, lag_start);
+    if (!view_ && delivered_step_ == Step{}) {
+      delivered_step_ = ledger.base_step - std::min(ledger.base_step.value, kMaxReductionLag + 1);
     }
     if (!deliver_commits(observer, ledger.base_step)) return;
     settings_ = ledger.settings;

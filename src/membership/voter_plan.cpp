@@ -44,17 +44,18 @@ class VoterPlanner {
     }
   }
 
-  /// Dead servers go first, because they hold up acknowledgements.
   [[nodiscard]] std::optional<Configuration> plan_removal() const {
     const bool can_remove_voter = count_voters(configuration_) > kMinNodeCount;
-    for (const bool is_dead_only : {true, false}) {
-      for (const Server& server : configuration_) {
-        const Member* member = members_.find_member(server.id);
-        if (server.id == health_.leader || (server.is_voter && !can_remove_voter)) continue;
-        if (member == nullptr || (!is_dead_only && is_replaceable(server, *member)))
-          return remove_server(configuration_, server.id);
-      }
+    const Server* most_urgent = nullptr;
+    Urgency highest_urgency = Urgency::kNone;
+    for (const Server& server : configuration_) {
+      if (server.id == health_.leader || (server.is_voter && !can_remove_voter)) continue;
+      const Urgency urgency = get_removal_urgency(server);
+      if (urgency <= highest_urgency) continue;
+      most_urgent = &server;
+      highest_urgency = urgency;
     }
+    if (most_urgent != nullptr) return remove_server(configuration_, most_urgent->id);
     if (fit_voter_count_ <= kTargetVoterCount) return std::nullopt;
     return remove_server(configuration_, find_most_crowded_voter()->id);
   }
@@ -83,6 +84,19 @@ class VoterPlanner {
   }
 
  private:
+  /// Dead voters hold up acknowledgements. One whose successor is a voter goes first, so that 3 distinct disks remain.
+  enum class Urgency : std::uint8_t { kNone, kUnfit, kDead, kSuperseded };
+
+  [[nodiscard]] Urgency get_removal_urgency(const Server& server) const {
+    if (const Member* member = members_.find_member(server.id))
+      return is_replaceable(server, *member) ? Urgency::kUnfit : Urgency::kNone;
+    const auto is_successor = [&](const Server& other) {
+      return other.is_voter && other.id != server.id && is_same_machine(other, server);
+    };
+    return std::any_of(configuration_.begin(), configuration_.end(), is_successor) ? Urgency::kSuperseded
+                                                                                   : Urgency::kDead;
+  }
+
   [[nodiscard]] bool is_fit(const Member& member) const {
     return !member.is_draining && !health_.is_stalled(member.id);
   }

@@ -15,8 +15,7 @@ Configuration list_distinct_voters(const Configuration& configuration) {
   Configuration voters;
   for (const Server& server : configuration) {
     if (!server.is_voter) continue;
-    std::erase_if(voters,
-                  [&](const Server& older) { return older.disk == server.disk || older.address == server.address; });
+    std::erase_if(voters, [&](const Server& older) { return is_same_machine(older, server); });
     voters.push_back(server);
   }
   return voters;
