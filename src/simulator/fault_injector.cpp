@@ -230,7 +230,8 @@ FaultInjector::Undo FaultInjector::damage_disk(FaultKind kind) {
       volume.files = kind == FaultKind::kStaleDisk ? stale_volumes_[machine->get_index()].files : Volume().files;
     }
   }
-  if (kind != FaultKind::kReplacedMachine) return undo;
+  // Only the first machine founds a run, so it must come back until then.
+  if (kind != FaultKind::kReplacedMachine || cluster_.get_acknowledged_step() == Step{}) return undo;
   for (Machine* machine : machines) {
     std::erase(machines_, machine);
     std::erase(expendable_machines_, machine);

@@ -49,13 +49,19 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
   }
 
   void on_view(const ViewPointer& view) override {
+    if (view->find_rank(platform_.process.get_node_id()) == 0) log_view(*view);
     notify_observers([&](ClusterObserver& observer) { observer.on_view(machine_, view); });
+  }
+
+  void log_view(const View& view) const {
+    platform_.process.log(LogLevel::kDebug, fmt::format("epoch {} has {} members and starts after step {}", view.get_epoch(), view.get_size(), view.get_base_step()));
   }
 
   void on_commit(const CommitRecord& commit) override {
     const std::scoped_lock lock(cluster_.observer_mutex_);
     if (commit.step > cluster_.acknowledged_step_) {
       cluster_.acknowledged_step_ = commit.step;
+      platform_.process.log(LogLevel::kDebug, fmt::format("step {} is acknowledged", commit.step));
       for (ClusterObserver* observer : cluster_.observers_) observer->on_acknowledgement(machine_, commit);
     }
     for (ClusterObserver* observer : cluster_.observers_) observer->on_commit(machine_, commit);

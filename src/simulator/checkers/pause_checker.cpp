@@ -14,6 +14,8 @@ bool PauseChecker::must_be_paused() const {
          cluster_.list_running_machines().size() < 3;
 }
 
+void PauseChecker::on_node_start(Machine& /*machine*/, NodeEnvironment& /*environment*/) { shortage_start_time_.reset(); }
+
 void PauseChecker::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
   if (must_be_paused())
     report_violation("{} acknowledges step {} with fewer than 3 nodes", machine.get_name(), commit.step);

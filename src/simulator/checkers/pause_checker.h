@@ -7,12 +7,13 @@
 
 namespace nudge {
 
-/// Once fewer than 3 nodes have been running for a while, nothing may commit, and each must report a pause with a
+/// Once the same one or two nodes have been running for a while, nothing may commit, and each must report a pause with a
 /// reason. DurabilityChecker covers commits during that delay, and with too few writable disks.
 class PauseChecker final : public Checker {
  public:
   explicit PauseChecker(SimulatedCluster& cluster) : Checker("pause"), cluster_(cluster) {}
 
+  void on_node_start(Machine& machine, NodeEnvironment& environment) override;
   void on_acknowledgement(Machine& machine, const CommitRecord& commit) override;
   void check_state() override;
 
