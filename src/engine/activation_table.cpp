@@ -58,8 +58,9 @@ void ActivationTable::move_to_finished(Activation& activation) {
 }
 
 void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain encoded_state) {
-  ledgers_[state.id.step].snapshots[state.id.patch] = {
-      {state.id, state.token, state.input_hash}, state.move_count, std::move(encoded_state)};
+  auto& snapshot = ledgers_[state.id.step].snapshots[state.id.patch];
+  if (state.move_count < snapshot.move_count) return;
+  snapshot = {{state.id, state.token, state.input_hash}, state.move_count, std::move(encoded_state)};
 }
 
 void ActivationTable::drop_steps_through(Step step) {

@@ -15,11 +15,15 @@ SuccessorClaims::SuccessorClaims(const EngineContext& context, Engine& engine)
 }
 
 void SuccessorClaims::on_view() {
-  for (const auto& [id, state] : pending_states_) {
-    if (id.step > engine_.get_window().get_committed_step()) engine_.get_table().retain_snapshot(state, encode(state));
-  }
+  for (const auto& [id, state] : pending_states_) retain_snapshot(state);
   pending_states_.clear();
   unsent_requests_.clear();
+}
+
+/// The predecessor counts as finished here, so this is the only source of a re-run if the successor's holder dies.
+void SuccessorClaims::retain_snapshot(const ActivationState& state) {
+  if (state.id.step > engine_.get_window().get_committed_step())
+    engine_.get_table().retain_snapshot(state, encode(state));
 }
 
 void SuccessorClaims::send_requests() {
@@ -27,7 +31,9 @@ void SuccessorClaims::send_requests() {
 }
 
 void SuccessorClaims::receive_reply(const ClaimReply& reply) {
-  for (const ActivationId id : reply.refused) pending_states_.erase(id);
+  for (const ActivationId id : reply.refused) {
+    if (const auto pending = pending_states_.extract(id)) retain_snapshot(pending.mapped());
+  }
   for (const ActivationId id : reply.granted) {
     auto pending = pending_states_.extract(id);
     if (!pending) continue;

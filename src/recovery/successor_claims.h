@@ -17,6 +17,7 @@ class SuccessorClaims {
   void on_view();
 
  private:
+  void retain_snapshot(const ActivationState& state);
   void send_requests();
   void receive_reply(const ClaimReply& reply);
 
