@@ -43,6 +43,12 @@ class BarrierPolicy final : public PolicyBase {
   void on_worker_idle() override { check_arrival(); }
 
  private:
+  /// What one owner gets from this node. The count is the migration's ticket.
+  struct Share {
+    std::uint64_t counted_patch_count = 0;
+    std::vector<LocalPatch> patches;
+  };
+
   void begin_view() override {
     position_ = find_tree_position(get_view(), get_self());
     owners_.clear();
@@ -55,8 +61,8 @@ class BarrierPolicy final : public PolicyBase {
     open_gate(get_view().get_base_step() + 1);
   }
   void handle_finished_step(Step /*step*/) override { check_arrival(); }
-  void handle_arrival(NodeId /*victim*/, std::uint64_t /*ticket*/, std::size_t patch_count) override {
-    inbound_patch_count_ -= static_cast<std::int64_t>(patch_count);
+  void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t /*patch_count*/) override {
+    inbound_patch_count_ -= static_cast<std::int64_t>(ticket);
     check_arrival();
   }
 
@@ -91,8 +97,6 @@ class BarrierPolicy final : public PolicyBase {
   }
 
   void apply_release(const BarrierRelease& release) {
-    std::vector<LocalPatch> patches = get_host().list_patches();
-    std::erase_if(patches, [this](const LocalPatch& patch) { return !counted_ids_.contains(patch.id); });
     BarrierRelease forwarded = release;
     forwarded.first_index += counted_ids_.size();
     for (const NodeId child : position_.children) {
@@ -101,7 +105,7 @@ class BarrierPolicy final : public PolicyBase {
     }
     child_arrivals_.clear();
     if (release.total_patch_count == 0) return get_host().set_step_gate({std::numeric_limits<std::uint64_t>::max()});
-    if (release.repartitions) repartition(std::move(patches), release);
+    if (release.repartitions) repartition(release);
     open_gate(gate_ + 1);
   }
 
@@ -110,21 +114,28 @@ class BarrierPolicy final : public PolicyBase {
     return (index * total_patch_count + owners_.size() - 1) / owners_.size();
   }
 
-  void repartition(std::vector<LocalPatch> patches, const BarrierRelease& release) {
-    std::ranges::sort(patches, {}, &LocalPatch::id);
-    std::map<NodeId, std::vector<LocalPatch>> patches_by_owner;
-    for (std::size_t index = 0; index < patches.size(); ++index) {
-      const std::size_t owner_index = (release.first_index + index) * owners_.size() / release.total_patch_count;
-      patches_by_owner[owners_.at(owner_index)].push_back(patches[index]);
+  void repartition(const BarrierRelease& release) {
+    std::map<PatchId, LocalPatch> movable_patches;
+    for (const LocalPatch& patch : get_host().list_patches()) {
+      // After a recovery, a patch that was already past the gate may have started a task since it was counted.
+      if (patch.is_movable) movable_patches.emplace(patch.id, patch);
+    }
+    std::map<NodeId, Share> shares;
+    std::uint64_t position = release.first_index;
+    for (const PatchId id : counted_ids_) {
+      Share& share = shares[owners_.at(position++ * owners_.size() / release.total_patch_count)];
+      ++share.counted_patch_count;
+      if (const auto patch = movable_patches.find(id); patch != movable_patches.end())
+        share.patches.push_back(patch->second);
     }
     if (const auto self = std::ranges::find(owners_, get_self()); self != owners_.end()) {
       const auto index = static_cast<std::size_t>(self - owners_.begin());
       inbound_patch_count_ += static_cast<std::int64_t>(get_partition_begin(index + 1, release.total_patch_count) -
                                                         get_partition_begin(index, release.total_patch_count) -
-                                                        patches_by_owner[get_self()].size());
+                                                        shares[get_self()].counted_patch_count);
     }
-    patches_by_owner.erase(get_self());
-    for (const auto& [owner, batch] : patches_by_owner) migrate_patches(batch, owner, 0);
+    shares.erase(get_self());
+    for (const auto& [owner, share] : shares) migrate_patches(share.patches, owner, share.counted_patch_count);
   }
 
   TreePosition position_;
