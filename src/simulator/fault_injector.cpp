@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "membership/recover.h"
 
 namespace nudge {
 namespace {
@@ -55,6 +56,27 @@ void FaultInjector::restart_cluster() {
   const Undo start_nodes = stop_machines(machines_, true);
   if (random_.draw_boolean(0.5)) damage_disk(random_.draw_boolean(0.5) ? FaultKind::kEmptyDisk : FaultKind::kStaleDisk);
   start_nodes();
+}
+
+bool FaultInjector::recover_if_requested() {
+  const auto requests_recovery = [](const Machine* machine) {
+    return SimulatedCluster::find_node(*machine)->get_control().get_status().reason.find("`nudge recover`") !=
+           std::string::npos;
+  };
+  const bool has_lost_machine = machines_.size() < simulator_.get_machine_count();
+  if (!has_lost_machine || !std::ranges::all_of(cluster_.list_running_machines(), requests_recovery)) return false;
+  log_fault("the operator runs `recover`");
+  const Undo start_nodes = stop_machines(machines_, false);
+  for (Machine* machine : machines_) {
+    machine->start([](const Platform& platform) {
+      if (read_stored_run(platform.disk)) abandon_stored_voters(platform.disk, [](std::error_code) {});
+      return nullptr;
+    });
+  }
+  simulator_.run_for(1s);
+  for (Machine* machine : machines_) machine->kill();
+  start_nodes();
+  return true;
 }
 
 void FaultInjector::choose_next_trigger() {

@@ -52,6 +52,8 @@ class FaultInjector final : public ClusterObserver {
   void start();
   /// Cuts the power of all machines, maybe empties or rolls back the two expendable disks, and starts the nodes again.
   void restart_cluster();
+  /// If a machine is gone for good and the nodes ask for `recover`, acts as the operator would, and returns true.
+  bool recover_if_requested();
   /// True once all faults have ended. None is injected after the last step is acknowledged.
   [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
 

@@ -54,6 +54,7 @@ void SimulationRun::run_until_finished() {
   Simulator& simulator = cluster_.get_simulator();
   const Step final_step = cluster_.get_options().node.control.settings.final_step;
   Step step;
+  bool has_tried_recovery = false;
   std::uint64_t task_count = 0;
   Duration commit_time = simulator.get_time();
   Duration task_time = commit_time;
@@ -66,6 +67,10 @@ void SimulationRun::run_until_finished() {
     const std::uint64_t previous_task_count = std::exchange(task_count, count_executed_tasks());
     if (step != previous_step || !injector_.is_healed()) commit_time = task_time = now;
     if (task_count != previous_task_count) task_time = now;
+    if (now - task_time > kTaskTimeout && !std::exchange(has_tried_recovery, true) &&
+        injector_.recover_if_requested()) {
+      task_time = now;
+    }
     if (now - task_time > kTaskTimeout || now - commit_time > kCommitTimeout) {
       throw_error("progress: nothing was committed after step {} for {:.0f} s of virtual time without a fault{}", step,
                   to_seconds(now - commit_time), cluster_.describe_nodes(kDescribedNodeCount));

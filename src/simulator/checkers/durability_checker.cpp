@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
 #include "simulator/volume_reader.h"
@@ -58,7 +59,14 @@ void DurabilityChecker::check_copies(const std::vector<Step>& steps) {
   for (MachineIndex index = 0; index < simulator.get_machine_count(); ++index) {
     set.add_volume(index, simulator.get_machine(index).get_volume());
   }
-  for (const auto& [owner, volume] : lost_volumes_) set.add_volume(owner, volume);
+  // A later record may refer to an unchanged chunk that a fault has corrupted, so the faults are also undone in place.
+  std::map<MachineIndex, Volume> restored_volumes;
+  for (const auto& [owner, volume] : lost_volumes_ | std::views::reverse) {
+    set.add_volume(owner, volume);
+    Volume& restored = restored_volumes.emplace(owner, simulator.get_machine(owner).get_volume()).first->second;
+    for (const auto& [name, file] : volume.files) restored.files[name].write(0, {file.read(0, file.get_size_bytes())});
+  }
+  for (const auto& [owner, volume] : restored_volumes) set.add_volume(owner, volume);
   set.add_volume(kArchiveOwner, simulator.get_archive());
   OfflineReader reader(set.disks);
   for (const Step step : steps) {

@@ -1,6 +1,7 @@
 #include "simulator/checkers/pause_checker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nudge {
 namespace {
@@ -14,7 +15,9 @@ bool PauseChecker::must_be_paused() const {
          cluster_.list_running_machines().size() < 3;
 }
 
-void PauseChecker::on_node_start(Machine& /*machine*/, NodeEnvironment& /*environment*/) { shortage_start_time_.reset(); }
+void PauseChecker::on_node_start(Machine& /*machine*/, NodeEnvironment& /*environment*/) {
+  shortage_start_time_.reset();
+}
 
 void PauseChecker::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
   if (must_be_paused())
@@ -24,7 +27,8 @@ void PauseChecker::on_acknowledgement(Machine& machine, const CommitRecord& comm
 void PauseChecker::check_state() {
   const std::vector<Machine*> machines = cluster_.list_running_machines();
   if (machines.size() >= 3 || std::ranges::any_of(machines, &Machine::is_paused)) return shortage_start_time_.reset();
-  if (!shortage_start_time_) shortage_start_time_ = cluster_.get_simulator().get_time();
+  if (std::exchange(running_machines_, machines) != machines || !shortage_start_time_)
+    shortage_start_time_ = cluster_.get_simulator().get_time();
   if (!must_be_paused()) return;
   for (const Machine* machine : machines) {
     const RunStatus status = SimulatedCluster::find_node(*machine)->get_control().get_status();

@@ -7,8 +7,8 @@
 
 namespace nudge {
 
-/// Once the same one or two nodes have been running for a while, nothing may commit, and each must report a pause with a
-/// reason. DurabilityChecker covers commits during that delay, and with too few writable disks.
+/// Once the same one or two nodes have been running for a while, nothing may commit, and each must report a pause with
+/// a reason. DurabilityChecker covers commits during that delay, and with too few writable disks.
 class PauseChecker final : public Checker {
  public:
   explicit PauseChecker(SimulatedCluster& cluster) : Checker("pause"), cluster_(cluster) {}
@@ -21,6 +21,7 @@ class PauseChecker final : public Checker {
   [[nodiscard]] bool must_be_paused() const;
 
   SimulatedCluster& cluster_;
+  std::vector<Machine*> running_machines_;
   std::optional<Duration> shortage_start_time_;
 };
 
