@@ -163,16 +163,17 @@ Simulation<2> create_simulation(const Settings& settings) {
                             .patch_cells = settings.patch_cells,
                             .max_level = settings.max_level,
                             .refine_initial_state = true,
-                            .corner_ghosts = true,
                             .boundaries = {Boundary::kWall, Boundary::kPeriodic},
                             .upper = {settings.domain_size, settings.domain_size}});
-  const Model model{.settings = settings,
-                    .state = add_plasma_field(simulation, "state", nudge::Lifetime::kPersistent),
-                    .potential = simulation.add_field(
-                        "potential", {.halo_width = 1, .prolongation = Prolongation::kQuadratic, .wall = reflect_odd}),
-                    .moments = simulation.add_reduction("moments", nudge::Sum{}, {.size = kMomentCount}),
-                    .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
-                    .time = simulation.add_scalar("time")};
+  const Model model{
+      .settings = settings,
+      .state = add_plasma_field(simulation, "state", nudge::Lifetime::kPersistent),
+      .potential = simulation.add_field(
+          "potential",
+          {.halo_width = 1, .corner_ghosts = true, .prolongation = Prolongation::kQuadratic, .wall = reflect_odd}),
+      .moments = simulation.add_reduction("moments", nudge::Sum{}, {.size = kMomentCount}),
+      .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
+      .time = simulation.add_scalar("time")};
   const Field prediction = add_plasma_field(simulation, "prediction", nudge::Lifetime::kStep);
   const PotentialSolver solver(simulation, model.potential, settings.solver_tolerance);
 

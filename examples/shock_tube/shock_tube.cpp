@@ -100,7 +100,6 @@ Simulation<2> create_simulation(const Settings& settings) {
                             .patch_cells = settings.patch_cells,
                             .max_level = settings.max_level,
                             .refine_initial_state = true,
-                            .corner_ghosts = true,
                             .boundaries = {Boundary::kWall, Boundary::kPeriodic},
                             .upper = {1, 1.0 / settings.root_patch_count},
                             .step_count = 150});
@@ -108,13 +107,14 @@ Simulation<2> create_simulation(const Settings& settings) {
     return simulation.add_field(
         name, {.component_count = kComponentCount, .face_axis = axis, .lifetime = nudge::Lifetime::kStep});
   };
-  const Model model{
-      .settings = settings,
-      .state = simulation.add_field(
-          "state", {.halo_width = Model::kHaloWidth, .component_count = kComponentCount, .wall = reflect_gas}),
-      .fluxes = {add_flux("x_flux", 0), add_flux("y_flux", 1)},
-      .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
-      .time = simulation.add_scalar("time")};
+  const Model model{.settings = settings,
+                    .state = simulation.add_field("state", {.halo_width = Model::kHaloWidth,
+                                                            .corner_ghosts = true,
+                                                            .component_count = kComponentCount,
+                                                            .wall = reflect_gas}),
+                    .fluxes = {add_flux("x_flux", 0), add_flux("y_flux", 1)},
+                    .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
+                    .time = simulation.add_scalar("time")};
 
   simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));
   simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {model.state});

@@ -42,8 +42,6 @@ struct MeshOptions {
   int regrid_interval = 1;
   /// If set, steps 1 to max_level run no kernels: they only refine, and call the initializer on each new patch.
   bool refine_initial_state = false;
-  /// If set, edge and corner ghost cells are filled and 2:1 balance holds across corners. Otherwise they are NaN.
-  bool corner_ghosts = false;
   std::array<Boundary, 3> boundaries{};
   Point lower{0, 0, 0};  ///< The domain's corners.
   Point upper{1, 1, 1};
@@ -73,6 +71,9 @@ struct WallGhost {
 
 struct FieldOptions {
   int halo_width = 0;  ///< At most patch_cells, or patch_cells / 2 if max_level is above 0.
+  /// If set, edge and corner ghost cells are filled, and the mesh is also balanced across corners. Otherwise they are
+  /// NaN, and the field is exchanged only with face neighbours.
+  bool corner_ghosts = false;
   int component_count = 1;
   std::optional<int> face_axis;               ///< If set, values lie on the faces normal to this axis.
   Lifetime lifetime = Lifetime::kPersistent;  ///< A kStep field is not stored, and is written before it is read.

@@ -97,13 +97,14 @@ SimulationBase create_simulation(const Case& test_case) {
                                                         .patch_cells = test_case.patch_cells,
                                                         .max_level = test_case.level,
                                                         .refine_initial_state = true,
-                                                        .corner_ghosts = test_case.corner_ghosts,
                                                         .boundaries = test_case.boundaries});
   const auto reflect = [](const WallGhost& ghost) {
     return (ghost.component == 0 ? reflect_even : reflect_odd)(ghost);
   };
-  const Field field = simulation.add_field(
-      "u", {.halo_width = test_case.halo_width, .component_count = kComponentCount, .wall = reflect});
+  const Field field = simulation.add_field("u", {.halo_width = test_case.halo_width,
+                                                 .corner_ghosts = test_case.corner_ghosts,
+                                                 .component_count = kComponentCount,
+                                                 .wall = reflect});
   simulation.set_refinement_criterion([](const Region&) { return Refinement::kRefine; });
   simulation.set_initializer([=](Region& region) {
     region.for_each_cell([&](const Index& cell) {

@@ -57,9 +57,9 @@ double measure_drift(const Case& test_case) {
   SimulationBase simulation(test_case.dimension_count, {.root_patches = {side, side, side},
                                                         .patch_cells = is_2d ? 8 : 4,
                                                         .max_level = is_2d ? 3 : 2,
-                                                        .corner_ghosts = test_case.corner_ghosts,
                                                         .upper = {1, 1.5, 2}});
-  const Field state = simulation.add_field("state", {.halo_width = 1, .component_count = 2});
+  const Field state =
+      simulation.add_field("state", {.halo_width = 1, .corner_ghosts = test_case.corner_ghosts, .component_count = 2});
   std::vector<Field> fluxes(test_case.dimension_count);
   for (int axis = 0; axis < test_case.dimension_count; ++axis) {
     fluxes[axis] = simulation.add_field("flux_" + std::to_string(axis),

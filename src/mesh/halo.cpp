@@ -39,7 +39,7 @@ void fill_wall(const PatchStage& stage, const FieldSpec& field, int axis, bool i
   const Topology& topology = stage.program.topology;
   const PatchGeometry geometry = topology.get_geometry(stage.id, stage.get_location());
   const Box padded_box = get_padded_box(field);
-  Box ghosts = topology.get_options().corner_ghosts ? padded_box : field.owned_box;
+  Box ghosts = field.corner_ghosts ? padded_box : field.owned_box;
   ghosts.lower[axis] = is_upper ? field.owned_box.upper[axis] : padded_box.lower[axis];
   ghosts.upper[axis] = is_upper ? padded_box.upper[axis] : 0;
   const int index_sum = (is_upper ? 2 * geometry.patch_cells : 0) - (field.face_axis == axis ? 0 : 1);
@@ -67,11 +67,12 @@ void fill_walls(const PatchStage& stage, const FieldSpec& field, const OutputVie
 }  // namespace
 
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width) {
+  if (!field.corner_ghosts && !link.is_face()) return {};
   const MeshOptions& options = topology.get_options();
   const int half_patch = options.patch_cells / 2;
   Box box{{}, {1, 1, 1}};
   for (int axis = 0; axis < field.dimension_count; ++axis) {
-    const int margin = link.direction[axis] != 0 || options.corner_ghosts ? width : 0;
+    const int margin = link.direction[axis] != 0 || field.corner_ghosts ? width : 0;
     box.lower[axis] = std::max(link.offset[axis] * half_patch, -margin);
     box.upper[axis] = std::min((link.offset[axis] + link.size) * half_patch, options.patch_cells + margin);
   }
@@ -83,6 +84,7 @@ double* pack_ghost_box(const Topology& topology, const FieldSpec& field, const L
                        const InputView& source, double* values) {
   const Link reverse = link.get_reverse();
   Box box = get_ghost_box(topology, field, reverse, width);
+  if (box.is_empty()) return values;
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     const int origin = reverse.offset[axis] * (topology.get_options().patch_cells / 2);
     box.lower[axis] -= origin;
@@ -99,7 +101,13 @@ std::vector<InputView>& get_source_list() {
   return sources;
 }
 
+bool HaloExchange::uses_link(const Link& link) const {
+  const auto has_corner_ghosts = [this](Field field) { return stage_.program.fields[field.index].corner_ghosts; };
+  return link.is_face() || std::ranges::any_of(fields_, has_corner_ghosts);
+}
+
 bool HaloExchange::is_receiver(const Link& link) const {
+  if (!uses_link(link)) return false;
   return receivers_ == HaloReceivers::kAll || link.is_finer() ||
          (receivers_ == HaloReceivers::kNotCoarser && !link.is_coarser());
 }
@@ -112,7 +120,9 @@ void HaloExchange::declare_sends(StageBuilder& builder) const {
 
 void HaloExchange::declare_receives(StageBuilder& builder) const {
   if (fields_.empty()) return;
-  for (const Link& link : stage_.get_links()) builder.receives(link.id, channel_.get_receive_tag(link));
+  for (const Link& link : stage_.get_links()) {
+    if (uses_link(link)) builder.receives(link.id, channel_.get_receive_tag(link));
+  }
 }
 
 void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sources) const {
@@ -153,6 +163,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
   }
   std::array<const double*, kMaxLinkCount> unread_values;
   for (std::size_t index = 0; index < links.size(); ++index) {
+    if (!uses_link(links[index])) continue;
     unread_values[index] =
         view_as<double>(task.receive(links[index].id, channel_.get_receive_tag(links[index]))).data();
   }
@@ -165,6 +176,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
     invalidate_corners(field, padded);
     for (std::size_t index = 0; index < links.size(); ++index) {
       const Box box = get_ghost_box(program.topology, field, links[index], field.halo_width);
+      if (box.is_empty()) continue;
       copy_values(field, make_view(unread_values[index], box), padded, box);
       unread_values[index] += field.count_values(box);
     }

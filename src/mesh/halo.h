@@ -35,6 +35,7 @@ class HaloExchange {
   [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task) const;
 
  private:
+  [[nodiscard]] bool uses_link(const Link& link) const;
   [[nodiscard]] bool is_receiver(const Link& link) const;
 
   const PatchStage& stage_;

@@ -37,7 +37,7 @@ struct PolynomialField {
   }
 
   /// Checks the values within halo_width of the region.
-  void check_values(const Region& region, bool has_corners) const {
+  void check_values(const Region& region) const {
     const InputView values = region.read(field);
     const int depth = region.get_geometry().dimension_count == 3 ? halo_width : 0;
     const Box offsets{{-halo_width, -halo_width, -depth}, {halo_width + 1, halo_width + 1, depth + 1}};
@@ -45,7 +45,7 @@ struct PolynomialField {
     for_each_value(region, [&](const Index& center, int component) {
       offsets.for_each_index([&](const Index& offset) {
         const bool is_on_axis = std::ranges::count(offset, 0) >= 2;
-        if (!is_on_axis && !has_corners) return;
+        if (!is_on_axis && !corner_ghosts) return;
         const Index index{center[0] + offset[0], center[1] + offset[1], center[2] + offset[2]};
         const double error = std::abs(values(index, component) - get_exact_value(region, index, component));
         if (std::isnan(error) || error > max_error) max_error = error;
@@ -57,26 +57,30 @@ struct PolynomialField {
   Field field;
   std::optional<int> face_axis;
   int halo_width;
+  bool corner_ghosts;
 };
 
-PolynomialField add_polynomial_field(SimulationBase& simulation, std::optional<int> face_axis, int halo_width) {
+PolynomialField add_polynomial_field(SimulationBase& simulation, std::optional<int> face_axis, int halo_width,
+                                     bool corner_ghosts) {
   const auto get_wall_value = [=](const WallGhost& ghost) {
     return average_polynomial(ghost.coordinates, ghost.cell_size, face_axis, ghost.component);
   };
   const FieldOptions options{.halo_width = halo_width,
+                             .corner_ghosts = corner_ghosts,
                              .component_count = 2,
                              .face_axis = face_axis,
                              .prolongation = Prolongation::kQuadratic,
                              .wall = get_wall_value};
-  return {simulation.add_field(std::to_string(face_axis.value_or(-1)), options), face_axis, halo_width};
+  return {simulation.add_field(std::to_string(face_axis.value_or(-1)), options), face_axis, halo_width, corner_ghosts};
 }
 
 void check_ghosts_under_random_regrids(int dimension_count, const MeshOptions& options, int halo_width,
-                                       int step_count) {
+                                       bool corner_ghosts, int step_count) {
   SimulationBase simulation(dimension_count, options);
-  const std::vector<PolynomialField> fields{add_polynomial_field(simulation, std::nullopt, halo_width),
-                                            add_polynomial_field(simulation, 0, 1),
-                                            add_polynomial_field(simulation, dimension_count - 1, halo_width)};
+  const std::vector<PolynomialField> fields{
+      add_polynomial_field(simulation, std::nullopt, halo_width, corner_ghosts),
+      add_polynomial_field(simulation, 0, 1, false),
+      add_polynomial_field(simulation, dimension_count - 1, halo_width, corner_ghosts)};
   simulation.set_initializer([=](Region& region) {
     for (const PolynomialField& field : fields) {
       field.for_each_value(region, [&](const Index& index, int component) {
@@ -86,7 +90,7 @@ void check_ghosts_under_random_regrids(int dimension_count, const MeshOptions& o
   });
   const auto check_and_copy = [=](Region& region) {
     for (const PolynomialField& field : fields) {
-      field.check_values(region, options.corner_ghosts);
+      field.check_values(region);
       const InputView input = region.read(field.field);
       const OutputView output = region.write(field.field);
       field.for_each_value(
@@ -99,7 +103,7 @@ void check_ghosts_under_random_regrids(int dimension_count, const MeshOptions& o
     for (const PolynomialField& field : fields) kernel.reads(field.field).writes(field.field);
   }
   const auto check_and_tag = [=, criterion = create_random_criterion(3)](const Region& region) {
-    fields[0].check_values(region, options.corner_ghosts);
+    fields[0].check_values(region);
     return criterion(region);
   };
   simulation.set_refinement_criterion(check_and_tag, {fields[0].field});
@@ -115,26 +119,18 @@ void check_ghosts_under_random_regrids(int dimension_count, const MeshOptions& o
 TEST(Halo, ReproducesPolynomialsAcrossLevelsIn2D) {
   for (const bool corner_ghosts : {false, true}) {
     for (const auto& [patch_cells, halo_width] : {std::pair{4, 2}, {6, 3}, {10, 1}, {14, 2}}) {
-      check_ghosts_under_random_regrids(2,
-                                        {.root_patches = {3, 2},
-                                         .patch_cells = patch_cells,
-                                         .max_level = 2,
-                                         .corner_ghosts = corner_ghosts,
-                                         .boundaries = kWalls},
-                                        halo_width, 9);
+      check_ghosts_under_random_regrids(
+          2, {.root_patches = {3, 2}, .patch_cells = patch_cells, .max_level = 2, .boundaries = kWalls}, halo_width,
+          corner_ghosts, 9);
     }
   }
 }
 
 TEST(Halo, ReproducesPolynomialsAcrossLevelsIn3D) {
   for (const bool corner_ghosts : {false, true}) {
-    check_ghosts_under_random_regrids(3,
-                                      {.root_patches = {2, 3, 2},
-                                       .patch_cells = corner_ghosts ? 4 : 8,
-                                       .max_level = 1,
-                                       .corner_ghosts = corner_ghosts,
-                                       .boundaries = kWalls},
-                                      1, 7);
+    check_ghosts_under_random_regrids(
+        3, {.root_patches = {2, 3, 2}, .patch_cells = corner_ghosts ? 4 : 8, .max_level = 1, .boundaries = kWalls}, 1,
+        corner_ghosts, 7);
   }
 }
 
@@ -148,8 +144,8 @@ TEST(Halo, CornerGhostsAreNanUnlessRequested) {
 }
 
 TEST(Halo, SubcycledGhostsHaveTheSubstepsTime) {
-  Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 4, .max_level = 3, .corner_ghosts = true});
-  const Field time = simulation.add_field("time", {.halo_width = 2});
+  Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 4, .max_level = 3});
+  const Field time = simulation.add_field("time", {.halo_width = 2, .corner_ghosts = true});
   simulation.set_initializer([](Region&) {});
   simulation.set_refinement_criterion(create_random_criterion(1));
   const auto advance_time = [=](Region& region) {

@@ -14,7 +14,8 @@ using Mesh = std::set<PatchLocation>;
 /// Finds neighbours by looking up the finest-level patch positions around a patch.
 class MeshModel {
  public:
-  MeshModel(int dimension_count, const MeshOptions& options) : topology_(dimension_count, options) {
+  MeshModel(int dimension_count, const MeshOptions& options, bool links_corners)
+      : topology_(dimension_count, options), links_corners_(links_corners) {
     Box{{}, topology_.get_options().root_patches}.for_each_index([&](const Index& root) { mesh_.insert({0, root}); });
   }
 
@@ -38,7 +39,7 @@ class MeshModel {
         if (wrapped != position[axis] && topology_.get_options().boundaries[axis] == Boundary::kWall) return;
         position[axis] = wrapped;
       }
-      if (outside_count == 0 || (outside_count > 1 && !topology_.get_options().corner_ghosts)) return;
+      if (outside_count == 0 || (outside_count > 1 && !links_corners_)) return;
       PatchLocation leaf{topology_.get_options().max_level, position};
       while (!mesh_.contains(leaf)) leaf = get_parent(leaf);
       neighbors.insert(leaf);
@@ -93,6 +94,7 @@ class MeshModel {
 
  private:
   Topology topology_;
+  bool links_corners_;
   Mesh mesh_;
 };
 
@@ -111,8 +113,10 @@ void expect_payloads_at_root_corners(const StepSnapshot& step) {
 /// Returns the number of patches that coarsened.
 int check_random_regrids(int dimension_count, const MeshOptions& options, int seed) {
   SCOPED_TRACE(testing::Message() << dimension_count << "D, " << options.root_patches[0] << " roots, seed " << seed);
+  const bool corner_ghosts = seed % 2 == 0;
   SimulationBase simulation(dimension_count, options);
-  const Field field = simulation.add_field("u", {.halo_width = 1, .prolongation = static_cast<Prolongation>(seed % 3)});
+  const Field field = simulation.add_field(
+      "u", {.halo_width = 1, .corner_ghosts = corner_ghosts, .prolongation = static_cast<Prolongation>(seed % 3)});
   simulation.set_initializer([=](Region& region) {
     const auto id = static_cast<std::int64_t>(region.get_geometry().id.value);
     region.for_each_cell([&](const Index& cell) {
@@ -126,7 +130,7 @@ int check_random_regrids(int dimension_count, const MeshOptions& options, int se
     return tags[region.get_step()][{region.get_geometry().level, region.get_geometry().position}] = criterion(region);
   });
 
-  MeshModel model(dimension_count, options);
+  MeshModel model(dimension_count, options, corner_ghosts);
   const std::vector<StepSnapshot> steps = run_simulation(simulation, 16);
   const double integral = integrate_field(steps.front(), field, dimension_count);
   for (const StepSnapshot& step : steps) {
@@ -145,7 +149,6 @@ MeshOptions create_options(int side, int max_level, int seed) {
           .patch_cells = 2 + 2 * (seed % 3),
           .max_level = max_level,
           .regrid_interval = seed % 7 == 6 ? 3 : 1,
-          .corner_ghosts = seed % 2 == 0,
           .boundaries = {boundary, Boundary::kPeriodic, boundary}};
 }
 

@@ -134,6 +134,7 @@ Field SimulationBase::add_field(std::string name, FieldOptions options) {
   FieldSpec spec = create_field_spec(topology, std::move(name), std::move(options));
   const Field field{add_spec(*program_, program_->fields, std::move(spec), kMaxFieldCount, "field")};
   if (program_->fields.back().lifetime == Lifetime::kPersistent) program_->persistent_fields.push_back(field);
+  if (program_->fields.back().corner_ghosts) program_->topology.enable_corner_links();
   return field;
 }
 
@@ -257,7 +258,6 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
   configuration["amr.max_level"] = fmt::to_string(options.max_level);
   configuration["amr.regrid_interval"] = fmt::to_string(options.regrid_interval);
   configuration["amr.refine_initial_state"] = fmt::to_string(options.refine_initial_state);
-  configuration["amr.corner_ghosts"] = fmt::to_string(options.corner_ghosts);
   configuration["amr.boundaries"] = join_axes(topology, boundaries);
   configuration["amr.lower"] = join_axes(topology, options.lower);
   configuration["amr.upper"] = join_axes(topology, options.upper);
@@ -268,6 +268,7 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
     configuration[prefix + "component_count"] = fmt::to_string(spec.component_count);
     configuration[prefix + "face_axis"] = fmt::to_string(spec.face_axis.value_or(-1));
     configuration[prefix + "halo_width"] = fmt::to_string(spec.halo_width);
+    configuration[prefix + "corner_ghosts"] = fmt::to_string(spec.corner_ghosts);
   }
   for (std::size_t index = 0; index < program.scalars.size(); ++index) {
     configuration[fmt::format("amr.scalar.{}.name", index)] = program.scalars[index].name;

@@ -146,7 +146,7 @@ std::vector<Link> Topology::create_links(const PatchLocation& location,
       candidate.position[axis] = (candidate.position[axis] + period) % period;
     }
     if (!touches || link.direction == decltype(link.direction){}) continue;
-    if (!options_.corner_ghosts && !link.is_face()) continue;
+    if (!has_corner_links_ && !link.is_face()) continue;
     link.id = numbering_.get_id(candidate);
     links.push_back(link);
   }

@@ -35,11 +35,14 @@ struct Link {
   friend constexpr auto operator<=>(const Link&, const Link&) = default;
 };
 
-/// The forest of patches. Without corner ghosts, only patches that share a face are linked and balanced.
+/// The forest of patches. By default, only patches that share a face are linked and balanced.
 class Topology {
  public:
   /// Throws Error if `options` are invalid.
   Topology(int dimension_count, const MeshOptions& options);
+
+  /// Also links and balances patches that share only an edge or a corner.
+  void enable_corner_links() { has_corner_links_ = true; }
 
   [[nodiscard]] int get_dimension_count() const { return dimension_count_; }
   [[nodiscard]] const MeshOptions& get_options() const { return options_; }
@@ -66,6 +69,7 @@ class Topology {
   PatchNumbering numbering_;
   Box cell_box_;
   std::array<Point, kMaxLevel + 1> cell_sizes_{};
+  bool has_corner_links_ = false;
 };
 
 [[nodiscard]] PatchLocation get_parent(const PatchLocation& location);
