@@ -103,7 +103,8 @@ def cluster(processes: ProcessGroup, request: pytest.FixtureRequest) -> Iterator
 
 
 def find_coordinator(cluster: RecordedCluster) -> int:
-    return int(cluster.wait_for_full_health()["coordinator"].removeprefix("n"))
+    addresses = [cluster.get_addresses([index]) for index in cluster.indexes]
+    return addresses.index(cluster.wait_for_full_health()["coordinator"])
 
 
 def check_promises(cluster: RecordedCluster, is_one_invocation: bool = True) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, LocalCluster, compute_reference, export_step
+from cluster_harness import SMALL_WORKLOAD, LocalCluster, compute_reference, export_step, run_nudge
 
 
 @pytest.mark.parametrize("policy", ["brokered", "shuffle"])
@@ -16,7 +16,7 @@ def test_multi_worker_nodes_with_faults_report_nothing(
     for variable in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
         monkeypatch.setenv(variable, f"log_path={tmp_path / 'sanitizer'}:halt_on_error=1")
     cluster = start_cluster(5, "--workers", 3, "--policy", policy, "--cost-scale", 0.1, "--keep-last", 2,
-                            "--keep-every", 4, "--archive", tmp_path / "archive")
+                            "--keep-every", 4, "--archive", tmp_path / "archive", "--consumer", "reader")
 
     def read_reports() -> str:
         return "".join(path.read_text() for path in tmp_path.glob("sanitizer.*"))
@@ -34,7 +34,9 @@ def test_multi_worker_nodes_with_faults_report_nothing(
     cluster.signal_node(2, signal.SIGCONT)
     cluster.wait_for_status(state="running", node_count=4)
     wait_for_progress()
-    export_step(4, tmp_path / "step.raw", *cluster.get_connect_arguments())
+    export_step(5, tmp_path / "step.raw", *cluster.get_connect_arguments())
+    run_nudge("remove-consumer", "--data-dir", cluster.directory, "reader")
+    wait_for_progress()
     lines = cluster.stop_run()
     assert read_reports() == ""
     assert lines == compute_reference(SMALL_WORKLOAD, 3, len(lines))
