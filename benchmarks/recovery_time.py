@@ -51,7 +51,7 @@ def choose_victims(options: argparse.Namespace, directory: Path, fault: Fault) -
 
 
 def measure_fault(options: argparse.Namespace, fault: Fault, expected_lines: list[str]) -> tuple[float, float, float]:
-    """Returns the median gap before the fault, the longest gap's excess over it, and the re-executed share of a step."""
+    """Returns the median gap before the fault, the longest gap's excess over it, and the steps re-executed."""
     with tempfile.TemporaryDirectory(dir=options.scratch_dir) as scratch:
         directory, report_path = Path(scratch) / "cluster", Path(scratch) / "report.json"
         argv = [options.program, "run", options.workload, "--nodes", options.nodes, "--steps", len(expected_lines),

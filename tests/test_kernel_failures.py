@@ -12,8 +12,8 @@ APPLICATION = BINARY_DIRECTORY / "crashing_application"
 
 @pytest.mark.parametrize("failure, cause, max_crash_count", [
     ("exception", "negative density", 0),
-    ("abort", "Aborted", 3),
-    ("stack_overflow", "Segmentation fault", 3),
+    ("abort", "SIGABRT", 3),
+    ("stack_overflow", "SIGSEGV", 3),
 ])
 def test_failing_task_stops_the_run(failure: str, cause: str, max_crash_count: int, processes: ProcessGroup,
                                     data_directory: Path) -> None:

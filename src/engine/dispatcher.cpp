@@ -46,6 +46,11 @@ std::size_t Dispatcher::Worker::describe(char* output, std::size_t capacity) con
                      task.argument, stage.patch, stage.step, stage.stage_index);
 }
 
+std::string Dispatcher::Worker::describe_with_names() const {
+  if (work.activation == nullptr || work.task == ReadyWork::kAdvance) return {};
+  return work.activation->execution.describe_task(*application, work.task);
+}
+
 Dispatcher::Dispatcher(const EngineContext& context, Engine& engine)
     : context_(context),
       engine_(engine),

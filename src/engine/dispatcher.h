@@ -44,6 +44,7 @@ class Dispatcher final : private JobSource {
     void run() override;
     [[nodiscard]] bool is_measured() const override { return is_compute; }
     std::size_t describe(char* output, std::size_t capacity) const override;
+    [[nodiscard]] std::string describe_with_names() const override;
     void advance_activation();
 
     const Application* application = nullptr;

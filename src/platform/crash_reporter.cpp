@@ -67,8 +67,7 @@ void CrashReporter::ThreadScope::report_signal(int signal_number) const {
 CrashReporter::CrashReporter(EventLoop& loop, std::filesystem::path report_file)
     : report_file_(std::move(report_file)), notifier_(std::make_unique<Notifier>(loop.get_io_context())) {
   notifier_->async_wait(Notifier::wait_read, [this, &loop](std::error_code error) {
-    if (error || !handler_) return;
-    loop.post([this, signal_number = signal_number_.load()] { handler_({task_.data(), task_length_}, signal_number); });
+    if (!error && handler_) loop.post([this] { call_handler(); });
   });
 }
 
@@ -76,12 +75,19 @@ CrashReporter::~CrashReporter() = default;
 
 void CrashReporter::report_crash(const Job& job, int signal_number) {
   if (!has_crashed_.exchange(true)) {
+    crashed_job_ = &job;
     task_length_ = std::min(job.describe(task_.data(), task_.size()), task_.size());
     signal_number_ = signal_number;
     write_report_file();
     eventfd_write(notifier_->native_handle(), 1);
   }
   sleep(kReportDeliverySeconds);
+}
+
+void CrashReporter::call_handler() const {
+  const int signal_number = signal_number_;
+  const std::string task = crashed_job_->describe_with_names();
+  handler_(task.empty() ? std::string(task_.data(), task_length_) : task, signal_number);
 }
 
 void CrashReporter::write_report_file() const {

@@ -56,15 +56,17 @@ class CrashReporter {
   class Notifier;
 
   void report_crash(const Job& job, int signal_number);
+  void call_handler() const;
   void write_report_file() const;
 
   std::filesystem::path report_file_;
   Handler handler_;
   std::unique_ptr<Notifier> notifier_;
   std::atomic<bool> has_crashed_ = false;
+  const Job* crashed_job_ = nullptr;
   std::array<char, 512> task_{};
   std::size_t task_length_ = 0;
-  std::atomic<int> signal_number_ = 0;  ///< Its store publishes the task.
+  std::atomic<int> signal_number_ = 0;  ///< Its store publishes the job and its description.
 };
 
 }  // namespace nudge

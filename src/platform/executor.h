@@ -16,6 +16,8 @@ class Job {
   [[nodiscard]] virtual bool is_measured() const = 0;
   /// Writes which task this is, for a fatal-signal report. Async-signal-safe. Returns the length.
   virtual std::size_t describe(char* output, std::size_t capacity) const = 0;
+  /// A fuller description that may allocate, or an empty string. Called on the event loop after run() has crashed.
+  [[nodiscard]] virtual std::string describe_with_names() const { return {}; }
 
  protected:
   ~Job() = default;

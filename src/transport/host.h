@@ -30,7 +30,7 @@ struct HostOptions {
 /// active before or after run(), so no lock is needed there. Destroy them in the reverse order.
 class Host {
  public:
-  /// `task` is the text of Job::describe.
+  /// `task` is the job's description.
   using TaskCrashHandler = std::function<void(const std::string& task, int signal_number)>;
 
   /// Throws Error if the address or the log file is unusable.
