@@ -13,41 +13,66 @@ namespace {
 constexpr int kMinMemcpyRowSize = 8;
 
 double compute_minmod(double left, double right) {
-  if (left > 0 && right > 0) return std::min(left, right);
-  return left < 0 && right < 0 ? std::max(left, right) : 0.0;
+  return std::max(std::min(left, right), 0.0) + std::min(std::max(left, right), 0.0);
 }
 
-/// The change across coarse cell `index` of `cell_count`, whose neighbours are `stride` values apart.
-double compute_slope(Prolongation method, const double* cell, std::ptrdiff_t stride, int index, int cell_count) {
-  if (method == Prolongation::kConstant) return 0;
-  if (index > 0 && index < cell_count - 1) {
-    if (method == Prolongation::kQuadratic) return 0.5 * (cell[stride] - cell[-stride]);
-    return compute_minmod(cell[0] - cell[-stride], cell[stride] - cell[0]);
+/// Doubles the resolution along `axis`, for the fine indices of `box` from `lower` to `upper` along it.
+/// compute_value(coarse, is_odd) gets the address of the coarse value at half the fine index.
+template <typename Function>
+void prolong_range(const FieldSpec& field, int axis, const InputView& source, const OutputView& target, Box box,
+                   int lower, int upper, const Function& compute_value) {
+  box.lower[axis] = std::max(box.lower[axis], lower);
+  box.upper[axis] = std::min(box.upper[axis], upper);
+  if (box.is_empty()) return;
+  // A halo is thin along one axis, so the inner loop follows the longer of the first two.
+  const int line_axis = box.get_extent(0) >= box.get_extent(1) ? 0 : 1;
+  const int line_shift = line_axis == axis ? 1 : 0;
+  Box lines = box;
+  lines.lower[line_axis] = 0;
+  lines.upper[line_axis] = 1;
+  for (int component = 0; component < field.component_count; ++component) {
+    lines.for_each_index([&](const Index& line) {
+      const double* coarse = &source(line, component) + (line[axis] / 2 - line[axis]) * source.strides[axis];
+      double* fine = &target(line, component);
+      for (int index = box.lower[line_axis]; index < box.upper[line_axis]; ++index) {
+        const bool is_odd = ((line[axis] | (index & line_shift)) & 1) != 0;
+        fine[index * target.strides[line_axis]] =
+            compute_value(coarse + (index >> line_shift) * source.strides[line_axis], is_odd);
+      }
+    });
   }
-  if (method == Prolongation::kLimited) return 0;
-  const std::ptrdiff_t inward = index == 0 ? stride : -stride;
-  const double difference = cell[inward] - cell[0];
-  const double curvature = cell_count > 2 ? cell[2 * inward] - cell[inward] - difference : 0.0;
-  return (index == 0 ? 1 : -1) * (difference - 0.5 * curvature);
 }
 
 /// Doubles the resolution along one axis. `box` is fine along `axis`.
 void prolong_axis(const FieldSpec& field, int axis, const InputView& source, const OutputView& target, const Box& box) {
   const std::ptrdiff_t stride = source.strides[axis];
-  const bool is_face_axis = field.face_axis == axis;
-  for (int component = 0; component < field.component_count; ++component) {
-    box.for_each_index([&](const Index& fine) {
-      const int coarse_index = fine[axis] >> 1;
-      const bool is_odd = fine[axis] % 2 != 0;
-      const double* coarse = &source(fine, component) + (coarse_index - fine[axis]) * stride;
-      if (is_face_axis) {
-        target(fine, component) = is_odd ? 0.5 * (coarse[0] + coarse[stride]) : coarse[0];
-      } else {
-        const double slope =
-            compute_slope(field.prolongation, coarse, stride, coarse_index, field.owned_box.upper[axis]);
-        target(fine, component) = coarse[0] + (is_odd ? 0.25 : -0.25) * slope;
-      }
+  const int count = field.owned_box.upper[axis];
+  if (field.face_axis == axis) {
+    return prolong_range(field, axis, source, target, box, 0, 2 * count, [=](const double* face, bool is_odd) {
+      return is_odd ? 0.5 * (face[0] + face[stride]) : face[0];
     });
+  }
+  // compute_slope(cell) returns the change across a coarse cell.
+  const auto prolong_cells = [&](int lower_cell, int upper_cell, const auto& compute_slope) {
+    prolong_range(
+        field, axis, source, target, box, 2 * lower_cell, 2 * upper_cell,
+        [&](const double* cell, bool is_odd) { return cell[0] + (is_odd ? 0.25 : -0.25) * compute_slope(cell); });
+  };
+  const auto compute_edge_slope = [&](const double* cell, int inward) {
+    if (field.prolongation != Prolongation::kQuadratic) return 0.0;
+    const double difference = cell[inward * stride] - cell[0];
+    const double curvature = count > 2 ? cell[2 * inward * stride] - cell[inward * stride] - difference : 0.0;
+    return inward * (difference - 0.5 * curvature);
+  };
+  prolong_cells(0, 1, [&](const double* cell) { return compute_edge_slope(cell, 1); });
+  prolong_cells(count - 1, count, [&](const double* cell) { return compute_edge_slope(cell, -1); });
+  if (field.prolongation == Prolongation::kQuadratic) {
+    prolong_cells(1, count - 1, [=](const double* cell) { return 0.5 * (cell[stride] - cell[-stride]); });
+  } else if (field.prolongation == Prolongation::kLimited) {
+    prolong_cells(1, count - 1,
+                  [=](const double* cell) { return compute_minmod(cell[0] - cell[-stride], cell[stride] - cell[0]); });
+  } else {
+    prolong_cells(1, count - 1, [](const double* /*cell*/) { return 0.0; });
   }
 }
 
