@@ -38,12 +38,9 @@ VoterQuorum match_voters(const Configuration& configuration, std::span<const Joi
       }
     }
   };
-  match_by(
-      [](const Server& voter, const JoinRequest& joiner) { return joiner.log && joiner.member.disk == voter.disk; });
+  match_by([](const Server& voter, const JoinRequest& joiner) { return joiner.member.disk == voter.disk; });
   const std::size_t disk_count = quorum.present_ids.size();
-  match_by([](const Server& voter, const JoinRequest& joiner) {
-    return joiner.member.disk == voter.disk || joiner.member.name == voter.name;
-  });
+  match_by([](const Server& voter, const JoinRequest& joiner) { return joiner.member.name == voter.name; });
   match_by([](const Server& voter, const JoinRequest& joiner) { return joiner.member.address == voter.address; });
 
   for (std::size_t index = 0; index < is_matched.size(); ++index) {

@@ -1,0 +1,99 @@
+// The ledger, and the files that hold it.
+#include <gmock/gmock.h>
+
+#include "consensus/commit_history.h"
+#include "consensus/log_file.h"
+#include "consensus/record_file.h"
+#include "consensus/stored_run.h"
+#include "simulator/simulator.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+LogEntry make_commit_entry(Term term, Epoch epoch, std::uint64_t step, Step history_step = {}) {
+  return {.term = term, .command = encode_command(CommitSteps{epoch, {{Step{step}, Step{step - 1}}}, history_step})};
+}
+
+Ledger make_ledger() { return {.position = {{1}, 1, 2}, .settings = {.final_step = Step{100}}, .epoch = Epoch{1}}; }
+
+TEST(LedgerTest, CommitIsVoidAfterItsEpochOrAfterAGap) {
+  Ledger ledger = make_ledger();
+  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 1));
+  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 3));
+  ledger.apply_entry({.term = 2, .command = encode_command(ChangeMembers{})});
+  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 2));
+  EXPECT_EQ(ledger.committed_step, Step{1});
+  EXPECT_EQ(ledger.base_step, Step{1});
+}
+
+TEST(LedgerTest, KeepsTheCommitsThatAVoterHasNotSaved) {
+  Ledger ledger = make_ledger();
+  for (std::uint64_t step = 1; step <= 50; ++step) ledger.apply_entry(make_commit_entry(2, Epoch{1}, step, Step{20}));
+  EXPECT_EQ(ledger.recent_commits.front().step, Step{21});
+  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 51, Step{50}));
+  EXPECT_EQ(ledger.recent_commits.size(), kMaxReductionLag + 1);
+}
+
+class ControlFilesTest : public testing::Test {
+ protected:
+  /// A log of steps 1 to 3, whose last entry is overwritten by a later term's barrier, and a history of 1 and 2.
+  ControlFilesTest() : machine_(simulator_.add_machine()) {
+    machine_.start([](const Platform& /*platform*/) { return std::make_shared<int>(); });
+    LogFile log(get_disk(), {});
+    const auto expect_synced = [](bool is_synced) { EXPECT_TRUE(is_synced); };
+    log.replace_contents(encode_ledger(make_ledger(), false), {}, {}, expect_synced);
+    for (std::uint64_t step = 1; step <= 3; ++step) {
+      log.append_records({encode_log_record(2 + step, make_commit_entry(2, Epoch{1}, step))}, {}, expect_synced);
+    }
+    log.append_records({encode_log_record(5, {.term = 3})}, {}, expect_synced);
+    CommitHistory history(get_disk());
+    history.append_commits(std::vector<CommitRecord>{{Step{1}, Step{0}}, {Step{2}, Step{1}}});
+    history.flush_commits([] {});
+    simulator_.run_for(1s);
+  }
+
+  Disk& get_disk() { return machine_.get_platform().disk; }
+
+  Simulator simulator_;
+  Machine& machine_;
+};
+
+TEST_F(ControlFilesTest, LaterRecordSupersedesAnEntry) {
+  const Ledger ledger = read_log_file(get_disk()).value_or(Ledger{});
+  EXPECT_EQ(ledger.position, (LogPosition{{1}, 3, 5}));
+  EXPECT_EQ(ledger.committed_step, Step{2});
+}
+
+TEST_F(ControlFilesTest, AnyCorruptByteOrTruncationLeavesAnIntactPrefix) {
+  auto& files = machine_.get_volume().files;
+  for (const auto& [name, original] : std::map(files)) {
+    for (std::uint64_t offset = 0; offset < original.get_size_bytes(); ++offset) {
+      SimulatedFile corrupt = original;
+      corrupt.corrupt_byte(offset);
+      SimulatedFile truncated;
+      if (offset > 0) truncated.write(0, {original.read(0, offset)});
+      for (const SimulatedFile& damaged : {corrupt, truncated}) {
+        files[name] = damaged;
+        EXPECT_LE(read_stored_run(get_disk()).value_or(StoredRun{}).committed_step, Step{3});
+        const std::vector<CommitRecord> commits = read_stored_commits(get_disk(), Step{1}, 10);
+        ASSERT_FALSE(commits.empty()) << "the other file holds step 1";
+        EXPECT_EQ(commits.back().step.value, commits.size());
+      }
+    }
+    files[name] = original;
+  }
+}
+
+TEST_F(ControlFilesTest, RefusesANewerFormat) {
+  const std::uint32_t version = 2;
+  BufferChain header{encode_file_header().slice(16, 8)};
+  header.push_back(flatten_chain(encode(version)));
+  machine_.get_volume().files["control.log"].write(0, {frame_record(header)});
+  EXPECT_THAT([&] { return read_stored_run(get_disk()); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+}
+
+}  // namespace
+}  // namespace nudge
