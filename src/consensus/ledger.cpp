@@ -86,6 +86,7 @@ void apply_command(Ledger& ledger, const CommitSteps& command) {
     if (commit.previous_step != ledger.committed_step || commit.step <= ledger.committed_step) continue;
     recent.push_back(commit);
     ledger.committed_step = commit.step;
+    ledger.commit_epoch = ledger.epoch;
   }
   const auto required = recent.end() - std::min<std::ptrdiff_t>(recent.size(), kMaxReductionLag + 1);
   recent.erase(recent.begin(), std::partition_point(recent.begin(), required, [&](const CommitRecord& commit) {

@@ -24,8 +24,9 @@ struct Ledger {
   RunSettings settings;
 
   Epoch epoch;
-  LogPosition epoch_position;            ///< Of the entry that began the epoch, or of the start of the generation.
-  LogPosition inherited_epoch_position;  ///< The last epoch of the previous generation, whose members may stay.
+  LogPosition epoch_position;  ///< Of the entry that began the epoch, or of the start of the generation.
+  Epoch inherited_epoch;       ///< Nodes that saw this epoch last may join this generation's first without a restart.
+  Epoch commit_epoch;          ///< Of the last commit.
   Step base_step;
   std::uint32_t member_count = 0;  ///< Of the last epoch, also if that was in an earlier generation.
   bool is_recovered = false;
@@ -39,9 +40,9 @@ struct Ledger {
   std::string outcome_reason;
   std::map<std::string, std::string> variables;
 
-  NUDGE_FIELDS(position, configuration, run_id, identity, settings, epoch, epoch_position, inherited_epoch_position,
-               base_step, member_count, is_recovered, pause_reasons, committed_step, recent_commits, outcome,
-               outcome_reason, variables)
+  NUDGE_FIELDS(position, configuration, run_id, identity, settings, epoch, epoch_position, inherited_epoch,
+               commit_epoch, base_step, member_count, is_recovered, pause_reasons, committed_step, recent_commits,
+               outcome, outcome_reason, variables)
 
   /// Empty until the generation's first epoch. Null in a ledger from a disk: incarnations do not outlive a restart.
   MemberTablePointer members;

@@ -65,11 +65,8 @@ void Applicant::request_admission(bool is_urgent) {
   requests_.send_request({.join = std::move(request)});
 }
 
-JoinRequest Applicant::build_request(const std::optional<Ledger>& latest) {
-  const NodeId self = messenger_.get_self();
-  // An epoch that is in the log but not acknowledged keeps a member's soft state valid, too.
-  if (member_position_ && latest && latest->find_member(self) != nullptr) member_position_ = latest->epoch_position;
-  JoinRequest request{.member = {.id = self,
+JoinRequest Applicant::build_request(const std::optional<Ledger>& latest) const {
+  JoinRequest request{.member = {.id = messenger_.get_self(),
                                  .disk = label_.id,
                                  .name = options_.name,
                                  .address = options_.address,
@@ -77,7 +74,7 @@ JoinRequest Applicant::build_request(const std::optional<Ledger>& latest) {
                                  .worker_count = static_cast<std::uint32_t>(platform_.executor.get_worker_count()),
                                  .is_draining = options_.is_draining},
                       .known_epoch = ledger_ ? ledger_->epoch : Epoch{},
-                      .member_position = member_position_,
+                      .member_epoch = member_epoch_,
                       .promised_generation = std::max(label_.promised_generation, replica_.get_generation())};
   if (!latest) return request;
   request.run_id = latest->run_id;
@@ -103,24 +100,27 @@ void Applicant::receive_prepare(NodeId source, Generation generation) {
   label_.promised_generation = generation;
   replica_.promise_generation(generation);
   on_server_change_();
-  save_label([this, source, generation](bool is_saved) {
+  // A disk that can't record the promise is no worse than a stale one, and must not block the others.
+  save_label([this, source, generation](bool /*is_saved*/) {
     std::optional<Ledger> latest = replica_.build_latest_ledger(ledger_);
     JoinRequest request = build_request(latest);
-    const bool is_granted = is_saved && generation == label_.promised_generation;
+    const bool is_granted = generation == label_.promised_generation;
     messenger_.send(source, Promise{generation, is_granted, std::move(request), std::move(latest)});
   });
 }
 
 void Applicant::follow_ledger() {
   if (!ledger_ || ledger_->find_member(messenger_.get_self()) == nullptr) return;
-  member_position_ = std::max(ledger_->epoch_position, member_position_.value_or(LogPosition{}));
+  member_epoch_ = ledger_->epoch;
+  member_generation_ = ledger_->position.generation;
   if (label_.abandoned_generation == Generation{}) return;
   label_.abandoned_generation = {};
   save_label([](bool /*is_saved*/) {});
 }
 
 std::optional<std::string> Applicant::find_restart_cause() const {
-  if (member_position_ && ledger_ && ledger_->has_epoch_in_generation() &&
+  const bool has_soft_state = member_epoch_ != Epoch{};
+  if (has_soft_state && ledger_ && ledger_->has_epoch_in_generation() &&
       ledger_->find_member(messenger_.get_self()) == nullptr) {
     return fmt::format("epoch {} does not have this node as a member", ledger_->epoch);
   }
@@ -128,8 +128,7 @@ std::optional<std::string> Applicant::find_restart_cause() const {
   if (root.generation == Generation{}) return std::nullopt;
   if (root.generation < replica_.get_promised_generation())
     return "the log that this node gave up has a coordinator again";
-  if (member_position_ && member_position_->generation < root.generation &&
-      *member_position_ != root.inherited_epoch_position) {
+  if (has_soft_state && member_generation_ < root.generation && member_epoch_ != root.inherited_epoch) {
     return "the log was restarted from an epoch that this node has not seen";
   }
   return std::nullopt;

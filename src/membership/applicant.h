@@ -30,7 +30,7 @@ class Applicant {
  private:
   void save_label(std::function<void(bool)> callback);
   void receive_prepare(NodeId source, Generation generation);
-  [[nodiscard]] JoinRequest build_request(const std::optional<Ledger>& latest);
+  [[nodiscard]] JoinRequest build_request(const std::optional<Ledger>& latest) const;
 
   Platform platform_;
   Messenger& messenger_;
@@ -44,7 +44,8 @@ class Applicant {
   DiskLabel label_;
   bool is_label_saved_ = false;
   std::size_t label_write_count_ = 0;  ///< In progress.
-  std::optional<LogPosition> member_position_;
+  Epoch member_epoch_;                 ///< The last of which this incarnation was a member.
+  Generation member_generation_;
   TimePoint next_request_time_;
   std::optional<TimePoint> installation_time_;
 };

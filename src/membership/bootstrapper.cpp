@@ -35,10 +35,11 @@ bool is_abandoned(Joiners joiners) {
                      [](const JoinRequest* j) { return j->log && j->log->is_abandoned; });
 }
 
-/// True if the invocation is still running on some nodes.
-bool has_former_member(Joiners joiners) {
-  return std::any_of(joiners.begin(), joiners.end(),
-                     [](const JoinRequest* j) { return j->member_position.has_value(); });
+/// The last epoch that a running node has seen as a member. If nonzero, the invocation continues.
+Epoch find_member_epoch(Joiners joiners) {
+  Epoch epoch;
+  for (const JoinRequest* joiner : joiners) epoch = std::max(epoch, joiner->member_epoch);
+  return epoch;
 }
 
 std::vector<Member> list_members(Joiners joiners) {
@@ -104,7 +105,7 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
       log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
   if (plan.voters.empty()) return plan;
 
-  const bool is_continuation = log != nullptr && has_former_member(joiners);
+  const bool is_continuation = log != nullptr && find_member_epoch(joiners) != Epoch{};
   const std::size_t expected_count = is_continuation ? log->member_count : options_.expected_node_count;
   const Duration quiet_time = platform_.clock.get_time() - joiners_.get_growth_time();
   if (joiners.size() < expected_count && quiet_time < (is_continuation ? kContinuationQuietTime : kStartupQuietTime)) {
@@ -147,7 +148,7 @@ void Bootstrapper::begin_round(const Plan& plan, Joiners joiners) {
   Round round{.deadline = platform_.clock.get_time() + kFirstContactTimeout,
               .participants = plan.participants,
               .is_forced = is_abandoned(joiners),
-              .is_continuation = has_former_member(joiners)};
+              .member_epoch = find_member_epoch(joiners)};
   for (const JoinRequest* joiner : joiners) {
     round.generation = std::max(round.generation, joiner->promised_generation);
     if (!joiner->log) continue;
@@ -196,13 +197,14 @@ void Bootstrapper::finish_round(const Round& round) {
   } else {
     ledger.configuration = choose_new_voters(promisers);
   }
-  if (!round.is_continuation) {
+  if (round.member_epoch == Epoch{}) {
     ledger.settings = options_.settings;
     ledger.outcome = Outcome::kNone;
     ledger.outcome_reason.clear();
   }
   ledger.position = {round.generation, kBaseTerm, kBaseIndex};
-  if (ledger.epoch_position.index > kBaseIndex) ledger.inherited_epoch_position = ledger.epoch_position;
+  // The log may hold later epochs. If they committed nothing, the survivors can skip them.
+  ledger.inherited_epoch = round.member_epoch >= ledger.commit_epoch ? round.member_epoch : Epoch{};
   ledger.epoch_position = ledger.position;
   ledger.epoch = std::max(ledger.epoch, round.epoch);
   ledger.member_count = joiners_.get_size();

@@ -44,7 +44,7 @@ class Bootstrapper {
     std::set<NodeId> participants;
     std::map<NodeId, Promise> promises;
     bool is_forced = false;
-    bool is_continuation = false;
+    Epoch member_epoch;
     Epoch epoch;
     Step acknowledged_step;
   };

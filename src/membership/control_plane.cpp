@@ -78,6 +78,9 @@ class ReplicatedControlPlane final : public ControlPlane {
       status.reason = ledger_->outcome_reason;
     } else if (!root.reason.empty()) {
       if (root.is_paused) status.state = RunState::kPaused;
+    } else if (!ledger_ && !tree_.get_route().has_coordinator()) {
+      status.state = RunState::kPaused;
+      status.reason = "this node has not found a running cluster yet";
     } else if (!ledger_ || !tree_.is_current()) {
       status.reason = "looking for the coordinator";
     } else if (!feed_.has_delivered_view()) {

@@ -103,8 +103,7 @@ void Coordinator::publish_acknowledged_entries() {
 }
 
 RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, std::span<const Member> former) const {
-  RootAnnouncement announcement{head_.position.generation, term_, head_.run_id, head_.inherited_epoch_position,
-                                options.name};
+  RootAnnouncement announcement{head_.position.generation, term_, head_.run_id, head_.inherited_epoch, options.name};
   const std::vector<std::string> stalled_names = voters_.get_stalled_voter_names();
   if (!head_.has_epoch_in_generation()) {
     announcement.is_paused = !stalled_names.empty() && joiners_.get_size() < kMinNodeCount;

@@ -37,15 +37,16 @@ bool EpochPlanner::is_admissible(const JoinRequest& request) const {
   if (request.run_id != RunId{} && request.run_id != head_.run_id) return false;
   if (head_.find_member(request.member.id) != nullptr) return false;
   // A node's soft state is valid only if no epoch has run without the node.
-  if (request.member_position) {
-    return !head_.has_epoch_in_generation() && *request.member_position == head_.inherited_epoch_position;
+  if (request.member_epoch != Epoch{}) {
+    return !head_.has_epoch_in_generation() && request.member_epoch == head_.inherited_epoch;
   }
   const auto found = evictions_.find(request.member.disk);
   if (found == evictions_.end()) return true;
   const Eviction& eviction = found->second;
   const bool is_needed = head_.member_count < kMinNodeCount;
   if (eviction.id == request.member.id && request.known_epoch < eviction.epoch && !is_needed) return false;
-  return is_needed || platform_.clock.get_time() >= eviction.time + get_rejoin_delay(eviction.count);
+  return is_needed || !head_.pause_reasons.empty() ||
+         platform_.clock.get_time() >= eviction.time + get_rejoin_delay(eviction.count);
 }
 
 void EpochPlanner::add_joiner(JoinRequest request) {

@@ -1,7 +1,6 @@
 // Failures of a running cluster. Times are virtual, so the limits on them are deterministic.
 #include <gmock/gmock.h>
 
-#include "consensus/stored_run.h"
 #include "membership/testing/control_cluster.h"
 
 namespace nudge {
@@ -64,14 +63,16 @@ TEST_F(FailoverTest, ShrinksToThreeNodesThenPausesAndResumes) {
 
 TEST_F(FailoverTest, SurvivorsKeepTheirIncarnationsWhenALostQuorumReturns) {
   ControlCluster& cluster = start_cluster(9);
-  for (const MachineIndex index : {0, 1, 2}) cluster.get_machine(index).kill();
+  const std::vector<MachineIndex> voters = cluster.list_machines(true);
+  std::vector<MachineIndex> survivors = cluster.list_machines(false);
+  survivors.insert(survivors.end(), voters.begin() + 3, voters.end());
+  for (const MachineIndex index : std::span(voters).first(3)) cluster.get_machine(index).kill();
   ASSERT_TRUE(cluster.wait_until_state(RunState::kPaused));
   cluster.get_simulator().run_for(5s);
-  for (MachineIndex index = 3; index < 9; ++index)
-    EXPECT_THAT(cluster.get_status(index).reason, HasSubstr("no quorum"));
-  cluster.start_node(1);
+  for (const MachineIndex index : survivors) EXPECT_THAT(cluster.get_status(index).reason, HasSubstr("no quorum"));
+  cluster.start_node(voters[1]);
   ASSERT_TRUE(cluster.wait_until_running(7));
-  for (MachineIndex index = 3; index < 9; ++index) EXPECT_EQ(cluster.get_machine(index).get_incarnation_count(), 1U);
+  for (const MachineIndex index : survivors) EXPECT_EQ(cluster.get_machine(index).get_incarnation_count(), 1U);
 }
 
 TEST_F(FailoverTest, LinkResetStartsAnEpochWithTheSameMembers) {
@@ -99,7 +100,7 @@ TEST_F(FailoverTest, OneEndOfABrokenLinkIsEvictedAndRejoinsWithBackoff) {
 TEST_F(FailoverTest, StaleNodeNeverReportsRunning) {
   for (const bool is_coordinator : {false, true}) {
     ControlCluster& cluster = start_cluster(7);
-    const MachineIndex index = is_coordinator ? cluster.find_coordinator() : 6;
+    const MachineIndex index = is_coordinator ? cluster.find_coordinator() : cluster.list_machines(false).front();
     cluster.get_machine(index).pause();
     cluster.get_simulator().run_for(4s);
     cluster.get_machine(index).resume();
@@ -118,10 +119,13 @@ TEST_F(FailoverTest, StaleNodeNeverReportsRunning) {
 
 TEST_F(FailoverTest, MinorityPausesWhileTheMajorityContinues) {
   ControlCluster& cluster = start_cluster(12);
-  cluster.get_simulator().get_fabric().partition({0, 1, 7, 8});
+  const std::vector<MachineIndex> voters = cluster.list_machines(true);
+  const std::vector<MachineIndex> others = cluster.list_machines(false);
+  const std::vector<MachineIndex> minority{voters[0], voters[1], others[0], others[1]};
+  cluster.get_simulator().get_fabric().partition(minority);
   ASSERT_TRUE(cluster.wait_until_running(8));
   cluster.get_simulator().run_for(60s);
-  for (const MachineIndex index : {0, 1, 7, 8}) EXPECT_EQ(cluster.get_status(index).state, RunState::kPaused);
+  for (const MachineIndex index : minority) EXPECT_EQ(cluster.get_status(index).state, RunState::kPaused);
   cluster.get_simulator().get_fabric().heal();
   EXPECT_TRUE(cluster.wait_until_running(12));
 }
@@ -129,7 +133,9 @@ TEST_F(FailoverTest, MinorityPausesWhileTheMajorityContinues) {
 TEST_F(FailoverTest, VoterWithAFailingDiskIsReplaced) {
   for (const bool is_coordinator : {false, true}) {
     ControlCluster& cluster = start_cluster(6);
-    const MachineIndex index = (cluster.find_coordinator() + (is_coordinator ? 0 : 1)) % 5;
+    std::vector<MachineIndex> followers = cluster.list_machines(true);
+    std::erase(followers, cluster.find_coordinator());
+    const MachineIndex index = is_coordinator ? cluster.find_coordinator() : followers.front();
     cluster.get_machine(index).get_volume().is_failing = true;
     cluster.get_simulator().run_for(100ms);
     const Step step = cluster.get_acknowledged_step();

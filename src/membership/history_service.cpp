@@ -83,6 +83,7 @@ void HistoryService::receive_commits(NodeId source, const HistoryReply& reply) {
 
 void HistoryService::read_commits(Step first_step, std::size_t max_count, CommitHistory::ReadCallback callback) {
   if (ledger_) {
+    if (first_step > ledger_->committed_step) return callback({});
     std::vector<CommitRecord> commits = select_commits(ledger_->recent_commits, first_step, max_count);
     if (!commits.empty()) return callback(std::move(commits));
   }

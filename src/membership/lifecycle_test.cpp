@@ -173,20 +173,21 @@ TEST(LifecycleTest, RecoverRebuildsTheLogWhenTheVotersAreLost) {
   cluster.start_all_nodes();
   ASSERT_TRUE(cluster.wait_until_running(8));
   cluster.get_simulator().run_for(2s);
+  std::vector<MachineIndex> survivors = cluster.list_machines(false);
+  survivors.push_back(cluster.list_machines(true).front());
   cut_all_power(cluster);
-  cluster.get_node_options().join_addresses = {cluster.get_machine(7).get_address()};
   cluster.get_node_options().expected_node_count = 4;
-  for (MachineIndex index = 4; index < 8; ++index) cluster.start_node(index);
+  for (const MachineIndex index : survivors) cluster.start_node(index);
   cluster.get_simulator().run_for(60s);
-  EXPECT_THAT(cluster.get_status(5).reason, HasSubstr("run `nudge recover`"));
+  EXPECT_THAT(cluster.get_status(survivors[2]).reason, HasSubstr("run `nudge recover`"));
 
-  cluster.get_machine(6).kill();
-  cluster.get_machine(6).start([](const Platform& platform) {
+  cluster.get_machine(survivors[1]).kill();
+  cluster.get_machine(survivors[1]).start([](const Platform& platform) {
     abandon_stored_voters(platform.disk, [](std::error_code error) { EXPECT_FALSE(error); });
     return nullptr;
   });
   cluster.get_simulator().run_for(1s);
-  cluster.start_node(6);
+  cluster.start_node(survivors[1]);
   EXPECT_TRUE(cluster.wait_until_running(4));
 }
 

@@ -21,12 +21,12 @@ struct RootAnnouncement {
   Generation generation;  ///< Nonzero if the root is a coordinator.
   Term term = 0;
   RunId run_id;
-  LogPosition inherited_epoch_position;
+  Epoch inherited_epoch;
   std::string name;
   bool is_paused = false;
   std::string reason;  ///< Why the root can't run an epoch, or empty.
   friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
-  NUDGE_FIELDS(generation, term, run_id, inherited_epoch_position, name, is_paused, reason)
+  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, is_paused, reason)
 };
 
 struct Route {
@@ -123,11 +123,11 @@ struct JoinRequest {
   Member member;
   RunId run_id;  ///< Zero on an empty disk.
   Epoch known_epoch;
-  /// Of the last epoch of which this incarnation was a member, if any: it then holds soft state.
-  std::optional<LogPosition> member_position;
+  /// The last of which this incarnation was a member. If nonzero, it holds soft state.
+  Epoch member_epoch;
   Generation promised_generation;
   std::optional<LogSummary> log;  ///< Sent only while there is no coordinator.
-  NUDGE_FIELDS(member, run_id, known_epoch, member_position, promised_generation, log)
+  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log)
 };
 
 enum class Symptom : std::uint8_t { kSilence, kLinkReset, kLinkTimeout };

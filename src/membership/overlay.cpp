@@ -35,10 +35,12 @@ std::optional<NodeId> find_overlay_parent(std::span<const NodeId> sorted_ids, No
 }
 
 std::vector<NodeId> find_overlay_heads(std::span<const NodeId> sorted_ids) {
-  const bool is_flat = count_levels(sorted_ids.size()) == 0;
+  if (count_levels(sorted_ids.size()) == 0) return {sorted_ids.begin(), sorted_ids.end()};
   std::vector<NodeId> heads;
-  for (const NodeId id : sorted_ids) {
-    if (is_flat || heads.empty() || heads.back() < get_interval_start(id, 1)) heads.push_back(id);
+  for (auto head = sorted_ids.begin(); head != sorted_ids.end();) {
+    heads.push_back(*head);
+    head = std::partition_point(head, sorted_ids.end(),
+                                [&](NodeId id) { return get_interval_start(id, 1) <= heads.back(); });
   }
   return heads;
 }

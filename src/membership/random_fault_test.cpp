@@ -20,7 +20,7 @@ class FaultInjector {
   std::uint64_t draw_below(std::uint64_t bound) { return mix_bits(state_ += 0x9e3779b97f4a7c15ULL) % bound; }
 
   void inject_fault() {
-    const MachineIndex index = draw_below(2) == 0 ? draw_below(std::min<std::size_t>(count_, 5)) : draw_below(count_);
+    const MachineIndex index = draw_below(count_);
     const MachineIndex other = (index + 1 + draw_below(count_ - 1)) % count_;
     Machine& machine = cluster_.get_machine(index);
     Fabric& fabric = cluster_.get_simulator().get_fabric();

@@ -14,15 +14,23 @@ std::size_t get_count(const DomainCounts& counts, const Member& member) {
   return found == counts.end() ? 0 : found->second;
 }
 
-/// The eligible member in the failure domain with the fewest voters.
+/// The eligible member in the failure domain with the fewest voters. Among those, the farthest in rank from the voters,
+/// because neighbors tend to fail together, and from rank 0, which is busy as the root of the aggregation tree.
 const Member* find_candidate(const View& view, const Configuration& configuration, const DomainCounts& counts,
                              const std::function<bool(const Member&)>& is_eligible) {
+  std::vector<std::int64_t> avoided_ranks{0};
+  for (const Server& server : configuration) avoided_ranks.push_back(view.find_rank(server.id).value_or(0));
   const Member* best = nullptr;
-  for (const Member& member : view.get_members()) {
-    if (best != nullptr && get_count(counts, member) >= get_count(counts, *best)) continue;
+  std::pair<std::size_t, std::int64_t> lowest_cost;
+  for (Rank rank = 0; rank < view.get_size(); ++rank) {
+    const Member& member = view.get_members()[rank];
+    std::int64_t distance = view.get_size();
+    for (const std::int64_t avoided : avoided_ranks) distance = std::min(distance, std::abs(avoided - rank));
+    const std::pair cost{get_count(counts, member), -distance};
+    if (best != nullptr && cost >= lowest_cost) continue;
     if (find_server(configuration, member.id) != nullptr || !is_eligible(member)) continue;
     best = &member;
-    if (get_count(counts, member) == 0) break;
+    lowest_cost = cost;
   }
   return best;
 }

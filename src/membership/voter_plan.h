@@ -13,7 +13,7 @@ inline constexpr std::size_t kTargetVoterCount = 5;
 
 [[nodiscard]] Server create_server(const Member& member, bool is_voter);
 
-/// Up to kTargetVoterCount of `members`, in as many failure domains as possible, lowest ranks first.
+/// Up to kTargetVoterCount of `members`, in as many failure domains as possible and spread over the ranks.
 [[nodiscard]] Configuration choose_initial_voters(const View& members);
 
 struct VoterHealth {

@@ -4,6 +4,8 @@
 
 #include <cstdlib>
 
+#include "consensus/stored_run.h"
+
 namespace nudge {
 namespace {
 
@@ -83,6 +85,15 @@ void ControlCluster::start_all_nodes() {
 
 MachineIndex ControlCluster::find_coordinator(MachineIndex observer) {
   return std::stoul(get_status(observer).coordinator.substr(1));
+}
+
+std::vector<MachineIndex> ControlCluster::list_machines(bool is_voter) {
+  const Ledger ledger = read_stored_ledger(get_machine(find_coordinator()).get_platform().disk).value_or(Ledger{});
+  std::vector<MachineIndex> indexes;
+  for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
+    if ((find_server(ledger.configuration, get_node(index)->get_id()) != nullptr) == is_voter) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 bool ControlCluster::poll_until(const std::function<bool()>& condition, Duration timeout) {
