@@ -162,6 +162,8 @@ void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap
   ChunkMap unlocated_chunks = missing_chunks;
   std::vector<ChunkRequest> requests;
   for (const SegmentPointer& segment : segments_ | std::views::values | std::views::reverse) {
+    // An open segment that ends before the committed step may be deleted at any time.
+    if (segment->get_last_step() < context_.committed_step) continue;
     const SegmentEncoder& encoder = segment->get_encoder();
     ChunkRequest request{encoder.get_id(), encoder.get_replicas()};
     for (const Chunk& chunk : view_chunks(group.records)) {
