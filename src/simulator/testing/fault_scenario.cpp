@@ -11,6 +11,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Within a factor of a few.
+double estimate_task_count(const stencil::Workload& workload) {
+  const stencil::StepSettings& steps = workload.steps;
+  const int max_level = stencil::compute_max_level(workload);
+  const double refinement_factor = max_level == 0 ? 1 : max_level * std::pow(2, workload.mesh.dimensions);
+  return workload.mesh.patches_per_node * refinement_factor * static_cast<double>(steps.count) *
+         (steps.stages + steps.solver_iterations[1]) * (1 + 3 * steps.retry_probability) * (3 + steps.interior_tasks);
+}
+
+/// Mostly small ones: a fault finds as much in a short run as in a long one.
+stencil::Workload draw_workload(SeededRandom& random) {
+  const double max_task_count = random.draw_boolean(0.02) ? 100'000 : 5'000;
+  while (true) {
+    stencil::Workload workload = stencil::generate_workload(random.draw_bits() >> 1U);
+    if (estimate_task_count(workload) <= max_task_count) return workload;
+  }
+}
+
 std::size_t draw_node_count(SeededRandom& random) {
   const double choice = random.draw_fraction();
   return choice < 0.8    ? random.draw_integer(3, 7)
@@ -46,7 +64,7 @@ NodeOptions draw_node_options(SeededRandom& random, std::uint64_t step_count) {
 
 FaultScenario generate_fault_scenario(std::uint64_t seed) {
   SeededRandom random(~seed);
-  FaultScenario scenario{.workload = stencil::generate_workload(seed)};
+  FaultScenario scenario{.workload = draw_workload(random)};
   // Virtual time is nearly free, and long steps let faults begin and end within a run.
   scenario.cost_scale = std::pow(10, 3 * random.draw_fraction() - 1);
   ClusterOptions& cluster = scenario.simulation.cluster;
