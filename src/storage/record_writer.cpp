@@ -162,17 +162,15 @@ void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap
   ChunkMap unlocated_chunks = missing_chunks;
   std::vector<ChunkRequest> requests;
   for (const SegmentPointer& segment : segments_ | std::views::values | std::views::reverse) {
-    // An open segment that ends before the committed step may be deleted at any time.
-    if (segment->get_last_step() < context_.committed_step) continue;
     const SegmentEncoder& encoder = segment->get_encoder();
     ChunkRequest request{encoder.get_id(), encoder.get_replicas()};
     for (const Chunk& chunk : view_chunks(group.records)) {
       const std::optional<ChunkExtent> extent = encoder.find_chunk(chunk.hash);
-      if (extent && extent->offset < segment->get_synced_offset() && unlocated_chunks.erase(chunk.hash) != 0) {
-        request.chunks.push_back(*extent);
-      }
+      if (!extent || extent->offset >= segment->get_synced_offset() || !missing_chunks.contains(chunk.hash)) continue;
+      if (unlocated_chunks.erase(chunk.hash) != 0 || has_fetch_failed_) request.chunks.push_back(*extent);
     }
     std::ranges::sort(request.chunks, {}, &ChunkExtent::offset);
+    request.chunks.erase(std::ranges::unique(request.chunks, {}, &ChunkExtent::offset).begin(), request.chunks.end());
     if (!request.chunks.empty()) requests.push_back(std::move(request));
   }
   // A chunk without data was in the patch's previous record, which is still buffered or has been committed.
@@ -181,7 +179,9 @@ void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap
   const Step step = group.records.front().step;
   fetcher_.fetch_chunks(requests, [this, step, expected_count = missing_chunks.size()](ChunkMap chunks) {
     fetched_chunks_ = std::move(chunks);
-    if (fetched_chunks_.size() == expected_count) return append_flushed_groups();
+    const bool is_complete = fetched_chunks_.size() == expected_count;
+    const bool has_asked_all_segments = std::exchange(has_fetch_failed_, !is_complete);
+    if (is_complete || !has_asked_all_segments) return append_flushed_groups();
     set_pause_reason(fmt::format(
         "{} unchanged chunks that records of step {} on {} refer to have no intact copy on a reachable disk. The run "
         "continues when a node with a copy returns.",

@@ -69,6 +69,8 @@ class RecordWriter {
   SegmentPointer periodic_segment_;
   SegmentPointer rolling_segment_;
   std::uint64_t last_sequence_ = 0;
+  /// Retention may have deleted the newest segment with a chunk, so the next fetch asks for every segment with it.
+  bool has_fetch_failed_ = false;
   ChunkMap fetched_chunks_;
   std::atomic<std::uint64_t> chunk_generation_{0};
   std::string pause_reason_;
