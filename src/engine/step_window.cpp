@@ -34,6 +34,7 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
 
 void StepWindow::add_finished_work(const Activation& activation, const Token& output_token) {
   const Step step = activation.id.step;
+  if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
   StepLedger& ledger = table_.get_ledger(get_commit_step(step));
   ledger.unreported_work += {activation.work, activation.token};
   // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
