@@ -7,7 +7,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kHeartbeatInterval{250};
+constexpr milliseconds kHeartbeatInterval{300};
 constexpr milliseconds kSnapshotTimeout{3000};
 /// Doubles with each failed round, up to kElectionTimeout, so that slow links also reach a result.
 constexpr milliseconds kExpeditedElectionTimeout{20};

@@ -78,9 +78,9 @@ class ReplicatedControlPlane final : public ControlPlane {
       status.reason = ledger_->outcome_reason;
     } else if (!root.reason.empty()) {
       if (root.is_paused) status.state = RunState::kPaused;
-    } else if (!ledger_ && !tree_.get_route().has_coordinator()) {
+    } else if (!pause_reason_.empty() && !tree_.get_route().has_coordinator()) {
       status.state = RunState::kPaused;
-      status.reason = "this node has not found a running cluster yet";
+      status.reason = pause_reason_;
     } else if (!ledger_ || !tree_.is_current()) {
       status.reason = "looking for the coordinator";
     } else if (!feed_.has_delivered_view()) {
@@ -162,6 +162,11 @@ class ReplicatedControlPlane final : public ControlPlane {
   /// Requests that were on the old path may be lost.
   void follow_route() {
     const Route& route = tree_.get_route();
+    if (route.root.is_paused) {
+      pause_reason_ = route.root.reason;
+    } else if (route.has_coordinator()) {
+      pause_reason_.clear();
+    }
     if (std::exchange(followed_path_, route.path) != route.path ||
         std::exchange(followed_term_, route.root.term) != route.root.term) {
       applicant_.request_admission(true);
@@ -282,6 +287,8 @@ class ReplicatedControlPlane final : public ControlPlane {
   Timer final_save_timer_;
   std::vector<NodeId> followed_path_;
   Term followed_term_ = 0;
+  /// A pause lasts until a coordinator ends it, also if the root that announced it is lost.
+  std::string pause_reason_ = "this node has not found a running cluster yet";
   RunStatus notified_status_;
   RunSettings notified_settings_;
   bool has_new_variables_ = false;

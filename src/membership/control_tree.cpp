@@ -11,10 +11,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Shorter than the failure detector's, so that the tree has healed when the reports and the eviction need it.
-constexpr Duration kParentTimeout = 1100ms;
+/// A child renews its subscription on every second tick, and gives up on its parent after a second unanswered one.
+constexpr Duration kSubscriptionInterval = 3 * kTickInterval / 2;
+constexpr Duration kParentTimeout = 7 * kTickInterval / 2;
 constexpr Duration kChildTimeout = 4s;
-constexpr Duration kConfirmationLifetime = 2s;
+constexpr Duration kConfirmationLifetime = kParentTimeout;
 constexpr Duration kExclusionTime = 4s;
 /// Nodes start at about the same time, so the founder may not listen yet.
 constexpr Duration kFirstSeedRetryDelay = 10ms;
@@ -60,7 +61,7 @@ void ControlTree::handle_tick() {
   if (parent_ && now > parent_->deadline) return drop_parent(true);
   if (!parent_) return probe_for_parent();
 
-  send_subscription();
+  if (!parent_->confirmation_time || now - *parent_->confirmation_time > kSubscriptionInterval) send_subscription();
   seek_preferred_parent();
   if (get_leaderless_time() > kElectionGracePeriod && is_member() && tick_count_ % kSearchTickCount == 0) {
     const std::vector<NodeId>& ids = ledger_->members->get_sorted_ids();
@@ -97,8 +98,9 @@ void ControlTree::probe_for_parent() {
     return;
   }
   const std::vector<NodeId>& ids = ledger_->members->get_sorted_ids();
-  const std::vector<NodeId> neighbors = find_ring_neighbors(ids, self_);
-  std::set<NodeId> peers(neighbors.begin(), neighbors.end());
+  std::set<NodeId> peers;
+  for (const NodeId id : find_ring_successors(ids, self_)) peers.insert(id);
+  for (const NodeId id : find_ring_predecessors(ids, self_)) peers.insert(id);
   for (const Server& server : ledger_->configuration) peers.insert(server.id);
   if (get_leaderless_time() > kElectionGracePeriod) peers.insert(ids[platform_.process.generate_random() % ids.size()]);
   peers.erase(self_);

@@ -25,6 +25,7 @@ bool Coordinator::is_expired() const {
 
 void Coordinator::handle_request(Request request) {
   if (get_core().is_transferring()) return;
+  if (request.linked_joiner) epochs_.add_link_proof(*request.linked_joiner);
   if (request.join) epochs_.add_joiner(std::move(*request.join));
   for (const Suspicion& suspicion : request.suspicions) epochs_.add_suspicion(request.origin, suspicion);
   if (!request.commands.empty() && request.sequence_number > sequence_numbers_[request.origin]) {

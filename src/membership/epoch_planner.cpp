@@ -50,10 +50,26 @@ bool EpochPlanner::is_admissible(const JoinRequest& request) const {
 }
 
 void EpochPlanner::add_joiner(JoinRequest request) {
-  if (!is_admissible(request)) return;
+  if (!is_admissible(request) || request_link_test(request.member)) return;
   const TimePoint now = platform_.clock.get_time();
   if (joiners_.get_size() == 0) first_join_time_ = now;
   joiners_.add_joiner(std::move(request), now);
+}
+
+bool EpochPlanner::request_link_test(const Member& joiner) {
+  const auto found = evictions_.find(joiner.disk);
+  const Member* peer = found == evictions_.end() ? nullptr : head_.find_member(found->second.unreachable_peer);
+  if (peer == nullptr) return false;
+  found->second.time = platform_.clock.get_time() - get_rejoin_delay(found->second.count);
+  found->second.tested_joiner = joiner.id;
+  messenger_.send_to_address(joiner.address, LinkTest{peer->address});
+  return true;
+}
+
+void EpochPlanner::add_link_proof(NodeId joiner) {
+  for (auto& [disk, eviction] : evictions_) {
+    if (eviction.tested_joiner == joiner) eviction.unreachable_peer = {};
+  }
 }
 
 void EpochPlanner::add_suspicion(NodeId observer, const Suspicion& suspicion) {
@@ -119,10 +135,10 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict&
   }
 }
 
-void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
+void EpochPlanner::record_eviction(const Member& member, const std::string& cause, NodeId unreachable_peer) {
   const TimePoint now = platform_.clock.get_time();
   Eviction& eviction = evictions_[member.disk];
-  eviction = {member.id, head_.epoch + 1, now, eviction.count + 1};
+  eviction = {member.id, head_.epoch + 1, now, eviction.count + 1, unreachable_peer};
   platform_.process.log(member.is_draining ? LogLevel::kInfo : LogLevel::kWarning,
                         fmt::format("evicting {} at {}: {}", member.name, member.address, cause));
 }
@@ -141,7 +157,7 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
   for (const auto& [id, cause] : verdict.evictions) {
     const Member* member = head_.find_member(id);
     if (member == nullptr) continue;
-    record_eviction(*member, cause);
+    record_eviction(*member, cause, verdict.broken_links[id]);
     change.removed.push_back(id);
   }
   if (added.empty() && change.removed.empty() && change.draining.empty() && !verdict.needs_epoch) return std::nullopt;

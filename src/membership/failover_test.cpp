@@ -38,7 +38,7 @@ TEST_F(FailoverTest, KillingTheCoordinatorAndAnotherNodeNeedsNoTimeout) {
 }
 
 TEST_F(FailoverTest, SilentFailureOfTheCoordinatorAndAnotherNodeIsDetected) {
-  for (std::uint64_t seed = 0; seed < 20; ++seed)
+  for (std::uint64_t seed = 0; seed < 23; ++seed)
     EXPECT_LT(to_seconds(measure_gap(seed, &Machine::cut_power)), 2.5) << seed;
 }
 
@@ -84,17 +84,24 @@ TEST_F(FailoverTest, LinkResetStartsAnEpochWithTheSameMembers) {
   EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
 }
 
-TEST_F(FailoverTest, OneEndOfABrokenLinkIsEvictedAndRejoinsWithBackoff) {
+TEST_F(FailoverTest, OneEndOfABrokenLinkIsEvictedUntilTheLinkWorks) {
   ControlCluster& cluster = start_cluster(5);
   cluster.get_simulator().get_fabric().block_direction(3, 4);
   cluster.get_simulator().get_fabric().block_direction(4, 3);
-  cluster.get_simulator().run_for(300s);
-  const std::size_t restart_count =
-      cluster.get_machine(3).get_incarnation_count() + cluster.get_machine(4).get_incarnation_count() - 2;
-  EXPECT_GE(restart_count, 2U);
-  EXPECT_LE(restart_count, 20U);
+  cluster.get_simulator().run_for(100s);
+  EXPECT_TRUE(cluster.wait_until_running(4, 100ms));
+  EXPECT_EQ(cluster.get_machine(3).get_incarnation_count() + cluster.get_machine(4).get_incarnation_count(), 3U);
   cluster.get_simulator().get_fabric().heal();
-  EXPECT_TRUE(cluster.wait_until_running(5));
+  EXPECT_TRUE(cluster.wait_until_running(5, 10s));
+}
+
+TEST_F(FailoverTest, FlappingNodeRejoinsWithBackoff) {
+  ControlCluster& cluster = start_cluster(5);
+  while (cluster.get_simulator().get_time() < 120s) {
+    cluster.start_node(4);
+    ASSERT_TRUE(cluster.wait_until_running(5));
+  }
+  EXPECT_LE(cluster.get_machine(4).get_incarnation_count(), 15U);
 }
 
 TEST_F(FailoverTest, StaleNodeNeverReportsRunning) {

@@ -11,33 +11,39 @@ namespace {
 using namespace std::chrono_literals;
 
 /// The timeout is this plus three times the peak delay.
-constexpr Duration kMinSilenceTimeout = 1400ms;
+constexpr Duration kMinSilenceTimeout = 1250ms;
+constexpr std::uint64_t kKeepAliveTickCount = 16;
 constexpr Duration kMaxObservedDelay = 2s;
-/// Per tick: a half-life of about 14 s.
+/// Per tick: a half-life of about 17 s.
 constexpr double kDelayDecay = 0.98;
 
 }  // namespace
 
 FailureDetector::FailureDetector(Clock& clock, Messenger& messenger)
     : clock_(clock), messenger_(messenger), tick_time_(clock.get_time()) {
-  messenger.subscribe<Heartbeat>([this](NodeId source, Heartbeat /*message*/) { receive_heartbeat(source); });
+  messenger.subscribe<Heartbeat>([this](NodeId source, Heartbeat heartbeat) { receive_heartbeat(source, heartbeat); });
   messenger.subscribe<Probe>([this](NodeId source, Probe /*message*/) { messenger_.send(source, ProbeReply{}); });
 }
 
 void FailureDetector::update_peers(const Ledger& ledger) {
   if (std::exchange(epoch_, ledger.epoch) != ledger.epoch) link_failures_.clear();
+  std::erase_if(link_tests_, [&](const auto& test) { return ledger.find_member(test.first) == nullptr; });
   const NodeId self = messenger_.get_self();
-  std::vector<NodeId> ids;
-  if (ledger.find_member(self) != nullptr) ids = find_ring_neighbors(ledger.members->get_sorted_ids(), self);
-  if (!ids.empty() && find_server(ledger.configuration, self) != nullptr) {
-    for (const Server& server : ledger.configuration) {
-      if (server.id != self && ledger.find_member(server.id) != nullptr) ids.push_back(server.id);
-    }
+  const bool is_member = ledger.find_member(self) != nullptr;
+  const std::vector<NodeId>& ids = ledger.members->get_sorted_ids();
+
+  const std::vector<NodeId> watched = is_member ? find_ring_predecessors(ids, self) : std::vector<NodeId>{};
+  std::erase_if(peers_, [&](const auto& peer) { return std::ranges::count(watched, peer.first) == 0; });
+  for (const NodeId id : watched) peers_.emplace(id, Peer{clock_.get_time()});
+  std::vector<NodeId> watchers = is_member ? find_ring_successors(ids, self) : std::vector<NodeId>{};
+  if (std::exchange(watchers_, watchers) != watchers) messenger_.send_to_all(watchers, Heartbeat{});
+
+  other_voters_.clear();
+  if (find_server(ledger.configuration, self) == nullptr) return;
+  for (const Server& server : ledger.configuration) {
+    if (server.id > self && ledger.find_member(server.id) != nullptr) other_voters_.push_back(server.id);
   }
-  std::erase_if(peers_, [&](const auto& peer) { return std::find(ids.begin(), ids.end(), peer.first) == ids.end(); });
-  for (const NodeId id : ids) {
-    if (peers_.emplace(id, Peer{clock_.get_time()}).second) messenger_.send(id, Heartbeat{});
-  }
+  messenger_.send_to_all(other_voters_, Heartbeat{});
 }
 
 void FailureDetector::handle_tick() {
@@ -46,13 +52,15 @@ void FailureDetector::handle_tick() {
   const Duration own_delay = std::max(now - std::exchange(tick_time_, now) - kTickInterval, Duration::zero());
   peak_delay_ = std::chrono::duration_cast<Duration>(peak_delay_ * kDelayDecay);
   observe_delay(own_delay);
-  for (auto& [id, peer] : peers_) {
-    peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
-    messenger_.send(id, Heartbeat{});
-  }
+  for (auto& [id, peer] : peers_) peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
+  messenger_.send_to_all(watchers_, Heartbeat{});
+  if (++tick_count_ % kKeepAliveTickCount == 0) messenger_.send_to_all(other_voters_, Heartbeat{});
+  for (const auto& [id, time] : link_tests_) messenger_.send(id, Heartbeat{.needs_reply = true});
 }
 
-void FailureDetector::receive_heartbeat(NodeId source) {
+void FailureDetector::receive_heartbeat(NodeId source, Heartbeat heartbeat) {
+  if (heartbeat.needs_reply) messenger_.send(source, Heartbeat{});
+  link_tests_.erase(source);
   const auto found = peers_.find(source);
   if (found == peers_.end()) return;
   const TimePoint now = clock_.get_time();
@@ -65,6 +73,7 @@ void FailureDetector::observe_delay(Duration delay) {
 }
 
 bool FailureDetector::add_link_failure(NodeId peer, LinkFailure failure) {
+  if (failure == LinkFailure::kTimeout) link_tests_.emplace(peer, clock_.get_time());
   return link_failures_.emplace(peer, failure == LinkFailure::kTimeout ? Symptom::kLinkTimeout : Symptom::kLinkReset)
       .second;
 }
@@ -76,6 +85,9 @@ std::vector<Suspicion> FailureDetector::get_suspicions() const {
   for (const auto& [id, peer] : peers_) {
     const Duration timeout = (peer.has_arrived ? kMinSilenceTimeout : kFirstContactTimeout) + 3 * peak_delay_;
     if (tick_time_ - peer.arrival_time > timeout) suspicions.push_back({id, Symptom::kSilence, epoch_});
+  }
+  for (const auto& [id, time] : link_tests_) {
+    if (tick_time_ - time > kFirstContactTimeout) suspicions.push_back({id, Symptom::kSilence, epoch_});
   }
   return suspicions;
 }

@@ -12,7 +12,7 @@ class FailureDetector {
  public:
   FailureDetector(Clock& clock, Messenger& messenger);
 
-  /// Watches the ring neighbors, and on a voter the other voters, which also keeps their links warm for an election.
+  /// Watches the two predecessors on the ring.
   void update_peers(const Ledger& ledger);
   /// Sends heartbeats.
   void handle_tick();
@@ -27,13 +27,17 @@ class FailureDetector {
     bool has_arrived = false;
   };
 
-  void receive_heartbeat(NodeId source);
+  void receive_heartbeat(NodeId source, Heartbeat heartbeat);
   void observe_delay(Duration delay);
 
   Clock& clock_;
   Messenger& messenger_;
   Epoch epoch_;
   std::map<NodeId, Peer> peers_;
+  std::vector<NodeId> watchers_;
+  std::vector<NodeId> other_voters_;        ///< Their links are kept warm for an election.
+  std::map<NodeId, TimePoint> link_tests_;  ///< The members that have not been heard since their link failed then.
+  std::uint64_t tick_count_ = 0;
   std::map<NodeId, Symptom> link_failures_;
   TimePoint tick_time_;
   Duration peak_delay_{};  ///< The worst recent lateness of a heartbeat or of this node's own tick. It decays.

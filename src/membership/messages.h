@@ -145,7 +145,8 @@ struct Request {
   std::optional<JoinRequest> join;
   std::vector<Suspicion> suspicions;
   std::vector<Buffer> commands;
-  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands)
+  std::optional<NodeId> linked_joiner;  ///< Its LinkProof has reached the origin.
+  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands, linked_joiner)
 };
 
 struct RequestBatch {
@@ -158,8 +159,8 @@ struct RequestBatch {
 
 struct Heartbeat {
   static constexpr MessageTraits kTraits = make_membership_traits(9);
-  template <typename Archive>
-  void serialize(Archive& /*archive*/) {}
+  bool needs_reply = false;
+  NUDGE_FIELDS(needs_reply)
 };
 
 struct Probe {
@@ -170,6 +171,19 @@ struct Probe {
 
 struct ProbeReply {
   static constexpr MessageTraits kTraits = make_membership_traits(11);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+/// From the coordinator to a joiner that was evicted because it could not reach the member at `address`.
+struct LinkTest {
+  static constexpr MessageTraits kTraits = make_membership_traits(17);
+  Address address;
+  NUDGE_FIELDS(address)
+};
+
+struct LinkProof {
+  static constexpr MessageTraits kTraits = make_membership_traits(18);
   template <typename Archive>
   void serialize(Archive& /*archive*/) {}
 };

@@ -21,6 +21,15 @@ NodeId get_interval_start(NodeId id, unsigned level) {
   return NodeId{id.value >> shift << shift};
 }
 
+std::vector<NodeId> walk_ring(std::span<const NodeId> sorted_ids, NodeId self, std::size_t stride) {
+  const std::size_t index = std::lower_bound(sorted_ids.begin(), sorted_ids.end(), self) - sorted_ids.begin();
+  std::vector<NodeId> ids;
+  for (std::size_t distance = 1; distance <= kRingDistance && distance < sorted_ids.size(); ++distance) {
+    ids.push_back(sorted_ids[(index + distance * stride) % sorted_ids.size()]);
+  }
+  return ids;
+}
+
 }  // namespace
 
 std::optional<NodeId> find_overlay_parent(std::span<const NodeId> sorted_ids, NodeId self,
@@ -45,17 +54,12 @@ std::vector<NodeId> find_overlay_heads(std::span<const NodeId> sorted_ids) {
   return heads;
 }
 
-std::vector<NodeId> find_ring_neighbors(std::span<const NodeId> sorted_ids, NodeId self) {
-  const std::size_t count = sorted_ids.size();
-  const std::size_t index = std::lower_bound(sorted_ids.begin(), sorted_ids.end(), self) - sorted_ids.begin();
-  std::vector<NodeId> neighbors;
-  for (std::size_t distance = 1; distance <= kRingDistance && distance < count; ++distance) {
-    neighbors.push_back(sorted_ids[(index + distance) % count]);
-    neighbors.push_back(sorted_ids[(index + count - distance) % count]);
-  }
-  std::sort(neighbors.begin(), neighbors.end());
-  neighbors.erase(std::unique(neighbors.begin(), neighbors.end()), neighbors.end());
-  return neighbors;
+std::vector<NodeId> find_ring_successors(std::span<const NodeId> sorted_ids, NodeId self) {
+  return walk_ring(sorted_ids, self, 1);
+}
+
+std::vector<NodeId> find_ring_predecessors(std::span<const NodeId> sorted_ids, NodeId self) {
+  return walk_ring(sorted_ids, self, sorted_ids.size() - 1);
 }
 
 }  // namespace nudge

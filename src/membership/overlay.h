@@ -17,7 +17,8 @@ namespace nudge {
                                                         const std::function<bool(NodeId)>& is_excluded);
 /// The nodes whose parent is the coordinator.
 [[nodiscard]] std::vector<NodeId> find_overlay_heads(std::span<const NodeId> sorted_ids);
-/// The two ids on each side of the member `self`, ascending. The relation is symmetric.
-[[nodiscard]] std::vector<NodeId> find_ring_neighbors(std::span<const NodeId> sorted_ids, NodeId self);
+/// The two ids after the member `self` on the ring. They watch it.
+[[nodiscard]] std::vector<NodeId> find_ring_successors(std::span<const NodeId> sorted_ids, NodeId self);
+[[nodiscard]] std::vector<NodeId> find_ring_predecessors(std::span<const NodeId> sorted_ids, NodeId self);
 
 }  // namespace nudge

@@ -11,10 +11,12 @@ using namespace std::chrono_literals;
 
 /// Nodes that fail together leave in one epoch, and a live suspect has time to answer its probe.
 constexpr Duration kBatchDelay = 30ms;
+/// For a suspect that one watcher has already missed for a whole timeout.
+constexpr Duration kProbeTimeout = 600ms;
 /// Reached by 4 resets, 2 timeouts or 4 s of silence, with no more than kPenaltyLifetime between them.
 constexpr unsigned kEvictionPenalty = 4;
 constexpr Duration kPenaltyLifetime = 20s;
-constexpr Duration kSilencePenaltyInterval = 1s;
+constexpr Duration kSilencePenaltyInterval = 900ms;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, Epo
   Case& record = entry->second;
   const auto [report, is_new_observer] = record.reports.emplace(observer, suspicion);
   if (suspicion.symptom != Symptom::kSilence || report->second.epoch != epoch) report->second = suspicion;
-  if (is_new_observer && record.reports.size() == 2) record.deadline = now + kBatchDelay;
+  if (suspicion.symptom == Symptom::kSilence) record.deadline = std::min(record.deadline, now + kProbeTimeout);
+  if (is_new_observer && record.reports.size() == 2) record.deadline = std::min(record.deadline, now + kBatchDelay);
   if (suspicion.suspect != coordinator_) return is_new || !is_new_observer;
   add_probe_reply(coordinator_, now);
   return false;
@@ -54,7 +57,9 @@ void SuspicionTable::penalize_link(NodeId observer, const Suspicion& suspicion, 
     return;
   const bool is_observer_evicted =
       suspect == coordinator_ || (observer != coordinator_ && sum_penalties(observer) > sum_penalties(suspect));
-  verdict_.evictions.emplace(is_observer_evicted ? observer : suspect, "a link to another member keeps failing");
+  const NodeId evicted = is_observer_evicted ? observer : suspect;
+  verdict_.evictions.emplace(evicted, "a link to another member keeps failing");
+  verdict_.broken_links.emplace(evicted, is_observer_evicted ? suspect : observer);
 }
 
 unsigned SuspicionTable::sum_penalties(NodeId node) const {

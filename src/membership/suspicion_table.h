@@ -13,6 +13,7 @@ namespace nudge {
 
 struct Verdict {
   std::map<NodeId, std::string> evictions;  ///< With the cause.
+  std::map<NodeId, NodeId> broken_links;    ///< From an evicted node to the member that it can't reach.
   bool needs_epoch = false;                 ///< A link between live members failed.
 };
 
