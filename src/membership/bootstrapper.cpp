@@ -183,6 +183,7 @@ void Bootstrapper::receive_promise(NodeId source, Promise promise) {
 /// Decides again from the promises, because the logs may have grown since the join requests.
 void Bootstrapper::finish_round(const Round& round) {
   std::vector<const JoinRequest*> promisers;
+  promisers.reserve(round.promises.size());
   for (const auto& [id, promise] : round.promises) promisers.push_back(&promise.join);
   const JoinRequest* latest = find_latest_log(promisers, round.is_forced);
   const std::optional<Ledger> previous = latest != nullptr ? round.promises.at(latest->member.id).ledger : std::nullopt;

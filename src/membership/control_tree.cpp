@@ -19,6 +19,7 @@ constexpr Duration kConfirmationLifetime = kParentTimeout;
 constexpr Duration kExclusionTime = 4s;
 /// Nodes start at about the same time, so the founder may not listen yet.
 constexpr Duration kFirstSeedRetryDelay = 10ms;
+constexpr Duration kFallbackStagger = 8ms;
 constexpr std::size_t kMaxJoinerChildCount = 24;
 /// A node that has a parent but no coordinator probes one member in this many ticks.
 constexpr std::uint64_t kSearchTickCount = 8;
@@ -91,6 +92,7 @@ void ControlTree::probe_for_parent() {
   if (route_.has_coordinator()) return;
   const Advertisement advertisement = build_advertisement(true);
   if (!is_member()) {
+    if (!is_fallback_due()) return;
     const std::optional<Ledger>& ledger = ledger_ ? ledger_ : stored_ledger_;
     for (const Server& server : ledger ? ledger->configuration : Configuration{}) {
       if (server.address != options_.address) messenger_.send_to_address(server.address, advertisement);
@@ -117,9 +119,16 @@ void ControlTree::probe_seeds() {
   Advertisement advertisement = build_advertisement(!is_coordinating);
   advertisement.is_to_first_seed = true;
   if (!is_founder_) messenger_.send_to_address(seeds.front(), advertisement);
-  if (is_coordinating || seeds.size() == 1) return;
+  if (is_coordinating || seeds.size() == 1 || !is_fallback_due()) return;
   advertisement.is_to_first_seed = false;
   messenger_.send_to_address(seeds[1 + (self_.value + tick_count_) % (seeds.size() - 1)], advertisement);
+}
+
+/// Other addresses than the first seed are tried late and at different times, so that a starting cluster does not
+/// connect all of its nodes to each of them.
+bool ControlTree::is_fallback_due() const {
+  const std::uint64_t turn = mix_bits(self_.value) % (options_.expected_node_count + 1);
+  return is_founder_ || get_leaderless_time() >= kTickInterval / 2 + turn * kFallbackStagger;
 }
 
 void ControlTree::set_announcement(RootAnnouncement announcement) {

@@ -83,6 +83,7 @@ class ControlTree {
   [[nodiscard]] Route build_own_route() const;
   [[nodiscard]] bool is_usable_route(const Route& route) const;
   [[nodiscard]] bool is_route_confirmed() const;
+  [[nodiscard]] bool is_fallback_due() const;
   [[nodiscard]] bool is_member() const { return ledger_ && ledger_->find_member(self_) != nullptr; }
   [[nodiscard]] std::optional<NodeId> find_preferred_parent() const;
   [[nodiscard]] Authority get_authority() const;

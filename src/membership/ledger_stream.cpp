@@ -58,7 +58,7 @@ void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
                                        "Join the directory's own cluster, or use an empty directory.",
                                        known->run_id, ledger.run_id));
   }
-  if (known && ledger.position.generation < known->position.generation) return;
+
   requested_parent_ = {};
   if (ledger_ && ledger.position <= ledger_->position) return;
   if (ledger_ && ledger.epoch_position == ledger_->epoch_position) {

@@ -13,7 +13,7 @@ namespace nudge {
 class LedgerStream {
  public:
   /// Updates `ledger`, and calls `on_change` after each entry or replacement, with false if only steps were committed.
-  /// Ledgers of a generation before `stored_ledger`'s are ignored, and those of another run end the process.
+  /// A coordinator's ledger of another run than `stored_ledger`'s ends the process.
   LedgerStream(const Platform& platform, Messenger& messenger, ControlTree& tree, std::optional<Ledger>& ledger,
                const std::optional<Ledger>& stored_ledger, std::function<void(bool is_significant)> on_change);
 

@@ -242,12 +242,17 @@ TEST(LifecycleTest, VotersSpanFailureDomains) {
 TEST(LifecycleTest, LargeClusterHasFewLinksPerNodeAndSurvivesAMassFailure) {
   constexpr std::size_t kNodeCount = 1000;
   ControlCluster cluster({.node_count = kNodeCount, .step_interval = 500ms, .profile = get_hardware_profile("slow")});
-  cluster.start_all_nodes();
-  ASSERT_TRUE(cluster.wait_until_running(kNodeCount, 30s));
-  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
-  for (MachineIndex index = 0; index < kNodeCount; ++index) {
-    EXPECT_LT(cluster.get_machine(index).get_platform().network.get_peer_count(), 100U);
-    EXPECT_EQ(cluster.get_node(index)->get_view(), cluster.get_node(0)->get_view());
+  cluster.get_node_options().join_addresses.push_back(cluster.get_machine(1).get_address());
+  for (const Epoch epoch : {Epoch{1}, Epoch{2}}) {
+    cut_all_power(cluster);
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(kNodeCount, 30s));
+    EXPECT_EQ(cluster.get_latest_epoch(), epoch);
+    for (MachineIndex index = 0; index < kNodeCount; ++index) {
+      ASSERT_LT(cluster.get_machine(index).get_platform().network.get_peer_count(), 100U);
+      ASSERT_EQ(cluster.get_node(index)->get_view(), cluster.get_node(0)->get_view());
+    }
+    cluster.get_simulator().run_for(1s);
   }
   for (MachineIndex index = 0; index < kNodeCount; index += 10) cluster.get_machine(index).cut_power();
   EXPECT_TRUE(cluster.wait_until_running(kNodeCount - kNodeCount / 10, 20s));
