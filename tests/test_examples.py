@@ -6,7 +6,9 @@ import signal
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
+import yt  # type: ignore
 
 from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, TIMEOUT_S, ProcessGroup
 
@@ -55,6 +57,17 @@ def test_run_matches_the_reference_while_nodes_are_killed(example: str, input_ar
     run.wait_for_more_lines(20)
     lines = run.read_lines()
     assert run_example(example, "reference", *input_arguments, "--steps", len(lines)).stdout.splitlines() == lines
+
+
+def test_heat_matches_the_spreading_gaussian(tmp_path: Path) -> None:
+    step_count, setup_step_count = 1002, 2
+    run_example("heat", "reference", "--steps", step_count, "--export-step", step_count, "--format", "plotfile",
+                "--output", tmp_path / "plt")
+    cells = yt.load(str(tmp_path / "plt")).all_data()
+    x, y = (np.asarray(cells["index", axis]) - 0.5 for axis in "xy")
+    spread = 0.002 + 4 * (step_count - setup_step_count) * 0.2 / 512**2
+    expected = 0.002 / spread * np.exp(-(x * x + y * y) / spread)
+    np.testing.assert_allclose(np.asarray(cells["boxlib", "temperature"]), expected, atol=2e-4)
 
 
 @pytest.mark.parametrize("name", ["blob", "shock_tube"])
