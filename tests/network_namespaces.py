@@ -44,7 +44,7 @@ class IsolatedNetwork:
 
     @staticmethod
     def get_ip_address(index: int) -> str:
-        return f"10.77.0.{index + 1}"
+        return f"10.213.0.{index + 1}"
 
     def block_direction(self, source: int, destination: int) -> None:
         """Drops the packets without any error at the sender, by addressing them to an unused MAC address."""

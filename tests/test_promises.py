@@ -18,7 +18,7 @@ from client_history import PROMISE_CHECKS, Outage, check_exactly_once
 from cluster_harness import SMALL_WORKLOAD, ProcessGroup
 from recorded_cluster import RecordedCluster
 
-NODE_COUNT = 6
+CLUSTER_SIZE = 6
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("NUDGE_FAULT_SEEDS", "1-2").split("-"))
 
 # Entering injects the fault on the given nodes, and leaving ends it.
@@ -92,7 +92,7 @@ FAULTS: list[Fault] = [kill_nodes, wipe_nodes, restore_stale_disks, pause_nodes,
 def cluster(processes: ProcessGroup, request: pytest.FixtureRequest) -> Iterator[RecordedCluster]:
     """A running cluster with clients. An indirect parameter gives further node options."""
     options = getattr(request, "param", ())
-    with contextlib.closing(RecordedCluster(processes, SMALL_WORKLOAD, NODE_COUNT, "--cost-scale", 3,
+    with contextlib.closing(RecordedCluster(processes, SMALL_WORKLOAD, CLUSTER_SIZE, "--cost-scale", 3,
                                             *options)) as cluster:
         cluster.start_nodes(cluster.indexes)
         cluster.start_watch(cluster.indexes, 1, "--report", cluster.directory / "report.json")
@@ -120,7 +120,7 @@ def check_promises(cluster: RecordedCluster, is_one_invocation: bool = True) -> 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_run_continues_during_fault_of_coordinator_and_another_node(cluster: RecordedCluster, fault: Fault) -> None:
     coordinator = find_coordinator(cluster)
-    targets = [coordinator, (coordinator + 1) % NODE_COUNT]
+    targets = [coordinator, (coordinator + 1) % CLUSTER_SIZE]
     cluster.record_fault(f"{fault.__name__} {targets}")
     with fault(cluster, targets):
         saved_step = cluster.history.get_acknowledged_step()
@@ -158,7 +158,7 @@ def split_into_pairs(cluster: RecordedCluster, targets: list[int]) -> Iterator[N
 @pytest.mark.parametrize("fault", [kill_nodes, pause_nodes, split_into_pairs])
 def test_run_pauses_while_only_two_nodes_are_connected(cluster: RecordedCluster, fault: Fault) -> None:
     coordinator = find_coordinator(cluster)
-    survivors = [coordinator, (coordinator + 1) % NODE_COUNT]
+    survivors = [coordinator, (coordinator + 1) % CLUSTER_SIZE]
     cluster.record_fault(f"{fault.__name__} on all but {survivors}")
     with fault(cluster, list_others(cluster, survivors)):
         answering_nodes = cluster.indexes if fault is split_into_pairs else survivors
