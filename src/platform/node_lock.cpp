@@ -4,12 +4,26 @@
 
 namespace nudge {
 
-void NodeLock::lock() { mutex_.lock(); }
+void NodeLock::lock() {
+  if (try_lock()) return;
+  const TimePoint deadline = std::chrono::steady_clock::now() + max_spin_time_;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (!is_locked_.load(std::memory_order_relaxed) && try_lock()) return;
+  }
+  mutex_.lock();
+  is_locked_.store(true, std::memory_order_relaxed);
+}
+
+bool NodeLock::try_lock() {
+  if (!mutex_.try_lock()) return false;
+  is_locked_.store(true, std::memory_order_relaxed);
+  return true;
+}
 
 void NodeLock::unlock() {
-  if (pending_wakers_.empty()) return mutex_.unlock();
   const absl::InlinedVector<Waker*, 8> wakers(pending_wakers_.begin(), pending_wakers_.end());
   pending_wakers_.clear();
+  is_locked_.store(false, std::memory_order_relaxed);
   mutex_.unlock();
   for (Waker* waker : wakers) waker->wake();
 }

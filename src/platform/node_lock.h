@@ -1,8 +1,11 @@
 // The lock under which all of a node's protocol code runs.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <vector>
+
+#include "base/ids.h"
 
 namespace nudge {
 
@@ -20,8 +23,11 @@ class Waker {
 /// holder on a shared core, only to block on the lock.
 class NodeLock {
  public:
+  /// How long lock() polls before it sleeps. Zero by default. Set it before other threads use the lock.
+  void set_max_spin_time(Duration duration) { max_spin_time_ = duration; }
+
   void lock();
-  [[nodiscard]] bool try_lock() { return mutex_.try_lock(); }
+  [[nodiscard]] bool try_lock();
   void unlock();
   /// Under the lock. Calls `waker.wake()` once, after the next unlock.
   void wake_after_unlock(Waker& waker) { pending_wakers_.push_back(&waker); }
@@ -29,6 +35,8 @@ class NodeLock {
 
  private:
   std::mutex mutex_;
+  std::atomic<bool> is_locked_ = false;  ///< A hint that pollers can read without writing to the mutex.
+  Duration max_spin_time_{};
   std::vector<Waker*> pending_wakers_;
 };
 

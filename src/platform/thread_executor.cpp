@@ -10,6 +10,13 @@
 #include "platform/process_tuning.h"
 
 namespace nudge {
+namespace {
+
+/// With several workers the holder of the node lock runs on another core, and usually releases it sooner than a thread
+/// can sleep and wake. With one worker they may share a core, so nothing spins. See journal/worker-scheduling.md.
+constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
+
+}  // namespace
 
 /// Sleeps on a POSIX semaphore, because std::binary_semaphore spins and yields first.
 class ThreadExecutor::Worker final : public Waker {
@@ -32,6 +39,7 @@ class ThreadExecutor::Worker final : public Waker {
 
 ThreadExecutor::ThreadExecutor(EventLoop& loop, CrashReporter& crash_reporter, std::size_t worker_count)
     : loop_(loop), crash_reporter_(crash_reporter) {
+  if (worker_count > 1) loop.get_lock().set_max_spin_time(kMaxLockSpinTime);
   for (std::size_t index = 0; index < worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(index));
     sleeping_workers_.insert(sleeping_workers_.begin(), workers_.back().get());
