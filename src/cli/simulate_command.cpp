@@ -5,6 +5,8 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "platform/process_tuning.h"
+#include "simulator/discarding_disk.h"
 #include "simulator/lower_bound.h"
 #include "simulator/simulation_run.h"
 #include "telemetry/report.h"
@@ -16,6 +18,8 @@ constexpr std::size_t kDefaultFaultCount = 8;
 /// Fewer nodes per thread leave too little work in a window of the parallel simulation.
 constexpr std::size_t kNodesPerThread = 128;
 constexpr std::size_t kMaxDefaultThreadCount = 8;
+/// Smaller clusters keep their stored bytes in memory, and so can scrub them.
+constexpr std::size_t kMinDiscardingNodeCount = 100;
 
 struct SimulateOptions {
   RunOptions run;
@@ -77,8 +81,13 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   command.add_flag("--verbose", options.is_verbose, "Print the nodes' logs, with virtual time");
 }
 
+/// True if neither checkers nor an archive share state between the machines or read their disks.
+bool are_machines_isolated(const SimulateOptions& options) {
+  return !options.has_faults && !options.checks_promises && options.run.archive_directory.empty();
+}
+
 std::size_t choose_thread_count(const SimulateOptions& options) {
-  if (options.has_faults || options.checks_promises || !options.run.archive_directory.empty()) return 1;
+  if (!are_machines_isolated(options)) return 1;
   if (options.thread_count > 0) return options.thread_count;
   const std::size_t limit = std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxDefaultThreadCount);
   return std::clamp<std::size_t>(options.run.node_count / kNodesPerThread, 1, limit);
@@ -96,6 +105,7 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
       .machine = {.worker_count = options.run.worker_count, .has_archive = !options.run.archive_directory.empty()},
       .speed_ratio = options.speed_ratio,
       .link_delay = from_seconds(options.link_delay_ms / 1000),
+      .discards_chunk_data = are_machines_isolated(options) && options.run.node_count >= kMinDiscardingNodeCount,
       .node = build_node_options(options.run, workload)};
   if (options.link_megabytes_per_second) {
     simulation.cluster.simulator.profile.link_bytes_per_second = *options.link_megabytes_per_second * 1e6;
@@ -105,13 +115,9 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
   return simulation;
 }
 
-ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFactory& create_application) {
-  const Workload workload = load_workload(options.run.workload, options.run.node_count, create_application);
-  const SimulationOptions simulation = build_simulation_options(options, workload);
-  check_output_path(options.run.workload.report_path);
-
+void run_simulation(const SimulateOptions& options, const Workload& workload, const SimulationOptions& simulation,
+                    StepPrinter& printer) {
   ExpectedRun expected;
-  StepPrinter printer;
   SimulationRun run(*workload.application, simulation);
   if (options.has_faults || options.checks_promises) {
     expected = compute_expected_run(*workload.application, workload.final_step, options.run.workload.commit_interval);
@@ -125,12 +131,27 @@ ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFacto
   const double bound = compute_lost_fraction_bound(totals, simulation.cluster.simulator.profile);
   fmt::print(stderr, "simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
              totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
-  if (options.run.workload.report_path.empty()) return ExitCode::kFinished;
+  if (options.run.workload.report_path.empty()) return;
   Json report = build_report(totals);
   report["is_simulated"] = true;
   report["lost_fraction_lower_bound"] = bound;
   report["simulated_events"] = run.get_cluster().get_simulator().get_event_count();
   write_text_file(options.run.workload.report_path, report.dump(2) + "\n");
+}
+
+ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFactory& create_application) {
+  const Workload workload = load_workload(options.run.workload, options.run.node_count, create_application);
+  SimulationOptions simulation = build_simulation_options(options, workload);
+  check_output_path(options.run.workload.report_path);
+  tune_node_process();
+  StepPrinter printer;
+  try {
+    run_simulation(options, workload, simulation, printer);
+  } catch (const DiscardedDataError& error) {
+    fmt::print(stderr, "{}, so the simulation starts again and keeps them in memory\n", error.what());
+    simulation.cluster.discards_chunk_data = false;
+    run_simulation(options, workload, simulation, printer);
+  }
   return ExitCode::kFinished;
 }
 

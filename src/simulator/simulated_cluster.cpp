@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/discarding_disk.h"
+
 namespace nudge {
 namespace {
 
@@ -30,6 +32,8 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
  private:
   NodeEnvironment create_environment(const Platform& platform) {
     NodeEnvironment environment{&platform.clock, &platform.network, &platform.disk, &cluster_.application_};
+    if (cluster_.options_.discards_chunk_data)
+      environment.decorate(environment.disk, std::make_shared<DiscardingDisk>(platform.disk));
     notify_observers([&](ClusterObserver& observer) { observer.on_node_start(machine_, environment); });
     return environment;
   }
@@ -54,7 +58,8 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
   }
 
   void log_view(const View& view) const {
-    platform_.process.log(LogLevel::kDebug, fmt::format("epoch {} has {} members and starts after step {}", view.get_epoch(), view.get_size(), view.get_base_step()));
+    platform_.process.log(LogLevel::kDebug, fmt::format("epoch {} has {} members and starts after step {}",
+                                                        view.get_epoch(), view.get_size(), view.get_base_step()));
   }
 
   void on_commit(const CommitRecord& commit) override {

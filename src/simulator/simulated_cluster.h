@@ -18,11 +18,19 @@ struct ClusterOptions {
   double speed_ratio = 1;  ///< Of the fastest machine to the slowest. Speeds are uniform in between, with mean 1.
   Duration link_delay{};   ///< Added one way.
   std::size_t nodes_per_failure_domain = 1;
+  bool discards_chunk_data = false;  ///< See DiscardingDisk.
   NodeOptions node;  ///< The cluster fills in the name, addresses, failure domain and expected node count.
 };
 
 /// What a starting node is built on. An observer may replace any part by a decorator.
 struct NodeEnvironment {
+  /// Replaces `part`, which is one of the members below.
+  template <typename Part, typename Decorator>
+  void decorate(Part*& part, std::shared_ptr<Decorator> decorator) {
+    part = decorator.get();
+    decorators.push_back(std::move(decorator));
+  }
+
   Clock* clock;
   Network* network;
   Disk* disk;

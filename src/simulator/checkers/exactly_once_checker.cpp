@@ -14,8 +14,7 @@ void ExactlyOnceChecker::on_node_start(Machine& machine, NodeEnvironment& enviro
         record_execution(machine, id, get_task_key(task));
         inner.run_task(task);
       });
-  environment.application = application.get();
-  environment.decorators.push_back(application);
+  environment.decorate(environment.application, application);
 }
 
 void ExactlyOnceChecker::on_view(Machine& /*machine*/, const ViewPointer& view) {
