@@ -7,6 +7,7 @@
 #include "base/exact_sum.h"
 #include "base/hash.h"
 #include "base/ids.h"
+#include "base/small_vector.h"
 #include "nudge/core.h"
 
 namespace nudge {
@@ -16,7 +17,7 @@ struct Contribution {
   ReductionKey key;
   ReductionOperator op = ReductionOperator::kSum;
   Lifetime lifetime = Lifetime::kStep;
-  std::vector<double> values;
+  SmallVector<double, 2> values;
   NUDGE_FIELDS(key, op, lifetime, values)
 };
 
@@ -27,7 +28,9 @@ class PartialReduction {
   explicit PartialReduction(const Contribution& first) : key_(first.key), op_(first.op), lifetime_(first.lifetime) {}
 
   /// The identity of the same reduction.
-  [[nodiscard]] PartialReduction create_empty() const { return PartialReduction(Contribution{key_, op_, lifetime_, {}}); }
+  [[nodiscard]] PartialReduction create_empty() const {
+    return PartialReduction(Contribution{key_, op_, lifetime_, {}});
+  }
   void add_contribution(const Contribution& contribution, const Token& token);
   void merge_partial(const PartialReduction& other);
 

@@ -50,7 +50,7 @@ struct Activation : ActivationState {
   Phase phase = Phase::kGated;
   std::uint32_t running_task_count = 0;
   bool has_remote_neighbors = false;
-  std::vector<TaskState> tasks;
+  SmallVector<TaskState, 4> tasks;
   std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
   std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids its queued work.
   std::size_t table_index = 0;

@@ -100,6 +100,7 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   if (!has_job) return nullptr;
 
   ++started_job_count_;
+  if (worker.is_compute || queue.get_short_job_count() > 0) queue.prefetch_next();
   const bool has_surplus = queue.get_compute_task_count() > 0 || !background_jobs_.empty() ||
                            queue.get_short_job_count() > kShortJobsPerWakeup;
   if (idle_worker_count_ > 0 && has_surplus) context_.platform.executor.wake_worker();

@@ -12,7 +12,7 @@ bool is_compute_task(const Activation& activation, TaskIndex task) {
 
 /// Takes the neighbours from the first stage of each step that sends anything.
 void update_neighbors(Activation& activation) {
-  const std::vector<StageGraph::Port>& sends = activation.execution.get_graph().get_sends();
+  const std::span<const StageGraph::Port> sends = activation.execution.get_graph().get_sends();
   if (sends.empty() || activation.neighbors_step == activation.id.step) return;
   activation.neighbors_step = activation.id.step;
   activation.neighbors.clear();
@@ -96,7 +96,7 @@ void Engine::enter_stage(Activation& activation) {
 
 void Engine::classify_tasks(Activation& activation) {
   const StageGraph& graph = activation.execution.get_graph();
-  std::vector<Activation::TaskState>& tasks = activation.tasks;
+  auto& tasks = activation.tasks;
   tasks.resize(graph.get_tasks().size());
   std::uint32_t compute_count = 0;
   for (TaskIndex task = 0; task < tasks.size(); ++task) {
@@ -170,7 +170,7 @@ void Engine::deliver_results() {
 }
 
 void Engine::fill_reductions(Activation& activation) {
-  const std::vector<StageGraph::Await>& awaits = activation.execution.get_graph().get_awaits();
+  const std::span<const StageGraph::Await> awaits = activation.execution.get_graph().get_awaits();
   for (std::size_t index = 0; index < awaits.size(); ++index) {
     if (activation.execution.has_reduction(index)) continue;
     const ReductionKey key = awaits[index].key;

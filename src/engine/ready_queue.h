@@ -54,12 +54,23 @@ class ReadyQueue {
     return std::nullopt;
   }
 
+  /// Starts loading the activation that runs next. A node's activations exceed the cache, and without this each job
+  /// waits for a chain of misses.
+  void prefetch_next() const {
+    if (short_jobs_.empty() && compute_tasks_.empty()) return;
+    const ReadyWork& next = short_jobs_.empty() ? compute_tasks_.front().work : short_jobs_.front();
+    for (std::size_t offset = 0; offset < sizeof(Activation); offset += kCacheLineBytes) {
+      __builtin_prefetch(reinterpret_cast<const char*>(next.activation) + offset);
+    }
+  }
+
   /// Both counts include the work of activations that have left.
   [[nodiscard]] std::size_t get_short_job_count() const { return short_jobs_.size(); }
   [[nodiscard]] std::size_t get_compute_task_count() const { return compute_tasks_.size(); }
 
  private:
   static constexpr unsigned kStageBits = 20;
+  static constexpr std::size_t kCacheLineBytes = 64;
 
   struct ComputeTask {
     std::uint64_t major_key;

@@ -21,9 +21,9 @@ void PatchExecution::begin_stage(const Application& application) {
   has_stage_ = true;
   is_task_done_.assign(graph_.get_tasks().size(), 0);
   is_scratch_allocated_.assign(graph_.get_scratch_blocks().size(), 0);
-  messages_.clear();
+  erase_all(messages_);
   messages_.resize(graph_.get_receives().size());
-  reductions_.clear();
+  erase_all(reductions_);
   reductions_.resize(graph_.get_awaits().size());
   for (const StageGraph::Scratch& scratch : graph_.get_scratch_blocks()) state_.clear_block(scratch.block);
   count_blockers();
@@ -67,7 +67,7 @@ std::optional<StepEnd> PatchExecution::finish_stage(const Application& applicati
 
 bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks) {
   bool is_received = false;
-  const std::vector<StageGraph::Port>& ports = graph_.get_receives();
+  const std::span<const StageGraph::Port> ports = graph_.get_receives();
   for (std::size_t index = 0; index < ports.size(); ++index) {
     if (ports[index].peer != message.source || ports[index].tag != message.tag) continue;
     is_received = true;
@@ -191,7 +191,7 @@ void PatchExecution::build_graph(const Application& application) {
 }
 
 void PatchExecution::count_blockers() {
-  const std::vector<StageGraph::Task>& tasks = graph_.get_tasks();
+  const std::span<const StageGraph::Task> tasks = graph_.get_tasks();
   blocker_counts_.resize(tasks.size());
   for (TaskIndex task = 0; task < tasks.size(); ++task) blocker_counts_[task] = tasks[task].predecessor_count;
   unfinished_task_count_ = 0;

@@ -104,13 +104,13 @@ class PatchExecution {
   Token output_token_;
   bool has_heir_ = false;
   bool has_stage_ = false;
-  std::vector<std::uint8_t> is_task_done_;
-  std::vector<std::uint8_t> is_scratch_allocated_;
-  std::vector<Input> messages_;    ///< By index in StageGraph::get_receives.
-  std::vector<Input> reductions_;  ///< By index in StageGraph::get_awaits.
+  SmallVector<std::uint8_t, 16> is_task_done_;
+  SmallVector<std::uint8_t, 16> is_scratch_allocated_;
+  SmallVector<Input, 4> messages_;    ///< By index in StageGraph::get_receives.
+  SmallVector<Input, 4> reductions_;  ///< By index in StageGraph::get_awaits.
 
   StageGraph graph_;
-  std::vector<std::uint32_t> blocker_counts_;  ///< Unfinished predecessors and missing inputs.
+  SmallVector<std::uint32_t, 4> blocker_counts_;  ///< Unfinished predecessors and missing inputs.
   std::uint32_t unfinished_task_count_ = 0;
 };
 

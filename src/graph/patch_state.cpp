@@ -156,7 +156,7 @@ void PatchState::discard_step_blocks() {
 }
 
 std::optional<Hash128> PatchState::find_chunk_hash(BlockId block, std::uint64_t chunk_index) const {
-  const std::vector<ChunkState>& chunks = blocks_[block].chunks;
+  const auto& chunks = blocks_[block].chunks;
   if (chunk_index >= chunks.size() || chunks[chunk_index].status == ChunkStatus::kChanged) return std::nullopt;
   return chunks[chunk_index].hash;
 }
@@ -182,7 +182,7 @@ PatchRecord PatchState::create_record(Step step) {
   std::size_t block_count = blocks_.size();
   while (block_count > 0 && blocks_[block_count - 1].data.empty()) --block_count;
   record.block_sizes.reserve(block_count);
-  for (Block& block : std::span(blocks_).first(block_count)) {
+  for (Block& block : std::span(blocks_.data(), block_count)) {
     record.block_sizes.push_back(block.data.size());
     append_chunks(block, record.chunks);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/patch_record.h"
+#include "base/small_vector.h"
 #include "nudge/core.h"
 
 namespace nudge {
@@ -72,7 +73,7 @@ class PatchState final : public PatchEditor {
   struct Block {
     Buffer data;
     Lifetime lifetime = Lifetime::kPersistent;
-    std::vector<ChunkState> chunks;  ///< Empty if all have changed.
+    SmallVector<ChunkState, 1> chunks;  ///< Empty if all have changed.
     NUDGE_FIELDS(data, lifetime, chunks)
   };
 
@@ -81,7 +82,7 @@ class PatchState final : public PatchEditor {
   PatchId id_;
   Token token_;
   Buffer descriptor_;
-  std::vector<Block> blocks_;
+  SmallVector<Block, 8> blocks_;
 };
 
 /// Throws Error if `range` exceeds a block of `size_bytes`. Resolves the default size.

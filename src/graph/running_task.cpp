@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace nudge {
+namespace {
+
+/// Messages that are sent together are also released together, at a commit, so small ones share an allocation.
+Buffer allocate_payload(std::size_t size_bytes) {
+  constexpr std::size_t kSlabBytes = std::size_t{64} << 10U;
+  constexpr std::size_t kAlignment = 16;
+  if (size_bytes == 0 || size_bytes > kSlabBytes / 8) return Buffer::allocate(size_bytes);
+  thread_local Buffer slab;
+  thread_local std::size_t offset = 0;
+  if (offset + size_bytes > slab.size()) {
+    slab = Buffer::allocate(kSlabBytes);
+    offset = 0;
+  }
+  return slab.slice(std::exchange(offset, offset + (size_bytes + kAlignment - 1) / kAlignment * kAlignment),
+                    size_bytes);
+}
+
+}  // namespace
 
 RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs& outputs,
                          std::optional<std::byte> poison)
@@ -55,7 +73,7 @@ ConstBytes RunningTask::receive(PatchId source, MessageTag tag) const {
 MutableBytes RunningTask::send(PatchId destination, MessageTag tag, std::uint64_t size_bytes) {
   for (PatchMessage& message : messages_) {
     if (message.destination.patch != destination || message.tag != tag) continue;
-    message.payload = Buffer::allocate(size_bytes);
+    message.payload = allocate_payload(size_bytes);
     if (poison_) std::ranges::fill(message.payload.get_mutable_bytes(), *poison_);
     return message.payload.get_mutable_bytes();
   }
@@ -74,8 +92,7 @@ void RunningTask::contribute(std::uint64_t round, std::span<const double> values
 }
 
 std::span<const StageGraph::Access> RunningTask::get_accesses() const {
-  return std::span(execution_.graph_.get_accesses())
-      .subspan(task_.accesses.begin, task_.accesses.end - task_.accesses.begin);
+  return execution_.graph_.get_accesses().subspan(task_.accesses.begin, task_.accesses.end - task_.accesses.begin);
 }
 
 ByteRange RunningTask::require_access(BlockId block, ByteRange range, bool is_write) const {

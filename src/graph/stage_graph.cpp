@@ -5,8 +5,7 @@
 namespace nudge {
 namespace {
 
-template <typename T>
-IndexRange make_empty_range_at_end(const std::vector<T>& elements) {
+IndexRange make_empty_range_at_end(const auto& elements) {
   const auto size = static_cast<std::uint32_t>(elements.size());
   return {size, size};
 }
@@ -14,15 +13,15 @@ IndexRange make_empty_range_at_end(const std::vector<T>& elements) {
 }  // namespace
 
 void StageGraph::clear() {
-  tasks_.clear();
-  accesses_.clear();
-  receives_.clear();
-  sends_.clear();
-  awaits_.clear();
-  contributions_.clear();
-  scratch_blocks_.clear();
-  edges_.clear();
-  last_accesses_.clear();
+  erase_all(tasks_);
+  erase_all(accesses_);
+  erase_all(receives_);
+  erase_all(sends_);
+  erase_all(awaits_);
+  erase_all(contributions_);
+  erase_all(scratch_blocks_);
+  erase_all(edges_);
+  erase_all(last_accesses_);
 }
 
 StageBuilder& StageGraph::add_task(std::uint32_t kernel, std::uint64_t argument, TaskKind kind) {

@@ -3,8 +3,9 @@
 
 #include <array>
 #include <cstdint>
-#include <vector>
+#include <span>
 
+#include "base/small_vector.h"
 #include "nudge/core.h"
 
 namespace nudge {
@@ -19,7 +20,8 @@ struct IndexRange {
 
 enum class AccessMode : std::uint8_t { kRead, kWrite, kWriteDisjoint };
 
-/// Reused from stage to stage, so that building allocates nothing. Edges lead from earlier to later tasks.
+/// Reused from stage to stage, so that building allocates nothing. A typical 2D stage fits inside the object.
+/// Edges lead from earlier to later tasks.
 class StageGraph final : public StageBuilder {
  public:
   static constexpr std::uint32_t kNoIndex = ~0U;
@@ -75,13 +77,13 @@ class StageGraph final : public StageBuilder {
   StageBuilder& contributes(std::uint64_t round, ReductionOperator op, Lifetime lifetime) override;
   void allocate_scratch(BlockId block, std::uint64_t size_bytes) override;
 
-  [[nodiscard]] const std::vector<Task>& get_tasks() const { return tasks_; }
-  [[nodiscard]] const std::vector<Access>& get_accesses() const { return accesses_; }
-  [[nodiscard]] const std::vector<Port>& get_receives() const { return receives_; }
-  [[nodiscard]] const std::vector<Port>& get_sends() const { return sends_; }
-  [[nodiscard]] const std::vector<Await>& get_awaits() const { return awaits_; }
-  [[nodiscard]] const std::vector<ContributionSpec>& get_contributions() const { return contributions_; }
-  [[nodiscard]] const std::vector<Scratch>& get_scratch_blocks() const { return scratch_blocks_; }
+  [[nodiscard]] std::span<const Task> get_tasks() const { return tasks_; }
+  [[nodiscard]] std::span<const Access> get_accesses() const { return accesses_; }
+  [[nodiscard]] std::span<const Port> get_receives() const { return receives_; }
+  [[nodiscard]] std::span<const Port> get_sends() const { return sends_; }
+  [[nodiscard]] std::span<const Await> get_awaits() const { return awaits_; }
+  [[nodiscard]] std::span<const ContributionSpec> get_contributions() const { return contributions_; }
+  [[nodiscard]] std::span<const Scratch> get_scratch_blocks() const { return scratch_blocks_; }
 
   /// Calls `visit(successor)` once for each edge that predecessor_count counts.
   template <typename Visitor>
@@ -102,16 +104,16 @@ class StageGraph final : public StageBuilder {
   StageBuilder& add_send(PatchId destination, MessageTag tag, bool is_to_heir);
   void add_edge(TaskIndex predecessor, TaskIndex successor);
 
-  std::vector<Task> tasks_;
-  std::vector<Access> accesses_;
-  std::vector<Port> receives_;
-  std::vector<Port> sends_;
-  std::vector<Await> awaits_;
-  std::vector<ContributionSpec> contributions_;
-  std::vector<Scratch> scratch_blocks_;
-  std::vector<Edge> edges_;
+  SmallVector<Task, 4> tasks_;
+  SmallVector<Access, 10> accesses_;
+  SmallVector<Port, 4> receives_;
+  SmallVector<Port, 4> sends_;
+  SmallVector<Await, 4> awaits_;
+  SmallVector<ContributionSpec, 2> contributions_;
+  SmallVector<Scratch, 2> scratch_blocks_;
+  SmallVector<Edge, 4> edges_;
   /// By block and AccessMode.
-  std::vector<std::array<std::uint32_t, 3>> last_accesses_;
+  SmallVector<std::array<std::uint32_t, 3>, 8> last_accesses_;
 };
 
 /// One past the last byte of `range`, saturated.

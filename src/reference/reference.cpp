@@ -114,7 +114,7 @@ class ReferenceRun {
     while (!patch.step_end) {
       if (!execution.has_stage()) execution.begin_stage(application_);
       std::erase_if(patch.inbox, [&](const auto& message) { return execution.deliver_message(message, ready_tasks); });
-      const std::vector<StageGraph::Await>& awaits = execution.get_graph().get_awaits();
+      const std::span<const StageGraph::Await> awaits = execution.get_graph().get_awaits();
       for (std::size_t index = 0; index < awaits.size(); ++index) {
         const auto result = results_.find(awaits[index].key);
         if (result == results_.end() || execution.has_reduction(index)) continue;
