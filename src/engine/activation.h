@@ -46,8 +46,15 @@ struct Activation : ActivationState {
   };
 
   [[nodiscard]] bool is_movable() const { return phase != Phase::kAdvancing && running_task_count == 0; }
+  /// While it is movable and in the cache, so that the policy's surveys need not walk the blocks of every patch.
+  void update_sizes() {
+    size_bytes = execution.get_state().get_size_bytes() + execution.count_input_bytes() + work.halo_bytes;
+    unchanged_bytes = execution.get_state().count_stored_bytes();
+  }
 
   Phase phase = Phase::kGated;
+  std::uint64_t size_bytes = 0;  ///< See LocalPatch.
+  std::uint64_t unchanged_bytes = 0;
   std::uint32_t running_task_count = 0;
   bool has_remote_neighbors = false;
   SmallVector<TaskState, 4> tasks;

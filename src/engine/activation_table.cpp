@@ -17,11 +17,9 @@ void ActivationTable::release(Activation& activation) {
   unused_.push_back(&activation);
 }
 
-void ActivationTable::add_live(Activation& activation) {
+bool ActivationTable::add_live(Activation& activation) {
   const ActivationId id = activation.id;
-  if (!live_by_id_.emplace(std::pair(id.patch, id.step), &activation).second) {
-    throw_error("two patches have the id {} in step {}", id.patch, id.step);
-  }
+  if (!live_by_id_.emplace(std::pair(id.patch, id.step), &activation).second) return false;
   activation.table_index = live_.size();
   live_.push_back(&activation);
   StepLedger& ledger = ledgers_[id.step];
@@ -29,6 +27,7 @@ void ActivationTable::add_live(Activation& activation) {
   ledger.is_policy_notified = false;
   ledger.is_storage_notified = false;
   for (const Contribution& part : activation.outputs.contributions) ++ledger.contributor_counts[part.key.round];
+  return true;
 }
 
 void ActivationTable::remove_live(Activation& activation) {

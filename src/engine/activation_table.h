@@ -53,7 +53,8 @@ class ActivationTable {
   /// `activation` is not live.
   void release(Activation& activation);
 
-  void add_live(Activation& activation);
+  /// Returns false if an activation with the same id is live.
+  [[nodiscard]] bool add_live(Activation& activation);
   void remove_live(Activation& activation);
   /// Removes a live activation, and moves what recovery may need into its step's ledger.
   void move_to_finished(Activation& activation);

@@ -83,11 +83,8 @@ void Engine::fail_run(const std::string& reason) {
 }
 
 ActivationState Engine::create_state(PatchState patch, Step step, const PatchCost* parent_cost) {
-  ActivationState state{.id = {patch.get_id(), step}, .token = patch.get_token()};
-  state.execution = PatchExecution(std::move(patch));
-  state.execution.begin_step(step);
-  state.cost = cost_model_.create_cost(parent_cost);
-  cost_model_.begin_step(state.id.patch, step, state.cost);
+  ActivationState state{.execution = PatchExecution(std::move(patch)), .cost = cost_model_.create_cost(parent_cost)};
+  begin_step(state, step);
   return state;
 }
 
@@ -99,9 +96,6 @@ ActivationState Engine::decode_state(const BufferChain& encoded_state) const {
 
 void Engine::admit_activation(ActivationState state) {
   if (state.id.step <= window_.get_committed_step()) return;
-  if (table_.find_live(state.id) != nullptr) {
-    return fail_run(fmt::format("two patches have the id {} in step {}", state.id.patch, state.id.step));
-  }
   Activation& activation = table_.allocate(std::move(state));
   activation.chunk_generation = context_.storage.get_chunk_generation();
   make_live(activation);
@@ -129,56 +123,63 @@ BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder)
 }
 
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {
-  const auto [patch, step] = activation.id;
+  const Step step = activation.id.step;
+  PatchState& state = activation.execution.get_state();
   cost_model_.finish_step(activation.cost);
   table_.move_to_finished(activation);
-  Token output_token = finished.end.continues ? activation.execution.get_state().get_token() : Token{};
+  Token output_token = finished.end.continues ? state.get_token() : Token{};
   for (const PatchState& child : finished.end.spawned) output_token += child.get_token();
   window_.add_finished_work(activation, output_token);
-  activation.work = {};
   context_.counters.computed_step = std::max(context_.counters.computed_step, step);
   request_settle();
 
   const std::uint64_t chunk_generation = context_.storage.get_chunk_generation();
-  const bool is_generation_stale = std::exchange(activation.chunk_generation, chunk_generation) != chunk_generation;
-  if (is_generation_stale) {
-    activation.execution.get_state().forget_stored_chunks();
+  if (std::exchange(activation.chunk_generation, chunk_generation) != chunk_generation) {
+    state.forget_stored_chunks();
     for (PatchState& child : finished.end.spawned) child.forget_stored_chunks();
-    if (!finished.records.empty()) finished.create_records(activation.execution.get_state(), step);
+    if (!finished.records.empty()) finished.create_records(state, step);
   }
+  step < window_.get_final_step() ? start_successors(activation, finished) : table_.release(activation);
+  for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
+}
+
+void Engine::start_successors(Activation& activation, FinishedStep& finished) {
+  const auto [patch, step] = activation.id;
+  const bool needs_claim = activation.may_have_successors && step < claim_horizon_;
+  if (needs_claim || !finished.end.continues) router_.record_end(activation.id);
   if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
-  const auto get_input_hash = [&](std::size_t index) {
-    return finished.records.empty() ? Hash128{} : finished.records[index].hash;
+  const auto inherit_lineage = [&, next_step = step + 1](ActivationState& successor, std::size_t record_index) {
+    successor.input_hash = finished.records.empty() ? Hash128{} : finished.records[record_index].hash;
+    successor.is_rerun = activation.is_rerun && next_step < claim_horizon_;
+    successor.may_have_successors = needs_claim;
   };
 
-  const bool has_next_step = step < window_.get_final_step();
-  const bool needs_claim = activation.may_have_successors && step < claim_horizon_;
-  const bool stays_live = has_next_step && finished.end.continues && !needs_claim;
-  if (!stays_live && has_next_step) router_.record_end(activation.id);
-  activation.may_have_successors = needs_claim;
-  activation.is_rerun &= step + 1 < claim_horizon_;
-  for (std::size_t index = 0; has_next_step && index < finished.end.spawned.size(); ++index) {
+  for (std::size_t index = 0; index < finished.end.spawned.size(); ++index) {
     ActivationState child = create_state(std::move(finished.end.spawned[index]), step + 1, &activation.cost);
-    child.input_hash = get_input_hash(index);
-    child.is_rerun = activation.is_rerun;
-    child.may_have_successors = needs_claim;
+    inherit_lineage(child, index);
     child.uncommitted_reductions = activation.uncommitted_reductions;
     needs_claim ? claimer_(std::move(child)) : admit_activation(std::move(child));
   }
-  if (has_next_step && finished.end.continues) {
-    activation.id.step = step + 1;
-    activation.token = activation.execution.get_state().get_token();
-    activation.input_hash = get_input_hash(finished.end.spawned.size());
-    activation.move_count = 0;
-    activation.execution.begin_step(step + 1);
-    cost_model_.begin_step(patch, step + 1, activation.cost);
-    if (needs_claim) claimer_(std::move(static_cast<ActivationState&>(activation)));
-  }
-  for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
+  if (!finished.end.continues) return table_.release(activation);
 
-  if (!stays_live) return table_.release(activation);
+  // The continuing patch reuses the activation, with its allocations.
+  inherit_lineage(activation, finished.end.spawned.size());
+  begin_step(activation, step + 1);
+  if (needs_claim) {
+    claimer_(std::move(static_cast<ActivationState&>(activation)));
+    return table_.release(activation);
+  }
   make_live(activation);
   router_.deliver_early_messages(patch);
+}
+
+void Engine::begin_step(ActivationState& state, Step step) {
+  state.execution.begin_step(step);
+  state.id = state.execution.get_id();
+  state.token = state.execution.get_state().get_token();
+  state.move_count = 0;
+  state.work = {};
+  cost_model_.begin_step(state.id.patch, step, state.cost);
 }
 
 void Engine::settle() {
@@ -194,8 +195,11 @@ void Engine::settle() {
 }
 
 void Engine::make_live(Activation& activation) {
-  table_.add_live(activation);
+  if (!table_.add_live(activation)) {
+    return fail_run(fmt::format("two patches have the id {} in step {}", activation.id.patch, activation.id.step));
+  }
   activation.phase = Activation::Phase::kGated;
+  activation.update_sizes();
   if (activation.execution.has_stage()) return enter_stage(activation);
   if (activation.id.step <= window_.get_limit()) return queue_advance(activation);
   open_step_ = std::min(open_step_, activation.id.step - 1);

@@ -75,6 +75,8 @@ class Engine {
   [[nodiscard]] CostModel& get_cost_model() { return cost_model_; }
 
  private:
+  void begin_step(ActivationState& state, Step step);
+  void start_successors(Activation& activation, FinishedStep& finished);
   void make_live(Activation& activation);
   void enter_stage(Activation& activation);
   void classify_tasks(Activation& activation);

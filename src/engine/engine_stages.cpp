@@ -73,7 +73,8 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
     activation.outputs.contributions.push_back(std::move(contribution));
     request_settle();
   }
-  if (activation.execution.is_stage_done()) queue_advance(activation);
+  if (activation.execution.is_stage_done()) return queue_advance(activation);
+  if (activation.is_movable()) activation.update_sizes();
 }
 
 void Engine::enter_stage(Activation& activation) {

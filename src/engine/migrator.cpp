@@ -8,14 +8,6 @@ namespace {
 /// A larger transfer goes in the bulk lane, where it cannot delay a halo.
 constexpr std::uint64_t kMaxHaloLaneBytes = 2 * 1024 * 1024;
 
-std::uint64_t count_transfer_bytes(const Activation& activation) {
-  std::uint64_t size_bytes =
-      activation.execution.get_state().get_size_bytes() + activation.execution.count_input_bytes();
-  for (const PatchMessage& message : activation.inbox) size_bytes += message.payload.size();
-  for (const PatchMessage& message : activation.outputs.messages) size_bytes += message.payload.size();
-  return size_bytes;
-}
-
 }  // namespace
 
 struct Migrator::Transfer {
@@ -37,13 +29,12 @@ std::vector<LocalPatch> Migrator::list_patches() {
   patches.reserve(engine_.get_table().get_live().size());
   for (Activation* live : engine_.get_table().get_live()) {
     if (copier_.is_copying(live->id.patch)) continue;
-    LocalPatch& patch =
-        patches.emplace_back(LocalPatch{.id = live->id.patch, .step = live->id.step, .cost = &live->cost});
-    // A worker may be changing the state of an activation that is not movable.
-    patch.is_movable = live->is_movable();
-    if (!patch.is_movable) continue;
-    patch.size_bytes = count_transfer_bytes(*live);
-    patch.unchanged_bytes = live->execution.get_state().count_stored_bytes();
+    patches.push_back({.id = live->id.patch,
+                       .step = live->id.step,
+                       .is_movable = live->is_movable(),
+                       .size_bytes = live->size_bytes,
+                       .unchanged_bytes = live->unchanged_bytes,
+                       .cost = &live->cost});
   }
   return patches;
 }
