@@ -6,7 +6,7 @@ import json
 import statistics
 from pathlib import Path
 
-from matplotlib.figure import Figure  # type: ignore
+from matplotlib.figure import Figure
 
 
 def main() -> None:

@@ -1,0 +1,3 @@
+repo:
+  namespace: nudge
+  api: v2.0

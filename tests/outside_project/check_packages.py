@@ -1,0 +1,90 @@
+"""Builds projects outside the source tree against Nudge's packages. `make test-packaging` runs this file."""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import BINARY_DIRECTORY, REPOSITORY
+
+BUILD_TIMEOUT_S = 3600
+OUTSIDE_PROJECT = Path(__file__).resolve().parent
+EXAMPLE_NAMES = sorted(path.parent.name for path in REPOSITORY.glob("examples/*/CMakeLists.txt"))
+
+
+def run_command(*argv: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
+    result = subprocess.run([str(word) for word in argv], capture_output=True, text=True, timeout=BUILD_TIMEOUT_S)
+    assert result.returncode == expected_code, f"{argv} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    return result
+
+
+def build_project(source_directory: Path, work_directory: Path, *cmake_options: str) -> Path:
+    """Builds a copy of the project, so that it cannot use files beside it. Returns the build directory."""
+    shutil.copytree(source_directory, work_directory / "source")
+    run_command("cmake", "-G", "Ninja", "-S", work_directory / "source", "-B", work_directory / "build", *cmake_options)
+    run_command("cmake", "--build", work_directory / "build", "--parallel", len(os.sched_getaffinity(0)))
+    return work_directory / "build"
+
+
+def check_cluster_run(program: Path, data_directory: Path, *arguments: object) -> str:
+    """Checks that a cluster which keeps moving its patches equals the reference. Returns the step lines."""
+    expected = run_command(program, "reference", *arguments).stdout
+    cluster = run_command(program, "run", *arguments, "--nodes", 3, "--policy", "shuffle", "--data-dir", data_directory)
+    assert cluster.stdout == expected != ""
+    return expected
+
+
+def check_ring_programs(build_directory: Path) -> None:
+    outputs = []
+    for program in (build_directory / "ring_c", build_directory / "ring_fortran"):
+        outputs.append(check_cluster_run(program, program.with_suffix(".data")))
+        assert "the workload is invalid" in run_command(program, "reference", "invalid", expected_code=1).stderr
+        error = run_command(program, "reference", "undeclared", expected_code=1).stderr
+        assert "send_value" in error and "undeclared access" in error
+    assert outputs[0] == outputs[1]
+    assert len({line.split()[2] for line in outputs[0].splitlines()}) == 10
+
+
+@pytest.fixture
+def sdk_option(tmp_path: Path) -> str:
+    """Unpacks the CPack archive, and returns the CMake option that finds it."""
+    run_command("cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", tmp_path / "cpack")
+    (tmp_path / "sdk").mkdir()
+    archive, = tmp_path.glob("cpack/*.tar.gz")
+    run_command("tar", "--extract", "--file", archive, "--strip-components", 1, "--directory", tmp_path / "sdk")
+    shutil.rmtree(tmp_path / "cpack")
+    return f"-DCMAKE_PREFIX_PATH={tmp_path / 'sdk'}"
+
+
+def test_c_and_fortran_build_from_the_cpack_archive(sdk_option: str, tmp_path: Path) -> None:
+    check_ring_programs(build_project(OUTSIDE_PROJECT, tmp_path, sdk_option))
+
+
+def test_c_and_fortran_build_from_a_git_url(tmp_path: Path) -> None:
+    repository = tmp_path / "repository"
+    for name in ("cmake", "include", "src"):
+        shutil.copytree(REPOSITORY / name, repository / name)
+    shutil.copy(REPOSITORY / "CMakeLists.txt", repository)
+    git = ["git", "-C", repository, "-c", "user.name=test", "-c", "user.email=test@localhost"]
+    run_command(*git, "init", "--initial-branch", "main")
+    run_command(*git, "add", ".")
+    run_command(*git, "commit", "--message", "Snapshot of the working tree")
+    check_ring_programs(build_project(OUTSIDE_PROJECT, tmp_path, f"-DNUDGE_GIT_URL={repository.as_uri()}"))
+
+
+@pytest.mark.parametrize("name", EXAMPLE_NAMES)
+def test_example_builds_from_the_cpack_archive(name: str, sdk_option: str, tmp_path: Path) -> None:
+    build_directory = build_project(REPOSITORY / "examples" / name, tmp_path, sdk_option, "-DCMAKE_BUILD_TYPE=Release")
+    check_cluster_run(build_directory / name, tmp_path / "data", *tmp_path.glob("source/*.toml"), "--steps", 5)
+
+
+def test_program_of_the_porting_guide_runs(sdk_option: str, tmp_path: Path) -> None:
+    project = tmp_path / "project"
+    project.mkdir()
+    code_blocks = re.findall("```cpp(.*?)```", (REPOSITORY / "docs/porting.md").read_text(), re.DOTALL)
+    (project / "heat.cpp").write_text(code_blocks[0])
+    shutil.copy(REPOSITORY / "examples/heat/CMakeLists.txt", project)
+    check_cluster_run(build_project(project, tmp_path, sdk_option) / "heat", tmp_path / "data")
