@@ -112,7 +112,8 @@ def parse_cpus(text: str) -> list[int]:
 
 def format_spread(reports: list[Report], key: str, number_format: str) -> str:
     values = [report[key] for report in reports]
-    return f"{statistics.median(values):{number_format}} ({min(values):{number_format}} to {max(values):{number_format}})"
+    spread = (statistics.median(values), min(values), max(values))
+    return "{} ({} to {})".format(*(format(value, number_format) for value in spread))
 
 
 def print_table(results: dict[str, dict[str, list[Report]]]) -> None:

@@ -16,7 +16,9 @@ an older glibc or another libm, which the numerical fingerprint would refuse.
 Starting through the loader has two costs. `/proc/self/exe` becomes the loader, so `run` could not start its nodes; the
 wrapper passes its own path in `NUDGE_EXECUTABLE`. And `ps` shows the loader's name, so the copy is named after the program.
 
-CHROOT
+The bundle holds 29 libraries and takes 19 MB, with line-number debug information. Started through its loader in a chroot
+that held nothing else, `simulate` gave the reference's digests. `tests/test_bundle.py` checks the loader's log of a real
+3-node run for libraries from outside the bundle.
 
 ## The library
 

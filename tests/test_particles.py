@@ -33,7 +33,8 @@ def read_patches(path: Path) -> list[tuple[numpy.ndarray, numpy.ndarray]]:
             _, descriptor_size, block_count = struct.unpack("<3Q", header)
             assert descriptor_size == 0
             sizes = [*struct.unpack(f"<{block_count}Q", file.read(8 * block_count)), 0]
-            patches.append((numpy.frombuffer(file.read(sizes[0])), numpy.frombuffer(file.read(sizes[1])).reshape(-1, 3)))
+            density, atoms = (numpy.frombuffer(file.read(size)) for size in sizes[:2])
+            patches.append((density, atoms.reshape(-1, 3)))
     return patches
 
 

@@ -17,7 +17,7 @@ EXAMPLE_NAMES = sorted(path.parent.name for path in REPOSITORY.glob("examples/*/
 
 def run_command(*argv: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
     result = subprocess.run([str(word) for word in argv], capture_output=True, text=True, timeout=BUILD_TIMEOUT_S)
-    assert result.returncode == expected_code, f"{argv} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    assert result.returncode == expected_code, f"{argv}:\n{result.stdout}{result.stderr}"
     return result
 
 
