@@ -29,10 +29,10 @@ def build_project(source_directory: Path, work_directory: Path, *cmake_options: 
     return work_directory / "build"
 
 
-def check_cluster_run(program: Path, data_directory: Path, *arguments: object) -> str:
-    """Checks that a cluster which keeps moving its patches equals the reference. Returns the step lines."""
+def check_cluster_run(program: Path, data_directory: Path, *arguments: object, policy: str = "brokered") -> str:
+    """Checks that a cluster of 3 nodes equals the reference. Returns the step lines."""
     expected = run_command(program, "reference", *arguments).stdout
-    cluster = run_command(program, "run", *arguments, "--nodes", 3, "--policy", "shuffle", "--data-dir", data_directory)
+    cluster = run_command(program, "run", *arguments, "--nodes", 3, "--policy", policy, "--data-dir", data_directory)
     assert cluster.stdout == expected != ""
     return expected
 
@@ -40,7 +40,7 @@ def check_cluster_run(program: Path, data_directory: Path, *arguments: object) -
 def check_ring_programs(build_directory: Path) -> None:
     outputs = []
     for program in (build_directory / "ring_c", build_directory / "ring_fortran"):
-        outputs.append(check_cluster_run(program, program.with_suffix(".data")))
+        outputs.append(check_cluster_run(program, program.with_suffix(".data"), policy="shuffle"))
         assert "the workload is invalid" in run_command(program, "reference", "invalid", expected_code=1).stderr
         error = run_command(program, "reference", "undeclared", expected_code=1).stderr
         assert "send_value" in error and "undeclared access" in error
