@@ -140,11 +140,11 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
         scale_duration(is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(), slowdown_);
     worker.job_cpu_time = is_measured ? body_time : Duration::zero();
     duration += body_time + scale_duration(profile_.job_cpu_time, slowdown_);
-    is_batched = !is_measured && profile_.batches_unmeasured_jobs && body_time < profile_.default_task_time;
+    is_batched = !is_measured;
   }
   cpu_time_ += duration;
   worker.busy_until += duration;
-  return is_batched;
+  return is_batched && worker.busy_until - timeline_.get_time() < profile_.job_batch_time;
 }
 
 void SimulatedCpu::halt() {
