@@ -19,7 +19,7 @@ constexpr std::array kFaultNames{
     "kill",         "power-loss",        "cluster-power-loss", "node-shortage", "pause",
     "partition",    "one-way-partition", "partial-partition",  "link-reset",    "bad-link",
     "clock-jump",   "slow-disk",         "full-disk",          "empty-disk",    "stale-disk",
-    "corrupt-disk", "replaced-machine",  "added-node"};
+    "corrupt-disk", "replaced-machine",  "drained-node",       "added-node"};
 static_assert(kFaultNames.size() == static_cast<std::size_t>(FaultKind::kAddedNode) + 1);
 
 constexpr Duration kMaxFaultDuration = 15s;
@@ -53,6 +53,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, st
 void FaultInjector::start() { choose_next_trigger(); }
 
 void FaultInjector::restart_cluster() {
+  reclaim_undrained_machines();
   const Undo start_nodes = stop_machines(machines_, true);
   if (random_.draw_boolean(0.5)) damage_disk(random_.draw_boolean(0.5) ? FaultKind::kEmptyDisk : FaultKind::kStaleDisk);
   start_nodes();
@@ -63,9 +64,9 @@ bool FaultInjector::recover_if_requested() {
     return SimulatedCluster::find_node(*machine)->get_control().get_status().reason.find("`nudge recover`") !=
            std::string::npos;
   };
-  const bool has_lost_machine = machines_.size() < simulator_.get_machine_count();
-  if (!has_lost_machine || !std::ranges::all_of(cluster_.list_running_machines(), requests_recovery)) return false;
+  if (!has_lost_machine_ || !std::ranges::all_of(cluster_.list_running_machines(), requests_recovery)) return false;
   log_fault("the operator runs `recover`");
+  reclaim_undrained_machines();
   const Undo start_nodes = stop_machines(machines_, false);
   for (Machine* machine : machines_) {
     machine->start([](const Platform& platform) {
@@ -184,6 +185,9 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kSlowDisk:
     case FaultKind::kFullDisk:
       return degrade_disk(kind);
+    case FaultKind::kDrainedNode:
+      drain_node();
+      return {};
     case FaultKind::kAddedNode:
       machines_.push_back(&cluster_.add_node());
       return {};
@@ -222,18 +226,21 @@ FaultInjector::Undo FaultInjector::block_directions(const std::vector<Machine*>&
 FaultInjector::Undo FaultInjector::degrade_disk(FaultKind kind) {
   const std::vector<Machine*> machines =
       choose_machines(random_.draw_boolean(0.2) ? machines_.size() : random_.draw_integer(1, 2));
-  for (Machine* machine : machines) {
-    Volume& volume = machine->get_volume();
+  std::vector<Volume*> volumes;
+  volumes.reserve(machines.size() + 1);
+  for (Machine* machine : machines) volumes.push_back(&machine->get_volume());
+  if (random_.draw_boolean(0.5)) volumes.push_back(&simulator_.get_archive());
+  for (Volume* volume : volumes) {
     if (kind == FaultKind::kSlowDisk) {
-      volume.slowdown = std::pow(1000, random_.draw_fraction());
-    } else if (random_.draw_boolean(0.2)) {
-      volume.is_failing = true;
+      volume->slowdown = std::pow(1000, random_.draw_fraction());
+    } else if (random_.draw_boolean(0.3)) {
+      volume->is_failing = true;
     } else {
-      volume.capacity_bytes = volume.get_used_bytes() + random_.draw_index(20'000);
+      volume->capacity_bytes = volume->get_used_bytes() + random_.draw_index(20'000);
     }
   }
-  return [machines] {
-    for (Machine* machine : machines) machine->get_volume() = {.files = std::move(machine->get_volume().files)};
+  return [volumes] {
+    for (Volume* volume : volumes) *volume = {.files = std::move(volume->files)};
   };
 }
 
@@ -258,8 +265,27 @@ FaultInjector::Undo FaultInjector::damage_disk(FaultKind kind) {
     std::erase(machines_, machine);
     std::erase(expendable_machines_, machine);
     machines_.push_back(&cluster_.add_node());
+    has_lost_machine_ = true;
   }
   return {};
+}
+
+void FaultInjector::drain_node() {
+  Machine* machine = choose_machines(1).front();
+  // A drained node's disk stays outside the cluster, so it must not be needed to found or restart the run.
+  if (machines_.size() <= 3 || !machine->is_running() || machine->is_paused() ||
+      cluster_.get_acknowledged_step() == Step{})
+    return;
+  std::erase(machines_, machine);
+  std::erase(expendable_machines_, machine);
+  drained_machines_.push_back(machine);
+  SimulatedCluster::find_node(*machine)->get_control().request_drain(machine->get_name());
+}
+
+void FaultInjector::reclaim_undrained_machines() {
+  for (Machine* machine : std::exchange(drained_machines_, {})) {
+    if (!machine->get_exit_status()) machines_.push_back(machine);
+  }
 }
 
 void FaultInjector::corrupt_files(Volume& volume) {

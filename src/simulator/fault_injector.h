@@ -29,6 +29,7 @@ enum class FaultKind : std::uint8_t {
   kStaleDisk,
   kCorruptDisk,
   kReplacedMachine,  ///< A machine and its disk are gone for good, and a new one joins.
+  kDrainedNode,
   kAddedNode,
 };
 
@@ -72,6 +73,9 @@ class FaultInjector final : public ClusterObserver {
   Undo block_directions(const std::vector<Machine*>& side, bool blocks_inbound, bool blocks_outbound);
   Undo damage_disk(FaultKind kind);
   Undo degrade_disk(FaultKind kind);
+  void drain_node();
+  /// Those whose drain has not finished take part in a restart of the cluster.
+  void reclaim_undrained_machines();
   void corrupt_files(Volume& volume);
 
   [[nodiscard]] std::vector<Machine*> choose_machines(std::size_t count);
@@ -87,8 +91,10 @@ class FaultInjector final : public ClusterObserver {
   std::size_t active_count_ = 0;
   std::vector<Machine*> machines_;  ///< Without those that are gone for good.
   std::vector<Machine*> expendable_machines_;
+  std::vector<Machine*> drained_machines_;
   std::map<MachineIndex, Volume> stale_volumes_;
   std::optional<Step> trigger_step_;
+  bool has_lost_machine_ = false;
   bool triggers_on_view_ = false;
   std::uint64_t trigger_count_ = 0;
   Epoch newest_epoch_;

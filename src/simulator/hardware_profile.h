@@ -27,6 +27,8 @@ struct HardwareProfile {
   Duration sync_cpu_time = std::chrono::microseconds(50);
   double disk_cpu_seconds_per_byte = 0.2e-9;
 
+  /// Every reading of the clock is later than the one before, as on real hardware, also within one callback.
+  bool is_clock_strictly_increasing = false;
   Duration callback_cpu_time = Duration(500);
   Duration job_cpu_time = std::chrono::microseconds(2);         ///< The runtime's overhead per job.
   Duration default_task_time = std::chrono::microseconds(100);  ///< Of a measured job that charges no time.

@@ -15,6 +15,11 @@ SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, s
       clock_offset_(clock_offset),
       workers_(worker_count) {}
 
+TimePoint SimulatedCpu::get_time() const {
+  const TimePoint time(timeline_.get_time() + clock_offset_);
+  return last_reading_ = profile_.is_clock_strictly_increasing ? std::max(time, last_reading_ + Duration(1)) : time;
+}
+
 TimerId SimulatedCpu::start_timer(Duration delay, std::function<void()> callback) {
   constexpr Duration kMaxDelay = Duration::max() / 4;
   last_timer_id_ = last_timer_id_ + 1;

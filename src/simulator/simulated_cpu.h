@@ -21,7 +21,7 @@ class SimulatedCpu final : public Clock, public Executor {
   SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
                Duration clock_offset);
 
-  [[nodiscard]] TimePoint get_time() const override { return TimePoint(timeline_.get_time() + clock_offset_); }
+  [[nodiscard]] TimePoint get_time() const override;
   TimerId start_timer(Duration delay, std::function<void()> callback) override;
   void cancel_timer(TimerId id) override { timers_.erase(id); }
 
@@ -73,6 +73,7 @@ class SimulatedCpu final : public Clock, public Executor {
   const HardwareProfile& profile_;
   double slowdown_;
   Duration clock_offset_;
+  mutable TimePoint last_reading_;
   Duration cpu_time_{};
   Duration loop_busy_until_{};
   std::optional<Duration> pause_time_;

@@ -12,6 +12,7 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kRequiredCopyCount = 3;
+constexpr Duration kRepairTimeout = std::chrono::seconds(200);
 /// The owner of the archive, whose durability is the file system's.
 constexpr MachineIndex kArchiveOwner = ~MachineIndex{0};
 
@@ -25,6 +26,26 @@ struct DiskSet {
   std::vector<Disk*> disks;
   std::vector<MachineIndex> owners;
 };
+
+/// Describes the first record of `steps` that has too few intact copies, if there is one.
+std::string find_missing_copies(const DiskSet& set, const ExpectedRun& expected, const std::vector<Step>& steps) {
+  OfflineReader reader(set.disks);
+  for (const Step step : steps) {
+    std::map<std::pair<PatchId, Hash128>, std::set<MachineIndex>> owners;
+    for (std::size_t index = 0; index < set.disks.size(); ++index) {
+      for (const RecordSummary& record : reader.list_intact_records(index, step)) {
+        owners[{record.patch, record.hash}].insert(set.owners[index]);
+      }
+    }
+    for (const auto& record : expected.steps.at(step).patch_hashes) {
+      const std::set<MachineIndex>& holders = owners[record];
+      if (holders.size() >= kRequiredCopyCount || holders.contains(kArchiveOwner)) continue;
+      return fmt::format("patch {} of step {} is intact only on the disks [{}]", record.first, step,
+                         fmt::join(holders, ", "));
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -51,6 +72,7 @@ void DurabilityChecker::on_acknowledgement(Machine& /*machine*/, const CommitRec
 void DurabilityChecker::check_final_state() {
   check_copies(list_saved_steps());
   for (const Step step : list_saved_steps()) check_export(step);
+  check_repair();
 }
 
 void DurabilityChecker::check_copies(const std::vector<Step>& steps) {
@@ -68,20 +90,23 @@ void DurabilityChecker::check_copies(const std::vector<Step>& steps) {
   }
   for (const auto& [owner, volume] : restored_volumes) set.add_volume(owner, volume);
   set.add_volume(kArchiveOwner, simulator.get_archive());
-  OfflineReader reader(set.disks);
-  for (const Step step : steps) {
-    std::map<std::pair<PatchId, Hash128>, std::set<MachineIndex>> owners;
-    for (std::size_t index = 0; index < set.disks.size(); ++index) {
-      for (const RecordSummary& record : reader.list_intact_records(index, step)) {
-        owners[{record.patch, record.hash}].insert(set.owners[index]);
-      }
-    }
-    for (const auto& record : expected_.steps.at(step).patch_hashes) {
-      const std::set<MachineIndex>& holders = owners[record];
-      if (holders.size() >= kRequiredCopyCount || holders.contains(kArchiveOwner)) continue;
-      return report_violation("when step {} is acknowledged, patch {} of step {} is intact only on the disks [{}]",
-                              cluster_.get_acknowledged_step(), record.first, step, fmt::join(holders, ", "));
-    }
+  if (const std::string shortage = find_missing_copies(set, expected_, steps); !shortage.empty()) {
+    report_violation("when step {} is acknowledged, {}", cluster_.get_acknowledged_step(), shortage);
+  }
+}
+
+void DurabilityChecker::check_repair() {
+  Simulator& simulator = cluster_.get_simulator();
+  const Duration deadline = simulator.get_time() + kRepairTimeout;
+  for (Duration delay = std::chrono::seconds(1);; delay *= 2) {
+    DiskSet set;
+    for (Machine* machine : cluster_.list_running_machines())
+      set.add_volume(machine->get_index(), machine->get_volume());
+    set.add_volume(kArchiveOwner, simulator.get_archive());
+    const std::string shortage = find_missing_copies(set, expected_, list_saved_steps());
+    if (shortage.empty()) return;
+    if (simulator.get_time() > deadline) return report_violation("repair does not finish: {}", shortage);
+    simulator.run_for(delay);
   }
 }
 

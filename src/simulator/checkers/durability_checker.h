@@ -27,6 +27,8 @@ class DurabilityChecker final : public Checker {
   [[nodiscard]] std::vector<Step> list_saved_steps() const;
   void check_copies(const std::vector<Step>& steps);
   void check_export(Step step);
+  /// Runs the cluster until the running nodes really hold 3 copies again.
+  void check_repair();
 
   SimulatedCluster& cluster_;
   const ExpectedRun& expected_;

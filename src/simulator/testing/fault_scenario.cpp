@@ -39,6 +39,7 @@ std::size_t draw_node_count(SeededRandom& random) {
 HardwareProfile draw_profile(SeededRandom& random) {
   HardwareProfile profile = get_hardware_profile(random.draw_boolean(0.7) ? "fast" : "slow");
   profile.job_batch_time = random.draw_element(std::array{0us, 1000us});
+  profile.is_clock_strictly_increasing = random.draw_boolean(0.7);
   profile.job_cpu_time = random.draw_element(std::array{2us, 2us, 100us});
   profile.max_packet_bytes = random.draw_element(std::array{4096, 256 * 1024});
   profile.sync_latency = random.draw_element(std::array<Duration, 4>{20us, 1ms, 1ms, 30ms});
