@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,7 +13,8 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kBlockBytes = 4096;
-constexpr std::size_t kStagingBytes = 4 << 20;
+constexpr std::size_t kHugePageBytes = 2 << 20;
+constexpr std::size_t kStagingBytes = 3 * kHugePageBytes;
 
 void sync_directory(const std::filesystem::path& path) {
   check_system_call(::fsync(FileHandle(path, O_RDONLY | O_DIRECTORY).get_descriptor()));
@@ -132,7 +134,11 @@ void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const Bu
   if (is_aligned != file.is_direct) ::fcntl(file.handle.get_descriptor(), F_SETFL, is_aligned ? O_DIRECT : 0);
   file.is_direct = is_aligned;
 
-  if (staging_.empty()) staging_ = Buffer::allocate(kStagingBytes, kBlockBytes);
+  if (staging_.empty()) {
+    // A direct write pins each page of its buffer.
+    staging_ = Buffer::allocate(kStagingBytes, kHugePageBytes);
+    ::madvise(staging_.get_mutable_bytes().data(), kStagingBytes, MADV_HUGEPAGE);
+  }
   std::size_t staged_bytes = 0;
   const auto flush_staging = [&] {
     write_bytes(file.handle, offset, staging_.get_bytes().first(staged_bytes));

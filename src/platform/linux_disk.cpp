@@ -89,6 +89,8 @@ class LinuxDisk final : public ReadOnlyDisk {
     thread_ = std::jthread([this](const std::stop_token& stop) { run_rounds(stop); });
   }
 
+  ~LinuxDisk() override { submit_operations(); }
+
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override {
     enqueue_operation({Kind::kRead, name, offset, size, {}, {}, std::move(callback)});
   }
@@ -117,11 +119,18 @@ class LinuxDisk final : public ReadOnlyDisk {
     Buffer result;
   };
 
+  /// The operations of one callback reach the thread together, so that they share a round.
   void enqueue_operation(Operation operation) {
+    if (unsubmitted_.empty()) loop_.post([this] { submit_operations(); });
+    unsubmitted_.push_back(std::move(operation));
+  }
+
+  void submit_operations() {
     {
       const std::lock_guard guard(mutex_);
-      queue_.push_back(std::move(operation));
+      std::ranges::move(unsubmitted_, std::back_inserter(queue_));
     }
+    unsubmitted_.clear();
     queue_changed_.notify_one();
   }
 
@@ -141,7 +150,7 @@ class LinuxDisk final : public ReadOnlyDisk {
   void run_rounds(const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "nudge-disk");
     for (std::vector<Operation> round; !(round = take_round(stop)).empty();) {
-      for (Operation& operation : round) operation.error = capture_error([&] { execute_operation(operation); });
+      execute_round(round);
       sync_written_files(round);
       writer_.close_idle_files(max_open_files_);
       if (round.back().kind != Kind::kRead) measure_free_bytes();
@@ -152,6 +161,20 @@ class LinuxDisk final : public ReadOnlyDisk {
           if (operation.on_written) operation.on_written(operation.error);
         }
       });
+    }
+  }
+
+  /// Adjacent writes to one file become one.
+  void execute_round(std::vector<Operation>& round) {
+    for (auto first = round.begin(); first != round.end();) {
+      auto end = first + 1;
+      for (; end != round.end() && end->kind == Kind::kWrite && end->name == first->name &&
+             end->offset == end[-1].offset + end[-1].size_bytes;
+           ++end) {
+        std::ranges::move(end->data, std::back_inserter(first->data));
+      }
+      const std::error_code error = capture_error([&] { execute_operation(*first); });
+      for (; first != end; ++first) first->error = error;
     }
   }
 
@@ -191,6 +214,7 @@ class LinuxDisk final : public ReadOnlyDisk {
   std::size_t max_open_files_;
   DirectoryWriter writer_;
   std::atomic<std::uint64_t> free_bytes_{0};
+  std::vector<Operation> unsubmitted_;  ///< Under the node lock.
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
   std::deque<Operation> queue_;

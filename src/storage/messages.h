@@ -9,7 +9,7 @@
 namespace nudge {
 
 enum class StorageMessage : std::uint8_t {
-  kAppendBatch,
+  kAppendBatches,
   kAppendReply,
   kRepairReply,
   kProbeDisk,
@@ -53,12 +53,12 @@ struct ByteString {
   }
 };
 
-/// Idempotent. Answered by AppendReply, or by RepairReply if `is_repair`.
-struct AppendBatch {
-  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAppendBatch, Lane::kBulk);
+/// Idempotent. Each batch is answered by AppendReply, or by RepairReply if `is_repair`.
+struct AppendBatches {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAppendBatches, Lane::kBulk);
   bool is_repair = false;
-  ByteString batch;
-  NUDGE_FIELDS(is_repair, batch)
+  std::vector<ByteString> batches;
+  NUDGE_FIELDS(is_repair, batches)
 };
 
 struct AppendReply {

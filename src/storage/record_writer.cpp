@@ -20,7 +20,7 @@ auto view_chunks(auto& records) {
 RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_progress)
     : context_(context),
       on_progress_(std::move(on_progress)),
-      selector_(context, [this] { append_flushed_groups(); }),
+      selector_(context, [this] { send_flushed_groups(); }),
       fetcher_(context),
       progress_timer_(context.platform.clock, [this] { check_progress(); }) {
   context.messenger.subscribe<AppendReply>(
@@ -39,7 +39,7 @@ void RecordWriter::on_view() {
     });
     has_lost_replica ? abandon_segment(segment, true) : segment->resend_batches();
   }
-  append_flushed_groups();
+  send_flushed_groups();
 }
 
 void RecordWriter::on_commit() {
@@ -62,7 +62,7 @@ void RecordWriter::add_record(PatchRecord record) {
   group.records.push_back(std::move(record));
   if (group.data_bytes >= kBatchTargetBytes) {
     group.is_flushed = true;
-    append_flushed_groups();
+    send_flushed_groups();
   }
 }
 
@@ -72,7 +72,7 @@ void RecordWriter::flush_records(Step step) {
   for (auto& [group_step, groups] : groups_) {
     if (group_step <= step || ends_segment) groups.back().is_flushed = true;
   }
-  append_flushed_groups();
+  send_flushed_groups();
   if (ends_segment && rolling_segment_) close_segment(rolling_segment_);
   if (periodic_segment_ && periodic_segment_->is_full()) close_segment(periodic_segment_);
 }
@@ -92,9 +92,13 @@ std::uint64_t RecordWriter::count_unsynced_bytes() const {
   return size_bytes;
 }
 
-void RecordWriter::append_flushed_groups() {
+void RecordWriter::send_flushed_groups() {
   progress_timer_.start_unless_pending(kProgressCheckInterval);
-  if (fetcher_.is_fetching()) return;
+  if (!fetcher_.is_fetching()) append_flushed_groups();
+  for (const auto& [sequence, segment] : segments_) segment->send_batches();
+}
+
+void RecordWriter::append_flushed_groups() {
   for (auto& [step, groups] : groups_) {
     for (RecordGroup& group : groups) {
       if (!group.is_flushed || group.segment) continue;
@@ -181,7 +185,7 @@ void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap
     fetched_chunks_ = std::move(chunks);
     const bool is_complete = fetched_chunks_.size() == expected_count;
     const bool has_asked_all_segments = std::exchange(has_fetch_failed_, !is_complete);
-    if (is_complete || !has_asked_all_segments) return append_flushed_groups();
+    if (is_complete || !has_asked_all_segments) return send_flushed_groups();
     set_pause_reason(fmt::format(
         "{} unchanged chunks that records of step {} on {} refer to have no intact copy on a reachable disk. The run "
         "continues when a node with a copy returns.",
@@ -205,7 +209,7 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   }
   if (!reply.disk_error.empty()) selector_.exclude_unwritable(source, reply.disk_error, count_unsynced_bytes());
   abandon_segment(segment, false);
-  append_flushed_groups();
+  send_flushed_groups();
 }
 
 void RecordWriter::abandon_segment(const SegmentPointer& segment, bool has_lost_replica) {
@@ -224,7 +228,7 @@ void RecordWriter::check_progress() {
     for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
     abandon_segment(segment, false);
   }
-  append_flushed_groups();
+  send_flushed_groups();
 }
 
 void RecordWriter::set_pause_reason(const std::string& reason) {

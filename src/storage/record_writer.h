@@ -43,6 +43,7 @@ class RecordWriter {
     [[nodiscard]] bool is_synced() const { return segment && segment->get_synced_offset() >= end_offset; }
   };
 
+  void send_flushed_groups();
   void append_flushed_groups();
   /// Null if too few disks are writable.
   [[nodiscard]] SegmentPointer open_segment(Step step);

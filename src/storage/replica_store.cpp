@@ -21,8 +21,8 @@ ReplicaStore::ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandl
   for (const FileInfo& file : disk_.list_files()) {
     if (is_segment_name(file.name)) index_file(file);
   }
-  context.messenger.subscribe<AppendBatch>([this](NodeId source, AppendBatch message) {
-    append_batch({source, message.is_repair}, std::move(message.batch.pieces));
+  context.messenger.subscribe<AppendBatches>([this](NodeId source, AppendBatches message) {
+    for (ByteString& batch : message.batches) append_batch({source, message.is_repair}, std::move(batch.pieces));
   });
   context.messenger.subscribe<ProbeDisk>(
       [this](NodeId source, ProbeDisk probe) { probe_disk(source, probe.size_bytes); });

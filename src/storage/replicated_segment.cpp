@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::uint64_t kMessageTargetBytes = 4 << 20;
 constexpr std::uint64_t kSegmentTargetBytes = 32 << 20;
 /// A small disk gets small segments, because dropped steps are deleted a segment at a time.
 constexpr std::uint64_t kMinSegmentsPerFreeSpace = 32;
@@ -31,9 +32,24 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
     if (batch.location.step > last_step_) ++step_count_;
     last_step_ = std::max(last_step_, batch.location.step);
-    unacknowledged_.push_back(
-        {batch.location.get_end_offset(), {.batch = {std::move(batch.bytes)}}, context_.platform.clock.get_time()});
-    context_.messenger.send_to_all({replicas_.begin(), replicas_.end()}, unacknowledged_.back().message);
+    unacknowledged_.push_back({batch.location.get_end_offset(), {std::move(batch.bytes)}});
+  }
+}
+
+void ReplicatedSegment::send_batches() {
+  if (sent_offset_ == encoder_.get_end_offset()) return;
+  send_batches_after(std::exchange(sent_offset_, encoder_.get_end_offset()), {replicas_.begin(), replicas_.end()});
+}
+
+void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
+  AppendBatches message;
+  for (SentBatch& batch : unacknowledged_) {
+    if (batch.end_offset <= offset) continue;
+    batch.send_time = context_.platform.clock.get_time();
+    message.batches.push_back(batch.bytes);
+    if (batch.end_offset - offset < kMessageTargetBytes && &batch != &unacknowledged_.back()) continue;
+    context_.messenger.send_to_all(destinations, std::exchange(message, {}));
+    offset = batch.end_offset;
   }
 }
 
@@ -51,12 +67,8 @@ void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_of
 }
 
 void ReplicatedSegment::resend_batches() {
-  for (SentBatch& batch : unacknowledged_) {
-    batch.send_time = context_.platform.clock.get_time();
-    for (std::size_t index = 0; index < kReplicaCount; ++index) {
-      if (acknowledged_offsets_[index] < batch.end_offset) context_.messenger.send(replicas_[index], batch.message);
-    }
-  }
+  for (std::size_t index = 0; index < kReplicaCount; ++index)
+    send_batches_after(acknowledged_offsets_[index], {replicas_[index]});
 }
 
 void ReplicatedSegment::abandon() {

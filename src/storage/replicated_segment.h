@@ -15,6 +15,8 @@ class ReplicatedSegment {
 
   /// See SegmentEncoder::encode_records.
   void append_records(const std::vector<PatchRecord>& records);
+  /// Sends what was appended, in few messages, so that the replicas write it with one sync.
+  void send_batches();
   void acknowledge_batches(NodeId replica, std::uint64_t end_offset);
   /// For a new epoch, which has dropped the messages of the previous one.
   void resend_batches();
@@ -35,16 +37,19 @@ class ReplicatedSegment {
  private:
   struct SentBatch {
     std::uint64_t end_offset;
-    AppendBatch message;
+    ByteString bytes;
     TimePoint send_time;
     Duration acknowledgement_delay{};  ///< Of the replica that answered last so far.
   };
+
+  void send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations);
 
   StorageContext& context_;
   ReplicaNodes replicas_;
   SegmentEncoder encoder_;
   std::deque<SentBatch> unacknowledged_;
   std::array<std::uint64_t, kReplicaCount> acknowledged_offsets_{};
+  std::uint64_t sent_offset_ = 0;
   std::uint64_t synced_offset_ = 0;
   Step last_step_;
   std::uint64_t step_count_ = 0;

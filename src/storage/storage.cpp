@@ -6,6 +6,7 @@
 #include "storage/auditor.h"
 #include "storage/commit_reporter.h"
 #include "storage/disk_forecast.h"
+#include "storage/flush_scheduler.h"
 #include "storage/record_source.h"
 #include "storage/record_writer.h"
 #include "storage/scrubber.h"
@@ -35,7 +36,7 @@ class NodeStorage final : public Storage {
     auditor_.on_view();
     archiver_.on_view();
     store_.delete_dropped_segments();
-    progress_timer_.start_unless_pending({});
+    flush_scheduler_.on_view();
   }
 
   void on_commit(const CommitRecord& commit) override {
@@ -65,8 +66,7 @@ class NodeStorage final : public Storage {
   void finish_step(Step step, const FinishedWork& work,
                    std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
-    writer_.flush_records(step);
-    progress_timer_.start_unless_pending({});
+    flush_scheduler_.finish_step(step, is_congested_);
   }
 
   [[nodiscard]] std::uint64_t get_chunk_generation() const override { return writer_.get_chunk_generation(); }
@@ -89,6 +89,11 @@ class NodeStorage final : public Storage {
   }
 
  private:
+  void flush_records(Step step) {
+    writer_.flush_records(step);
+    progress_timer_.start_unless_pending({});
+  }
+
   void report_progress() {
     reporter_.report_synced_steps([this](Step step) { return writer_.is_step_synced(step); });
     const bool was_congested = std::exchange(is_congested_, writer_.is_congested());
@@ -120,6 +125,7 @@ class NodeStorage final : public Storage {
   RecordServer server_{context_, store_};
   RecordSource source_{context_, store_, server_};
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }};
+  FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
   CommitReporter reporter_{context_};
   SegmentCopier copier_{context_, store_};
   Auditor auditor_{context_, store_};
