@@ -204,6 +204,7 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   if (reply.is_stored) {
     const std::uint64_t previous_offset = segment->get_synced_offset();
     segment->acknowledge_batches(source, reply.end_offset);
+    segment->send_batches();
     if (segment->get_synced_offset() != previous_offset) on_progress_();
     return;
   }
@@ -223,7 +224,7 @@ void RecordWriter::abandon_segment(const SegmentPointer& segment, bool has_lost_
 void RecordWriter::check_progress() {
   if (groups_.empty()) return;
   for (const auto& [sequence, segment] : segments_) {
-    const std::vector<NodeId> slow_replicas = segment->find_slow_replicas();
+    const std::vector<NodeId> slow_replicas = segment->find_slow_replicas(selector_.get_backoff_factor());
     if (slow_replicas.empty() || !selector_.has_replacement(segment->get_replicas())) continue;
     for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
     abandon_segment(segment, false);

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kSlowPenalty = 60s;
+constexpr std::ptrdiff_t kMaxBackoffExponent = 5;
 constexpr std::size_t kMaxNamedDisks = 3;
 
 }  // namespace
@@ -83,6 +84,12 @@ void ReplicaSelector::exclude_unwritable(NodeId id, const std::string& disk_erro
 void ReplicaSelector::avoid_slow(NodeId id) {
   context_.log(LogLevel::kWarning, "replacing the slow replica {}", context_.find_member(id)->name);
   slow_until_[id] = context_.platform.clock.get_time() + kSlowPenalty;
+}
+
+std::uint32_t ReplicaSelector::get_backoff_factor() const {
+  const TimePoint now = context_.platform.clock.get_time();
+  return 1U << std::min(std::ranges::count_if(slow_until_, [&](const auto& entry) { return entry.second >= now; }),
+                        kMaxBackoffExponent);
 }
 
 bool ReplicaSelector::is_preferred(const Member& member) const {

@@ -26,6 +26,8 @@ class ReplicaSelector {
   /// Until a probe finds space for `needed_bytes`.
   void exclude_unwritable(NodeId id, const std::string& disk_error, std::uint64_t needed_bytes);
   void avoid_slow(NodeId id);
+  /// Doubles with each member that is avoided as slow, because then the load is the likelier cause.
+  [[nodiscard]] std::uint32_t get_backoff_factor() const;
   [[nodiscard]] bool is_preferred(const Member& member) const;
   /// True if a preferred member exists outside `replicas`.
   [[nodiscard]] bool has_replacement(const ReplicaNodes& replicas) const;

@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Bounds what a replica buffers per writer, and what a new segment sends a second time.
+constexpr std::uint64_t kWindowBytes = 12 << 20;
 constexpr std::uint64_t kMessageTargetBytes = 4 << 20;
 constexpr std::uint64_t kSegmentTargetBytes = 32 << 20;
 /// A small disk gets small segments, because dropped steps are deleted a segment at a time.
@@ -14,7 +16,10 @@ constexpr std::uint64_t kMinSegmentsPerFreeSpace = 32;
 constexpr std::uint64_t kSegmentTargetStepCount = 64;
 /// A segment grows to this multiple of a step's unchanged bytes, so storing them again adds at most a quarter.
 constexpr std::uint64_t kUnchangedBytesFactor = 5;
+/// A step that stored unusually much, such as the first, may have stored data that never changes.
+constexpr std::uint64_t kLargestStepFactor = 2;
 constexpr Duration kMinSlowDelay = 1s;
+constexpr double kRewriteBytesPerSecond = 32 << 20;
 constexpr int kSlowDelayFactor = 4;
 
 ReplicaDisks find_replica_disks(const StorageContext& context, const ReplicaNodes& replicas) {
@@ -30,24 +35,30 @@ ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& i
 
 void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) {
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
-    if (batch.location.step > last_step_) ++step_count_;
+    const std::uint64_t size_bytes = batch.location.get_end_offset() - batch.location.offset;
+    max_step_bytes_ = std::max(max_step_bytes_, bytes_by_step_[batch.location.step] += size_bytes);
     last_step_ = std::max(last_step_, batch.location.step);
     unacknowledged_.push_back({batch.location.get_end_offset(), {std::move(batch.bytes)}});
   }
 }
 
 void ReplicatedSegment::send_batches() {
-  if (sent_offset_ == encoder_.get_end_offset()) return;
-  send_batches_after(std::exchange(sent_offset_, encoder_.get_end_offset()), {replicas_.begin(), replicas_.end()});
+  const std::uint64_t previous_offset = sent_offset_;
+  for (const SentBatch& batch : unacknowledged_) {
+    if (sent_offset_ >= synced_offset_ + kWindowBytes) break;
+    sent_offset_ = std::max(sent_offset_, batch.end_offset);
+  }
+  if (sent_offset_ != previous_offset) send_batches_after(previous_offset, {replicas_.begin(), replicas_.end()});
 }
 
 void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
   AppendBatches message;
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= offset) continue;
+    if (batch.end_offset > sent_offset_) return;
     batch.send_time = context_.platform.clock.get_time();
     message.batches.push_back(batch.bytes);
-    if (batch.end_offset - offset < kMessageTargetBytes && &batch != &unacknowledged_.back()) continue;
+    if (batch.end_offset - offset < kMessageTargetBytes && batch.end_offset < sent_offset_) continue;
     context_.messenger.send_to_all(destinations, std::exchange(message, {}));
     offset = batch.end_offset;
   }
@@ -62,6 +73,7 @@ void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_of
     }
   }
   acknowledged_offsets_[index] = end_offset;
+  acknowledgement_times_[index] = context_.platform.clock.get_time();
   synced_offset_ = std::ranges::min(acknowledged_offsets_);
   while (!unacknowledged_.empty() && unacknowledged_.front().end_offset <= synced_offset_) unacknowledged_.pop_front();
 }
@@ -76,18 +88,28 @@ void ReplicatedSegment::abandon() {
   unacknowledged_.clear();
 }
 
-std::vector<NodeId> ReplicatedSegment::find_slow_replicas() const {
+std::vector<NodeId> ReplicatedSegment::find_slow_replicas(std::uint32_t backoff_factor) const {
   if (unacknowledged_.empty()) return {};
   const SentBatch& batch = unacknowledged_.front();
   std::vector<NodeId> lagging;
+  TimePoint progress_time = batch.send_time;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
-    if (acknowledged_offsets_[index] < batch.end_offset) lagging.push_back(replicas_[index]);
+    if (acknowledged_offsets_[index] >= batch.end_offset) continue;
+    lagging.push_back(replicas_[index]);
+    progress_time = std::max(progress_time, acknowledgement_times_[index]);
   }
+  const std::uint64_t rewrite_bytes = encoder_.get_end_offset() - synced_offset_ + estimate_unchanged_bytes();
   // With one answer only, the network may be the cause, and replacing the others would add to its load.
   const Duration timeout =
-      std::max(kMinSlowDelay, kSlowDelayFactor * batch.acknowledgement_delay) * (lagging.size() == 1 ? 1 : 8);
-  if (lagging.size() == kReplicaCount || context_.platform.clock.get_time() < batch.send_time + timeout) return {};
-  return lagging;
+      std::max(kMinSlowDelay, kSlowDelayFactor * batch.acknowledgement_delay) * (lagging.size() == 1 ? 1 : 8) +
+      from_seconds(static_cast<double>(rewrite_bytes) / kRewriteBytesPerSecond);
+  const bool has_timed_out = context_.platform.clock.get_time() >= progress_time + timeout * backoff_factor;
+  return has_timed_out && lagging.size() < kReplicaCount ? lagging : std::vector<NodeId>();
+}
+
+std::uint64_t ReplicatedSegment::estimate_unchanged_bytes() const {
+  // The first step refers to nothing.
+  return encoder_.get_referenced_bytes() / (std::max<std::size_t>(bytes_by_step_.size(), 2) - 1);
 }
 
 bool ReplicatedSegment::is_full() const {
@@ -96,9 +118,9 @@ bool ReplicatedSegment::is_full() const {
       std::min(kSegmentTargetBytes, context_.platform.disk.get_free_bytes() / kMinSegmentsPerFreeSpace);
   const RunSettings& settings = context_.control.get_settings();
   const bool drops_steps = settings.keep_last != 0 || settings.keep_every != 0;
-  // The first step refers to nothing, so the size of the unchanged data is known only from the second.
-  return step_count_ > 1 && (size_bytes >= target_bytes || (drops_steps && step_count_ >= kSegmentTargetStepCount)) &&
-         size_bytes >= kUnchangedBytesFactor * (encoder_.get_referenced_bytes() / (step_count_ - 1));
+  return (size_bytes >= target_bytes || (drops_steps && bytes_by_step_.size() >= kSegmentTargetStepCount)) &&
+         size_bytes > kLargestStepFactor * max_step_bytes_ &&
+         size_bytes >= kUnchangedBytesFactor * estimate_unchanged_bytes();
 }
 
 }  // namespace nudge

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "storage/messages.h"
 #include "storage/replica_selector.h"
@@ -15,7 +16,7 @@ class ReplicatedSegment {
 
   /// See SegmentEncoder::encode_records.
   void append_records(const std::vector<PatchRecord>& records);
-  /// Sends what was appended, in few messages, so that the replicas write it with one sync.
+  /// Sends appended batches as far as the window allows, in few messages, so that the replicas need few syncs.
   void send_batches();
   void acknowledge_batches(NodeId replica, std::uint64_t end_offset);
   /// For a new epoch, which has dropped the messages of the previous one.
@@ -23,8 +24,9 @@ class ReplicatedSegment {
   /// Stops waiting for the unacknowledged batches. What was acknowledged stays valid.
   void abandon();
 
-  /// The replicas that lag far behind the others.
-  [[nodiscard]] std::vector<NodeId> find_slow_replicas() const;
+  /// The replicas that have made no progress for longer than replacing them would take, while another replica has.
+  /// `backoff_factor` multiplies that time.
+  [[nodiscard]] std::vector<NodeId> find_slow_replicas(std::uint32_t backoff_factor) const;
   /// True once a new segment would be worth storing the unchanged chunks again.
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
@@ -42,6 +44,8 @@ class ReplicatedSegment {
     Duration acknowledgement_delay{};  ///< Of the replica that answered last so far.
   };
 
+  [[nodiscard]] std::uint64_t estimate_unchanged_bytes() const;
+  /// Up to sent_offset_.
   void send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations);
 
   StorageContext& context_;
@@ -49,10 +53,12 @@ class ReplicatedSegment {
   SegmentEncoder encoder_;
   std::deque<SentBatch> unacknowledged_;
   std::array<std::uint64_t, kReplicaCount> acknowledged_offsets_{};
+  std::array<TimePoint, kReplicaCount> acknowledgement_times_{};
   std::uint64_t sent_offset_ = 0;
   std::uint64_t synced_offset_ = 0;
   Step last_step_;
-  std::uint64_t step_count_ = 0;
+  std::map<Step, std::uint64_t> bytes_by_step_;
+  std::uint64_t max_step_bytes_ = 0;
   bool is_abandoned_ = false;
 };
 

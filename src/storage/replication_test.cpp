@@ -101,6 +101,14 @@ TEST(Replication, ReplacesSlowFullAndFailingDisks) {
   EXPECT_GE(cluster.verify_step({3}).min_copies, 3);
 }
 
+TEST(Replication, KeepsReplicaThatWorksThroughBacklog) {
+  StorageCluster cluster(6, {.patch_count = 1, .static_chunk_count = 1024});
+  cluster.get_machine(2).get_volume().slowdown = 100;
+  ASSERT_TRUE(cluster.commit_steps(1));
+  EXPECT_GT(cluster.get_simulator().get_time(), 4s);
+  EXPECT_LT(cluster.count_used_bytes(), 3.1 * cluster.get_commit({1}).size_bytes);
+}
+
 TEST(Replication, PausesWithTwoWritableDisksAndResumes) {
   StorageCluster cluster(4, kMostlyUnchanged);
   ASSERT_TRUE(cluster.commit_steps(1));
