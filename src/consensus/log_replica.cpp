@@ -79,10 +79,11 @@ void LogReplica::receive_envelope(NodeId source, Envelope envelope) {
   }
   if (is_from_leader) is_retired_ = false;
   if (is_retired_) return;
-  if (is_from_leader && envelope.message.term >= core_->get_term()) leader_time_ = envelope.leader_time;
-  if (envelope.message.kind == RaftMessageKind::kAppendResult && envelope.message.term == core_->get_term()) {
-    peers_[source] = {envelope.history_step, TimePoint{envelope.leader_time}};
-  }
+  PeerProgress& peer = peers_[source];
+  peer.history_step = envelope.history_step;
+  peer.send_time = envelope.send_time;
+  const bool is_acceptance = envelope.message.kind == RaftMessageKind::kAppendResult || envelope.message.is_granted;
+  if (is_acceptance && envelope.message.term == core_->get_term()) peer.contact_time = TimePoint{envelope.echoed_time};
   operate_server(
       [&](RaftCore& core, TimePoint now) { core.receive_message(source, std::move(envelope.message), now); });
   on_change_();
@@ -109,9 +110,10 @@ void LogReplica::operate_server(const std::function<void(RaftCore&, TimePoint)>&
 
 void LogReplica::flush_output() {
   RaftOutput output = core_->take_output();
-  if (core_->is_leader()) leader_time_ = platform_.clock.get_time().time_since_epoch();
+  const Duration now = platform_.clock.get_time().time_since_epoch();
   for (auto& [destination, message] : output.messages) {
-    messenger_.send(destination, Envelope{generation_, history_.get_synced_step(), leader_time_, std::move(message)});
+    messenger_.send(destination, Envelope{generation_, history_.get_synced_step(), now, peers_[destination].send_time,
+                                          std::move(message)});
   }
   if (output.has_new_snapshot || output.first_new_index) {
     persist_log(output.has_new_snapshot ? std::nullopt : output.first_new_index);

@@ -52,14 +52,16 @@ class LogReplica {
     static constexpr MessageTraits kTraits{Protocol::kConsensus, 0, Lane::kControl, MessageScope::kAlways};
     Generation generation;
     Step history_step;
-    Duration leader_time{};  ///< The leader's clock, which the other servers echo.
+    Duration send_time{};
+    Duration echoed_time{};  ///< The send_time of the receiver's last message.
     RaftMessage message;
-    NUDGE_FIELDS(generation, history_step, leader_time, message)
+    NUDGE_FIELDS(generation, history_step, send_time, echoed_time, message)
   };
 
   struct PeerProgress {
     Step history_step;
-    TimePoint contact_time;
+    Duration send_time{};                   ///< Of its last message, on its clock.
+    std::optional<TimePoint> contact_time;  ///< When the last message that it accepted was sent.
   };
 
   void start_server(Generation generation, std::optional<Snapshot> snapshot);
@@ -81,7 +83,7 @@ class LogReplica {
   Generation generation_;
   Generation promised_generation_;
   std::map<NodeId, PeerProgress> peers_;
-  Duration leader_time_{};
+
   TimePoint scheduled_deadline_;
   Timer raft_timer_;
   Timer write_retry_timer_;

@@ -19,6 +19,7 @@ constexpr Duration kConfirmationLifetime = kParentTimeout;
 constexpr Duration kExclusionTime = 4s;
 /// Nodes start at about the same time, so the founder may not listen yet.
 constexpr Duration kFirstSeedRetryDelay = 10ms;
+constexpr Duration kFirstOrphanRetryDelay = 40ms;
 constexpr Duration kFallbackStagger = 8ms;
 constexpr std::size_t kMaxJoinerChildCount = 24;
 /// A node that has a parent but no coordinator probes one member in this many ticks.
@@ -45,7 +46,8 @@ ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const C
       route_(build_own_route()),
       coordinator_loss_time_(platform.clock.get_time()),
       seed_timer_(platform.clock, [this] { probe_seeds(); }),
-      seed_retry_delay_(kFirstSeedRetryDelay) {
+      seed_retry_delay_(kFirstSeedRetryDelay),
+      orphan_timer_(platform.clock, [this] { probe_as_orphan(); }) {
   messenger.subscribe<Advertisement>(
       [this](NodeId source, const Advertisement& m) { receive_advertisement(source, m); });
   messenger.subscribe<Subscribe>([this](NodeId source, Subscribe m) { receive_subscription(source, std::move(m)); });
@@ -85,6 +87,14 @@ void ControlTree::handle_link_failure(NodeId peer) {
 void ControlTree::seek_preferred_parent() {
   const std::optional<NodeId> preferred = find_preferred_parent();
   if (preferred && preferred != get_parent()) messenger_.send(*preferred, build_advertisement(true));
+}
+
+/// The peers may be between parents themselves, so the probes are repeated until the tick takes over.
+void ControlTree::probe_as_orphan() {
+  if (parent_ || route_.has_coordinator()) return;
+  probe_for_parent();
+  if (orphan_retry_delay_ < kTickInterval)
+    orphan_timer_.start(std::exchange(orphan_retry_delay_, 2 * orphan_retry_delay_));
 }
 
 void ControlTree::probe_for_parent() {
@@ -232,7 +242,8 @@ void ControlTree::drop_parent(bool is_unreachable) {
   }
   parent_.reset();
   set_route(build_own_route());
-  if (is_unreachable) probe_for_parent();
+  orphan_retry_delay_ = kFirstOrphanRetryDelay;
+  orphan_timer_.start(Duration::zero());
 }
 
 /// `route` is this node's own or its parent's.

@@ -76,6 +76,7 @@ class ControlTree {
   void set_route(Route route);
   void probe_for_parent();
   void probe_seeds();
+  void probe_as_orphan();
   void send_subscription();
   void send_route(NodeId id, const Child& child);
 
@@ -106,6 +107,8 @@ class ControlTree {
   std::uint64_t redirect_count_ = 0;
   Timer seed_timer_;
   Duration seed_retry_delay_;
+  Timer orphan_timer_;
+  Duration orphan_retry_delay_{};
 };
 
 }  // namespace nudge

@@ -16,30 +16,32 @@ class FailoverTest : public testing::Test {
     cluster.start_all_nodes();
     EXPECT_TRUE(cluster.wait_until_running(node_count));
     cluster.get_simulator().run_for(1s + seed * 37ms);
-    cluster.take_max_commit_gap();
+
     return cluster;
   }
 
-  /// Fails the coordinator and one other node, and returns the commit gap.
-  Duration measure_gap(std::uint64_t seed, void (Machine::*fail)()) {
+  /// Fails the coordinator and one other node, and returns the time until the others commit in an epoch without them.
+  Duration measure_recovery_time(std::uint64_t seed, void (Machine::*fail)()) {
     ControlCluster& cluster = start_cluster(24, seed);
     const MachineIndex coordinator = cluster.find_coordinator();
+    const Duration failure_time = cluster.get_simulator().get_time();
     (cluster.get_machine(coordinator).*fail)();
     (cluster.get_machine((coordinator + 1 + seed) % 24).*fail)();
     EXPECT_TRUE(cluster.wait_until_running(22));
-    return cluster.take_max_commit_gap();
+    return cluster.get_simulator().get_time() - failure_time;
   }
 
   std::unique_ptr<ControlCluster> cluster_;
 };
 
 TEST_F(FailoverTest, KillingTheCoordinatorAndAnotherNodeNeedsNoTimeout) {
-  for (std::uint64_t seed = 0; seed < 20; ++seed) EXPECT_LT(to_seconds(measure_gap(seed, &Machine::kill)), 0.3) << seed;
+  for (std::uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_LT(to_seconds(measure_recovery_time(seed, &Machine::kill)), 0.3) << seed;
 }
 
 TEST_F(FailoverTest, SilentFailureOfTheCoordinatorAndAnotherNodeIsDetected) {
   for (std::uint64_t seed = 0; seed < 23; ++seed)
-    EXPECT_LT(to_seconds(measure_gap(seed, &Machine::cut_power)), 2.5) << seed;
+    EXPECT_LT(to_seconds(measure_recovery_time(seed, &Machine::cut_power)), 2.5) << seed;
 }
 
 TEST_F(FailoverTest, ShrinksToThreeNodesThenPausesAndResumes) {

@@ -131,15 +131,11 @@ bool ControlCluster::wait_until_state(RunState state, Duration timeout) {
   return poll_until(has_state, timeout);
 }
 
-Duration ControlCluster::take_max_commit_gap() {
-  return std::max(std::exchange(max_commit_gap_, {}), simulator_.get_time() - last_commit_time_);
-}
-
 void ControlCluster::check_view(const View& view) {
-  if (testing::Test::HasFailure()) return;
-  EXPECT_GE(view.get_size(), 3U);
   const auto [known, is_new] =
       views_.emplace(view.get_epoch(), ViewSummary{view.get_base_step(), view.get_size(), view.get_id(0)});
+  if (testing::Test::HasFailure()) return;
+  EXPECT_GE(view.get_size(), 3U);
   const ViewSummary& summary = known->second;
   EXPECT_TRUE(summary.base_step == view.get_base_step() && summary.size == view.get_size() &&
               summary.first_id == view.get_id(0))
@@ -159,8 +155,6 @@ void ControlCluster::check_commit(const CommitRecord& commit) {
   if (next_view != views_.end()) {
     EXPECT_GE(next_view->second.base_step.value, commit.step.value) << "a commit after the end of its epoch";
   }
-  const Duration now = simulator_.get_time();
-  max_commit_gap_ = std::max(max_commit_gap_, now - std::exchange(last_commit_time_, now));
 }
 
 }  // namespace nudge

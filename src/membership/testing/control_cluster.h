@@ -76,8 +76,6 @@ class ControlCluster {
   /// The last step that any node has acknowledged.
   [[nodiscard]] Step get_acknowledged_step() const { return commits_.empty() ? Step{} : commits_.rbegin()->first; }
   [[nodiscard]] Epoch get_latest_epoch() const { return views_.empty() ? Epoch{} : views_.rbegin()->first; }
-  /// The longest time without a new acknowledgement since the previous call.
-  Duration take_max_commit_gap();
 
  private:
   friend class ControlNode;
@@ -97,8 +95,7 @@ class ControlCluster {
   std::map<MachineIndex, std::string> failure_domains_;
   std::map<Step, Hash128> commits_;
   std::map<Epoch, ViewSummary> views_;
-  Duration last_commit_time_{};
-  Duration max_commit_gap_{};
+
   Simulator simulator_;
 };
 
