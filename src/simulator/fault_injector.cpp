@@ -124,8 +124,9 @@ void FaultInjector::inject_next_fault() {
   if (remaining_count_ == 0) return;
   const FaultKind kind = options_.kinds.empty() ? static_cast<FaultKind>(random_.draw_index(kFaultNames.size()))
                                                 : random_.draw_element(options_.kinds);
-  const Duration duration =
-      kind == FaultKind::kNodeShortage ? kShortageDuration : draw_log_uniform(1ms, kMaxFaultDuration);
+  const Duration duration = kind == FaultKind::kNodeShortage
+                                ? kShortageDuration
+                                : draw_log_uniform(random_.draw_boolean(0.5) ? 1ms : 1000ms, kMaxFaultDuration);
   const char* name = kFaultNames.at(static_cast<std::size_t>(kind));
   log_fault(fmt::format("{} for {:.3f} s", name, to_seconds(duration)));
   ++active_count_;

@@ -67,7 +67,7 @@ FaultScenario generate_fault_scenario(std::uint64_t seed) {
   SeededRandom random(~seed);
   FaultScenario scenario{.workload = draw_workload(random)};
   // Virtual time is nearly free, and long steps let faults begin and end within a run.
-  scenario.cost_scale = std::pow(10, 3 * random.draw_fraction() - 1);
+  scenario.cost_scale = std::pow(10, 3.5 * random.draw_fraction() - 1);
   ClusterOptions& cluster = scenario.simulation.cluster;
   cluster.simulator = {.seed = seed, .profile = draw_profile(random)};
   cluster.node_count = draw_node_count(random);
@@ -78,7 +78,7 @@ FaultScenario generate_fault_scenario(std::uint64_t seed) {
   cluster.nodes_per_failure_domain = random.draw_element(std::array{1, 1, 2, 1000});
   cluster.node = draw_node_options(random, scenario.workload.steps.count);
   scenario.simulation.max_start_delay = random.draw_element(std::array{0ms, 10ms, 2000ms});
-  scenario.simulation.faults.fault_count = random.draw_integer(1, 8);
+  scenario.simulation.faults.fault_count = random.draw_integer(1, random.draw_boolean(0.3) ? 30 : 8);
   if (random.draw_boolean(0.5)) {
     // Repeating a few kinds reaches states that an even mix of all kinds rarely does.
     for (std::uint64_t count = random.draw_integer(1, 4); count > 0; --count) {
