@@ -1,0 +1,69 @@
+#!/usr/bin/python3
+"""Runs `nudge simulate` on every combination of the given settings, and prints one Markdown row for each.
+
+Unknown options are passed to `nudge simulate`.
+"""
+import argparse
+import itertools
+import json
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+# Column title, report key and scale.
+COLUMNS = [
+    ("lost %", "lost_fraction", 100),
+    ("bound %", "lost_fraction_lower_bound", 100),
+    ("idle %", "idle_fraction", 100),
+    ("steal CPU max %", "steal_cpu_fraction_max", 100),
+    ("migrations", "migrations", 1),
+    ("unprofitable", "unprofitable_migrations", 1),
+    ("moved MB", "migrated_bytes", 1e-6),
+    ("remote halos %", "remote_halo_fraction", 100),
+    ("halo wait p99 ms", "halo_task_wait_ms_p99", 1),
+    ("peers max", "peer_count_max", 1),
+]
+
+
+def find_workload(name: str) -> Path:
+    for directory in (REPOSITORY / "workloads", Path(__file__).parent):
+        if (path := directory / f"{name}.toml").exists():
+            return path
+    return Path(name)
+
+
+def simulate_case(program: str, case: tuple[str, ...], extra_options: list[str]) -> list[str]:
+    workload, node_count, network, policy = case
+    with tempfile.NamedTemporaryFile() as report_file:
+        command = [program, "simulate", str(find_workload(workload)), "--nodes", node_count, "--network", network,
+                   "--policy", policy, "--keep-last", "2", "--report", report_file.name, *extra_options]
+        result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        if result.returncode != 0:
+            return [*case, f"exit code {result.returncode}: {result.stderr.strip()[-300:]}"]
+        report = json.loads(Path(report_file.name).read_text())
+    values = [report[key] * scale for _, key, scale in COLUMNS]
+    return [*case, *(str(value) if isinstance(value, int) else f"{value:.2f}" for value in values)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--program", default=str(REPOSITORY / "build/bin/nudge"))
+    parser.add_argument("--workloads", default="campaign,drift,steal_storm,interior_backlog,uniform,heavy_patch")
+    parser.add_argument("--nodes", default="24")
+    parser.add_argument("--networks", default="fast,slow")
+    parser.add_argument("--policies", default="brokered")
+    parser.add_argument("--jobs", type=int, default=4)
+    arguments, extra_options = parser.parse_known_args()
+    settings = (arguments.workloads, arguments.nodes, arguments.networks, arguments.policies)
+    cases = itertools.product(*(setting.split(",") for setting in settings))
+    titles = ["workload", "nodes", "network", "policy", *(title for title, _, _ in COLUMNS)]
+    print("| " + " | ".join(titles) + " |\n" + "|---" * len(titles) + "|")
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        for row in pool.map(lambda case: simulate_case(arguments.program, case, extra_options), cases):
+            print("| " + " | ".join(row) + " |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
