@@ -20,6 +20,9 @@ constexpr float kMinRunsPerStep = 0.05F;
 constexpr float kLateTaskFactor = 3;
 constexpr float kLateTaskSlackSeconds = 2e-3F;
 
+/// Keeps a run of wrong predictions from hiding the next real change entirely.
+constexpr float kMinChangeShare = 0.1F;
+
 /// The high bits of a task order.
 enum class OrderClass : std::uint8_t { kProbe, kRemote, kUnknown, kLocal };
 constexpr unsigned kOrderClassShift = 29;
@@ -64,6 +67,20 @@ float InheritedCostPredictor::predict_seconds(float parent_seconds) const {
   if (parent_seconds == 0 || pair_count_ < kMinPairCount) return mean_;
   const float slope = parent_variance_ > 0 ? std::clamp(covariance_ / parent_variance_, 0.0F, 1.0F) : 0;
   return std::max(child_mean_ + slope * (parent_seconds - parent_mean_), kMinTaskSeconds);
+}
+
+void ChangeCalibrator::add_sample(float factor, float old_seconds, float seconds) {
+  if (factor == 1) return;
+  constexpr float kDecay = 0.99F;
+  Sums& sums = sums_.at(factor > 1 ? 1 : 0);
+  sums.predicted_change = kDecay * sums.predicted_change + (factor - 1) * old_seconds;
+  sums.actual_change = kDecay * sums.actual_change + seconds - old_seconds;
+}
+
+float ChangeCalibrator::calibrate_factor(float factor) const {
+  const Sums& sums = sums_.at(factor > 1 ? 1 : 0);
+  if (sums.predicted_change == 0) return factor;
+  return 1 + (factor - 1) * std::clamp(sums.actual_change / sums.predicted_change, kMinChangeShare, 1.0F);
 }
 
 PatchCost CostModel::create_cost(const PatchCost* parent) {
@@ -113,6 +130,11 @@ void CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   stage_task.start_time.reset();
   TaskHistory& task = cost.history.at(stage_task.history_index);
   if (task.run_count++ == 0 && task.sample_count > 0) {
+    if (cost.predicted_seconds > 0) {
+      own_changes_.add_sample(get_measured_factor(cost), task.seconds, seconds);
+    } else {
+      inferred_changes_.add_sample(cost.inferred_factor, task.seconds, seconds);
+    }
     cost.measured_seconds += seconds;
     cost.predicted_seconds += task.seconds;
   }
@@ -143,7 +165,8 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
 }
 
 WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) const {
-  const float factor = find_cost_change(cost, now).value_or(cost.inferred_factor);
+  const std::optional<float> change = find_cost_change(cost, now);
+  const float factor = change ? own_changes_.calibrate_factor(*change) : inferred_changes_.calibrate_factor(cost.inferred_factor);
   const auto estimate_seconds = [&](const TaskHistory& task) {
     return estimate_task_seconds(task) * (task.run_count == 0 && task.sample_count > 0 ? factor : 1);
   };
@@ -167,10 +190,7 @@ WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) cons
 }
 
 std::optional<float> CostModel::find_cost_change(const PatchCost& cost, TimePoint now) const {
-  if (cost.predicted_seconds > 0) {
-    return is_outlier(cost.measured_seconds, cost.predicted_seconds) ? cost.measured_seconds / cost.predicted_seconds
-                                                                     : 1;
-  }
+  if (cost.predicted_seconds > 0) return get_measured_factor(cost);
   for (const StageTask& stage_task : cost.stage_tasks) {
     if (!stage_task.start_time) continue;
     const TaskHistory& task = cost.history.at(stage_task.history_index);
@@ -191,6 +211,10 @@ float CostModel::estimate_task_seconds(const TaskHistory& task) const {
 
 bool CostModel::is_outlier(float measured_seconds, float predicted_seconds) const {
   return get_relative_error(measured_seconds, predicted_seconds) > std::max(0.5F, 5 * median_error_);
+}
+
+float CostModel::get_measured_factor(const PatchCost& cost) const {
+  return is_outlier(cost.measured_seconds, cost.predicted_seconds) ? cost.measured_seconds / cost.predicted_seconds : 1;
 }
 
 void CostModel::update_history(TaskHistory& task, float seconds) {

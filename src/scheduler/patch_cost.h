@@ -1,6 +1,7 @@
 // Cost estimates from measurements alone, and the task order that follows from them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -79,6 +80,21 @@ class InheritedCostPredictor {
   float covariance_ = 0;
 };
 
+/// Learns how much of a cost change that is seen on other tasks really occurs. Noisy costs make ratios exaggerate.
+class ChangeCalibrator {
+ public:
+  /// A task that used to take `old_seconds`, and was expected to change by `factor`, took `seconds`.
+  void add_sample(float factor, float old_seconds, float seconds);
+  [[nodiscard]] float calibrate_factor(float factor) const;
+
+ private:
+  struct Sums {
+    float predicted_change = 0;
+    float actual_change = 0;
+  };
+  std::array<Sums, 2> sums_{};  ///< For decreases and increases.
+};
+
 /// One node's estimator. The engine reports the life of each activation to it. `task_index` counts the compute tasks
 /// of the current stage.
 class CostModel {
@@ -105,9 +121,12 @@ class CostModel {
  private:
   [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
   [[nodiscard]] bool is_outlier(float measured_seconds, float predicted_seconds) const;
-  void update_history(TaskHistory& task, float seconds);
+  [[nodiscard]] float get_measured_factor(const PatchCost& cost) const;
+ void update_history(TaskHistory& task, float seconds);
 
   std::map<std::uint32_t, InheritedCostPredictor> predictors_by_kernel_;
+  ChangeCalibrator own_changes_;  ///< From a patch's first tasks to its others.
+ ChangeCalibrator inferred_changes_;
   float median_error_ = 0.1F;  ///< Of the relative prediction errors.
   std::uint64_t repaid_migration_count_ = 0;
 };

@@ -1,12 +1,17 @@
 #include "stealing/broker.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace nudge {
 namespace {
 
-/// The share of the remaining time after which the next round follows.
-constexpr double kRoundFraction = 0.3;
+/// The next round comes when the mean remaining time has fallen to this many standard deviations, within the limits.
+constexpr double kDeviationMargin = 8;
+constexpr double kMinRoundFraction = 0.3;
+constexpr double kMaxRoundFraction = 0.8;
+/// A step's first round comes this far into it, when the first tasks have been measured.
+constexpr double kFirstRoundFraction = 0.15;
 constexpr double kMinTicketSeconds = 0.4e-3;
 constexpr double kMinPeriodSeconds = 1e-3;
 constexpr double kPeriodRoundTrips = 4.0;
@@ -43,8 +48,16 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
   const double min_period_seconds = kMinPeriodSeconds + kPeriodRoundTrips * round_trip_seconds;
   const float capacity = std::max(cluster.capacity, 1.0F);
   const float finish_seconds = cluster.work / capacity;
-  double delay_seconds =
-      std::clamp(kRoundFraction * finish_seconds, min_period_seconds, min_period_seconds + kMaxPeriodSeconds);
+  const double step_seconds = cluster.step_work / capacity;
+  const double latest_seconds = cluster.busiest_nodes.empty() ? 0 : cluster.busiest_nodes.front().work / cluster.busiest_nodes.front().capacity;
+  if (first_horizon_ == Step{}) first_horizon_ = cluster.horizon;
+  double delay_seconds = std::clamp(finish_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance), kMinRoundFraction * finish_seconds, kMaxRoundFraction * finish_seconds);
+  if (cluster.horizon == first_horizon_) {
+    delay_seconds = kMinRoundFraction * finish_seconds;
+  } else if (finish_seconds < min_period_seconds && latest_seconds < kFirstRoundFraction * step_seconds) {
+    delay_seconds = latest_seconds + kFirstRoundFraction * step_seconds;
+  }
+  delay_seconds = std::clamp(delay_seconds, min_period_seconds, min_period_seconds + kMaxPeriodSeconds);
   if (cluster.work > 0) {
     idle_seconds_ = 0;
   } else {

@@ -60,6 +60,7 @@ class RoundPacer {
   [[nodiscard]] RoundDecision decide_round(const GroupLoad& cluster, const LinkEstimate& link);
 
  private:
+  Step first_horizon_;
   double idle_seconds_ = 0;
 };
 

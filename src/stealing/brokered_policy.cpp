@@ -1,6 +1,7 @@
 // Brokered predictive pull: nodes report their remaining work up the broker tree, tickets come down, thieves pull.
 #include <algorithm>
 #include <map>
+#include <cmath> //TRACE
 
 #include "stealing/broker.h"
 #include "stealing/patch_selection.h"
@@ -40,7 +41,7 @@ class BrokeredPolicy final : public PolicyBase {
     horizon_ = std::max(horizon_, step);
     if (step <= released_step_) return;
     released_step_ = step;
-    if (rules_.defragments && decision_.max_memory_fraction < kMaxMemoryFractionForPush) defragment();
+    defragment();
   }
   void on_task_finished() override { has_run_task_ = true; }
 
@@ -52,6 +53,7 @@ class BrokeredPolicy final : public PolicyBase {
       if (group.level > 0 && group.get_broker() == get_rank()) brokers_.emplace(group.level, Broker(group));
     }
     pulls_.clear();
+ pacer_ = {};
     decision_ = {};
     released_step_ = horizon_ = get_view().get_base_step() + 1;
     has_run_task_ = false;
@@ -91,18 +93,19 @@ class BrokeredPolicy final : public PolicyBase {
       load_.work += get_inbound_work(horizon_);
       reserved_bytes_ = local.size_bytes;
       for (const auto& [id, pull] : pulls_) reserved_bytes_ += pull.max_size_bytes;
-      report.load = {
-          horizon_,        1,
-          load_.capacity,  load_.work,
-          load_.step_work, static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
-          {load_}};
+      report.load = {.horizon = horizon_, .node_count = 1, .capacity = load_.capacity, .work = load_.work, .step_work = load_.step_work,
+      .max_memory_fraction = static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes), .busiest_nodes = {load_}};
+      report.load.busiest_nodes.front().peers = peers_;
     }
     forward_report(report);
   }
 
   void forward_report(const LoadReport& report) {
     if (report.level + 1 == groups_.size()) {
-      return handle_plan({.level = report.level, .decision = pacer_.decide_round(report.load, get_link())});
+      const RoundDecision decision = pacer_.decide_round(report.load, get_link());
+if (getenv("TRACE")) { std::string t; int i=0; for (auto& n : report.load.busiest_nodes) if (i++<3 || i==(int)report.load.busiest_nodes.size()) t+=fmt::format(" [{:.1f} g{:.1f} c{:.1f} f{:.1f}]",n.work*1e3,n.grain*1e3,n.coarse_work*1e3,n.fine_work*1e3);
+fmt::print(stderr,"t={:.1f} h={} T={:.1f} sd={:.1f} step={:.0f} delay={:.1f}{}\n",fmod(to_seconds(get_time().time_since_epoch())*1e3,1e5),decision.horizon,decision.target.finish_seconds*1e3,sqrt(report.load.finish_variance)*1e3,decision.step_seconds*1e3,to_seconds(decision.report_delay)*1e3,t);} //TRACE
+return handle_plan({.level = report.level, .decision = decision});
     }
     send(get_view().get_id(groups_[report.level + 1].get_broker()), report);
   }
@@ -169,8 +172,10 @@ class BrokeredPolicy final : public PolicyBase {
 
   void defragment() {
     const CpuTimeScope scope(*this);
-    for (const auto& [node, patches] :
-         select_stray_patches(survey(released_step_), get_host(), get_self(), released_step_)) {
+    BorderSurvey border = survey_border(survey(released_step_), get_host(), get_self(), released_step_);
+    peers_ = std::move(border.peers);
+    if (!rules_.defragments || decision_.max_memory_fraction >= kMaxMemoryFractionForPush) return;
+    for (const auto& [node, patches] : border.stray_patches) {
       if (can_receive(node)) migrate_patches(patches, node, kNoTicket);
     }
   }
@@ -208,6 +213,7 @@ class BrokeredPolicy final : public PolicyBase {
 
   Step horizon_;  ///< The newest step that is known to be released on any node.
   Step released_step_;
+ std::vector<NodeId> peers_;
   bool has_run_task_ = false;         ///< Since the last report.
   NodeLoad load_;                     ///< As last reported.
   std::uint64_t reserved_bytes_ = 0;  ///< The patches and unanswered pulls at the last report.

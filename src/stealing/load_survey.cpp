@@ -39,7 +39,10 @@ float interpolate_factor(const std::vector<CostSample>& samples, PatchId id, dou
 void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model, TimePoint now) {
   std::vector<CostSample> samples;
   bool has_change = false;
+  if (patches.empty()) return;
+  const Step step = std::ranges::min(patches, {}, &LocalPatch::step).step;
   std::erase_if(patches, [&](const LocalPatch& patch) {
+    if (patch.step != step) return true;
     const std::optional<float> factor = model.find_cost_change(*patch.cost, now);
     if (!factor) {
       // A patch that has just arrived keeps what its victim inferred.

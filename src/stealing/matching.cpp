@@ -10,6 +10,8 @@ namespace {
 constexpr float kRelativeTolerance = 0.1F;
 /// A child below this share of the mean finish time could run dry before the next correction.
 constexpr float kStarvationFraction = 0.6F;
+/// A victim's halo partner is preferred as its thief from this share of the largest deficit.
+constexpr float kMinPeerDeficitShare = 0.1F;
 
 float get_finish_seconds(const auto& load) { return load.work / load.capacity; }
 
@@ -87,6 +89,20 @@ class Matcher {
     return best_index;
   }
 
+  /// Prefers a halo partner of `victim` that lacks at least `min_deficit`, as patches on their border stay contiguous.
+  [[nodiscard]] std::size_t find_thief(NodeId victim, float work, float min_deficit) const {
+    std::size_t best_index = find_thief(work);
+    if (best_index == children_.size()) return best_index;
+    float best_deficit = std::max({work, min_deficit, kMinPeerDeficitShare * get_deficit(best_index)});
+    for (std::size_t index = 0; index < children_.size(); ++index) {
+      const std::vector<NodeLoad>& nodes = children_[index].busiest_nodes;
+      if (nodes.empty() || get_deficit(index) <= best_deficit || std::ranges::count(nodes.front().peers, victim) == 0) continue;
+      best_deficit = get_deficit(index);
+      best_index = index;
+    }
+    return best_index;
+  }
+
   [[nodiscard]] float get_deficit(std::size_t child_index) const {
     return mean_seconds_ * children_[child_index].capacity - children_[child_index].work;
   }
@@ -121,7 +137,7 @@ class Matcher {
   void assign_import(Ticket ticket) {
     const float min_work = std::max({ticket.grain, min_ticket_work_, tolerance_seconds_ / 2, ticket.work / 64});
     while (ticket.work > 0) {
-      const std::size_t thief_index = find_thief(ticket.grain);
+      const std::size_t thief_index = find_thief(ticket.victim, ticket.grain, min_work);
       if (thief_index == children_.size()) return;
       float work = std::max(get_deficit(thief_index), min_work);
       if (ticket.grain > 0) work = std::floor(work / ticket.grain) * ticket.grain;
@@ -136,7 +152,7 @@ class Matcher {
     const float grain = victim.grain;
     while (grain > 0 && victim.coarse_work > grain / 2) {
       const float surplus = get_surplus(child_index, victim);
-      const std::size_t thief_index = find_thief(grain);
+      const std::size_t thief_index = find_thief(victim.node, grain, min_ticket_work_);
       if (surplus < min_ticket_work_ || thief_index == child_index) return;
       const float fitting_work = std::min({surplus, get_deficit(thief_index), victim.coarse_work + grain / 2});
       float work = std::floor(fitting_work / grain) * grain;
@@ -162,8 +178,8 @@ class Matcher {
 
   void shed_fine_work(std::size_t child_index, NodeLoad& victim) {
     while (true) {
-      const std::size_t thief_index = find_thief(0);
-      const float min_work = std::max(min_ticket_work_, is_starving(thief_index) ? 0 : tolerance_seconds_ / 3);
+      const float min_work = std::max(min_ticket_work_, is_starving(find_thief(0)) ? 0 : tolerance_seconds_ / 3);
+const std::size_t thief_index = find_thief(victim.node, 0, min_work);
       const float work = std::min({get_surplus(child_index, victim), get_deficit(thief_index), victim.fine_work});
       if (!(work > min_work)) return;
       add_transfer(child_index, victim, thief_index, {victim.node, work, 0});
@@ -208,6 +224,13 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     total.max_memory_fraction = std::max(total.max_memory_fraction, child.max_memory_fraction);
     total.busiest_nodes.insert(total.busiest_nodes.end(), child.busiest_nodes.begin(), child.busiest_nodes.end());
   }
+  for (GroupLoad child : children) {
+    if (child.capacity == 0) continue;
+    extend_horizon(child, total.horizon);
+    const float deviation = get_finish_seconds(child) - get_finish_seconds(total);
+    total.finish_variance += (child.finish_variance + deviation * deviation) * child.capacity / total.capacity;
+  }
+  for (NodeLoad& node : total.busiest_nodes) node.peers.clear();
   std::ranges::stable_sort(total.busiest_nodes, finishes_later);
   total.busiest_nodes.resize(std::min(total.busiest_nodes.size(), kMaxReportedNodeCount));
   return total;
