@@ -41,6 +41,7 @@ struct Activation : ActivationState {
   };
   struct TaskState {
     std::uint32_t compute_index = 0;  ///< Among the stage's compute tasks.
+    std::uint32_t queue_entry = 0;    ///< The one valid entry of a queued compute task, or zero.
     bool unblocks_remote_send = false;
     TimePoint ready_time;  ///< Only if unblocks_remote_send.
   };
@@ -56,7 +57,6 @@ struct Activation : ActivationState {
   std::uint64_t size_bytes = 0;  ///< See LocalPatch.
   std::uint64_t unchanged_bytes = 0;
   std::uint32_t running_task_count = 0;
-  bool has_remote_neighbors = false;
   SmallVector<TaskState, 4> tasks;
   std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
   std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids its queued work.

@@ -81,6 +81,7 @@ class Engine {
   void enter_stage(Activation& activation);
   void classify_tasks(Activation& activation);
   void queue_task(Activation& activation, TaskIndex task);
+  void queue_compute_task(Activation& activation, TaskIndex task);
   void queue_ready_tasks(Activation& activation);
   void queue_advance(Activation& activation);
   bool deliver_message(PatchMessage& message);

@@ -49,7 +49,11 @@ void Engine::start_task(Activation& activation, TaskIndex task) {
 void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time) {
   --activation.running_task_count;
   if (is_compute_task(activation, task)) {
-    cost_model_.finish_task(activation.id.patch, activation.cost, activation.tasks[task].compute_index, cpu_time);
+    if (cost_model_.finish_task(activation.id.patch, activation.cost, activation.tasks[task].compute_index, cpu_time)) {
+      for (TaskIndex other = 0; other < activation.tasks.size(); ++other) {
+        if (activation.tasks[other].queue_entry != 0) queue_compute_task(activation, other);
+      }
+    }
     activation.work += {.task_count = 1, .task_cpu_time = cpu_time};
     ++context_.counters.tasks_executed;
     context_.counters.tasks_reexecuted += activation.is_rerun ? 1 : 0;
@@ -105,15 +109,15 @@ void Engine::classify_tasks(Activation& activation) {
   }
   if (graph.get_sends().empty()) return;
 
-  activation.has_remote_neighbors = false;
+  bool has_remote_send = false;
   for (const StageGraph::Port& port : graph.get_sends()) {
     if (tasks[port.task].unblocks_remote_send || port.peer == activation.id.patch) continue;
     const auto location = router_.find_location({port.peer, activation.id.step});
     if (location && location->node == self_) continue;
     tasks[port.task].unblocks_remote_send = true;
-    activation.has_remote_neighbors = true;
+    has_remote_send = true;
   }
-  for (auto task = static_cast<TaskIndex>(tasks.size()); activation.has_remote_neighbors && task-- > 0;) {
+  for (auto task = static_cast<TaskIndex>(tasks.size()); has_remote_send && task-- > 0;) {
     graph.visit_successors(
         task, [&](TaskIndex successor) { tasks[task].unblocks_remote_send |= tasks[successor].unblocks_remote_send; });
   }
@@ -125,13 +129,18 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   wake_worker();
   if (!is_compute_task(activation, task)) return queue_.push_short_job(activation, task);
 
-  queue_.push_compute_task(activation, task,
-                           cost_model_.get_task_order(activation.id.patch, activation.cost, state.compute_index,
-                                                      activation.has_remote_neighbors));
+  queue_compute_task(activation, task);
   if (!std::exchange(table_.get_ledger(activation.id.step).is_released, true)) {
+    router_.release_step(activation.id.step);
     released_steps_.push_back(activation.id.step);
     request_settle();
   }
+}
+
+void Engine::queue_compute_task(Activation& activation, TaskIndex task) {
+  queue_.push_compute_task(
+      activation, task,
+      cost_model_.get_task_order(activation.id.patch, activation.cost, activation.tasks[task].compute_index));
 }
 
 void Engine::queue_ready_tasks(Activation& activation) {

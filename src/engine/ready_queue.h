@@ -27,11 +27,14 @@ class ReadyQueue {
   void push_short_job(Activation& activation, TaskIndex task) {
     short_jobs_.push_back({&activation, activation.serial, task});
   }
+  /// Replaces the task's entry, if it is queued already.
   void push_compute_task(Activation& activation, TaskIndex task, std::uint32_t order) {
+    push_count_ = std::max(push_count_ + 1, 1U);
+    activation.tasks[task].queue_entry = push_count_;
     const std::uint64_t urgency_bit = activation.tasks[task].unblocks_remote_send ? 0 : std::uint64_t{1} << 63U;
     const std::uint64_t stage_index = activation.execution.get_stage_info().stage_index;
     compute_tasks_.push_back({urgency_bit | activation.id.step.value << kStageBits | stage_index,
-                              std::uint64_t{order} << 32U | push_count_++,
+                              std::uint64_t{order} << 32U | push_count_,
                               {&activation, activation.serial, task}});
     std::push_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
   }
@@ -48,8 +51,13 @@ class ReadyQueue {
     while (!compute_tasks_.empty()) {
       std::pop_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
       const ReadyWork work = compute_tasks_.back().work;
+      const auto entry = static_cast<std::uint32_t>(compute_tasks_.back().minor_key);
       compute_tasks_.pop_back();
-      if (work.serial == work.activation->serial) return work;
+      auto& tasks = work.activation->tasks;
+      if (work.serial != work.activation->serial || work.task >= tasks.size() || tasks[work.task].queue_entry != entry)
+        continue;
+      tasks[work.task].queue_entry = 0;
+      return work;
     }
     return std::nullopt;
   }
@@ -64,7 +72,7 @@ class ReadyQueue {
     }
   }
 
-  /// Both counts include the work of activations that have left.
+  /// Both counts include replaced entries, and the work of activations that have left.
   [[nodiscard]] std::size_t get_short_job_count() const { return short_jobs_.size(); }
   [[nodiscard]] std::size_t get_compute_task_count() const { return compute_tasks_.size(); }
 

@@ -7,8 +7,8 @@ namespace {
 
 /// A busy node spaces its flushes by this multiple of their CPU cost.
 constexpr int kFlushSpacingFactor = 200;
-constexpr Duration kMaxFlushSpacing = std::chrono::milliseconds(20);
-constexpr Duration kMaxDeferral = std::chrono::milliseconds(500);
+constexpr double kMaxFlushSpacingSeconds = 0.05;
+constexpr double kMaxDeferralSeconds = 2;
 
 }  // namespace
 
@@ -37,7 +37,7 @@ void RouteBatcher::flush_all() {
 
 void RouteBatcher::flush_due() {
   if (batches_.empty()) return;
-  deferrable_timer_.start_unless_pending(kMaxDeferral);
+  deferrable_timer_.start_unless_pending(from_seconds(kMaxDeferralSeconds));
   if (!has_urgent_batch_ || urgent_timer_.is_pending()) return;
   const Duration delay = next_flush_time_ - platform_.clock.get_time();
   if (delay > Duration::zero()) return urgent_timer_.start(delay);
@@ -60,7 +60,8 @@ void RouteBatcher::flush_batches(bool includes_deferrable) {
   has_urgent_batch_ = false;
   if (peer_count == 0) return;
   const Duration cpu_time = platform_.network.get_link_estimate().message_cpu_time * static_cast<int>(peer_count);
-  next_flush_time_ = platform_.clock.get_time() + std::min(kFlushSpacingFactor * cpu_time, kMaxFlushSpacing);
+  next_flush_time_ =
+      platform_.clock.get_time() + std::min(kFlushSpacingFactor * cpu_time, from_seconds(kMaxFlushSpacingSeconds));
 }
 
 }  // namespace nudge

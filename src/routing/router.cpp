@@ -102,6 +102,7 @@ bool Router::route_message(RoutedMessage&& routed) {
   const ActivationId destination = routed.message.destination;
   if (destination.step <= committed_step_ || deliver_(routed.message)) return false;
 
+  if (routed.source_node != self_ && destination.step <= released_step_) routed.is_deferrable = false;
   Entry& entry = entries_[destination.patch];
   const Pointer* pointer = entry.find_pointer(destination.step);
   const LocationVersion known_version = pointer != nullptr ? pointer->version : LocationVersion{};

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -44,6 +45,8 @@ class Router {
 
   /// While a worker is idle, batching gains nothing, and everything is sent at once.
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
+  /// Tasks of `step` can run, so its messages are no longer deferred when they are forwarded.
+  void release_step(Step step) { released_step_ = std::max(released_step_, step); }
   /// Call after a series of the calls above.
   void flush();
   void flush_all() { batcher_.flush_all(); }
@@ -73,6 +76,7 @@ class Router {
   RouteBatcher batcher_;
   HomeMap homes_;
   Step committed_step_;
+  Step released_step_;
   absl::flat_hash_map<PatchId, Entry> entries_;
   std::vector<RoutedMessage> rerouted_messages_;
   bool is_idle_ = true;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "base/hash.h"
 
@@ -16,15 +17,15 @@ constexpr float kMaxPredictorSampleCount = 128;
 constexpr float kRunCountWeight = 0.25F;
 /// A task whose average falls below this is forgotten.
 constexpr float kMinRunsPerStep = 0.05F;
-/// A running task is late beyond this multiple of its estimate plus the slack, which covers preemption.
-constexpr float kLateTaskFactor = 3;
-constexpr float kLateTaskSlackSeconds = 2e-3F;
+
+/// Of a ChangeCalibrator's sums, per sample.
+constexpr float kDecay = 0.99F;
 
 /// Keeps a run of wrong predictions from hiding the next real change entirely.
 constexpr float kMinChangeShare = 0.1F;
 
 /// The high bits of a task order.
-enum class OrderClass : std::uint8_t { kProbe, kRemote, kUnknown, kLocal };
+enum class OrderClass : std::uint8_t { kProbe, kUnknown, kLocal };
 constexpr unsigned kOrderClassShift = 29;
 
 std::uint32_t make_order(OrderClass order_class, std::uint32_t key) {
@@ -71,7 +72,7 @@ float InheritedCostPredictor::predict_seconds(float parent_seconds) const {
 
 void ChangeCalibrator::add_sample(float factor, float old_seconds, float seconds) {
   if (factor == 1) return;
-  constexpr float kDecay = 0.99F;
+
   Sums& sums = sums_.at(factor > 1 ? 1 : 0);
   sums.predicted_change = kDecay * sums.predicted_change + (factor - 1) * old_seconds;
   sums.actual_change = kDecay * sums.actual_change + seconds - old_seconds;
@@ -123,15 +124,16 @@ void CostModel::begin_task(PatchCost& cost, std::size_t task_index, TimePoint no
   cost.stage_tasks.at(task_index).start_time = now;
 }
 
-void CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task_index, Duration cpu_time) {
+bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task_index, Duration cpu_time) {
   const float seconds = std::max(static_cast<float>(to_seconds(cpu_time)), kMinTaskSeconds);
   StageTask& stage_task = cost.stage_tasks.at(task_index);
   stage_task.is_finished = true;
   stage_task.start_time.reset();
   TaskHistory& task = cost.history.at(stage_task.history_index);
+  const bool is_first_task = !cost.is_measured;
   if (task.run_count++ == 0 && task.sample_count > 0) {
-    if (cost.predicted_seconds > 0) {
-      own_changes_.add_sample(get_measured_factor(cost), task.seconds, seconds);
+    if (const std::optional<float> change = find_cost_change(cost)) {
+      own_changes_.add_sample(*change, task.seconds, seconds);
     } else {
       inferred_changes_.add_sample(cost.inferred_factor, task.seconds, seconds);
     }
@@ -141,6 +143,7 @@ void CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   update_history(task, seconds);
   cost.is_measured = cost.has_progressed = true;
   if (cost.unpaid_price_seconds > 0 && (cost.unpaid_price_seconds -= seconds) <= 0) ++repaid_migration_count_;
+  return is_first_task && find_cost_change(cost).value_or(1) != 1;
 }
 
 void CostModel::finish_step(PatchCost& cost) {
@@ -152,25 +155,26 @@ void CostModel::finish_step(PatchCost& cost) {
   std::erase_if(cost.history, [](const TaskHistory& task) { return task.runs_per_step < kMinRunsPerStep; });
 }
 
-std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index,
-                                        bool has_remote_neighbors) const {
+std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const {
   const auto random_key = static_cast<std::uint32_t>(mix_bits(patch.value));
   if (!cost.is_measured && task_index == cost.probe_index) return make_order(OrderClass::kProbe, random_key);
   // Non-negative floats order as their bits do. The low bits of the key keep the tasks of one patch together.
   const std::uint32_t descending_key =
-      (~std::bit_cast<std::uint32_t>(cost.stage_seconds) << 1U & 0xffff0000U) | random_key >> 16U;
-  if (has_remote_neighbors) return make_order(OrderClass::kRemote, descending_key);
+      (~std::bit_cast<std::uint32_t>(cost.stage_seconds * find_cost_change(cost).value_or(1)) << 1U & 0xffff0000U) |
+      random_key >> 16U;
+
   const bool is_known = cost.history.at(cost.stage_tasks.at(task_index).history_index).sample_count > 0;
   return make_order(is_known ? OrderClass::kLocal : OrderClass::kUnknown, descending_key);
 }
 
 WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) const {
-  const std::optional<float> change = find_cost_change(cost, now);
-  const float factor = change ? own_changes_.calibrate_factor(*change) : inferred_changes_.calibrate_factor(cost.inferred_factor);
+  const std::optional<float> change = find_cost_change(cost);
+  const float factor =
+      change ? own_changes_.calibrate_factor(*change) : inferred_changes_.calibrate_factor(cost.inferred_factor);
   const auto estimate_seconds = [&](const TaskHistory& task) {
     return estimate_task_seconds(task) * (task.run_count == 0 && task.sample_count > 0 ? factor : 1);
   };
-  WorkEstimate work;
+  WorkEstimate work{patch_overhead_seconds_, patch_overhead_seconds_};
   for (const TaskHistory& task : cost.history) {
     const float seconds = estimate_seconds(task);
     const auto run_count = static_cast<float>(task.run_count);
@@ -189,21 +193,20 @@ WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) cons
   return work;
 }
 
-std::optional<float> CostModel::find_cost_change(const PatchCost& cost, TimePoint now) const {
-  if (cost.predicted_seconds > 0) return get_measured_factor(cost);
-  for (const StageTask& stage_task : cost.stage_tasks) {
-    if (!stage_task.start_time) continue;
-    const TaskHistory& task = cost.history.at(stage_task.history_index);
-    const float elapsed_seconds = get_elapsed_seconds(stage_task, now);
-    if (task.sample_count > 0 && elapsed_seconds > kLateTaskFactor * task.seconds + kLateTaskSlackSeconds) {
-      return std::max(2 * elapsed_seconds / task.seconds, cost.inferred_factor);
-    }
+std::optional<float> CostModel::find_cost_change(const PatchCost& cost) const {
+  if (cost.predicted_seconds == 0) return std::nullopt;
+  return is_outlier(cost.measured_seconds, cost.predicted_seconds) ? cost.measured_seconds / cost.predicted_seconds : 1;
+}
+
+void CostModel::fix_predictions(PatchCost& cost) const {
+  for (TaskHistory& task : cost.history) {
+    task.seconds = estimate_task_seconds(task);
+    task.is_predicted = task.sample_count == 0;
   }
-  return std::nullopt;
 }
 
 float CostModel::estimate_task_seconds(const TaskHistory& task) const {
-  if (task.sample_count > 0) return task.seconds;
+  if (task.sample_count > 0 || task.is_predicted) return task.seconds;
   const auto predictor = predictors_by_kernel_.find(task.identity.kernel);
   if (predictor != predictors_by_kernel_.end()) return predictor->second.predict_seconds(task.seconds);
   return task.seconds > 0 ? task.seconds : kUnknownTaskSeconds;
@@ -213,13 +216,10 @@ bool CostModel::is_outlier(float measured_seconds, float predicted_seconds) cons
   return get_relative_error(measured_seconds, predicted_seconds) > std::max(0.5F, 5 * median_error_);
 }
 
-float CostModel::get_measured_factor(const PatchCost& cost) const {
-  return is_outlier(cost.measured_seconds, cost.predicted_seconds) ? cost.measured_seconds / cost.predicted_seconds : 1;
-}
-
 void CostModel::update_history(TaskHistory& task, float seconds) {
   if (task.sample_count == 0) {
-    predictors_by_kernel_[task.identity.kernel].add_sample(task.seconds, seconds);
+    predictors_by_kernel_[task.identity.kernel].add_sample(std::exchange(task.is_predicted, false) ? 0 : task.seconds,
+                                                           seconds);
   } else {
     if (is_outlier(seconds, task.seconds)) task.sample_count = 0;
     constexpr float kMedianStep = 1.001F;

@@ -27,7 +27,8 @@ struct TaskHistory {
   float runs_per_step = 0;        ///< A moving average.
   std::uint32_t run_count = 0;    ///< Finished in this step.
   std::uint8_t sample_count = 0;  ///< Saturates at the length of the moving average.
-  NUDGE_FIELDS(identity, seconds, runs_per_step, run_count, sample_count)
+  bool is_predicted = false;      ///< Without samples, `seconds` is another node's estimate.
+  NUDGE_FIELDS(identity, seconds, runs_per_step, run_count, sample_count, is_predicted)
 };
 
 struct StageTask {
@@ -104,29 +105,34 @@ class CostModel {
   void begin_step(PatchId patch, Step step, PatchCost& cost);
   void begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks);
   void begin_task(PatchCost& cost, std::size_t task_index, TimePoint now);
-  void finish_task(PatchId patch, PatchCost& cost, std::size_t task_index, Duration cpu_time);
+  /// Returns true if the measurement changes the order of the patch's other tasks.
+  bool finish_task(PatchId patch, PatchCost& cost, std::size_t task_index, Duration cpu_time);
   void finish_step(PatchCost& cost);
 
   /// Orders the ready tasks of equal step, stage and urgency: the lowest runs first.
-  [[nodiscard]] std::uint32_t get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index,
-                                             bool has_remote_neighbors) const;
+  [[nodiscard]] std::uint32_t get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const;
 
   [[nodiscard]] WorkEstimate estimate_work(const PatchCost& cost, TimePoint now) const;
   /// The ratio of this step's costs to the patch's history: 1 within the usual noise, and nothing without evidence.
-  /// A task that has run far longer than its estimate counts as evidence.
-  [[nodiscard]] std::optional<float> find_cost_change(const PatchCost& cost, TimePoint now) const;
+
+  [[nodiscard]] std::optional<float> find_cost_change(const PatchCost& cost) const;
+  /// Before a migration: tasks without samples keep this node's estimate, which comes from patches nearer to them.
+  void fix_predictions(PatchCost& cost) const;
+  /// The runtime's own CPU time per patch and step, for hashing, storing and halos. Estimates include it.
+  void set_patch_overhead(float seconds) { patch_overhead_seconds_ = seconds; }
   /// The migrations to this node whose price the patch has since repaid in work.
   [[nodiscard]] std::uint64_t get_repaid_migration_count() const { return repaid_migration_count_; }
 
  private:
   [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
   [[nodiscard]] bool is_outlier(float measured_seconds, float predicted_seconds) const;
-  [[nodiscard]] float get_measured_factor(const PatchCost& cost) const;
- void update_history(TaskHistory& task, float seconds);
+
+  void update_history(TaskHistory& task, float seconds);
 
   std::map<std::uint32_t, InheritedCostPredictor> predictors_by_kernel_;
   ChangeCalibrator own_changes_;  ///< From a patch's first tasks to its others.
- ChangeCalibrator inferred_changes_;
+  ChangeCalibrator inferred_changes_;
+  float patch_overhead_seconds_ = 0;
   float median_error_ = 0.1F;  ///< Of the relative prediction errors.
   std::uint64_t repaid_migration_count_ = 0;
 };

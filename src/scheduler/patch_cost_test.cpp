@@ -61,20 +61,13 @@ TEST_F(CostModelTest, AveragesNoiseAndFollowsAJump) {
   EXPECT_NEAR(get_remaining_ms(), 100, 0.01);
 }
 
-TEST_F(CostModelTest, NoticesALateTaskBeforeItFinishes) {
-  run_step(cost, {1, 1});
-  model.begin_task(cost, 0, {});
-  EXPECT_FALSE(model.find_cost_change(cost, TimePoint(milliseconds(1))));
-  EXPECT_GT(model.find_cost_change(cost, TimePoint(milliseconds(10))).value_or(0), 10);
-}
-
 TEST_F(CostModelTest, RunsTheCheapestTaskFirstThenTheLongestPatch) {
   PatchCost small_cost;
   run_step(small_cost, {1, 2});
   run_step(cost, {8, 3});
-  EXPECT_LT(model.get_task_order(kPatch, small_cost, 0, false), model.get_task_order(kPatch, cost, 0, false));
-  EXPECT_LT(model.get_task_order(kPatch, cost, 1, false), model.get_task_order(kPatch, cost, 0, false));
-  EXPECT_LT(model.get_task_order(kPatch, cost, 0, false), model.get_task_order(kPatch, small_cost, 1, false));
+  EXPECT_LT(model.get_task_order(kPatch, small_cost, 0), model.get_task_order(kPatch, cost, 0));
+  EXPECT_LT(model.get_task_order(kPatch, cost, 1), model.get_task_order(kPatch, cost, 0));
+  EXPECT_LT(model.get_task_order(kPatch, cost, 0), model.get_task_order(kPatch, small_cost, 1));
 }
 
 TEST_F(CostModelTest, CountsAMigrationOnceItsPriceIsRepaid) {

@@ -7,11 +7,13 @@ namespace nudge {
 namespace {
 
 /// The next round comes when the mean remaining time has fallen to this many standard deviations, within the limits.
-constexpr double kDeviationMargin = 8;
+constexpr double kDeviationMargin = 6;
 constexpr double kMinRoundFraction = 0.3;
 constexpr double kMaxRoundFraction = 0.8;
 /// A step's first round comes this far into it, when the first tasks have been measured.
 constexpr double kFirstRoundFraction = 0.15;
+/// The rest of the overhead is fixed per node, or falls on the replicas.
+constexpr float kOverheadShare = 0.7F;
 constexpr double kMinTicketSeconds = 0.4e-3;
 constexpr double kMinPeriodSeconds = 1e-3;
 constexpr double kPeriodRoundTrips = 4.0;
@@ -49,9 +51,11 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
   const float capacity = std::max(cluster.capacity, 1.0F);
   const float finish_seconds = cluster.work / capacity;
   const double step_seconds = cluster.step_work / capacity;
-  const double latest_seconds = cluster.busiest_nodes.empty() ? 0 : cluster.busiest_nodes.front().work / cluster.busiest_nodes.front().capacity;
+  const double latest_seconds =
+      cluster.busiest_nodes.empty() ? 0 : cluster.busiest_nodes.front().work / cluster.busiest_nodes.front().capacity;
   if (first_horizon_ == Step{}) first_horizon_ = cluster.horizon;
-  double delay_seconds = std::clamp(finish_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance), kMinRoundFraction * finish_seconds, kMaxRoundFraction * finish_seconds);
+  double delay_seconds = std::clamp(finish_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance),
+                                    kMinRoundFraction * finish_seconds, kMaxRoundFraction * finish_seconds);
   if (cluster.horizon == first_horizon_) {
     delay_seconds = kMinRoundFraction * finish_seconds;
   } else if (finish_seconds < min_period_seconds && latest_seconds < kFirstRoundFraction * step_seconds) {
@@ -68,6 +72,8 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
           .target = {.finish_seconds = finish_seconds,
                      .min_ticket_work = static_cast<float>(kMinTicketSeconds + round_trip_seconds)},
           .step_seconds = cluster.step_work / capacity,
+          .patch_overhead_seconds =
+              kOverheadShare * cluster.step_overhead / static_cast<float>(std::max(cluster.patch_count, 1U)),
           .max_memory_fraction = cluster.max_memory_fraction,
           .report_delay = from_seconds(delay_seconds)};
 }

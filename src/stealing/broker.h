@@ -23,10 +23,11 @@ struct LoadReport {
 struct RoundDecision {
   Step horizon;
   BalanceTarget target;
-  float step_seconds = 0;  ///< The length of a perfectly balanced step.
+  float step_seconds = 0;            ///< The length of a perfectly balanced step.
+  float patch_overhead_seconds = 0;  ///< The cluster's mean per patch and step.
   float max_memory_fraction = 0;
   Duration report_delay{};  ///< Until the next round.
-  NUDGE_FIELDS(horizon, target, step_seconds, max_memory_fraction, report_delay)
+  NUDGE_FIELDS(horizon, target, step_seconds, patch_overhead_seconds, max_memory_fraction, report_delay)
 };
 
 /// To the broker of a group at `level`. At level 0 the imports are the node's tickets.

@@ -1,7 +1,6 @@
 // Brokered predictive pull: nodes report their remaining work up the broker tree, tickets come down, thieves pull.
 #include <algorithm>
 #include <map>
-#include <cmath> //TRACE
 
 #include "stealing/broker.h"
 #include "stealing/patch_selection.h"
@@ -15,6 +14,7 @@ namespace {
 constexpr float kMaxMemoryFractionForPush = 0.75F;
 /// A node whose steps take this much longer than the mean is overloaded.
 constexpr float kOverloadFactor = 1.1F;
+constexpr float kOverheadWeight = 0.25F;
 /// The ticket of a migration that nobody pulled.
 constexpr std::uint64_t kNoTicket = 0;
 
@@ -41,7 +41,8 @@ class BrokeredPolicy final : public PolicyBase {
     horizon_ = std::max(horizon_, step);
     if (step <= released_step_) return;
     released_step_ = step;
-    defragment();
+    measure_overhead();
+    if (rules_.defragments && decision_.max_memory_fraction < kMaxMemoryFractionForPush) defragment();
   }
   void on_task_finished() override { has_run_task_ = true; }
 
@@ -53,7 +54,7 @@ class BrokeredPolicy final : public PolicyBase {
       if (group.level > 0 && group.get_broker() == get_rank()) brokers_.emplace(group.level, Broker(group));
     }
     pulls_.clear();
- pacer_ = {};
+    pacer_ = {};
     decision_ = {};
     released_step_ = horizon_ = get_view().get_base_step() + 1;
     has_run_task_ = false;
@@ -93,9 +94,16 @@ class BrokeredPolicy final : public PolicyBase {
       load_.work += get_inbound_work(horizon_);
       reserved_bytes_ = local.size_bytes;
       for (const auto& [id, pull] : pulls_) reserved_bytes_ += pull.max_size_bytes;
-      report.load = {.horizon = horizon_, .node_count = 1, .capacity = load_.capacity, .work = load_.work, .step_work = load_.step_work,
-      .max_memory_fraction = static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes), .busiest_nodes = {load_}};
-      report.load.busiest_nodes.front().peers = peers_;
+      report.load = {.horizon = horizon_,
+                     .node_count = 1,
+                     .capacity = load_.capacity,
+                     .work = load_.work,
+                     .step_work = load_.step_work,
+                     .patch_count = static_cast<std::uint32_t>(local.patches.size()),
+                     .step_overhead = step_overhead_,
+                     .max_memory_fraction =
+                         static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
+                     .busiest_nodes = {load_}};
     }
     forward_report(report);
   }
@@ -103,9 +111,7 @@ class BrokeredPolicy final : public PolicyBase {
   void forward_report(const LoadReport& report) {
     if (report.level + 1 == groups_.size()) {
       const RoundDecision decision = pacer_.decide_round(report.load, get_link());
-if (getenv("TRACE")) { std::string t; int i=0; for (auto& n : report.load.busiest_nodes) if (i++<3 || i==(int)report.load.busiest_nodes.size()) t+=fmt::format(" [{:.1f} g{:.1f} c{:.1f} f{:.1f}]",n.work*1e3,n.grain*1e3,n.coarse_work*1e3,n.fine_work*1e3);
-fmt::print(stderr,"t={:.1f} h={} T={:.1f} sd={:.1f} step={:.0f} delay={:.1f}{}\n",fmod(to_seconds(get_time().time_since_epoch())*1e3,1e5),decision.horizon,decision.target.finish_seconds*1e3,sqrt(report.load.finish_variance)*1e3,decision.step_seconds*1e3,to_seconds(decision.report_delay)*1e3,t);} //TRACE
-return handle_plan({.level = report.level, .decision = decision});
+      return handle_plan({.level = report.level, .decision = decision});
     }
     send(get_view().get_id(groups_[report.level + 1].get_broker()), report);
   }
@@ -126,6 +132,7 @@ return handle_plan({.level = report.level, .decision = decision});
   void apply_plan(const Plan& plan) {
     if (plan.decision.horizon > decision_.horizon) charge_overload();
     decision_ = plan.decision;
+    get_host().get_cost_model().set_patch_overhead(decision_.patch_overhead_seconds);
     surplus_step_work_ = load_.step_work - kOverloadFactor * decision_.step_seconds * load_.capacity;
     horizon_ = std::max(horizon_, decision_.horizon);
     report_timer_.start(decision_.report_delay);
@@ -170,12 +177,22 @@ return handle_plan({.level = report.level, .decision = decision});
     }
   }
 
+  /// Measures how much of the workers' time since the last step went neither to tasks nor to waiting.
+  void measure_overhead() {
+    const NodeCounters& counters = get_context().counters;
+    const IdleTimes& idle = counters.idle_times;
+    const Duration total = get_time().time_since_epoch() * get_member().worker_count - counters.task_cpu_time -
+                           idle.halo_wait - idle.reduction_wait - idle.no_work - idle.storage - idle.recovery;
+    if (total_overhead_)
+      step_overhead_ = std::max(
+          0.0F, std::lerp(step_overhead_, static_cast<float>(to_seconds(total - *total_overhead_)), kOverheadWeight));
+    total_overhead_ = total;
+  }
+
   void defragment() {
     const CpuTimeScope scope(*this);
-    BorderSurvey border = survey_border(survey(released_step_), get_host(), get_self(), released_step_);
-    peers_ = std::move(border.peers);
-    if (!rules_.defragments || decision_.max_memory_fraction >= kMaxMemoryFractionForPush) return;
-    for (const auto& [node, patches] : border.stray_patches) {
+    for (const auto& [node, patches] :
+         select_stray_patches(survey(released_step_), get_host(), get_self(), released_step_)) {
       if (can_receive(node)) migrate_patches(patches, node, kNoTicket);
     }
   }
@@ -213,7 +230,9 @@ return handle_plan({.level = report.level, .decision = decision});
 
   Step horizon_;  ///< The newest step that is known to be released on any node.
   Step released_step_;
- std::vector<NodeId> peers_;
+  std::optional<Duration> total_overhead_;
+  float step_overhead_ = 0;
+
   bool has_run_task_ = false;         ///< Since the last report.
   NodeLoad load_;                     ///< As last reported.
   std::uint64_t reserved_bytes_ = 0;  ///< The patches and unanswered pulls at the last report.

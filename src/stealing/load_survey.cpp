@@ -43,7 +43,7 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
   const Step step = std::ranges::min(patches, {}, &LocalPatch::step).step;
   std::erase_if(patches, [&](const LocalPatch& patch) {
     if (patch.step != step) return true;
-    const std::optional<float> factor = model.find_cost_change(*patch.cost, now);
+    const std::optional<float> factor = model.find_cost_change(*patch.cost);
     if (!factor) {
       // A patch that has just arrived keeps what its victim inferred.
       if (patch.cost->has_progressed) patch.cost->inferred_factor = 1;

@@ -36,8 +36,8 @@ struct LoadSurvey {
 /// Fills in the work, the grain and the movable work.
 [[nodiscard]] NodeLoad summarize_survey(const LoadSurvey& survey);
 
-/// Sets PatchCost::inferred_factor of the patches that have not run in the oldest step, from the measured cost changes of
-/// the nearest patches in id order.
+/// Sets PatchCost::inferred_factor of the patches that have not run in the oldest step, from the measured cost changes
+/// of the nearest patches in id order.
 void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model, TimePoint now);
 
 }  // namespace nudge

@@ -10,8 +10,10 @@ namespace {
 constexpr float kRelativeTolerance = 0.1F;
 /// A child below this share of the mean finish time could run dry before the next correction.
 constexpr float kStarvationFraction = 0.6F;
-/// A victim's halo partner is preferred as its thief from this share of the largest deficit.
-constexpr float kMinPeerDeficitShare = 0.1F;
+/// A ticket between groups makes new peers, so it must be this many times larger than one within a group.
+constexpr float kGroupTicketFactor = 4;
+/// A group's mean has a tighter tolerance than a node, since its own nodes vary around it.
+constexpr float kGroupToleranceDivisor = 2;
 
 float get_finish_seconds(const auto& load) { return load.work / load.capacity; }
 
@@ -35,7 +37,8 @@ class Matcher {
     mean_seconds_ = capacity > 0 ? work / capacity : 0;
     tolerance_seconds_ = std::max(target.min_ticket_work, kRelativeTolerance * target.finish_seconds);
     limit_seconds_ = std::max(mean_seconds_, target.finish_seconds - tolerance_seconds_ / 2);
-    min_ticket_work_ = target.min_ticket_work;
+    const bool has_groups = std::ranges::any_of(children_, [](const GroupLoad& child) { return child.node_count > 1; });
+    min_ticket_work_ = target.min_ticket_work * (has_groups ? kGroupTicketFactor : 1);
   }
 
   std::vector<Transfers> match(std::vector<Ticket> imports) && {
@@ -89,20 +92,6 @@ class Matcher {
     return best_index;
   }
 
-  /// Prefers a halo partner of `victim` that lacks at least `min_deficit`, as patches on their border stay contiguous.
-  [[nodiscard]] std::size_t find_thief(NodeId victim, float work, float min_deficit) const {
-    std::size_t best_index = find_thief(work);
-    if (best_index == children_.size()) return best_index;
-    float best_deficit = std::max({work, min_deficit, kMinPeerDeficitShare * get_deficit(best_index)});
-    for (std::size_t index = 0; index < children_.size(); ++index) {
-      const std::vector<NodeLoad>& nodes = children_[index].busiest_nodes;
-      if (nodes.empty() || get_deficit(index) <= best_deficit || std::ranges::count(nodes.front().peers, victim) == 0) continue;
-      best_deficit = get_deficit(index);
-      best_index = index;
-    }
-    return best_index;
-  }
-
   [[nodiscard]] float get_deficit(std::size_t child_index) const {
     return mean_seconds_ * children_[child_index].capacity - children_[child_index].work;
   }
@@ -124,7 +113,7 @@ class Matcher {
     const bool has_starving_child = is_starving(thief_index);
     for (std::size_t index = 0; index < children_.size(); ++index) {
       GroupLoad& child = children_[index];
-      const float tolerance_seconds = tolerance_seconds_ / (child.node_count == 1 ? 1 : 3);
+      const float tolerance_seconds = tolerance_seconds_ / (child.node_count == 1 ? 1 : kGroupToleranceDivisor);
       const float limit_seconds = has_starving_child ? mean_seconds_ : limit_seconds_ + tolerance_seconds;
       if (child.work <= limit_seconds * child.capacity) continue;
       for (NodeLoad& node : child.busiest_nodes) victims.emplace_back(index, &node);
@@ -137,7 +126,7 @@ class Matcher {
   void assign_import(Ticket ticket) {
     const float min_work = std::max({ticket.grain, min_ticket_work_, tolerance_seconds_ / 2, ticket.work / 64});
     while (ticket.work > 0) {
-      const std::size_t thief_index = find_thief(ticket.victim, ticket.grain, min_work);
+      const std::size_t thief_index = find_thief(ticket.grain);
       if (thief_index == children_.size()) return;
       float work = std::max(get_deficit(thief_index), min_work);
       if (ticket.grain > 0) work = std::floor(work / ticket.grain) * ticket.grain;
@@ -152,7 +141,7 @@ class Matcher {
     const float grain = victim.grain;
     while (grain > 0 && victim.coarse_work > grain / 2) {
       const float surplus = get_surplus(child_index, victim);
-      const std::size_t thief_index = find_thief(victim.node, grain, min_ticket_work_);
+      const std::size_t thief_index = find_thief(grain);
       if (surplus < min_ticket_work_ || thief_index == child_index) return;
       const float fitting_work = std::min({surplus, get_deficit(thief_index), victim.coarse_work + grain / 2});
       float work = std::floor(fitting_work / grain) * grain;
@@ -178,8 +167,8 @@ class Matcher {
 
   void shed_fine_work(std::size_t child_index, NodeLoad& victim) {
     while (true) {
-      const float min_work = std::max(min_ticket_work_, is_starving(find_thief(0)) ? 0 : tolerance_seconds_ / 3);
-const std::size_t thief_index = find_thief(victim.node, 0, min_work);
+      const std::size_t thief_index = find_thief(0);
+      const float min_work = std::max(min_ticket_work_, is_starving(thief_index) ? 0 : tolerance_seconds_ / 3);
       const float work = std::min({get_surplus(child_index, victim), get_deficit(thief_index), victim.fine_work});
       if (!(work > min_work)) return;
       add_transfer(child_index, victim, thief_index, {victim.node, work, 0});
@@ -221,6 +210,8 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     total.capacity += child.capacity;
     total.work += child.work;
     total.step_work += child.step_work;
+    total.patch_count += child.patch_count;
+    total.step_overhead += child.step_overhead;
     total.max_memory_fraction = std::max(total.max_memory_fraction, child.max_memory_fraction);
     total.busiest_nodes.insert(total.busiest_nodes.end(), child.busiest_nodes.begin(), child.busiest_nodes.end());
   }
@@ -230,7 +221,7 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     const float deviation = get_finish_seconds(child) - get_finish_seconds(total);
     total.finish_variance += (child.finish_variance + deviation * deviation) * child.capacity / total.capacity;
   }
-  for (NodeLoad& node : total.busiest_nodes) node.peers.clear();
+
   std::ranges::stable_sort(total.busiest_nodes, finishes_later);
   total.busiest_nodes.resize(std::min(total.busiest_nodes.size(), kMaxReportedNodeCount));
   return total;

@@ -23,8 +23,7 @@ struct NodeLoad {
   float grain = 0;        ///< The mean work of the large movable patches.
   float coarse_work = 0;  ///< Their sum.
   float fine_work = 0;    ///< The sum of the other movable patches.
-  std::vector<NodeId> peers;  ///< Its main halo partners. Only the lowest broker gets them.
- NUDGE_FIELDS(node, capacity, work, step_work, grain, coarse_work, fine_work, peers)
+  NUDGE_FIELDS(node, capacity, work, step_work, grain, coarse_work, fine_work)
 };
 
 struct GroupLoad {
@@ -33,10 +32,13 @@ struct GroupLoad {
   float capacity = 0;
   float work = 0;
   float step_work = 0;
-  float finish_variance = 0;  ///< Of the nodes' finish times, weighted by capacity.
- float max_memory_fraction = 0;        ///< Of any node's budget.
+  std::uint32_t patch_count = 0;
+  float step_overhead = 0;              ///< The workers' time per step that goes neither to tasks nor to waiting.
+  float finish_variance = 0;            ///< Of the nodes' finish times, weighted by capacity.
+  float max_memory_fraction = 0;        ///< Of any node's budget.
   std::vector<NodeLoad> busiest_nodes;  ///< Latest finish time first.
-  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, finish_variance, max_memory_fraction, busiest_nodes)
+  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, step_overhead, finish_variance,
+               max_memory_fraction, busiest_nodes)
 };
 
 /// The right to pull `work` from `victim`.

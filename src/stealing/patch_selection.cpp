@@ -11,7 +11,6 @@ constexpr float kMaxOvershoot = 1.34F;
 constexpr float kCutWeight = 0.8F;
 /// Larger patches, relative to the node's mean, were moved for their work and would only be stolen again.
 constexpr float kMaxStrayWorkFactor = 3.0F;
-constexpr std::size_t kMaxPeerCount = 8;
 
 struct Candidate {
   const SurveyedPatch* entry;
@@ -28,16 +27,6 @@ struct Candidate {
 
 int count_neighbors(const std::vector<NeighborLocation>& neighbors, NodeId node) {
   return static_cast<int>(std::ranges::count(neighbors, node, &NeighborLocation::node));
-}
-
-/// The node with the most of `neighbors`. Ties go to `home`, then to `self`.
-NodeId find_closest_node(const std::vector<NeighborLocation>& neighbors, NodeId self, NodeId home) {
-  const auto get_affinity = [&](NodeId node) { return 2 * count_neighbors(neighbors, node) + (node == home ? 1 : 0); };
-  NodeId closest = self;
-  for (const NeighborLocation& neighbor : neighbors) {
-    if (neighbor.node != NodeId{} && get_affinity(neighbor.node) > get_affinity(closest)) closest = neighbor.node;
-  }
-  return closest;
 }
 
 PatchId get_id(const Candidate& candidate) { return candidate.entry->patch.id; }
@@ -88,26 +77,28 @@ std::vector<LocalPatch> select_patches(const LoadSurvey& survey, const PatchHost
   return selected;
 }
 
-BorderSurvey survey_border(const LoadSurvey& survey, const PatchHost& host, NodeId self, Step step) {
-  BorderSurvey border;
-  std::map<NodeId, int> neighbor_counts;
+std::map<NodeId, std::vector<LocalPatch>> select_stray_patches(const LoadSurvey& survey, const PatchHost& host,
+                                                               NodeId self, Step step) {
+  std::map<NodeId, std::vector<LocalPatch>> patches_by_destination;
   const float max_work = kMaxStrayWorkFactor * survey.step_work / static_cast<float>(survey.patches.size());
   for (const SurveyedPatch& entry : survey.patches) {
-    const std::vector<NeighborLocation> neighbors = host.list_neighbors(entry.patch);
-    for (const NeighborLocation& neighbor : neighbors) {
-      if (neighbor.node != self && neighbor.node != NodeId{}) ++neighbor_counts[neighbor.node];
-    }
     if (!entry.patch.is_movable || !entry.is_cheap() || entry.step_work > max_work) continue;
+    const std::vector<NeighborLocation> neighbors = host.list_neighbors(entry.patch);
     if (2 * count_neighbors(neighbors, self) > static_cast<int>(neighbors.size())) continue;
-    const NodeId destination = find_closest_node(neighbors, self, host.get_home(entry.patch.id));
+    const NodeId home = host.get_home(entry.patch.id);
+    const auto get_affinity = [&](NodeId node) {
+      return 2 * count_neighbors(neighbors, node) + (node == home ? 1 : 0);
+    };
+    NodeId destination = self;
+    for (const NeighborLocation& neighbor : neighbors) {
+      if (neighbor.node != NodeId{} && get_affinity(neighbor.node) > get_affinity(destination))
+        destination = neighbor.node;
+    }
     if (destination != self && (destination > self) == (step.value % 2 == 0)) {
-      border.stray_patches[destination].push_back(entry.patch);
+      patches_by_destination[destination].push_back(entry.patch);
     }
   }
-  for (const auto& [node, count] : neighbor_counts) border.peers.push_back(node);
-  std::ranges::stable_sort(border.peers, std::greater{}, [&](NodeId node) { return neighbor_counts.at(node); });
-  border.peers.resize(std::min(border.peers.size(), kMaxPeerCount));
-  return border;
+  return patches_by_destination;
 }
 
 }  // namespace nudge

@@ -24,14 +24,10 @@ struct SelectionRequest {
 [[nodiscard]] std::vector<LocalPatch> select_patches(const LoadSurvey& survey, const PatchHost& host,
                                                      const SelectionRequest& request);
 
-struct BorderSurvey {
-  /// The cheap patches that have more neighbours on another node than on this one, by destination.
-  std::map<NodeId, std::vector<LocalPatch>> stray_patches;
-  std::vector<NodeId> peers;  ///< The few nodes that hold most of the remote neighbours.
-};
-
-/// A patch with equally many neighbours on two nodes belongs at its home. The direction in which patches stray
-/// alternates with `step`, so that two neighbours never swap nodes.
-[[nodiscard]] BorderSurvey survey_border(const LoadSurvey& survey, const PatchHost& host, NodeId self, Step step);
+/// Finds the cheap patches that have more neighbours on another node than on `self`, by destination. Ties go to the
+/// patch's home. The direction alternates with `step`, so that two neighbours never swap nodes.
+[[nodiscard]] std::map<NodeId, std::vector<LocalPatch>> select_stray_patches(const LoadSurvey& survey,
+                                                                             const PatchHost& host, NodeId self,
+                                                                             Step step);
 
 }  // namespace nudge

@@ -87,11 +87,11 @@ TEST_F(PatchSelectionTest, InfersACostJumpBetweenTwoPatchesThatMeasuredIt) {
 TEST_F(PatchSelectionTest, SendsAStrayPatchToItsNeighborsInOneOfTwoSteps) {
   host.add_patch({1}, 1e-3).neighbors = {{{5}, kThief}, {{6}, kThief}, {{2}, kVictim}};
   host.add_patch({2}, 1e-3).neighbors = {{{1}, kVictim}, {{3}, kVictim}, {{7}, kThief}};
-  const auto strays = survey_border(survey(), host, kVictim, Step{2}).stray_patches;
+  const auto strays = select_stray_patches(survey(), host, kVictim, Step{2});
   ASSERT_EQ(strays.size(), 1U);
   ASSERT_EQ(strays.at(kThief).size(), 1U);
   EXPECT_EQ(strays.at(kThief).front().id, PatchId{1});
-  EXPECT_TRUE(survey_border(survey(), host, kVictim, Step{3}).stray_patches.empty());
+  EXPECT_TRUE(select_stray_patches(survey(), host, kVictim, Step{3}).empty());
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ void PolicyBase::migrate_patches(const std::vector<LocalPatch>& patches, NodeId 
   for (const LocalPatch& patch : patches) {
     const auto price_seconds = static_cast<float>(estimate_migration_price(patch, link).transfer_seconds);
     patch.cost->unpaid_price_seconds = std::max(price_seconds, std::numeric_limits<float>::min());
+    get_host().get_cost_model().fix_predictions(*patch.cost);
     patch.cost->overload_seconds = 0;
     patch.cost->has_progressed = false;
     patch.cost->has_foreign_history = true;
