@@ -75,6 +75,10 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
   command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
       ->check(require_number(0, 1));
+  command
+      .add_option("--memory-budget-mib", options.memory_budget_mib,
+                  "A node steals no patches beyond this total size; by default a third of its memory")
+      ->check(require_integer(1, 1U << 30U));
 }
 
 void add_cluster_options(CLI::App& command, ClusterLocation& location) {

@@ -1,5 +1,7 @@
 #include "cli/options.h"
 
+#include <unistd.h>
+
 #include "cli/run_identity.h"
 
 namespace nudge {
@@ -12,6 +14,12 @@ void serialize_shared_options(Archive& archive, RunOptions& options) {
   archive(workload.scale, workload.step_count, workload.cost_scale, workload.commit_interval, options.node_count,
           options.policy, options.keep_last, options.keep_every, options.audit_fraction, archive_directory);
   options.archive_directory = archive_directory;
+}
+
+/// Retained records, snapshots and buffers come on top of the patches, so the default leaves most memory to them.
+std::uint64_t choose_memory_budget(const RunOptions& options) {
+  if (options.memory_budget_mib > 0) return options.memory_budget_mib << 20U;
+  return static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE)) / 3;
 }
 
 }  // namespace
@@ -54,6 +62,7 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
   add_option("--keep-last", options.keep_last, options.keep_last > 0);
   add_option("--keep-every", options.keep_every, options.keep_every > 0);
   add_option("--audit-fraction", options.audit_fraction, options.audit_fraction > 0);
+  add_option("--memory-budget-mib", options.memory_budget_mib, options.memory_budget_mib > 0);
   if (!options.archive_directory.empty()) {
     add_option("--archive", std::filesystem::absolute(options.archive_directory).string());
   }
@@ -61,7 +70,9 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
 }
 
 NodeOptions build_node_options(const RunOptions& options, const Workload& workload) {
-  NodeOptions node{.policy = options.policy, .audit_fraction = options.audit_fraction};
+  NodeOptions node{.policy = options.policy,
+                   .audit_fraction = options.audit_fraction,
+                   .memory_budget_bytes = choose_memory_budget(options)};
   node.control.expected_node_count = options.node_count;
   node.control.run_identity = build_run_identity(*workload.application, workload.scale);
   node.control.settings = {.final_step = workload.final_step,

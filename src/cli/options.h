@@ -33,6 +33,7 @@ struct RunOptions {
   std::uint64_t keep_every = 0;
   std::filesystem::path archive_directory;
   double audit_fraction = 0;
+  std::uint64_t memory_budget_mib = 0;  ///< Zero if --memory-budget-mib is absent.
 };
 
 /// An application and the values it was created from.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <memory>
 #include <string>
 
@@ -18,6 +19,7 @@ struct NodeOptions {
   ControlOptions control;
   std::string policy = kDefaultPolicyName;
   double audit_fraction = 0;  ///< Share of tasks that another node runs again, to find nondeterministic kernels.
+  std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();  ///< See PolicyContext.
 };
 
 /// For the services that run beside a node, and the simulator's checkers.
