@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-NUDGE_OPTIONS = {"nudge": [], "barrier": ["--policy", "barrier"], "none": ["--policy", "none"]}
+NUDGE_OPTIONS: dict[str, list[str]] = {"nudge": [], "barrier": ["--policy", "barrier"], "none": ["--policy", "none"]}
 PEER_OPTIONS = {
     "mpi-hilbert": ["--mapping", "hilbert"],
     "mpi-hilbert-by-cost": ["--mapping", "hilbert-by-cost"],

@@ -15,7 +15,7 @@ def main() -> None:
     parser.add_argument("image", type=Path, help="a .png or .svg file to write")
     options = parser.parse_args()
     document = json.loads(options.results.read_text())
-    results = document["results"]
+    results = {workload: reports for workload, reports in document["results"].items() if reports}
 
     bar_counts = [len(reports_by_contender) for reports_by_contender in results.values()]
     figure = Figure(figsize=(8, 1 + 0.35 * len(results) + 0.22 * sum(bar_counts)), layout="constrained")

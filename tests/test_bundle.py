@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, TIMEOUT_S, ProcessGroup,
-                             compute_reference, is_process_alive, run_nudge, wait_until)
+from cluster_harness import (ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, TIMEOUT_S,
+                             ProcessGroup, compute_reference, is_process_alive, run_nudge, wait_until)
 
 
 def run_command(*argv: object, environment: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
@@ -82,7 +82,7 @@ def test_bundle_runs_a_cluster_with_only_its_own_libraries(bundle: Path, tmp_pat
         assert libraries and all(library.startswith(str(directory)) for library in libraries)
 
 
-def test_launch_starts_a_cluster_from_a_host_list(launcher: Launcher, processes: ProcessGroup) -> None:
+def test_launch_starts_and_resumes_a_cluster(launcher: Launcher, processes: ProcessGroup) -> None:
     addresses = [processes.reserve_address() for _ in range(4)]
     host_lines = ["# rack 1", "", *(f"  {address}\r" for address in addresses)]
     result = launcher.launch_nodes(host_lines, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2)
@@ -101,6 +101,12 @@ def test_launch_starts_a_cluster_from_a_host_list(launcher: Launcher, processes:
     assert len(launcher.list_live_pids()) == 4
     run_nudge("stop", *connect_arguments)
     wait_until(lambda: not launcher.list_live_pids(), "the nodes have exited")
+
+    resumed_step_count = len(watch.wait_for_exit()) + 5
+    assert launcher.launch_nodes(host_lines, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2).returncode == 0
+    watch = processes.start_nudge("watch", *connect_arguments)
+    watch.wait_for_lines(resumed_step_count)
+    assert watch.read_lines()[:resumed_step_count] == compute_reference(SMALL_WORKLOAD, 4, resumed_step_count)
 
 
 @pytest.mark.parametrize("host_lines, expected_error", [
