@@ -14,6 +14,7 @@ class VolumeReader : public Disk {
 
   [[nodiscard]] std::vector<FileInfo> list_files() override {
     std::vector<FileInfo> files;
+    files.reserve(volume_.files.size());
     for (const auto& [name, file] : volume_.files) files.push_back({name, file.get_size_bytes()});
     return files;
   }
