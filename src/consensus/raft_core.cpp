@@ -47,7 +47,14 @@ void RaftCore::receive_message(NodeId source, RaftMessage message, TimePoint now
   if (!is_well_formed(message)) return;
   const bool is_from_leader =
       message.kind == RaftMessageKind::kAppendEntries || message.kind == RaftMessageKind::kInstallSnapshot;
-  if (is_from_leader && message.term >= get_term()) {
+  if (is_from_leader && message.term < get_term()) {
+    // libraft would answer with an uninitialized log index. The sender may lead this term by then, and believe it.
+    output_.messages.emplace_back(source, RaftMessage{.kind = RaftMessageKind::kAppendResult,
+                                                      .term = get_term(),
+                                                      .rejected_index = std::max<LogIndex>(message.log_index, 1)});
+    return;
+  }
+  if (is_from_leader) {
     leader_contact_time_ = now;
     set_election_timeout(kElectionTimeout);
   }

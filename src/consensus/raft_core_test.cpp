@@ -179,6 +179,17 @@ TEST(RaftCoreTest, CommitIndexNeverMovesBackwards) {
   EXPECT_EQ(get_commit_index_after_a_resent_prefix({}), kBaseIndex + 3);
 }
 
+TEST(RaftCoreTest, RejectsASnapshotOfAnOldTerm) {
+  const Snapshot snapshot = make_snapshot(make_configuration({1, 2, 3}));
+  RaftCore core(NodeId{2}, snapshot, {}, 0);
+  core.receive_message(NodeId{1}, make_append(3, kBaseIndex, 1, kBaseIndex), {});
+  core.receive_message(NodeId{1}, {.kind = RaftMessageKind::kInstallSnapshot, .term = 2, .snapshot = snapshot}, {});
+  const RaftMessage reply = core.take_output().messages.back().second;
+  EXPECT_EQ(reply.term, 3U);
+  EXPECT_GT(reply.rejected_index, 0U);
+  EXPECT_EQ(reply.log_index, 0U);
+}
+
 TEST(RaftCoreTest, IgnoresMalformedMessages) {
   RaftCore core(NodeId{2}, make_snapshot(make_configuration({1, 2, 3})), {}, 0);
   const std::vector<RaftMessage> messages{

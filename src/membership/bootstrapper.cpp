@@ -63,12 +63,13 @@ Configuration choose_new_voters(Joiners joiners) { return choose_initial_voters(
 }  // namespace
 
 Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const ControlOptions& options,
-                           JoinerTable& joiners, CommitHistory& history)
+                           JoinerTable& joiners, CommitHistory& history, std::function<bool()> has_run)
     : platform_(platform),
       messenger_(messenger),
       options_(options),
       joiners_(joiners),
       history_(history),
+      survey_(messenger, options.join_addresses, std::move(has_run)),
       founding_time_(platform.clock.get_time() + kFoundingDelay) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
 }
@@ -91,18 +92,9 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
   const bool is_forced = is_abandoned(joiners);
   const JoinRequest* latest = find_latest_log(joiners, is_forced);
   const LogSummary* log = latest != nullptr && latest->log ? &*latest->log : nullptr;
-  const bool has_run =
-      std::any_of(joiners.begin(), joiners.end(), [](const JoinRequest* j) { return j->run_id != RunId{}; });
-  if (log == nullptr && (!is_founder || has_run)) {
-    return {
-        .is_paused = true,
-        .reason = fmt::format(
-            "none of the {} reachable nodes holds the run's log, and only the first --join address founds a new run.",
-            joiners.size())};
-  }
-  if (log == nullptr && platform_.clock.get_time() < founding_time_) return {.reason = "looking for an existing run"};
-  Plan plan =
-      log != nullptr && !is_forced ? plan_resumption(joiners, *log) : Plan{.voters = choose_new_voters(joiners)};
+  Plan plan = log == nullptr ? plan_founding(joiners, is_founder)
+              : is_forced    ? Plan{.voters = choose_new_voters(joiners)}
+                             : plan_resumption(joiners, *log);
   if (plan.voters.empty()) return plan;
 
   const bool is_continuation = log != nullptr && find_member_epoch(joiners) != Epoch{};
@@ -117,6 +109,27 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
   if (latest != nullptr) plan.participants.insert(latest->member.id);
   plan.reason = "starting the log";
   return plan;
+}
+
+Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder) {
+  const bool has_run =
+      std::any_of(joiners.begin(), joiners.end(), [](const JoinRequest* j) { return j->run_id != RunId{}; });
+  if (!is_founder || has_run) {
+    return {
+        .is_paused = true,
+        .reason = fmt::format(
+            "none of the {} reachable nodes holds the run's log, and only the first --join address founds a new run.",
+            joiners.size())};
+  }
+  const TimePoint now = platform_.clock.get_time();
+  const SeedSurvey::Result survey = survey_.poll_seeds(joiners_);
+  if (survey == SeedSurvey::Result::kRunExists) {
+    return {.is_paused = true, .reason = "another --join address holds a run, and its node has not joined."};
+  }
+  const bool is_surveying =
+      survey == SeedSurvey::Result::kIncomplete && now - joiners_.get_growth_time() < kStartupQuietTime;
+  if (is_surveying || now < founding_time_) return {.reason = "asking the --join addresses for an existing run"};
+  return {.voters = choose_new_voters(joiners)};
 }
 
 Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSummary& log) {

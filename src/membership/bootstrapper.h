@@ -13,15 +13,15 @@
 
 #include "consensus/commit_history.h"
 #include "membership/control_plane.h"
-#include "membership/joiner_table.h"
+#include "membership/seed_survey.h"
 
 namespace nudge {
 
 class Bootstrapper {
  public:
-  /// The references must stay valid.
+  /// The references must stay valid. `has_run` tells whether this node holds a run.
   Bootstrapper(const Platform& platform, Messenger& messenger, const ControlOptions& options, JoinerTable& joiners,
-               CommitHistory& history);
+               CommitHistory& history, std::function<bool()> has_run);
 
   /// Begins a round if the joiners allow one. Otherwise returns why not. `former` are the members of the last epoch.
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
@@ -50,6 +50,7 @@ class Bootstrapper {
   };
 
   [[nodiscard]] Plan plan_generation(std::span<const JoinRequest* const> joiners, bool is_founder);
+  [[nodiscard]] Plan plan_founding(std::span<const JoinRequest* const> joiners, bool is_founder);
   [[nodiscard]] Plan plan_resumption(std::span<const JoinRequest* const> joiners, const LogSummary& log);
   void begin_round(const Plan& plan, std::span<const JoinRequest* const> joiners);
   void receive_promise(NodeId source, Promise promise);
@@ -63,6 +64,7 @@ class Bootstrapper {
   const ControlOptions& options_;
   JoinerTable& joiners_;
   CommitHistory& history_;
+  SeedSurvey survey_;
   TimePoint founding_time_;
   std::optional<Round> round_;
   TimePoint earliest_round_time_;

@@ -24,6 +24,7 @@ class JoinerTable {
   /// Ordered by id.
   [[nodiscard]] std::vector<const JoinRequest*> get_joiners() const;
   [[nodiscard]] const JoinRequest* find_joiner(NodeId id) const;
+  [[nodiscard]] bool has_address(const Address& address) const { return ids_by_address_.contains(address); }
   /// When a joiner was last added.
   [[nodiscard]] TimePoint get_growth_time() const { return growth_time_; }
 

@@ -76,6 +76,20 @@ TEST(LifecycleTest, WipedFounderRejoinsTheRun) {
   EXPECT_EQ(read_stored_run(get_disk(cluster, 0)).value_or(StoredRun{}).run_id, run_id);
 }
 
+TEST(LifecycleTest, EmptyNodesWaitForASeedThatMayHoldTheRun) {
+  ControlCluster cluster({.node_count = 3});
+  for (const MachineIndex index : {1, 2})
+    cluster.get_node_options().join_addresses.push_back(cluster.get_machine(index).get_address());
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cut_all_power(cluster);
+  for (const MachineIndex index : {0, 1}) cluster.get_machine(index).get_volume().files.clear();
+  for (const MachineIndex index : {0, 1, 3}) cluster.start_node(index);
+  cluster.get_simulator().run_for(8s);
+  cluster.start_node(2);
+  EXPECT_TRUE(cluster.wait_until_running(4));
+}
+
 TEST(LifecycleTest, RefusesAJoinerWithAnotherIdentity) {
   ControlCluster cluster({.node_count = 3});
   cluster.start_all_nodes();

@@ -190,6 +190,19 @@ struct LinkProof {
 
 // Bootstrapping a generation.
 
+struct SeedQuery {
+  static constexpr MessageTraits kTraits = make_membership_traits(19);
+  std::uint32_t seed_index = 0;
+  NUDGE_FIELDS(seed_index)
+};
+
+struct SeedAnswer {
+  static constexpr MessageTraits kTraits = make_membership_traits(20);
+  std::uint32_t seed_index = 0;
+  bool has_run = false;
+  NUDGE_FIELDS(seed_index, has_run)
+};
+
 struct Prepare {
   static constexpr MessageTraits kTraits = make_membership_traits(12);
   Generation generation;

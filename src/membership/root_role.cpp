@@ -16,7 +16,8 @@ RootRole::RootRole(const Platform& platform, Messenger& messenger, const Control
       stream_(stream),
       feed_(feed),
       ledger_(ledger),
-      bootstrapper_(platform, messenger, options, joiners_, history),
+      bootstrapper_(platform, messenger, options, joiners_, history,
+                    [this] { return replica_.build_latest_ledger(ledger_).has_value(); }),
       bootstrap_timer_(platform.clock, [this] { update_announcement(); }) {
   messenger.subscribe<ProbeReply>([this](NodeId source, ProbeReply /*message*/) {
     if (coordinator_) coordinator_->handle_probe_reply(source);
