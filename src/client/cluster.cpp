@@ -155,9 +155,7 @@ StatusReply Cluster::get_status() {
                     .final_step = stored.get_run().settings.final_step,
                     .consumers = list_consumers(stored.get_run().variables)};
   stored.read_commits(std::max(reply.status.committed_step, Step{1}), [&](const CommitRecord& commit) {
-    std::optional<StepVerification> verification = stored.verify_on_nodes(commit);
-    if (!verification) verification = stored.verify_in_archive(commit);
-    if (verification) reply.min_copies = verification->min_copies;
+    reply.min_copies = stored.count_copies(commit);
     return false;
   });
   return reply;

@@ -97,6 +97,11 @@ void StoredCluster::read_step(const CommitRecord& commit,
   open_reader(combined_reader_, disks).read_step(commit, consume_record);
 }
 
+std::uint32_t StoredCluster::count_copies(const CommitRecord& commit) {
+  if (is_saved_on_nodes(commit.step)) return open_reader(node_reader_, node_disks_).count_listed_copies(commit);
+  return is_archived(commit.step) ? open_reader(archive_reader_, {archive_}).count_listed_copies(commit) : 0;
+}
+
 std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit) {
   if (!is_saved_on_nodes(commit.step)) return std::nullopt;
   return open_reader(node_reader_, node_disks_).verify_step(commit);

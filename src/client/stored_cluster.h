@@ -31,6 +31,8 @@ class StoredCluster {
   /// Throws Error if the step is lost, or retention dropped it.
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
 
+  /// Of a saved step, on the nodes' disks or else in the archive. Reads no chunk.
+  [[nodiscard]] std::uint32_t count_copies(const CommitRecord& commit);
   /// Reads every copy on the nodes' disks. Nothing if the step is not saved there.
   [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit);
   /// Nothing if the step is not archived.

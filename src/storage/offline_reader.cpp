@@ -137,6 +137,20 @@ StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
   return verification;
 }
 
+std::uint32_t OfflineReader::count_listed_copies(const CommitRecord& commit) {
+  std::vector<CatalogPointer> catalogs;
+  absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.
+  for (const auto& source : sources_) {
+    const CatalogPointer& catalog = catalogs.emplace_back(source->load_catalog(commit.step));
+    for (const ListedRecord& listed : catalog->list_records()) ++copy_counts[listed.summary.hash];
+  }
+  const std::vector<ListedRecord> listing = merge_listings(catalogs);
+  if (listing.empty() || !matches_commit(listing, commit)) return 0;
+  std::uint32_t min_copies = std::numeric_limits<std::uint32_t>::max();
+  for (const ListedRecord& listed : listing) min_copies = std::min(min_copies, copy_counts[listed.summary.hash]);
+  return min_copies;
+}
+
 std::vector<RecordSummary> OfflineReader::list_intact_records(std::size_t disk_index, Step step) {
   const CatalogPointer catalog = sources_.at(disk_index)->load_catalog(step);
   std::vector<RecordSummary> summaries;

@@ -31,6 +31,8 @@ class OfflineReader {
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
   /// Reads every copy of the step.
   [[nodiscard]] StepVerification verify_step(const CommitRecord& commit);
+  /// As StepVerification::min_copies, from the checksummed listings alone, without reading any chunk.
+  [[nodiscard]] std::uint32_t count_listed_copies(const CommitRecord& commit);
   /// The records of `step` whose chunks are intact on disks[disk_index], in patch order, each patch once.
   [[nodiscard]] std::vector<RecordSummary> list_intact_records(std::size_t disk_index, Step step);
 
