@@ -26,3 +26,6 @@ add_test(NAME fault_campaign COMMAND fault_campaign --seeds 300 --timeout 600)
 
 add_executable(crashing_application tests/crashing_application.cpp)
 target_link_libraries(crashing_application PRIVATE nudge)
+
+add_executable(client_reader tests/client_reader.cpp)
+target_link_libraries(client_reader PRIVATE nudge::nudge)

@@ -8,8 +8,8 @@ import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
-from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference,
-                             export_reference, export_step, get_status, run_nudge, wait_until)
+from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, SMALL_WORKLOAD, LocalCluster, ProcessGroup,
+                             compute_reference, export_reference, export_step, get_status, run_nudge, wait_until)
 
 StartCluster = Callable[..., LocalCluster]
 
@@ -185,3 +185,25 @@ def test_two_nodes_pause_and_stop_on_signal(start_cluster: StartCluster) -> None
     assert "3" in cluster.wait_for_status(state="paused", committed_step=0)["reason"]
     cluster.run.process.send_signal(signal.SIGINT)
     assert cluster.run.wait_for_exit(EXIT_RESUMABLE) == []
+
+
+def test_run_shows_disk_forecast(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", 10**12)
+    cluster.run.wait_for_stderr("the disks will be full")
+    assert "--keep-last" in cluster.run.read_stderr()
+
+
+def test_status_of_stuck_run_names_waiting_task(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--cost-scale", 10**5)
+    waiting_tasks = wait_until(lambda: cluster.get_status()["waiting_tasks"], "the status describes the tasks")
+    assert re.search(r"patch \w+.*step 1", waiting_tasks)
+
+
+def test_library_streams_steps_and_reads_patches(start_cluster: StartCluster, processes: ProcessGroup,
+                                                 tmp_path: Path) -> None:
+    cluster = start_cluster(3, "--keep-last", 1, "--consumer", "library")
+    cluster.run.wait_for_lines(8)
+    reader = processes.start_process(BINARY_DIRECTORY / "client_reader", cluster.directory, 5, tmp_path / "step.raw")
+    assert reader.wait_for_exit() == compute_reference(SMALL_WORKLOAD, 3, 5)
+    assert (tmp_path / "step.raw").read_bytes() == export_reference(SMALL_WORKLOAD, 3, 5, tmp_path / "reference.raw")
+    wait_until(lambda: cluster.get_status()["consumers"] == {"library": 5}, "the position is recorded")

@@ -63,7 +63,10 @@ def test_staggered_signals_archive_the_last_step(start_cluster: Callable[..., Lo
     options = ["--archive", tmp_path / "archive", "--keep-last", 2, "--keep-every", 4]
     cluster = start_cluster(4, *options)
     cluster.run.wait_for_lines(9)
+    # One node gets its signal first, and another is frozen and never handles its own.
+    cluster.signal_node(3, signal.SIGSTOP)
     cluster.signal_node(2, signal.SIGUSR1)
+    cluster.signal_node(3, signal.SIGTERM)
     last_step = len(cluster.run.wait_for_exit(EXIT_RESUMABLE))
     shutil.rmtree(cluster.directory)
 

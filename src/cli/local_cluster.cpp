@@ -11,9 +11,11 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <set>
 
 #include "cli/output.h"
 #include "client/endpoint_file.h"
+#include "platform/linux_process.h"
 #include "telemetry/report.h"
 
 namespace nudge {
@@ -165,6 +167,20 @@ std::vector<const LocalNode*> LocalCluster::reap_nodes() {
     ended_nodes.push_back(&node);
   }
   return ended_nodes;
+}
+
+std::vector<std::string> LocalCluster::read_new_warnings() {
+  std::vector<std::string> warnings;
+  std::set<std::string> lines;
+  for (LocalNode& node : nodes_) {
+    std::ifstream stream(node.data_directory / kStderrFileName);
+    stream.seekg(node.stderr_offset);
+    for (std::string line; std::getline(stream, line) && !stream.eof();) {
+      node.stderr_offset += std::ssize(line) + 1;
+      if (line.starts_with(kWarningPrefix) && lines.insert(line).second) warnings.push_back(node.name + ": " + line);
+    }
+  }
+  return warnings;
 }
 
 void LocalCluster::send_signal(int signal_number) {

@@ -22,7 +22,8 @@ struct LocalNode {
   Address address;
   std::vector<std::string> argv;
   pid_t pid = 0;
-  std::optional<int> wait_status;  ///< Set once the process has ended.
+  std::optional<int> wait_status;    ///< Set once the process has ended.
+  std::streamoff stderr_offset = 0;  ///< Up to which its warnings have been read.
 
   [[nodiscard]] std::optional<int> get_exit_code() const;
   [[nodiscard]] bool is_killed() const;
@@ -43,6 +44,8 @@ class LocalCluster {
   [[nodiscard]] bool has_live_node() const;
   /// Returns the nodes that have ended since the last call.
   std::vector<const LocalNode*> reap_nodes();
+  /// Returns the warnings that the nodes have printed since the last call, each distinct one once.
+  [[nodiscard]] std::vector<std::string> read_new_warnings();
   void send_signal(int signal_number);
   /// Kills the nodes that SIGSTOP has frozen, as they cannot exit.
   void kill_frozen_nodes();

@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A paused run may be unable to log a stop. The node then exits on its own, which loses no committed step.
-constexpr Duration kStopTimeout = 5s;
+constexpr Duration kStopTimeout = 3s;
 /// After the end, for clients that are between two nodes.
 constexpr Duration kLingerTime = 2s;
 /// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.

@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 
 /// After the end, the wait for nodes that still serve clients or that missed the end.
 constexpr Duration kExitTimeout = 12s;
+constexpr Duration kWarningInterval = 1s;
 
 std::atomic<int> stop_signal_count = 0;
 std::atomic<int> interrupt_count = 0;
@@ -64,6 +65,7 @@ class RunFollower {
       display_.show_status(poll.status);
       has_formed_ |= poll.status.state == RunState::kRunning;
       report_deaths();
+      show_warnings();
       if (stop_signal_count > 0 && !std::exchange(is_stopping_, true)) {
         display_.show_message("stopping at a committed step; a second Ctrl-C kills the nodes");
         nodes_.send_signal(SIGTERM);
@@ -85,6 +87,7 @@ class RunFollower {
     while (nodes_.has_live_node() && !is_abort_requested()) {
       std::this_thread::sleep_for(2ms);
       nodes_.kill_frozen_nodes();
+      if (is_archiving) show_warnings();
       for (const LocalNode* node : nodes_.reap_nodes()) is_archiving &= !node->get_exit_code();
       if (std::chrono::steady_clock::now() < deadline) continue;
       if (!is_archiving) return;
@@ -108,6 +111,13 @@ class RunFollower {
   }
 
  private:
+  void show_warnings() {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (now < next_warning_time_) return;
+    next_warning_time_ = now + kWarningInterval;
+    for (const std::string& warning : nodes_.read_new_warnings()) display_.show_message(warning);
+  }
+
   void report_deaths() {
     for (const LocalNode* node : nodes_.reap_nodes()) {
       const std::optional<int> code = node->get_exit_code();
@@ -125,6 +135,7 @@ class RunFollower {
   LocalCluster& nodes_;
   ProgressDisplay display_;
   Step next_step_{1};
+  TimePoint next_warning_time_;
   bool has_formed_ = false;
   bool is_stopping_ = false;
   bool has_node_ended_itself_ = false;  ///< The node that ended last was not killed.

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <array>
+#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -59,6 +60,8 @@ void LinuxProcess::log(LogLevel level, const std::string& message) {
   constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err};
   logger_->log(kLevels.at(static_cast<std::size_t>(level)),
                nlohmann::json(message).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  // The owner of a stopped loop prints the reason itself.
+  if (level >= LogLevel::kWarning && !loop_.is_stopped()) std::fputs((kWarningPrefix + message + "\n").c_str(), stderr);
 }
 
 void LinuxProcess::restart() { stop_loop({.is_restart = true, .reason = "restarting as a new incarnation"}); }
@@ -68,8 +71,8 @@ void LinuxProcess::exit(ExitCode code, const std::string& reason) { stop_loop({.
 void LinuxProcess::stop_loop(HostOutcome outcome) {
   if (loop_.is_stopped()) return;
   outcome_ = std::move(outcome);
-  log(outcome_.exit_code == ExitCode::kFailed ? LogLevel::kError : LogLevel::kInfo, "stopping: " + outcome_.reason);
   loop_.stop();
+  log(outcome_.exit_code == ExitCode::kFailed ? LogLevel::kError : LogLevel::kInfo, "stopping: " + outcome_.reason);
 }
 
 }  // namespace nudge

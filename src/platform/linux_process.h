@@ -15,6 +15,9 @@ class logger;  // NOLINT(readability-identifier-naming)
 
 namespace nudge {
 
+/// Starts the lines on stderr that repeat a node's logged warnings and errors.
+inline constexpr const char* kWarningPrefix = "warning: ";
+
 /// Why the event loop stopped.
 struct HostOutcome {
   bool is_restart = false;  ///< Process::restart: destroy the node, its disks and the Host, then build new ones.

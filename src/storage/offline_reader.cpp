@@ -2,12 +2,17 @@
 
 #include <algorithm>
 #include <limits>
+#include <thread>
 
+#include "base/parallel.h"
 #include "storage/archive_format.h"
 #include "storage/record_tally.h"
 
 namespace nudge {
 namespace {
+
+/// For a smaller step, starting a thread per disk costs more than it saves.
+constexpr std::uint64_t kMinParallelBytes = 1 << 20;
 
 std::optional<PatchRecord> read_record_blocking(const StepCatalog& catalog, PatchId patch) {
   std::optional<PatchRecord> result;
@@ -111,16 +116,22 @@ void OfflineReader::read_step(const CommitRecord& commit,
 }
 
 StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
-  std::vector<CatalogPointer> catalogs;
+  std::vector<CatalogPointer> catalogs(sources_.size());
+  std::vector<std::vector<Hash128>> intact_hashes(sources_.size());
+  const std::size_t thread_count = commit.size_bytes < kMinParallelBytes ? 1 : std::thread::hardware_concurrency();
+  run_in_parallel(thread_count, sources_.size(), [&](std::size_t index) {
+    static_cast<void>(sources_[index]->take_corruption_count());
+    const CatalogPointer& catalog = catalogs[index] = sources_[index]->load_catalog(commit.step);
+    for (const ListedRecord& listed : catalog->list_records()) {
+      if (auto record = read_record_blocking(*catalog, listed.summary.patch))
+        intact_hashes[index].push_back(record->hash);
+    }
+  });
   absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.
   StepVerification verification{.min_copies = std::numeric_limits<std::uint32_t>::max()};
-  for (const auto& source : sources_) {
-    static_cast<void>(source->take_corruption_count());
-    const CatalogPointer& catalog = catalogs.emplace_back(source->load_catalog(commit.step));
-    for (const ListedRecord& listed : catalog->list_records()) {
-      if (const auto record = read_record_blocking(*catalog, listed.summary.patch)) ++copy_counts[record->hash];
-    }
-    verification.corrupt_copy_count += source->take_corruption_count();
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    for (const Hash128& hash : intact_hashes[index]) ++copy_counts[hash];
+    verification.corrupt_copy_count += sources_[index]->take_corruption_count();
   }
 
   const std::vector<ListedRecord> listing = merge_listings(catalogs);
