@@ -52,7 +52,7 @@ def test_paused_cluster_says_why_and_stays_readable(start_cluster: StartCluster,
     status = cluster.wait_for_status(state="running", min_copies=3, node_count=3)
     assert "share a host" in status["warnings"][0]
     cluster.kill_nodes(1)
-    assert "3" in cluster.wait_for_status(state="paused")["reason"]
+    wait_until(lambda: "needs 3" in cluster.wait_for_status(state="paused")["reason"], "the status names the shortage")
     cluster.run.wait_for_stderr("paused at step")
     expected = export_reference(SMALL_WORKLOAD, 3, 2, tmp_path / "reference.raw")
     assert export_step(2, tmp_path / "paused.raw", *cluster.get_connect_arguments()) == expected
@@ -181,8 +181,8 @@ def test_metrics_are_served_for_whole_cluster(start_cluster: StartCluster, proce
 
 def test_two_nodes_pause_and_stop_on_signal(start_cluster: StartCluster) -> None:
     cluster = start_cluster(2)
-    cluster.run.wait_for_stderr("paused at step 0")
-    assert "3" in cluster.wait_for_status(state="paused", committed_step=0)["reason"]
+    cluster.run.wait_for_stderr("paused at step 0: 2 of 2 nodes are reachable")
+    assert "needs 3" in cluster.wait_for_status(state="paused", committed_step=0)["reason"]
     cluster.run.process.send_signal(signal.SIGINT)
     assert cluster.run.wait_for_exit(EXIT_RESUMABLE) == []
 
@@ -193,10 +193,10 @@ def test_run_shows_disk_forecast(processes: ProcessGroup, data_directory: Path) 
     assert "--keep-last" in cluster.run.read_stderr()
 
 
-def test_status_of_stuck_run_names_waiting_task(processes: ProcessGroup, data_directory: Path) -> None:
+def test_status_of_stuck_run_names_its_tasks(processes: ProcessGroup, data_directory: Path) -> None:
     cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--cost-scale", 10**5)
     waiting_tasks = wait_until(lambda: cluster.get_status()["waiting_tasks"], "the status describes the tasks")
-    assert re.search(r"patch \w+.*step 1", waiting_tasks)
+    assert re.search(r"patch \w+.*step 1.* is running", waiting_tasks)
 
 
 def test_library_streams_steps_and_reads_patches(start_cluster: StartCluster, processes: ProcessGroup,

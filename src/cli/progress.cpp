@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Shorter pauses are normal while nodes start or elect a coordinator.
-constexpr Duration kMinShownPause = 1s;
+constexpr Duration kMinShownPause = 2s;
 
 std::string format_duration(double seconds) {
   const auto total_s = static_cast<std::uint64_t>(seconds + 0.5);
@@ -46,14 +46,12 @@ void ProgressDisplay::show_status(const RunStatus& status) {
   if (status.state == RunState::kRecovering) return;
   if (status.state != RunState::kPaused) {
     pause_time_.reset();
-    if (!std::exchange(shown_reason_, {}).empty()) show_message(format_status(status));
+    if (!std::exchange(shown_reasons_, {}).empty()) show_message(format_status(status));
     return;
   }
   const TimePoint now = std::chrono::steady_clock::now();
   if (!pause_time_) pause_time_ = now;
-  // Nodes may word one pause differently, so a changed reason waits longer.
-  if (status.reason == shown_reason_ || now - *pause_time_ < (shown_reason_.empty() ? kMinShownPause : 10s)) return;
-  shown_reason_ = status.reason;
+  if (now - *pause_time_ < kMinShownPause || !shown_reasons_.insert(status.reason).second) return;
   pause_time_ = now;
   show_message(format_status(status));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "membership/control_plane.h"
@@ -32,7 +33,7 @@ class ProgressDisplay {
   std::string line_;
   std::optional<TimePoint> update_time_;
   std::optional<TimePoint> pause_time_;
-  std::string shown_reason_;
+  std::set<std::string> shown_reasons_;  ///< Of this pause, which nodes may word differently.
 };
 
 /// `paused at step 412: REASON`, and likewise for the other states.

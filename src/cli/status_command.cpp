@@ -69,7 +69,7 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   }
   if (status.nodes.size() > kMaxListedNodeCount) fmt::print("  --json lists all\n");
   for (const auto& [name, step] : status.consumers) fmt::print("consumer {}: has read step {}\n", name, step);
-  if (!status.waiting_tasks.empty()) fmt::print("waiting_tasks:\n{}\n", status.waiting_tasks);
+  if (!status.waiting_tasks.empty()) fmt::print("waiting_tasks:\n{}", status.waiting_tasks);
   for (const std::string& warning : list_warnings(status)) fmt::print("warning: {}\n", warning);
 }
 

@@ -1,5 +1,8 @@
 #include "client/cluster.h"
 
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -103,6 +106,15 @@ std::optional<StatusReply> Cluster::query_group(const std::vector<Address>& grou
   has_had_contact_ = true;
   std::iter_swap(addresses_.begin(), std::ranges::find(addresses_, group[best - replies.begin()]));
   add_member_addresses(**best);
+  // The task that holds up the run may be on any node.
+  std::string waiting_tasks;
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    if (!replies[index] || replies[index]->epoch != (*best)->epoch) continue;
+    for (const absl::string_view line : absl::StrSplit(replies[index]->waiting_tasks, '\n', absl::SkipWhitespace())) {
+      absl::StrAppend(&waiting_tasks, group[index], ": ", line, "\n");
+    }
+  }
+  (*best)->waiting_tasks = std::move(waiting_tasks);
   return std::move(*best);
 }
 

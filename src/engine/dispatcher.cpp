@@ -63,6 +63,17 @@ Dispatcher::Dispatcher(const EngineContext& context, Engine& engine)
   context.platform.executor.set_job_source(*this);
 }
 
+std::string Dispatcher::describe_running_tasks() const {
+  std::string text;
+  for (const Worker& worker : workers_) {
+    // A stage that is being advanced changes without the node lock.
+    if (worker.idle_cause != nullptr || worker.work.activation == nullptr || worker.work.task == ReadyWork::kAdvance)
+      continue;
+    text += worker.describe_with_names() + " is running\n";
+  }
+  return text;
+}
+
 void Dispatcher::submit_job(BackgroundJob job) {
   background_jobs_.push_back(std::move(job));
   context_.platform.executor.wake_worker();

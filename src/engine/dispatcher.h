@@ -32,6 +32,8 @@ class Dispatcher final : private JobSource {
   /// Adds the idle time so far to the node's counters.
   void update_idle_times();
 
+  /// One line for each task that a worker is running.
+  [[nodiscard]] std::string describe_running_tasks() const;
   [[nodiscard]] std::size_t get_idle_worker_count() const { return idle_worker_count_; }
   [[nodiscard]] bool are_all_workers_idle() const { return idle_worker_count_ == workers_.size(); }
   [[nodiscard]] std::uint64_t get_started_job_count() const { return started_job_count_; }

@@ -110,7 +110,8 @@ const NodeCounters& Node::get_counters() {
 }
 
 std::string Node::describe_waiting_tasks() const {
-  return nudge::describe_waiting_tasks(components_->context, components_->engine);
+  return components_->dispatcher.describe_running_tasks() +
+         nudge::describe_waiting_tasks(components_->context, components_->engine);
 }
 
 }  // namespace nudge

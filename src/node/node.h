@@ -48,7 +48,7 @@ class Node {
   [[nodiscard]] ControlPlane& get_control();
   [[nodiscard]] Storage& get_storage();
   [[nodiscard]] const NodeCounters& get_counters();
-  /// Names a few of the oldest waiting tasks and what each waits for.
+  /// Names the running tasks, and a few of the oldest waiting tasks and what each waits for.
   [[nodiscard]] std::string describe_waiting_tasks() const;
 
  private:
