@@ -84,6 +84,7 @@ class NodeStorage final : public Storage {
 
   void prepare_exit(std::function<void()> callback) override {
     exit_callback_ = std::move(callback);
+    deletion_deadline_ = context_.platform.clock.get_time() + kRetentionInterval;
     exit_timer_.start({});
     log_retention();
   }
@@ -112,11 +113,18 @@ class NodeStorage final : public Storage {
     context_.control.set_variable(kRetentionVariable, format_retention_state(state), context_.view->get_epoch());
   }
 
-  void exit_if_archived() {
+  void exit_if_complete() {
     const bool awaits_archive = context_.view && context_.platform.archive != nullptr &&
                                 context_.control.get_status().state != RunState::kFailed &&
                                 context_.retention.get_logged_state().archived < context_.committed_step;
-    if (!awaits_archive) std::exchange(exit_callback_, {})();
+    if (awaits_archive) return;
+    // The last dropped steps are deleted once the log authorizes it, which is not worth a long wait.
+    const Duration remaining_time = deletion_deadline_ - context_.platform.clock.get_time();
+    if (remaining_time > Duration::zero() &&
+        context_.retention.get_logged_state() != context_.retention.get_target_state()) {
+      return exit_timer_.start(remaining_time);
+    }
+    std::exchange(exit_callback_, {})();
   }
 
   StorageContext context_;
@@ -134,8 +142,9 @@ class NodeStorage final : public Storage {
   DiskForecaster forecaster_{context_};
   Timer progress_timer_{context_.platform.clock, [this] { report_progress(); }};
   Timer retention_timer_{context_.platform.clock, [this] { log_retention(); }};
-  Timer exit_timer_{context_.platform.clock, [this] { exit_if_archived(); }};
+  Timer exit_timer_{context_.platform.clock, [this] { exit_if_complete(); }};
   std::function<void()> exit_callback_;
+  TimePoint deletion_deadline_;
   bool is_congested_ = false;
 };
 
