@@ -86,3 +86,17 @@ def test_wall_time_stops_the_run(start_cluster: Callable[..., LocalCluster]) -> 
     lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
     assert "wall time" in cluster.run.read_stderr()
     check_resume(cluster.directory, 3, len(lines) + 2)
+
+
+def test_run_follows_nodes_that_were_all_restarted(start_cluster: Callable[..., LocalCluster], tmp_path: Path) -> None:
+    cluster = start_cluster(3, "--report", tmp_path / "report.json", "--audit-fraction", 0.5)
+    cluster.run.wait_for_lines(3)
+    cluster.kill_nodes(0, 1, 2)
+    assert cluster.get_status()["state"] == "paused"
+    for index in range(3):
+        cluster.restart_node(index)
+    cluster.run.wait_for_more_lines(20)
+    cluster.run.process.send_signal(signal.SIGINT)
+    lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
+    assert json.loads((tmp_path / "report.json").read_text())["steps_committed"] > 0
+    check_resume(cluster.directory, 3, len(lines) + 1)

@@ -158,6 +158,11 @@ bool LocalCluster::has_live_node() const {
   return std::ranges::any_of(nodes_, [](const LocalNode& node) { return !node.wait_status; });
 }
 
+bool LocalCluster::has_restarted_node() const {
+  return std::ranges::any_of(
+      nodes_, [](const LocalNode& node) { return node.wait_status && is_directory_in_use(node.data_directory); });
+}
+
 std::vector<const LocalNode*> LocalCluster::reap_nodes() {
   std::vector<const LocalNode*> ended_nodes;
   for (LocalNode& node : nodes_) {

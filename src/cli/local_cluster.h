@@ -42,6 +42,8 @@ class LocalCluster {
   [[nodiscard]] const std::vector<LocalNode>& get_nodes() const { return nodes_; }
   [[nodiscard]] std::vector<Address> list_addresses() const;
   [[nodiscard]] bool has_live_node() const;
+  /// True if a node that was started again from cluster.json, and so is no child of this process, is running.
+  [[nodiscard]] bool has_restarted_node() const;
   /// Returns the nodes that have ended since the last call.
   std::vector<const LocalNode*> reap_nodes();
   /// Returns the warnings that the nodes have printed since the last call, each distinct one once.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cmath>
 #include <cstdio>
 
 #include "client/operations.h"
@@ -16,7 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinShownPause = 2s;
 
 std::string format_duration(double seconds) {
-  const auto total_s = static_cast<std::uint64_t>(seconds + 0.5);
+  const auto total_s = std::llround(seconds);
   return fmt::format("{}:{:02}:{:02}", total_s / 3600, total_s / 60 % 60, total_s % 60);
 }
 

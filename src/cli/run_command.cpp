@@ -84,7 +84,7 @@ class RunFollower {
     nodes_.send_signal(SIGTERM);
     TimePoint deadline = std::chrono::steady_clock::now() + kExitTimeout;
     bool is_archiving = !options_.run.archive_directory.empty();
-    while (nodes_.has_live_node() && !is_abort_requested()) {
+    while ((nodes_.has_live_node() || nodes_.has_restarted_node()) && !is_abort_requested()) {
       std::this_thread::sleep_for(2ms);
       nodes_.kill_frozen_nodes();
       if (is_archiving) show_warnings();

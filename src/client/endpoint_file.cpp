@@ -17,17 +17,17 @@ namespace {
 
 constexpr const char* kFileName = "endpoints.json";
 
+}  // namespace
+
 /// Open file description locks can be tested without taking them, so a client never makes a starting node fail.
-bool is_locked(const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+bool is_directory_in_use(const std::filesystem::path& directory) {
+  const int descriptor = open((directory / kFileName).c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
   struct flock lock = {.l_type = F_RDLCK};
   const bool has_conflict = fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   close(descriptor);
   return has_conflict;
 }
-
-}  // namespace
 
 EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(directory / kFileName) {
   std::error_code error;
@@ -62,7 +62,7 @@ DirectoryUse find_endpoints(const std::vector<std::filesystem::path>& directorie
   DirectoryUse use;
   std::vector<Address>& addresses = use.endpoints.addresses;
   for (const std::filesystem::path& directory : expand_directories(directories)) {
-    if (!is_locked(directory / kFileName)) continue;
+    if (!is_directory_in_use(directory)) continue;
     use.is_in_use = true;
     const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kFileName), nullptr, false);
     if (!content.is_object()) continue;

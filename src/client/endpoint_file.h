@@ -31,6 +31,8 @@ class EndpointFile {
   int descriptor_ = -1;
 };
 
+[[nodiscard]] bool is_directory_in_use(const std::filesystem::path& directory);
+
 struct DirectoryUse {
   bool is_in_use = false;
   Endpoints endpoints;  ///< May be empty while the process starts.

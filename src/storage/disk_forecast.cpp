@@ -10,6 +10,8 @@ namespace {
 /// An invocation's first commit stores every chunk, so the measurement lies between two later ones.
 constexpr std::uint64_t kFirstMeasuredCommit = 2;
 constexpr std::uint64_t kLastMeasuredCommit = 8;
+/// Short steps are flushed and committed in groups, so a few commits may span no write at all.
+constexpr Duration kMinMeasuredTime = std::chrono::seconds(1);
 
 /// They are assumed to share its file system.
 std::uint64_t count_members_on_root_host(const View& view) {
@@ -51,7 +53,9 @@ void DiskForecaster::on_commit(const CommitRecord& commit) {
     start_time_ = now;
     start_stored_bytes_ = context_.counters.stored_bytes;
   }
-  if (commit_count_ != kLastMeasuredCommit || !context_.is_root() || stored_step == start_step_) return;
+  const bool has_advanced = stored_step > start_step_ && context_.counters.stored_bytes > start_stored_bytes_;
+  if (commit_count_ < kLastMeasuredCommit || now - start_time_ < kMinMeasuredTime || !has_advanced) return;
+  if (std::exchange(is_complete_, true) || !context_.is_root()) return;
   const std::uint64_t step_count = stored_step.value - start_step_.value;
   const DiskUsage usage{
       .step = commit.step,

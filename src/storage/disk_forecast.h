@@ -30,6 +30,7 @@ class DiskForecaster {
  private:
   const StorageContext& context_;
   std::uint64_t commit_count_ = 0;
+  bool is_complete_ = false;
   Step start_step_;
   TimePoint start_time_;
   std::uint64_t start_stored_bytes_ = 0;
