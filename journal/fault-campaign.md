@@ -1,0 +1,52 @@
+# The fault campaign
+
+**Problem.** The promises must hold under any mix of faults, and a real cluster takes seconds per fault.
+
+## Decisions
+
+**Faults are triggered by progress, not by time.** A run takes from milliseconds to minutes of virtual time, and the
+interesting moments are microseconds wide. So a fault starts a random part of a commit gap after a chosen commit, just
+after a new epoch, or just after the previous fault. Half of the seeds repeat only one to four kinds of fault.
+
+**Small workloads, long virtual tasks.** With the stencil's random workloads as they were, a seed took about 150 ms of
+CPU, much of it in a few large seeds. Redrawing workloads above an estimated 5,000 tasks, in 98% of seeds, gave about
+60 ms. Task costs are multiplied by up to 300, which is nearly free and lets a 15 s fault end within the run.
+
+**One process per seed**, so that a failed assertion or an endless loop costs one seed.
+
+**Re-execution is checked per task.** A decorator of the application records which incarnation runs each task. A count
+of re-executed tasks would need a bound that depends on the workload, and would have hidden single repeats.
+
+## Bugs found
+
+All were in code whose own tests passed. None gave a wrong digest or lost an acknowledged record.
+
+| symptom | seeds | cause |
+|---|---|---|
+| Commits counted fewer tasks than the reference | 1 in 5 | Work on a node without a record in that commit was never reported. |
+| Deadlock after two failures | 1 in 3,000 | A re-run's successor existed elsewhere and was dropped. Its holder then died, and the predecessor counted as finished. It is now kept as a snapshot. |
+| Assertion, then an endless loop | 1 in 200, 1 in 5,000 | An evicted node learned of commits for steps that it was still computing. |
+| Assertion under `barrier` | 1 in 1,000 | After a recovery, a patch started a task between the count and the repartition. |
+| Paused for good, "no intact copy" | 1 in 10,000 | Unchanged chunks were fetched from a segment that had been archived and deleted. |
+| Paused for good on 3 nodes | 1 in 3,000 | A restarted voter never finished catching up. |
+| A paused node reported "recovering" | 1 in 5,000 | A partition on top of a shortage hid the reason. |
+| A second run was founded | 1 in 35,000 | Two emptied disks and a new node did not wait for the one node that held the run. |
+| An evicted node never rejoined | 1 in 70,000 | It kept following the coordinator, and did not learn of its eviction. |
+
+The first fix for the deleted segment was wrong: it skipped old segments, but this one had been appended to after its
+deletion. That was nearly missed, because a change to the scenario generator in the same build made the seed pass. A fix
+is now replayed on the commit that failed.
+
+## False alarms
+
+- A node that has just started cannot know yet that the run is paused. The 20 s now restart whenever a node starts or
+  stops.
+- A new record may refer to an unchanged chunk that a fault had silently corrupted on one disk, and so has 2 intact
+  copies until scrubbing finds it. The checker undoes injected damage before it counts, and separately requires that
+  repair restores 3 real copies.
+- With a majority of the voters gone for good, the run pauses by design. The campaign then runs `recover`.
+
+## What it missed
+
+A drain never started on real processes, because the code compared two readings of the clock within one callback, where
+the virtual clock stood still. In 70% of seeds each reading is now a nanosecond later than the one before.
