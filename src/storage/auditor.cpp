@@ -71,6 +71,12 @@ void Auditor::on_view() {
   if (context_.is_root()) request_audit();
 }
 
+void Auditor::on_commit() {
+  if (!uncovered_corrupt_step_ || *uncovered_corrupt_step_ > context_.committed_step) return;
+  uncovered_corrupt_step_.reset();
+  request_audit();
+}
+
 void Auditor::request_audit() {
   if (context_.view) context_.messenger.send(context_.view->get_id(0), AuditRequest{});
 }
@@ -113,7 +119,14 @@ void Auditor::send_inventories(const Scope& scope, std::function<void(Unwritable
   std::map<NodeId, Inventory> inventories;
   for (const auto& [id, segment] : store_.get_segments()) {
     inventories[find_home(*context_.view, id)].copies.push_back(describe_copy(segment, scope));
+    for (const BatchLocation& batch : segment.get_batches()) {
+      if (batch.step > scope.last_step &&
+          !covers_extent(segment.get_intact_extents(), {batch.offset, batch.get_end_offset()})) {
+        uncovered_corrupt_step_ = std::min(uncovered_corrupt_step_.value_or(batch.step), batch.step);
+      }
+    }
   }
+  on_commit();
   for (const auto& [home, inventory] : inventories) context_.messenger.send(home, inventory);
   join_inventory_reply_ = create_join(inventories.size(), [this, on_completion = std::move(on_completion)] {
     on_completion(store_.is_writable() ? UnwritableMembers{} : UnwritableMembers{{context_.messenger.get_self()}});

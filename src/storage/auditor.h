@@ -19,6 +19,8 @@ class Auditor {
   void on_view();
   /// On any member.
   void request_audit();
+  /// Requests another round once a step with a corrupt batch here, which the last round did not cover, has committed.
+  void on_commit();
   /// See Storage::get_min_copies.
   [[nodiscard]] std::optional<std::uint32_t> get_min_copies() const { return min_copies_; }
 
@@ -56,6 +58,7 @@ class Auditor {
   std::map<SegmentId, std::map<Rank, SegmentCopy>> copies_;  ///< Of the segments whose home this node is.
 
   // On the root.
+  std::optional<Step> uncovered_corrupt_step_;
   Timer round_timer_;
   Duration round_interval_{};
   bool is_round_running_ = false;

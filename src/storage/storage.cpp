@@ -46,6 +46,7 @@ class NodeStorage final : public Storage {
     writer_.on_commit();
     reporter_.on_commit();
     source_.on_commit();
+    auditor_.on_commit();
     archiver_.archive_due_step();
     forecaster_.on_commit(commit);
   }
