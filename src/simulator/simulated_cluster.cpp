@@ -34,7 +34,8 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
     NodeEnvironment environment{&platform.clock, &platform.network, &platform.disk, &cluster_.application_};
     if (cluster_.options_.discards_chunk_data)
       environment.decorate(environment.disk, std::make_shared<DiscardingDisk>(platform.disk));
-    notify_observers([&](ClusterObserver& observer) { observer.on_node_start(machine_, environment); });
+    const std::scoped_lock lock(cluster_.observer_mutex_);
+    for (ClusterObserver* observer : cluster_.observers_) observer->on_node_start(machine_, environment);
     return environment;
   }
 
@@ -53,13 +54,12 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
   }
 
   void on_view(const ViewPointer& view) override {
-    if (view->find_rank(platform_.process.get_node_id()) == 0) log_view(*view);
-    notify_observers([&](ClusterObserver& observer) { observer.on_view(machine_, view); });
-  }
-
-  void log_view(const View& view) const {
-    platform_.process.log(LogLevel::kDebug, fmt::format("epoch {} has {} members and starts after step {}",
-                                                        view.get_epoch(), view.get_size(), view.get_base_step()));
+    const std::scoped_lock lock(cluster_.observer_mutex_);
+    if (!cluster_.newest_view_ || view->get_epoch() > cluster_.newest_view_->get_epoch()) {
+      cluster_.newest_view_ = view;
+      platform_.process.log(LogLevel::kDebug, fmt::format("the first view of epoch {}", view->get_epoch()));
+    }
+    for (ClusterObserver* observer : cluster_.observers_) observer->on_view(machine_, view);
   }
 
   void on_commit(const CommitRecord& commit) override {
@@ -70,11 +70,6 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
       for (ClusterObserver* observer : cluster_.observers_) observer->on_acknowledgement(machine_, commit);
     }
     for (ClusterObserver* observer : cluster_.observers_) observer->on_commit(machine_, commit);
-  }
-
-  void notify_observers(const std::function<void(ClusterObserver&)>& notify) {
-    const std::scoped_lock lock(cluster_.observer_mutex_);
-    for (ClusterObserver* observer : cluster_.observers_) notify(*observer);
   }
 
   SimulatedCluster& cluster_;

@@ -72,6 +72,8 @@ class SimulatedCluster {
   [[nodiscard]] static Telemetry* find_telemetry(const Machine& machine);
   [[nodiscard]] std::vector<Machine*> list_running_machines();
   [[nodiscard]] Step get_acknowledged_step() const { return acknowledged_step_; }
+  /// Of the highest epoch that any node has begun, or null.
+  [[nodiscard]] const ViewPointer& get_newest_view() const { return newest_view_; }
   /// Empty unless a node has reported the run as failed, or has exited with a failure.
   [[nodiscard]] std::string find_failure_reason();
   /// One line per machine, with its status and the tasks that wait.
@@ -87,6 +89,7 @@ class SimulatedCluster {
   std::mutex observer_mutex_;
   std::vector<ClusterObserver*> observers_;
   Step acknowledged_step_;
+  ViewPointer newest_view_;
   Simulator simulator_;
 };
 

@@ -39,7 +39,8 @@ void SimulationRun::add_checkers(const ExpectedRun& expected) {
   auto durability = std::make_unique<DurabilityChecker>(cluster_, expected);
   injector_.set_data_loss_handler([&checker = *durability](Machine& machine) { checker.record_data_loss(machine); });
   checkers_.push_back(std::move(durability));
-  checkers_.push_back(std::make_unique<ExactlyOnceChecker>(expected, options_.cluster.node.audit_fraction > 0));
+  checkers_.push_back(
+      std::make_unique<ExactlyOnceChecker>(cluster_, expected, options_.cluster.node.audit_fraction > 0));
   checkers_.push_back(std::make_unique<CommitOrderChecker>(cluster_));
   checkers_.push_back(std::make_unique<PauseChecker>(cluster_));
   for (const auto& checker : checkers_) cluster_.add_observer(*checker);

@@ -107,6 +107,10 @@ void DurabilityChecker::check_repair() {
     if (shortage.empty()) return;
     if (simulator.get_time() > deadline) return report_violation("repair does not finish: {}", shortage);
     simulator.run_for(delay);
+    // After the last step an evicted node does not restart by itself.
+    for (Machine* machine : cluster_.list_running_machines()) {
+      if (!cluster_.get_newest_view()->find_rank(machine->get_platform().process.get_node_id())) machine->restart();
+    }
   }
 }
 

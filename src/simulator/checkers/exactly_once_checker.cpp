@@ -17,22 +17,18 @@ void ExactlyOnceChecker::on_node_start(Machine& machine, NodeEnvironment& enviro
   environment.decorate(environment.application, application);
 }
 
-void ExactlyOnceChecker::on_view(Machine& /*machine*/, const ViewPointer& view) {
-  if (!newest_view_ || view->get_epoch() > newest_view_->get_epoch()) newest_view_ = view;
-}
-
 void ExactlyOnceChecker::on_commit(Machine& /*machine*/, const CommitRecord& commit) {
   applied_counts_.emplace(commit.step, commit.work.task_count);
   executors_.erase(executors_.begin(), executors_.lower_bound({.step = commit.step + 1}));
 }
 
 void ExactlyOnceChecker::record_execution(const Machine& machine, NodeId executor, const TaskKey& task) {
-  const auto is_member = [this](NodeId id) { return newest_view_ && newest_view_->find_rank(id).has_value(); };
+  const ViewPointer& view = cluster_.get_newest_view();
+  const auto is_member = [&](NodeId id) { return view && view->find_rank(id).has_value(); };
   if (!is_member(executor)) return;
   const auto report = [&](const char* problem) {
-    report_violation("in epoch {}, {} runs kernel {} ({}) of stage {} of patch {} in step {}, {}",
-                     newest_view_->get_epoch(), machine.get_name(), task.kernel, task.argument, task.stage_index,
-                     task.patch, task.step, problem);
+    report_violation("in epoch {}, {} runs kernel {} ({}) of stage {} of patch {} in step {}, {}", view->get_epoch(),
+                     machine.get_name(), task.kernel, task.argument, task.stage_index, task.patch, task.step, problem);
   };
   if (!applied_counts_.empty() && task.step <= applied_counts_.rbegin()->first) return report("which is acknowledged");
   const auto expected = expected_.task_counts.find(task);

@@ -14,20 +14,19 @@ namespace nudge {
 class ExactlyOnceChecker final : public Checker {
  public:
   /// With `allows_repeats`, for runs with audits, only the commits' accounts are checked.
-  ExactlyOnceChecker(const ExpectedRun& expected, bool allows_repeats)
-      : Checker("exactly once"), expected_(expected), allows_repeats_(allows_repeats) {}
+  ExactlyOnceChecker(const SimulatedCluster& cluster, const ExpectedRun& expected, bool allows_repeats)
+      : Checker("exactly once"), cluster_(cluster), expected_(expected), allows_repeats_(allows_repeats) {}
 
   void on_node_start(Machine& machine, NodeEnvironment& environment) override;
-  void on_view(Machine& machine, const ViewPointer& view) override;
   void on_commit(Machine& machine, const CommitRecord& commit) override;
   void check_final_state() override;
 
  private:
   void record_execution(const Machine& machine, NodeId executor, const TaskKey& task);
 
+  const SimulatedCluster& cluster_;
   const ExpectedRun& expected_;
   bool allows_repeats_;
-  ViewPointer newest_view_;
   std::map<TaskKey, std::vector<NodeId>> executors_;
   std::map<Step, std::uint64_t> applied_counts_;
 };
