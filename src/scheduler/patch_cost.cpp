@@ -97,6 +97,7 @@ PatchCost CostModel::create_cost(const PatchCost* parent) {
 void CostModel::begin_step(PatchId /*patch*/, Step /*step*/, PatchCost& cost) {
   cost.has_foreign_history = cost.has_foreign_history && !cost.is_measured;
   cost.is_measured = false;
+  cost.previous_stage_count = std::exchange(cost.stage_count, 0);
   cost.measured_seconds = cost.predicted_seconds = 0;
   cost.inferred_factor = 1;
 }
@@ -105,6 +106,7 @@ void CostModel::begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks
   cost.has_progressed = true;
   std::size_t next_index = cost.stage_tasks.empty() ? 0 : cost.stage_tasks.back().history_index + 1;
   cost.stage_tasks.clear();
+  cost.stage_count += tasks.empty() ? 0 : 1;
   cost.stage_seconds = 0;
   float probe_seconds = 0;
   for (const TaskIdentity& identity : tasks) {

@@ -42,6 +42,8 @@ struct StageTask {
 struct PatchCost {
   std::vector<TaskHistory> history;
   std::vector<StageTask> stage_tasks;
+  std::uint32_t stage_count = 0;  ///< The stages with compute tasks that have begun in this step.
+  std::uint32_t previous_stage_count = 0;
   float stage_seconds = 0;        ///< Estimate of the whole current stage, made when it began.
   std::uint32_t probe_index = 0;  ///< The stage's cheapest task, which measures the patch early.
   /// Sums over the tasks with history that ran for the first time in this step.
@@ -54,8 +56,9 @@ struct PatchCost {
   bool has_foreign_history = false;  ///< Migrated in this or the previous step, perhaps from a node of another speed.
   float unpaid_price_seconds = 0;    ///< The last migration's price, less the work run since.
   float overload_seconds = 0;        ///< Work run in consecutive steps on a node that could not shed its surplus.
-  NUDGE_FIELDS(history, stage_tasks, stage_seconds, probe_index, measured_seconds, predicted_seconds, inferred_factor,
-               is_measured, has_progressed, has_foreign_history, unpaid_price_seconds, overload_seconds)
+  NUDGE_FIELDS(history, stage_tasks, stage_count, previous_stage_count, stage_seconds, probe_index, measured_seconds,
+               predicted_seconds, inferred_factor, is_measured, has_progressed, has_foreign_history,
+               unpaid_price_seconds, overload_seconds)
 };
 
 struct WorkEstimate {

@@ -7,6 +7,7 @@
 #include "stealing/broker_tree.h"
 #include "stealing/matching.h"
 #include "stealing/messages.h"
+#include "stealing/round_pacer.h"
 
 namespace nudge {
 
@@ -17,17 +18,6 @@ struct LoadReport {
   Rank first_rank = 0;
   GroupLoad load;
   NUDGE_FIELDS(level, first_rank, load)
-};
-
-/// What the root decides for the whole cluster in one round.
-struct RoundDecision {
-  Step horizon;
-  BalanceTarget target;
-  float step_seconds = 0;            ///< The length of a perfectly balanced step.
-  float patch_overhead_seconds = 0;  ///< The cluster's mean per patch and step.
-  float max_memory_fraction = 0;
-  Duration report_delay{};  ///< Until the next round.
-  NUDGE_FIELDS(horizon, target, step_seconds, patch_overhead_seconds, max_memory_fraction, report_delay)
 };
 
 /// To the broker of a group at `level`. At level 0 the imports are the node's tickets.
@@ -53,16 +43,6 @@ class Broker {
   std::vector<BrokerGroup> children_;
   std::vector<GroupLoad> loads_;
   std::size_t report_count_ = 0;
-};
-
-/// Paces the rounds: they come faster as the end of the horizon nears, and slow down while nobody has work.
-class RoundPacer {
- public:
-  [[nodiscard]] RoundDecision decide_round(const GroupLoad& cluster, const LinkEstimate& link);
-
- private:
-  Step first_horizon_;
-  double idle_seconds_ = 0;
 };
 
 }  // namespace nudge

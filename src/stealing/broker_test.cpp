@@ -138,9 +138,9 @@ TEST(BrokerTest, ExchangesALargePatchForSmallOnes) {
 }
 
 TEST(BrokerTest, ComparesNodesAtTheLatestHorizon) {
-  const std::vector<GroupLoad> loads{{.horizon = {3}, .work = 1, .step_work = 2}, {.horizon = {5}, .work = 1}};
+  const std::vector<GroupLoad> loads{{.horizon = {{3}}, .work = 1, .step_work = 2}, {.horizon = {{5}}, .work = 1}};
   const GroupLoad total = merge_loads(loads);
-  EXPECT_EQ(total.horizon, Step{5});
+  EXPECT_EQ(total.horizon.step, Step{5});
   EXPECT_EQ(total.work, 6);
 }
 

@@ -21,7 +21,7 @@ constexpr std::uint64_t kNoTicket = 0;
 struct Pull {
   static constexpr MessageTraits kTraits = make_traits(StealingMessage::kPull);
   std::uint64_t ticket_id = 0;
-  Step horizon;
+  Horizon horizon;
   Ticket ticket;
   NodeLoad thief;
   std::uint64_t max_size_bytes = 0;
@@ -38,7 +38,7 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void on_step_released(Step step) override {
-    horizon_ = std::max(horizon_, step);
+    horizon_.step = std::max(horizon_.step, step);
     if (step <= released_step_) return;
     released_step_ = step;
     measure_overhead();
@@ -56,7 +56,8 @@ class BrokeredPolicy final : public PolicyBase {
     pulls_.clear();
     pacer_ = {};
     decision_ = {};
-    released_step_ = horizon_ = get_view().get_base_step() + 1;
+    released_step_ = get_view().get_base_step() + 1;
+    horizon_ = {.step = released_step_};
     has_run_task_ = false;
     if (get_view().get_size() > 1) report_timer_.start(Duration::zero());
   }
@@ -65,13 +66,13 @@ class BrokeredPolicy final : public PolicyBase {
     pulls_.erase(ticket);
   }
 
-  [[nodiscard]] LoadSurvey survey(Step horizon) {
+  [[nodiscard]] LoadSurvey survey(Horizon horizon) {
     LoadSurvey result = survey_patches(get_host(), horizon, get_time(), get_link(), rules_);
     charge_patch_visits(result.patches.size());
     return result;
   }
 
-  [[nodiscard]] float get_inbound_work(Step horizon) const {
+  [[nodiscard]] float get_inbound_work(Horizon horizon) const {
     float work = 0;
     for (const auto& [id, pull] : pulls_) work += pull.horizon == horizon ? pull.ticket.work : 0;
     return work;
@@ -100,6 +101,7 @@ class BrokeredPolicy final : public PolicyBase {
                      .work = load_.work,
                      .step_work = load_.step_work,
                      .patch_count = static_cast<std::uint32_t>(local.patches.size()),
+                     .stage_count = local.stage_count,
                      .step_overhead = step_overhead_,
                      .max_memory_fraction =
                          static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
@@ -130,11 +132,11 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void apply_plan(const Plan& plan) {
-    if (plan.decision.horizon > decision_.horizon) charge_overload();
+    if (plan.decision.horizon.step > decision_.horizon.step) charge_overload();
     decision_ = plan.decision;
     get_host().get_cost_model().set_patch_overhead(decision_.patch_overhead_seconds);
     surplus_step_work_ = load_.step_work - kOverloadFactor * decision_.step_seconds * load_.capacity;
-    horizon_ = std::max(horizon_, decision_.horizon);
+    horizon_ = {std::max(horizon_.step, decision_.horizon.step), decision_.counts_whole_step_next};
     report_timer_.start(decision_.report_delay);
 
     const std::uint64_t budget_bytes = get_context().memory_budget_bytes;
@@ -190,9 +192,8 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void defragment() {
-    const CpuTimeScope scope(*this);
     for (const auto& [node, patches] :
-         select_stray_patches(survey(released_step_), get_host(), get_self(), released_step_)) {
+         select_stray_patches(survey({released_step_}), get_host(), get_self(), released_step_.value)) {
       if (can_receive(node)) migrate_patches(patches, node, kNoTicket);
     }
   }
@@ -228,7 +229,7 @@ class BrokeredPolicy final : public PolicyBase {
   RoundPacer pacer_;
   Timer report_timer_;
 
-  Step horizon_;  ///< The newest step that is known to be released on any node.
+  Horizon horizon_;  ///< Its step is the newest that is known to be released on any node.
   Step released_step_;
   std::optional<Duration> total_overhead_;
   float step_overhead_ = 0;

@@ -65,7 +65,7 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
   }
 }
 
-LoadSurvey survey_patches(PatchHost& host, Step horizon, TimePoint now, const LinkEstimate& link,
+LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const LinkEstimate& link,
                           const StealingRules& rules) {
   const std::vector<LocalPatch> patches = host.list_patches();
   const CostModel& model = host.get_cost_model();
@@ -75,9 +75,11 @@ LoadSurvey survey_patches(PatchHost& host, Step horizon, TimePoint now, const Li
   for (const LocalPatch& patch : patches) {
     const WorkEstimate estimate = model.estimate_work(*patch.cost, now);
     SurveyedPatch entry{.patch = patch, .step_work = static_cast<float>(estimate.step_seconds)};
-    if (patch.step <= horizon) {
+    if (horizon.counts_whole_step) {
+      entry.work = entry.step_work;
+    } else if (patch.step <= horizon.step) {
       entry.work = static_cast<float>(estimate.remaining_seconds) +
-                   static_cast<float>(horizon.value - patch.step.value) * entry.step_work;
+                   static_cast<float>(horizon.step.value - patch.step.value) * entry.step_work;
     }
     if (rules.prices_moves) {
       const MigrationPrice price = estimate_migration_price(patch, link);
@@ -85,6 +87,7 @@ LoadSurvey survey_patches(PatchHost& host, Step horizon, TimePoint now, const Li
     }
     survey.work += entry.work;
     survey.step_work += entry.step_work;
+    survey.stage_count += static_cast<float>(std::max(patch.cost->stage_count, patch.cost->previous_stage_count));
     survey.size_bytes += patch.size_bytes;
     survey.patches.push_back(entry);
   }

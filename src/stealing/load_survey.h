@@ -27,10 +27,11 @@ struct LoadSurvey {
   std::vector<SurveyedPatch> patches;
   float work = 0;
   float step_work = 0;
+  float stage_count = 0;
   std::uint64_t size_bytes = 0;
 };
 
-[[nodiscard]] LoadSurvey survey_patches(PatchHost& host, Step horizon, TimePoint now, const LinkEstimate& link,
+[[nodiscard]] LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const LinkEstimate& link,
                                         const StealingRules& rules);
 
 /// Fills in the work, the grain and the movable work.

@@ -6,8 +6,6 @@
 namespace nudge {
 namespace {
 
-/// A node may exceed the mean finish time by this share. Later rounds correct the rest, with better estimates.
-constexpr float kRelativeTolerance = 0.1F;
 /// A child below this share of the mean finish time could run dry before the next correction.
 constexpr float kStarvationFraction = 0.6F;
 /// A ticket between groups makes new peers, so it must be this many times larger than one within a group.
@@ -35,7 +33,7 @@ class Matcher {
       capacity += child.capacity;
     }
     mean_seconds_ = capacity > 0 ? work / capacity : 0;
-    tolerance_seconds_ = std::max(target.min_ticket_work, kRelativeTolerance * target.finish_seconds);
+    tolerance_seconds_ = target.tolerance_seconds;
     limit_seconds_ = std::max(mean_seconds_, target.finish_seconds - tolerance_seconds_ / 2);
     const bool has_groups = std::ranges::any_of(children_, [](const GroupLoad& child) { return child.node_count > 1; });
     min_ticket_work_ = target.min_ticket_work * (has_groups ? kGroupTicketFactor : 1);
@@ -190,10 +188,10 @@ class Matcher {
 
 }  // namespace
 
-void extend_horizon(GroupLoad& load, Step horizon) {
-  if (horizon <= load.horizon) return;
-  const auto step_count = static_cast<float>(horizon.value - load.horizon.value);
-  load.horizon = horizon;
+void extend_horizon(GroupLoad& load, Step step) {
+  if (step <= load.horizon.step) return;
+  const auto step_count = static_cast<float>(step.value - std::exchange(load.horizon.step, step).value);
+  if (load.horizon.counts_whole_step) return;
   load.work += step_count * load.step_work;
   for (NodeLoad& node : load.busiest_nodes) {
     node.work += step_count * node.step_work;
@@ -203,13 +201,16 @@ void extend_horizon(GroupLoad& load, Step horizon) {
 
 GroupLoad merge_loads(std::span<const GroupLoad> children) {
   GroupLoad total;
-  for (const GroupLoad& child : children) total.horizon = std::max(total.horizon, child.horizon);
+  for (const GroupLoad& child : children) {
+    if (child.horizon.step >= total.horizon.step) total.horizon = child.horizon;
+  }
   for (GroupLoad child : children) {
-    extend_horizon(child, total.horizon);
+    extend_horizon(child, total.horizon.step);
     total.node_count += child.node_count;
     total.capacity += child.capacity;
     total.work += child.work;
     total.step_work += child.step_work;
+    total.stage_count += child.stage_count;
     total.patch_count += child.patch_count;
     total.step_overhead += child.step_overhead;
     total.max_memory_fraction = std::max(total.max_memory_fraction, child.max_memory_fraction);
@@ -217,7 +218,7 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
   }
   for (GroupLoad child : children) {
     if (child.capacity == 0) continue;
-    extend_horizon(child, total.horizon);
+    extend_horizon(child, total.horizon.step);
     const float deviation = get_finish_seconds(child) - get_finish_seconds(total);
     total.finish_variance += (child.finish_variance + deviation * deviation) * child.capacity / total.capacity;
   }

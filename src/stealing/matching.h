@@ -12,6 +12,16 @@
 
 namespace nudge {
 
+/// What the loads of one round count.
+struct Horizon {
+  Step step;
+  /// Counts one whole step of each patch, instead of the work up to the end of `step`. In a step of many stages no
+  /// node can work far ahead, so it is the rates that must be equal.
+  bool counts_whole_step = false;
+  friend bool operator==(const Horizon&, const Horizon&) = default;
+  NUDGE_FIELDS(step, counts_whole_step)
+};
+
 /// A group reports only this many of its nodes, so that a broker's work does not grow with the cluster.
 inline constexpr std::size_t kMaxReportedNodeCount = 32;
 
@@ -27,17 +37,18 @@ struct NodeLoad {
 };
 
 struct GroupLoad {
-  Step horizon;
+  Horizon horizon;
   std::uint32_t node_count = 0;  ///< Without draining nodes, which have no capacity.
   float capacity = 0;
   float work = 0;
   float step_work = 0;
   std::uint32_t patch_count = 0;
+  float stage_count = 0;                ///< Per step, summed over the patches.
   float step_overhead = 0;              ///< The workers' time per step that goes neither to tasks nor to waiting.
   float finish_variance = 0;            ///< Of the nodes' finish times, weighted by capacity.
   float max_memory_fraction = 0;        ///< Of any node's budget.
   std::vector<NodeLoad> busiest_nodes;  ///< Latest finish time first.
-  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, step_overhead, finish_variance,
+  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, stage_count, step_overhead, finish_variance,
                max_memory_fraction, busiest_nodes)
 };
 
@@ -58,13 +69,14 @@ struct Transfers {
 
 /// The whole cluster's aim in one round.
 struct BalanceTarget {
-  float finish_seconds = 0;   ///< The mean finish time.
-  float min_ticket_work = 0;  ///< A smaller move does not repay its messages.
-  NUDGE_FIELDS(finish_seconds, min_ticket_work)
+  float finish_seconds = 0;     ///< The mean finish time.
+  float tolerance_seconds = 0;  ///< How much later a node may finish.
+  float min_ticket_work = 0;    ///< A smaller move does not repay its messages.
+  NUDGE_FIELDS(finish_seconds, tolerance_seconds, min_ticket_work)
 };
 
-/// Adds the work of the steps after `load.horizon`, up to `horizon`.
-void extend_horizon(GroupLoad& load, Step horizon);
+/// Adds the work of the steps after `load.horizon`, up to `step`.
+void extend_horizon(GroupLoad& load, Step step);
 
 /// Sums `children` at the latest of their horizons.
 [[nodiscard]] GroupLoad merge_loads(std::span<const GroupLoad> children);

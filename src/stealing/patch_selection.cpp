@@ -11,6 +11,8 @@ constexpr float kMaxOvershoot = 1.34F;
 constexpr float kCutWeight = 0.8F;
 /// Larger patches, relative to the node's mean, were moved for their work and would only be stolen again.
 constexpr float kMaxStrayWorkFactor = 3.0F;
+/// Moving more of a node's work than this in one patch would undo the balance.
+constexpr float kMaxStrayWorkShare = 0.1F;
 
 struct Candidate {
   const SurveyedPatch* entry;
@@ -78,9 +80,10 @@ std::vector<LocalPatch> select_patches(const LoadSurvey& survey, const PatchHost
 }
 
 std::map<NodeId, std::vector<LocalPatch>> select_stray_patches(const LoadSurvey& survey, const PatchHost& host,
-                                                               NodeId self, Step step) {
+                                                               NodeId self, std::uint64_t pass_index) {
   std::map<NodeId, std::vector<LocalPatch>> patches_by_destination;
-  const float max_work = kMaxStrayWorkFactor * survey.step_work / static_cast<float>(survey.patches.size());
+  const float max_work =
+      survey.step_work * std::min(kMaxStrayWorkFactor / static_cast<float>(survey.patches.size()), kMaxStrayWorkShare);
   for (const SurveyedPatch& entry : survey.patches) {
     if (!entry.patch.is_movable || !entry.is_cheap() || entry.step_work > max_work) continue;
     const std::vector<NeighborLocation> neighbors = host.list_neighbors(entry.patch);
@@ -94,7 +97,7 @@ std::map<NodeId, std::vector<LocalPatch>> select_stray_patches(const LoadSurvey&
       if (neighbor.node != NodeId{} && get_affinity(neighbor.node) > get_affinity(destination))
         destination = neighbor.node;
     }
-    if (destination != self && (destination > self) == (step.value % 2 == 0)) {
+    if (destination != self && (destination > self) == (pass_index % 2 == 0)) {
       patches_by_destination[destination].push_back(entry.patch);
     }
   }

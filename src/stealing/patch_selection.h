@@ -25,9 +25,9 @@ struct SelectionRequest {
                                                      const SelectionRequest& request);
 
 /// Finds the cheap patches that have more neighbours on another node than on `self`, by destination. Ties go to the
-/// patch's home. The direction alternates with `step`, so that two neighbours never swap nodes.
+/// patch's home. The direction alternates with `pass_index`, so that two neighbours never swap nodes.
 [[nodiscard]] std::map<NodeId, std::vector<LocalPatch>> select_stray_patches(const LoadSurvey& survey,
                                                                              const PatchHost& host, NodeId self,
-                                                                             Step step);
+                                                                             std::uint64_t pass_index);
 
 }  // namespace nudge

@@ -16,7 +16,7 @@ constexpr std::uint64_t kLargeSizeBytes = 64U << 20U;
 
 class PatchSelectionTest : public ::testing::Test {
  protected:
-  LoadSurvey survey(Step horizon = FakePatchHost::kStep) { return survey_patches(host, horizon, {}, link, {}); }
+  LoadSurvey survey(Step horizon = FakePatchHost::kStep) { return survey_patches(host, {horizon}, {}, link, {}); }
 
   std::vector<std::uint64_t> select_ids(SelectionRequest request) {
     request.victim = kVictim;
@@ -84,14 +84,15 @@ TEST_F(PatchSelectionTest, InfersACostJumpBetweenTwoPatchesThatMeasuredIt) {
   EXPECT_NEAR(result.patches[4].work, 1e-3, 1e-5);
 }
 
-TEST_F(PatchSelectionTest, SendsAStrayPatchToItsNeighborsInOneOfTwoSteps) {
+TEST_F(PatchSelectionTest, SendsAStrayPatchToItsNeighborsInOneOfTwoPasses) {
   host.add_patch({1}, 1e-3).neighbors = {{{5}, kThief}, {{6}, kThief}, {{2}, kVictim}};
   host.add_patch({2}, 1e-3).neighbors = {{{1}, kVictim}, {{3}, kVictim}, {{7}, kThief}};
-  const auto strays = select_stray_patches(survey(), host, kVictim, Step{2});
+  for (std::uint64_t id = 10; id < 30; ++id) host.add_patch({id}, 1e-3);
+  const auto strays = select_stray_patches(survey(), host, kVictim, 2);
   ASSERT_EQ(strays.size(), 1U);
   ASSERT_EQ(strays.at(kThief).size(), 1U);
   EXPECT_EQ(strays.at(kThief).front().id, PatchId{1});
-  EXPECT_TRUE(select_stray_patches(survey(), host, kVictim, Step{3}).empty());
+  EXPECT_TRUE(select_stray_patches(survey(), host, kVictim, 3).empty());
 }
 
 }  // namespace

@@ -1,0 +1,94 @@
+#include "stealing/round_pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace nudge {
+namespace {
+
+/// A node may exceed the mean finish time by this share. Later rounds correct the rest, with better estimates.
+constexpr float kRelativeTolerance = 0.1F;
+/// With this many stages per step, whole steps are balanced. Any excess is then lost, so the tolerance is tighter.
+constexpr float kMinWholeStepStageCount = 6;
+constexpr float kWholeStepTolerance = 0.02F;
+/// Whole steps are balanced once per stage, but at most once in this multiple of a message's CPU time.
+constexpr double kWholeStepPeriodMessages = 1000;
+
+/// The next round comes when the mean remaining time has fallen to this many standard deviations, within the limits.
+constexpr double kDeviationMargin = 6;
+constexpr double kMinRoundFraction = 0.3;
+constexpr double kMaxRoundFraction = 0.8;
+/// With fewer round trips than this remaining, a round's own cost matters, and the lower limit rises.
+constexpr double kCostlyRoundTrips = 500;
+constexpr double kMinCostlyRoundFraction = 0.5;
+/// A step's first round comes this far into it, when the first tasks have been measured.
+constexpr double kFirstRoundFraction = 0.15;
+constexpr double kMinPeriodSeconds = 1e-3;
+constexpr double kMinPeriodRoundTrips = 8;
+constexpr double kMaxIdlePeriodSeconds = 0.1;
+/// Bounds the reaction time when estimates are far too high.
+constexpr double kMaxPeriodSeconds = 1;
+
+constexpr double kMinTicketSeconds = 0.4e-3;
+/// The rest of the overhead is fixed per node, or falls on the replicas.
+constexpr float kPatchOverheadShare = 0.7F;
+
+double get_round_trip_seconds(const LinkEstimate& link) {
+  return to_seconds(link.round_trip + 4 * link.message_cpu_time);
+}
+
+double get_min_period_seconds(const LinkEstimate& link) {
+  return kMinPeriodSeconds + kMinPeriodRoundTrips * get_round_trip_seconds(link);
+}
+
+float divide_by_capacity(float work, const GroupLoad& cluster) { return work / std::max(cluster.capacity, 1.0F); }
+
+float divide_by_patch_count(float total, const GroupLoad& cluster) {
+  return total / static_cast<float>(std::max(cluster.patch_count, 1U));
+}
+
+}  // namespace
+
+RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstimate& link) {
+  if (first_step_ == Step{}) first_step_ = cluster.horizon.step;
+  double delay_seconds =
+      std::max(std::min(choose_delay_seconds(cluster, link), kMaxPeriodSeconds), get_min_period_seconds(link));
+  if (cluster.work > 0) {
+    idle_seconds_ = 0;
+  } else {
+    delay_seconds = std::max(delay_seconds, std::min(idle_seconds_ / 2, kMaxIdlePeriodSeconds));
+    idle_seconds_ += delay_seconds;
+  }
+  BalanceTarget target{.finish_seconds = divide_by_capacity(cluster.work, cluster),
+                       .min_ticket_work = static_cast<float>(kMinTicketSeconds + get_round_trip_seconds(link))};
+  const float relative_tolerance = cluster.horizon.counts_whole_step ? kWholeStepTolerance : kRelativeTolerance;
+  target.tolerance_seconds = std::max(target.min_ticket_work, relative_tolerance * target.finish_seconds);
+  return {.horizon = cluster.horizon,
+          .counts_whole_step_next = divide_by_patch_count(cluster.stage_count, cluster) >= kMinWholeStepStageCount,
+          .target = target,
+          .step_seconds = divide_by_capacity(cluster.step_work, cluster),
+          .patch_overhead_seconds = kPatchOverheadShare * divide_by_patch_count(cluster.step_overhead, cluster),
+          .max_memory_fraction = cluster.max_memory_fraction,
+          .report_delay = from_seconds(delay_seconds)};
+}
+
+double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEstimate& link) const {
+  const double step_seconds = divide_by_capacity(cluster.step_work, cluster);
+  if (cluster.horizon.counts_whole_step) {
+    return std::max(step_seconds / std::max(divide_by_patch_count(cluster.stage_count, cluster), 1.0F),
+                    kWholeStepPeriodMessages * to_seconds(link.message_cpu_time));
+  }
+  const double mean_seconds = divide_by_capacity(cluster.work, cluster);
+  if (cluster.horizon.step == first_step_ || cluster.busiest_nodes.empty()) return kMinRoundFraction * mean_seconds;
+
+  const double latest_seconds = cluster.busiest_nodes.front().work / cluster.busiest_nodes.front().capacity;
+  const bool is_last_round =
+      mean_seconds < get_min_period_seconds(link) && latest_seconds < kFirstRoundFraction * step_seconds;
+  if (is_last_round) return latest_seconds + kFirstRoundFraction * step_seconds;
+  const bool is_costly = mean_seconds < kCostlyRoundTrips * get_round_trip_seconds(link);
+  return std::clamp(mean_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance),
+                    (is_costly ? kMinCostlyRoundFraction : kMinRoundFraction) * mean_seconds,
+                    kMaxRoundFraction * mean_seconds);
+}
+
+}  // namespace nudge
