@@ -39,6 +39,8 @@ be told apart from a power loss after which two machines stay down, which must r
 | A configuration of only 2 distinct disks. | With two dead voters, the coordinator removed the one whose successor had *not* been added. | A superseded incarnation is removed first. |
 | No quorum for ever, after a power loss during the first epoch. | Voters that had no log yet counted as empty disks. | A voter's disk counts by its id. |
 | All non-voters restarted after 3 voters had died, and lost their finished work. | The coordinator had appended an eviction that was never acknowledged, so nobody had seen the log's last epoch. | Survivors may skip epochs that committed nothing. |
+| 3 live nodes paused for ever, 1 seed in 40,000 of the fault campaign. | One had been evicted. It could learn that only from an acknowledged entry, and acknowledgements needed a third voter. | A paused coordinator announces who remains. |
+| A node exited as part of another run, 1 in 23,000 random-fault seeds. | Only its disk had the first epoch of an interrupted founding. | A run without a commit yields to a running one. |
 
 ## The commit history
 

@@ -26,6 +26,8 @@ std::optional<Ledger> read_log_file(Disk& disk) {
   return ledger;
 }
 
+void remove_log_file(Disk& disk, Disk::WriteCallback callback) { disk.remove(kFileName, std::move(callback)); }
+
 Buffer encode_log_record(LogIndex index, const LogEntry& entry) { return frame_record(encode(index, entry)); }
 
 void LogFile::replace_contents(const BufferChain& ledger, const BufferChain& records, LogPosition position,

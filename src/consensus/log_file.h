@@ -13,6 +13,8 @@ namespace nudge {
 /// Blocking. Returns the ledger with every intact entry applied, committed or not. Throws Error on another format.
 [[nodiscard]] std::optional<Ledger> read_log_file(Disk& disk);
 
+void remove_log_file(Disk& disk, Disk::WriteCallback callback);
+
 [[nodiscard]] Buffer encode_log_record(LogIndex index, const LogEntry& entry);
 
 class LogFile {

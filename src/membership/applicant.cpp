@@ -1,5 +1,7 @@
 #include "membership/applicant.h"
 
+#include <algorithm>
+
 #include "membership/joiner_table.h"
 #include "membership/timing.h"
 
@@ -132,6 +134,10 @@ std::optional<std::string> Applicant::find_restart_cause() const {
   if (root.generation == Generation{}) return std::nullopt;
   if (root.generation < replica_.get_promised_generation())
     return "the log that this node gave up has a coordinator again";
+  if (has_soft_state && member_epoch_ < root.pending_epoch &&
+      std::ranges::count(root.remaining_ids, messenger_.get_self()) == 0) {
+    return fmt::format("the pending epoch {} does not have this node as a member", root.pending_epoch);
+  }
   if (has_soft_state && member_generation_ < root.generation && member_epoch_ != root.inherited_epoch) {
     return "the log was restarted from an epoch that this node has not seen";
   }

@@ -1,6 +1,7 @@
 #include "membership/coordinator.h"
 
 #include "membership/pause_reason.h"
+#include "membership/voter_plan.h"
 
 namespace nudge {
 
@@ -119,6 +120,11 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
         "the log can't be synced on {}, and a commit needs {} nodes with a writable disk. The run continues when the "
         "disk works again or another node joins.",
         format_names(stalled_names), kMinNodeCount);
+  }
+  if (announcement.is_paused && head_.has_epoch_in_generation() && head_.member_count <= kTargetVoterCount) {
+    announcement.pending_epoch = head_.epoch;
+    announcement.remaining_ids = head_.members->get_sorted_ids();
+    for (const Server& server : head_.configuration) announcement.remaining_ids.push_back(server.id);
   }
   return announcement;
 }

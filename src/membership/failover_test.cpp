@@ -77,6 +77,21 @@ TEST_F(FailoverTest, SurvivorsKeepTheirIncarnationsWhenALostQuorumReturns) {
   for (const MachineIndex index : survivors) EXPECT_EQ(cluster.get_machine(index).get_incarnation_count(), 1U);
 }
 
+TEST_F(FailoverTest, EvictedNodeReturnsToAClusterThatCannotAcknowledgeItsEviction) {
+  ControlCluster& cluster = start_cluster(4);
+  std::vector<MachineIndex> followers = cluster.list_machines(true);
+  std::erase(followers, cluster.find_coordinator());
+  // The paused node is evicted and loses its vote. The slow voter holds up the acknowledgement, and then dies.
+  cluster.get_machine(followers[0]).pause();
+  cluster.get_machine(followers[1]).get_volume().slowdown = 1e6;
+  cluster.get_simulator().run_for(2900ms);
+  cluster.get_machine(followers[1]).kill();
+  cluster.get_simulator().run_for(1s);
+  cluster.get_machine(followers[0]).resume();
+  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
 TEST_F(FailoverTest, LinkResetStartsAnEpochWithTheSameMembers) {
   ControlCluster& cluster = start_cluster(5);
   const Epoch epoch = cluster.get_latest_epoch();

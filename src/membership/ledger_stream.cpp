@@ -1,5 +1,6 @@
 #include "membership/ledger_stream.h"
 
+#include "consensus/log_file.h"
 #include "membership/timing.h"
 
 namespace nudge {
@@ -53,6 +54,10 @@ void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
   const std::optional<Ledger>& known = ledger_ && ledger_->epoch != Epoch{} ? ledger_ : stored_ledger_;
   if (known && known->run_id != ledger.run_id) {
     if (!tree_.get_route().has_coordinator()) return;
+    // A founding that was cut off before its first commit has nothing to protect.
+    if (known->committed_step == Step{}) {
+      return remove_log_file(platform_.disk, [this](std::error_code /*error*/) { platform_.process.restart(); });
+    }
     return platform_.process.exit(
         ExitCode::kFailed, fmt::format("the data directory holds run {:016x}, but the cluster is running run {:016x}. "
                                        "Join the directory's own cluster, or use an empty directory.",

@@ -25,8 +25,12 @@ struct RootAnnouncement {
   std::string name;
   bool is_paused = false;
   std::string reason;  ///< Why the root can't run an epoch, or empty.
+  /// While a small cluster is paused, its evictions may not be acknowledged. These are the members and voters of
+  /// `pending_epoch`, so that an evicted node can return.
+  std::vector<NodeId> remaining_ids;
+  Epoch pending_epoch;
   friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
-  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, is_paused, reason)
+  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, is_paused, reason, remaining_ids, pending_epoch)
 };
 
 struct Route {
