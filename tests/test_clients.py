@@ -187,6 +187,14 @@ def test_two_nodes_pause_and_stop_on_signal(start_cluster: StartCluster) -> None
     assert cluster.run.wait_for_exit(EXIT_RESUMABLE) == []
 
 
+def test_resume_on_two_nodes_commits_nothing(start_cluster: StartCluster, data_directory: Path) -> None:
+    lines = run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", data_directory).stdout.splitlines()
+    cluster = start_cluster(2)
+    cluster.run.wait_for_stderr("needs 3")
+    cluster.run.process.send_signal(signal.SIGINT)
+    assert cluster.run.wait_for_exit(EXIT_RESUMABLE) == lines
+
+
 def test_run_shows_disk_forecast(processes: ProcessGroup, data_directory: Path) -> None:
     cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", 10**12)
     cluster.run.wait_for_stderr("the disks will be full")

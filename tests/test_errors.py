@@ -48,6 +48,11 @@ def test_used_port(secret_file: Path, data_directory: Path) -> None:
     assert address in error and "in use" in error
 
 
+def test_malformed_address(secret_file: Path) -> None:
+    error = get_error("status", "--connect", "no-port", "--secret-file", secret_file)
+    assert "HOST:PORT" in error and "secret" not in error
+
+
 def test_unwritable_paths(tmp_path: Path, data_directory: Path) -> None:
     (tmp_path / "file").touch()
     unwritable = tmp_path / "file" / "child"

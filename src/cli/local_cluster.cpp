@@ -15,6 +15,7 @@
 
 #include "cli/output.h"
 #include "client/endpoint_file.h"
+#include "consensus/ledger.h"
 #include "platform/linux_process.h"
 #include "telemetry/report.h"
 
@@ -114,7 +115,8 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::fi
   const std::vector<std::uint32_t> stored_indexes = list_node_directories(directory);
   for (std::uint32_t index = 0; index < options.node_count; ++index) add_node(index);
   for (const std::uint32_t index : stored_indexes) {
-    if (index >= options.node_count) add_node(index);
+    // Fewer than 3 nodes could not take over the copies.
+    if (index >= options.node_count && options.node_count >= kMinNodeCount) add_node(index);
   }
 
   RunOptions node_options = options;

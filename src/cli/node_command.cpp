@@ -13,6 +13,7 @@
 #include "client/secret.h"
 #include "consensus/ledger.h"
 #include "platform/linux_disk.h"
+#include "transport/listener.h"
 
 namespace nudge {
 namespace {
@@ -121,6 +122,7 @@ void resolve_addresses(NodeConfig& config, const std::string& secret) {
     if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");
     apply_slurm_environment(config);
   }
+  for (const Address& address : config.join_addresses) static_cast<void>(split_address(address));
   config.listen_address = Host({.listen_address = config.listen_address, .secret = secret}).get_listen_address();
   if (config.advertised_address.empty()) config.advertised_address = get_reachable_address(config.listen_address);
   if (config.name.empty()) config.name = config.advertised_address;

@@ -8,6 +8,7 @@
 
 #include "client/endpoint_file.h"
 #include "client/secret.h"
+#include "transport/listener.h"
 
 namespace nudge {
 namespace {
@@ -51,6 +52,7 @@ Cluster::Cluster(ClusterLocation location) : location_(std::move(location)) {
   if (location_.directories.empty() && location_.addresses.empty()) {
     throw_error("no cluster is given: use --data-dir DIR, or --connect HOST:PORT with --secret-file FILE");
   }
+  for (const Address& address : location_.addresses) static_cast<void>(split_address(address));
   refresh_addresses();
 }
 
