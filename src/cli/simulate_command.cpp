@@ -54,7 +54,7 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   add_run_options(command, options.run);
   command.get_option("--nodes")->required();
   command.get_option("--archive")->description("Simulate an archive; nothing is written to this directory");
-  command.add_option("--network", options.network, "fast (one host) or slow (1-core virtual machines)");
+  command.add_option("--network", options.network, "fast (one host), medium, or slow (1-core virtual machines)");
   command.add_option("--seed", options.seed, "The same seed replays a run exactly");
   command.add_option("--threads", options.thread_count, "Simulator threads; does not affect the result")
       ->check(require_integer(1, 256));

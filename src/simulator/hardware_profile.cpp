@@ -3,18 +3,40 @@
 #include "base/check.h"
 
 namespace nudge {
+namespace {
 
-HardwareProfile get_hardware_profile(const std::string& name) {
+using namespace std::chrono_literals;
+
+/// What a process on the slow machines measures of itself, without the hypervisor's and the tunnel's share.
+HardwareProfile get_medium_profile() {
   HardwareProfile profile;
-  if (name == "fast") return profile;
-  if (name != "slow") throw_error("unknown network '{}': the valid names are fast and slow", name);
-  profile.link_latency = std::chrono::microseconds(400);
+  profile.link_latency = 400us;
   profile.link_bytes_per_second = 155e6;
-  profile.packet_cpu_time = std::chrono::microseconds(85);
+  profile.packet_cpu_time = 85us;
   profile.link_cpu_seconds_per_byte = 3e-9;
-  profile.connect_time = std::chrono::milliseconds(5);
+  profile.connect_time = 5ms;
   profile.disk_bytes_per_second = 200e6;
   return profile;
+}
+
+HardwareProfile get_slow_profile() {
+  HardwareProfile profile = get_medium_profile();
+  profile.packet_cpu_time = 235us;
+  profile.link_cpu_seconds_per_byte = 5.25e-9;
+  profile.measurable_link_cpu_fraction = 0.55;
+  profile.sync_cpu_time = 800us;
+  profile.disk_cpu_seconds_per_byte = 1.2e-9;
+  profile.background_cpu_fraction = 0.014;
+  return profile;
+}
+
+}  // namespace
+
+HardwareProfile get_hardware_profile(const std::string& name) {
+  if (name == "fast") return {};
+  if (name == "medium") return get_medium_profile();
+  if (name == "slow") return get_slow_profile();
+  throw_error("unknown network '{}': the valid names are fast, medium and slow", name);
 }
 
 }  // namespace nudge

@@ -18,8 +18,9 @@ struct HardwareProfile {
   Duration packet_cpu_time = std::chrono::microseconds(10);  ///< Per end.
   Duration message_cpu_time = Duration(500);                 ///< Per end, for each message of a packet.
   double link_cpu_seconds_per_byte = 0.5e-9;                 ///< Per end.
-  Duration connect_time = std::chrono::microseconds(200);    ///< In addition to a round trip.
-  Duration link_timeout = std::chrono::seconds(7);           ///< A link without progress fails after this.
+  double measurable_link_cpu_fraction = 1;                 ///< The share of these CPU times that a LinkEstimate shows.
+  Duration connect_time = std::chrono::microseconds(200);  ///< In addition to a round trip.
+  Duration link_timeout = std::chrono::seconds(7);         ///< A link without progress fails after this.
 
   Duration sync_latency = std::chrono::milliseconds(1);
   Duration read_latency = std::chrono::microseconds(100);
@@ -29,6 +30,7 @@ struct HardwareProfile {
 
   /// Every reading of the clock is later than the one before, as on real hardware, also within one callback.
   bool is_clock_strictly_increasing = false;
+  double background_cpu_fraction = 0;  ///< Of each core, taken by other programs.
   Duration callback_cpu_time = Duration(500);
   Duration job_cpu_time = std::chrono::microseconds(2);         ///< The runtime's overhead per job.
   Duration default_task_time = std::chrono::microseconds(100);  ///< Of a measured job that charges no time.
@@ -36,7 +38,7 @@ struct HardwareProfile {
   Duration job_batch_time = std::chrono::microseconds(12);
 };
 
-/// `name` is "fast" or "slow" (1-core virtual machines). Throws Error otherwise.
+/// `name` is "fast", "medium" or "slow" (1-core virtual machines). Throws Error otherwise.
 [[nodiscard]] HardwareProfile get_hardware_profile(const std::string& name);
 
 [[nodiscard]] constexpr Duration scale_duration(Duration duration, double factor) {

@@ -14,7 +14,8 @@ namespace nudge {
   const auto new_bytes = static_cast<double>(std::min(totals.committed_bytes, totals.usage.counters.stored_bytes / 3));
   const double overhead_s = static_cast<double>(totals.work.task_count) * to_seconds(profile.job_cpu_time) +
                             new_bytes * (4 * profile.link_cpu_seconds_per_byte + 3 * profile.disk_cpu_seconds_per_byte);
-  return overhead_s > 0 ? overhead_s / (overhead_s + to_seconds(totals.work.task_cpu_time)) : 0;
+  const double task_s = to_seconds(totals.work.task_cpu_time);
+  return task_s > 0 ? 1 - task_s / (task_s / (1 - profile.background_cpu_fraction) + overhead_s) : 0;
 }
 
 }  // namespace nudge

@@ -148,7 +148,7 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
     is_batched = !is_measured;
   }
   cpu_time_ += duration;
-  worker.busy_until += duration;
+  worker.busy_until += scale_duration(duration, 1 / (1 - profile_.background_cpu_fraction));
   return is_batched && worker.busy_until - timeline_.get_time() < profile_.job_batch_time;
 }
 

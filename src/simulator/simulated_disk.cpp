@@ -56,7 +56,8 @@ void SimulatedDisk::start_batch() {
     const std::uint64_t file_bytes = file == volume_.files.end() ? 0 : file->second.get_size_bytes();
     size_bytes += operation.kind == Kind::kRead ? std::min(operation.size_bytes, file_bytes) : operation.size_bytes;
   }
-  cpu_.charge_loop_time(profile_.sync_cpu_time + from_seconds(size_bytes * profile_.disk_cpu_seconds_per_byte));
+  cpu_.charge_loop_time((needs_sync ? profile_.sync_cpu_time : profile_.packet_cpu_time) +
+                        from_seconds(size_bytes * profile_.disk_cpu_seconds_per_byte));
   const Duration duration = (needs_sync ? profile_.sync_latency : profile_.read_latency) +
                             from_seconds(size_bytes / profile_.disk_bytes_per_second);
   timeline_.schedule_at(timeline_.get_time() + scale_duration(duration, volume_.slowdown), [this] { finish_batch(); });

@@ -67,8 +67,10 @@ std::size_t SimulatedNetwork::get_peer_count() const {
 }
 
 LinkEstimate SimulatedNetwork::get_link_estimate() const {
-  return {2 * (fabric_.get_latency(machine_) + profile_.packet_cpu_time), profile_.packet_cpu_time,
-          profile_.link_bytes_per_second, profile_.link_cpu_seconds_per_byte};
+  const double fraction = profile_.measurable_link_cpu_fraction;
+  return {2 * (fabric_.get_latency(machine_) + profile_.packet_cpu_time),
+          scale_duration(profile_.packet_cpu_time, fraction), profile_.link_bytes_per_second,
+          profile_.link_cpu_seconds_per_byte * fraction};
 }
 
 void SimulatedNetwork::reset_links(MachineIndex machine) {
