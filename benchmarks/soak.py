@@ -1,130 +1,220 @@
 #!/usr/bin/python3
-"""Runs many small steps on real processes, with kills, a stalled client and resumes on other node counts.
+"""Runs a long campaign as a sequence of jobs under faults, checks every digest, and prints each job's resource use.
 
-Prints the resource use of each invocation, and checks every digest against the reference.
+Jobs use 3 to 5 nodes, and end in turn with SIGTERM, with SIGKILL, or with SIGTERM and the loss of all local disks.
+Within a job, nodes other than the first are killed and restarted, and a `watch` client never has its output read.
 """
 
 import argparse
-import contextlib
 import json
 import os
 import random
+import select
+import shutil
 import signal
 import subprocess
 import tempfile
 import time
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-NODE_COUNTS = [4, 5, 4, 3, 5]
-WORKLOAD = """
-[mesh]
-patches_per_node = 2
-patch_cells = 4
-fields = 1
-halo_width = 1
-regrid_interval = 8
-
-[steps]
-dt_reduction = "lagged"
-
-[[flares]]
-area_fraction = 0.05
-count = 1
-refine_levels = 1
-speed = 0.05
-"""
+REPOSITORY = Path(__file__).resolve().parent.parent
+NODE_COUNTS = [3, 5, 4, 3]
+ENDINGS = ["SIGTERM", "SIGKILL", "disk loss"]
+EXIT_RESUMABLE = 75
+POLL_INTERVAL_S = 0.01
+PROGRESS_TIMEOUT_S = 180
+MEBIBYTE = 1 << 20
+COLUMNS = ["steps", "nodes", "after", "restart, s", "stop, s", "steps/s", "longest gap, s", "RSS early, MiB",
+           "RSS late, MiB", "descriptors", "threads", "segments, MiB", "history, MiB", "other files, MiB"]
 
 
 @dataclass
-class Maxima:
-    """Over the nodes and the samples of one invocation."""
+class Sample:
+    """The resources of the first node, whose process lives as long as the job."""
 
-    rss_bytes: int = 0
-    descriptor_count: int = 0
-    thread_count: int = 0
-    segment_bytes: int = 0
-    log_bytes: int = 0
-
-    def sample_node(self, pid: int, data_directory: Path) -> None:
-        with contextlib.suppress(OSError):
-            resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-            self.rss_bytes = max(self.rss_bytes, resident_pages * os.sysconf("SC_PAGESIZE"))
-            self.descriptor_count = max(self.descriptor_count, len(os.listdir(f"/proc/{pid}/fd")))
-            self.thread_count = max(self.thread_count, len(os.listdir(f"/proc/{pid}/task")))
-            self.segment_bytes = max(self.segment_bytes, sum_file_sizes(data_directory, "*.segment"))
-            self.log_bytes = max(self.log_bytes, sum_file_sizes(data_directory, "commits-*"))
+    rss_bytes: int
+    descriptor_count: int
+    thread_count: int
+    segment_bytes: int
+    history_bytes: int
+    other_bytes: int
 
 
 def sum_file_sizes(directory: Path, pattern: str) -> int:
-    return sum(path.stat().st_size for path in directory.glob(pattern))
+    total_bytes = 0
+    for path in directory.rglob(pattern):
+        with suppress(FileNotFoundError):
+            total_bytes += path.stat().st_size
+    return total_bytes
 
 
-def disturb_and_sample(run: subprocess.Popen[bytes], program: str, data_directory: Path, kill_interval_s: float,
-                       node_count: int) -> tuple[Maxima, int]:
-    """Returns the maxima and the number of kills, once `run` has ended."""
-    time.sleep(3)
-    nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"][:node_count]
-    client = subprocess.Popen([program, "watch", "--data-dir", data_directory], stdout=subprocess.DEVNULL)
-    time.sleep(1)
-    client.send_signal(signal.SIGSTOP)
-    children = [client]
-    maxima = Maxima()
-    next_kill_time = time.monotonic() + kill_interval_s
-    while run.poll() is None:
-        for node in nodes:
-            maxima.sample_node(node["pid"], Path(node["data_dir"]))
-        if time.monotonic() > next_kill_time:
-            node = random.choice(nodes)
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(node["pid"], signal.SIGKILL)
-            time.sleep(0.5)
-            children.append(subprocess.Popen(node["argv"], stderr=subprocess.DEVNULL))
-            node["pid"] = children[-1].pid
-            next_kill_time = time.monotonic() + kill_interval_s
-        time.sleep(0.5)
-    for child in children:
-        child.kill()
-        child.wait()
-    return maxima, len(children) - 1
+def sample_node(node: dict[str, Any]) -> Sample:
+    process, directory = Path(f"/proc/{node['pid']}"), Path(node["data_dir"])
+    segment_bytes, history_bytes = sum_file_sizes(directory, "*.segment"), sum_file_sizes(directory, "commits-*")
+    other_bytes = sum(sum_file_sizes(directory, pattern) for pattern in ("*.json", "node*.log", "std*.log", "control*"))
+    return Sample(int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE"),
+                  len(os.listdir(process / "fd")), len(os.listdir(process / "task")), segment_bytes, history_bytes,
+                  other_bytes)
+
+
+def read_last_step(path: Path) -> int:
+    with path.open("rb") as output:
+        output.seek(max(path.stat().st_size - 256, 0))
+        complete_lines = output.read().split(b"\n")[:-1]
+    return int(complete_lines[-1].split()[1]) if complete_lines else 0
+
+
+class Job:
+    """One invocation of `nudge run`. `processes` ends everything that it starts."""
+
+    def __init__(self, options: argparse.Namespace, directory: Path, node_count: int, processes: ExitStack) -> None:
+        self.options, self.directory, self.processes = options, directory, processes
+        self.output_path = directory / "run.out"
+        self.longest_gap_s = 0.0
+        self.restarted_nodes: list[subprocess.Popen[bytes]] = []
+        with self.output_path.open("w") as stdout, (directory / "run.err").open("w") as stderr:
+            self.run = self.start_process(
+                [options.program, "run", *format_workload_arguments(options), "--nodes", node_count, "--data-dir",
+                 directory / "cluster", "--keep-last", 2, "--keep-every", options.keep_every, "--archive",
+                 directory / "archive"], stdout, stderr)
+
+    def start_process(self, argv: list[object], stdout: Any = subprocess.DEVNULL,
+                      stderr: Any = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+        process = self.processes.enter_context(subprocess.Popen(list(map(str, argv)), stdout=stdout, stderr=stderr))
+        self.processes.callback(process.kill)
+        return process
+
+    def wait_for_step(self, step: int) -> None:
+        seen_step, seen_time = read_last_step(self.output_path), time.monotonic()
+        while seen_step < step:
+            time.sleep(POLL_INTERVAL_S)
+            exit_code, last_step, now = self.run.poll(), read_last_step(self.output_path), time.monotonic()
+            self.longest_gap_s = max(self.longest_gap_s, now - seen_time)
+            if last_step > seen_step:
+                seen_step, seen_time = last_step, now
+            elif exit_code is not None or now - seen_time > PROGRESS_TIMEOUT_S:
+                raise SystemExit(f"no commit after step {seen_step}, exit code {exit_code}; see {self.directory}")
+
+    def restart_node(self, node: dict[str, Any]) -> None:
+        exit_descriptor = os.pidfd_open(node["pid"])
+        signal.pidfd_send_signal(exit_descriptor, signal.SIGKILL)
+        wait_for_exit(exit_descriptor)
+        self.restarted_nodes.append(self.start_process(node["argv"]))
+        node["pid"] = self.restarted_nodes[-1].pid
+
+    def end_run(self, ending: str, nodes: list[dict[str, Any]]) -> None:
+        if ending == "SIGKILL":
+            exit_descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
+            for process in [self.run, *self.restarted_nodes]:
+                process.kill()
+            for descriptor in exit_descriptors:
+                wait_for_exit(descriptor)
+            return
+        if ending != "finish":
+            self.run.terminate()
+        if self.run.wait(PROGRESS_TIMEOUT_S) not in (0, EXIT_RESUMABLE):
+            raise SystemExit(f"the run exited with {self.run.returncode}; see {self.directory}")
+
+
+def wait_for_exit(pid_descriptor: int) -> None:
+    select.select([pid_descriptor], [], [])
+    os.close(pid_descriptor)
+
+
+def format_workload_arguments(options: argparse.Namespace) -> list[object]:
+    return [options.workload, "--scale", options.scale, "--steps", options.steps, "--cost-scale", 0]
+
+
+def check_output(source: str, output: bytes, reference_path: Path) -> None:
+    with reference_path.open("rb") as reference:
+        if reference.read(len(output)) != output:
+            raise SystemExit(f"the output of {source} differs from {reference_path}")
+
+
+def run_job(options: argparse.Namespace, directory: Path, index: int, first_step: int) -> tuple[int, bytes]:
+    """Prints a row of the table. Returns the last step printed, and the output of the stalled client."""
+    node_count = NODE_COUNTS[index % len(NODE_COUNTS)]
+    ending = "finish" if index == options.jobs - 1 else ENDINGS[index % len(ENDINGS)]
+    end_step = max(options.steps * (index + 1) // options.jobs, first_step)
+    with ExitStack() as processes:
+        start_time = time.monotonic()
+        job = Job(options, directory, node_count, processes)
+        job.wait_for_step(first_step)
+        resume_time, job.longest_gap_s = time.monotonic(), 0
+        nodes = json.loads((directory / "cluster/cluster.json").read_text())["nodes"]
+        client = job.start_process([options.program, "watch", "--data-dir", directory / "cluster"], subprocess.PIPE)
+        samples = []
+        for kill_index in range(options.kills):
+            job.wait_for_step(first_step + (end_step - first_step) * (kill_index + 1) // (options.kills + 1))
+            samples.append(sample_node(nodes[0]))
+            job.restart_node(random.choice(nodes[1:]))
+        job.wait_for_step(end_step)
+        end_time = time.monotonic()
+        job.end_run(ending, nodes)
+        stop_duration_s = time.monotonic() - end_time
+        client.kill()
+        client_output = client.communicate()[0]
+    if ending == "disk loss":
+        shutil.rmtree(directory / "cluster")
+
+    last_step, late = read_last_step(job.output_path), samples[-1]
+    print_row([f"{first_step}-{last_step}", node_count, ENDINGS[(index - 1) % len(ENDINGS)] if index else "",
+               f"{resume_time - start_time:.2f}", f"{stop_duration_s:.2f}",
+               f"{(end_step - first_step) / (end_time - resume_time):.0f}", f"{job.longest_gap_s:.2f}",
+               samples[0].rss_bytes // MEBIBYTE, late.rss_bytes // MEBIBYTE, late.descriptor_count, late.thread_count,
+               *(f"{size / MEBIBYTE:.1f}" for size in (late.segment_bytes, late.history_bytes, late.other_bytes))])
+    return last_step, client_output
+
+
+def print_row(cells: list[Any]) -> None:
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
+
+
+def check_archive(options: argparse.Namespace, directory: Path, reference_path: Path) -> None:
+    for subcommand in ("verify", "watch"):
+        result = subprocess.run([options.program, subcommand, "--archive", directory / "archive"], check=True,
+                                stdout=subprocess.PIPE)
+    if result.stdout != reference_path.read_bytes():
+        raise SystemExit(f"the digests in the archive differ from {reference_path}")
+
+
+def run_campaign(options: argparse.Namespace, directory: Path) -> None:
+    reference_path = directory / "reference.out"
+    with reference_path.open("w") as output:
+        subprocess.run(list(map(str, [options.program, "reference", *format_workload_arguments(options)])), check=True,
+                       stdout=output, stderr=subprocess.DEVNULL)
+    print_row(COLUMNS)
+    print_row(["---"] * len(COLUMNS))
+    last_step = 0
+    for index in range(options.jobs):
+        last_step, client_output = run_job(options, directory, index, last_step + 1)
+        check_output("run", (directory / "run.out").read_bytes(), reference_path)
+        check_output("watch", client_output, reference_path)
+    check_archive(options, directory, reference_path)
+    print(f"all {last_step} digests equal the reference's")
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload", nargs="?", default=REPOSITORY / "benchmarks/soak.toml")
+    parser.add_argument("--scale", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=1_000_000)
+    parser.add_argument("--jobs", type=int, default=10)
+    parser.add_argument("--kills", type=int, default=5, help="per job, at least 1")
+    parser.add_argument("--keep-every", type=int, default=1000)
+    parser.add_argument("--program", default=REPOSITORY / "build/bin/nudge")
+    parser.add_argument("--scratch-dir", help="where the run's directory is created; it is kept after a failure")
+    return parser.parse_args()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", default="build/bin/nudge")
-    parser.add_argument("--steps", type=int, default=1_000_000)
-    parser.add_argument("--invocations", type=int, default=10)
-    parser.add_argument("--kill-interval-s", type=float, default=20)
-    arguments = parser.parse_args()
-
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        (directory / "soak.toml").write_text(WORKLOAD)
-        print("step nodes kills steps/s startup_s gap_median_s gap_max_s rss_MB descriptors threads segments_MB log_MB")
-        for index in range(arguments.invocations):
-            node_count = NODE_COUNTS[index % len(NODE_COUNTS)]
-            step_count = arguments.steps * (index + 1) // arguments.invocations
-            workload = [str(directory / "soak.toml"), "--scale", "4", "--cost-scale", "0", "--steps", str(step_count)]
-            with open(directory / "digests", "wb") as output, open(directory / "stderr", "wb") as errors:
-                run = subprocess.Popen(
-                    [arguments.program, "run", *workload, "--nodes", str(node_count), "--data-dir", directory / "data",
-                     "--keep-last", "2", "--keep-every", "1000", "--archive", directory / "archive",
-                     "--report", directory / "report.json"], stdout=output, stderr=errors)
-                maxima, kill_count = disturb_and_sample(run, arguments.program, directory / "data",
-                                                        arguments.kill_interval_s, node_count)
-            if run.returncode != 0:
-                raise SystemExit(f"exit code {run.returncode}: {(directory / 'stderr').read_text()[-2000:]}")
-            report = json.loads((directory / "report.json").read_text())
-            print(f"{step_count} {node_count} {kill_count} {report['steps_per_hour'] / 3600:.0f} "
-                  f"{report['startup_s']:.2f} {report['commit_gap_s_median']:.3f} {report['commit_gap_s_max']:.2f} "
-                  f"{maxima.rss_bytes / 1e6:.0f} {maxima.descriptor_count} {maxima.thread_count} "
-                  f"{maxima.segment_bytes / 1e6:.0f} {maxima.log_bytes / 1e6:.0f}", flush=True)
-
-        reference = subprocess.run([arguments.program, "reference", *workload], check=True, stdout=subprocess.PIPE)
-        if reference.stdout != (directory / "digests").read_bytes():
-            raise SystemExit("the digests differ from the reference's")
-        subprocess.run([arguments.program, "verify", "--data-dir", directory / "data"], check=True)
-        print(f"all {arguments.steps} digests equal the reference's")
+    options = parse_options()
+    directory = Path(tempfile.mkdtemp(prefix="soak-", dir=options.scratch_dir))
+    run_campaign(options, directory)
+    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
