@@ -57,6 +57,7 @@ struct Activation : ActivationState {
   std::uint64_t size_bytes = 0;  ///< See LocalPatch.
   std::uint64_t unchanged_bytes = 0;
   std::uint32_t running_task_count = 0;
+  bool is_on_border = true;  ///< See LocalPatch.
   SmallVector<TaskState, 4> tasks;
   std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
   std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids its queued work.

@@ -109,15 +109,15 @@ void Engine::classify_tasks(Activation& activation) {
   }
   if (graph.get_sends().empty()) return;
 
-  bool has_remote_send = false;
+  activation.is_on_border = false;
   for (const StageGraph::Port& port : graph.get_sends()) {
     if (tasks[port.task].unblocks_remote_send || port.peer == activation.id.patch) continue;
     const auto location = router_.find_location({port.peer, activation.id.step});
     if (location && location->node == self_) continue;
     tasks[port.task].unblocks_remote_send = true;
-    has_remote_send = true;
+    activation.is_on_border = true;
   }
-  for (auto task = static_cast<TaskIndex>(tasks.size()); has_remote_send && task-- > 0;) {
+  for (auto task = static_cast<TaskIndex>(tasks.size()); activation.is_on_border && task-- > 0;) {
     graph.visit_successors(
         task, [&](TaskIndex successor) { tasks[task].unblocks_remote_send |= tasks[successor].unblocks_remote_send; });
   }

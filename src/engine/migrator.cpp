@@ -32,6 +32,7 @@ std::vector<LocalPatch> Migrator::list_patches() {
     patches.push_back({.id = live->id.patch,
                        .step = live->id.step,
                        .is_movable = live->is_movable(),
+                       .is_on_border = live->is_on_border,
                        .size_bytes = live->size_bytes,
                        .unchanged_bytes = live->unchanged_bytes,
                        .cost = &live->cost});

@@ -95,7 +95,6 @@ PatchCost CostModel::create_cost(const PatchCost* parent) {
 }
 
 void CostModel::begin_step(PatchId /*patch*/, Step /*step*/, PatchCost& cost) {
-  cost.has_foreign_history = cost.has_foreign_history && !cost.is_measured;
   cost.is_measured = false;
   cost.previous_stage_count = std::exchange(cost.stage_count, 0);
   cost.measured_seconds = cost.predicted_seconds = 0;
@@ -145,7 +144,9 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   update_history(task, seconds);
   cost.is_measured = cost.has_progressed = true;
   if (cost.unpaid_price_seconds > 0 && (cost.unpaid_price_seconds -= seconds) <= 0) ++repaid_migration_count_;
-  return is_first_task && find_cost_change(cost).value_or(1) != 1;
+  const float change = is_first_task ? find_cost_change(cost).value_or(1) : 1;
+  if (is_large_change(change)) ++large_change_count_;
+  return change != 1;
 }
 
 void CostModel::finish_step(PatchCost& cost) {
@@ -159,7 +160,12 @@ void CostModel::finish_step(PatchCost& cost) {
 
 std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const {
   const auto random_key = static_cast<std::uint32_t>(mix_bits(patch.value));
-  if (!cost.is_measured && task_index == cost.probe_index) return make_order(OrderClass::kProbe, random_key);
+  if (!cost.is_measured && task_index == cost.probe_index) {
+    // Cheap patches first, since an increase must be found sooner than a decrease. Within a factor of 4 the order is
+    // random, so that the first measurements sample the whole node.
+    const std::uint32_t cost_class = std::bit_cast<std::uint32_t>(cost.stage_seconds) << 1U & 0xfe000000U;
+    return make_order(OrderClass::kProbe, cost_class | random_key >> 7U);
+  }
   // Non-negative floats order as their bits do. The low bits of the key keep the tasks of one patch together.
   const std::uint32_t descending_key =
       (~std::bit_cast<std::uint32_t>(cost.stage_seconds * find_cost_change(cost).value_or(1)) << 1U & 0xffff0000U) |

@@ -52,14 +52,15 @@ struct PatchCost {
   float inferred_factor = 1;  ///< The cost change expected from nearby patches, until this one is measured.
   bool is_measured = false;   ///< A task has finished in this step.
 
-  bool has_progressed = true;        ///< A task finished or a stage began since the last migration.
-  bool has_foreign_history = false;  ///< Migrated in this or the previous step, perhaps from a node of another speed.
-  float unpaid_price_seconds = 0;    ///< The last migration's price, less the work run since.
-  float overload_seconds = 0;        ///< Work run in consecutive steps on a node that could not shed its surplus.
+  bool has_progressed = true;      ///< A task finished or a stage began since the last migration.
+  float unpaid_price_seconds = 0;  ///< The last migration's price, less the work run since.
+  float overload_seconds = 0;      ///< Work run in consecutive steps on a node that could not shed its surplus.
   NUDGE_FIELDS(history, stage_tasks, stage_count, previous_stage_count, stage_seconds, probe_index, measured_seconds,
-               predicted_seconds, inferred_factor, is_measured, has_progressed, has_foreign_history,
-               unpaid_price_seconds, overload_seconds)
+               predicted_seconds, inferred_factor, is_measured, has_progressed, unpaid_price_seconds, overload_seconds)
 };
+
+/// A smaller change may be the speed difference between two nodes.
+[[nodiscard]] inline bool is_large_change(float factor) { return factor > 2.5F || factor < 1 / 2.5F; }
 
 struct WorkEstimate {
   double remaining_seconds = 0;  ///< The unfinished part of the current step.
@@ -123,6 +124,8 @@ class CostModel {
   void fix_predictions(PatchCost& cost) const;
   /// The runtime's own CPU time per patch and step, for hashing, storing and halos. Estimates include it.
   void set_patch_overhead(float seconds) { patch_overhead_seconds_ = seconds; }
+  /// The patches whose first task of a step has shown a large change so far.
+  [[nodiscard]] std::uint64_t get_large_change_count() const { return large_change_count_; }
   /// The migrations to this node whose price the patch has since repaid in work.
   [[nodiscard]] std::uint64_t get_repaid_migration_count() const { return repaid_migration_count_; }
 
@@ -137,6 +140,7 @@ class CostModel {
   ChangeCalibrator inferred_changes_;
   float patch_overhead_seconds_ = 0;
   float median_error_ = 0.1F;  ///< Of the relative prediction errors.
+  std::uint64_t large_change_count_ = 0;
   std::uint64_t repaid_migration_count_ = 0;
 };
 

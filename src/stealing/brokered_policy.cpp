@@ -15,6 +15,7 @@ constexpr float kMaxMemoryFractionForPush = 0.75F;
 /// A node whose steps take this much longer than the mean is overloaded.
 constexpr float kOverloadFactor = 1.1F;
 constexpr float kOverheadWeight = 0.25F;
+constexpr std::uint64_t kRecoveryStepCount = 3;
 /// The ticket of a migration that nobody pulled.
 constexpr std::uint64_t kNoTicket = 0;
 
@@ -41,6 +42,7 @@ class BrokeredPolicy final : public PolicyBase {
     horizon_.step = std::max(horizon_.step, step);
     if (step <= released_step_) return;
     released_step_ = step;
+    step_start_change_count_ = get_host().get_cost_model().get_large_change_count();
     measure_overhead();
     if (rules_.defragments && decision_.max_memory_fraction < kMaxMemoryFractionForPush) defragment();
   }
@@ -67,7 +69,7 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   [[nodiscard]] LoadSurvey survey(Horizon horizon) {
-    LoadSurvey result = survey_patches(get_host(), horizon, get_time(), get_link(), rules_);
+    LoadSurvey result = survey_patches(get_host(), horizon, get_time(), get_link(), rules_.prices_moves);
     charge_patch_visits(result.patches.size());
     return result;
   }
@@ -78,18 +80,28 @@ class BrokeredPolicy final : public PolicyBase {
     return work;
   }
 
+  /// Skips the steps in which no patch has shown a large change.
+  void infer_changes() {
+    const CostModel& model = get_host().get_cost_model();
+    if (rules_.infers_cost_changes && model.get_large_change_count() != step_start_change_count_)
+      infer_cost_changes(get_host().list_patches(), model, get_time());
+  }
+
   void send_report() {
     const CpuTimeScope scope(*this);
     LoadReport report{.first_rank = get_rank(), .load = {.horizon = horizon_}};
     if (get_member().is_draining) {
       drain_patches();
     } else {
+      infer_changes();
       const LoadSurvey local = survey(horizon_);
       load_ = summarize_survey(local);
       load_.node = get_self();
       load_.capacity = static_cast<float>(get_member().worker_count);
-      // Work that has been blocked for a whole round must not keep the node from taking what blocks it.
-      if (!std::exchange(has_run_task_, false) && get_host().get_idle_worker_count() == get_member().worker_count) {
+      // After a failure, work that has been blocked for a whole round must not keep the node from taking the re-runs.
+      const bool is_recovering = horizon_.step <= get_view().get_base_step() + kRecoveryStepCount;
+      if (!std::exchange(has_run_task_, false) && get_host().get_idle_worker_count() == get_member().worker_count &&
+          is_recovering) {
         load_.work = load_.coarse_work = load_.fine_work = 0;
       }
       load_.work += get_inbound_work(horizon_);
@@ -231,6 +243,7 @@ class BrokeredPolicy final : public PolicyBase {
 
   Horizon horizon_;  ///< Its step is the newest that is known to be released on any node.
   Step released_step_;
+  std::uint64_t step_start_change_count_ = 0;
   std::optional<Duration> total_overhead_;
   float step_overhead_ = 0;
 

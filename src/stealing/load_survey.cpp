@@ -8,8 +8,6 @@
 namespace nudge {
 namespace {
 
-/// A smaller change may be the speed difference between two nodes.
-constexpr float kMinInferredFactor = 2.5F;
 /// A patch is large from this share of the largest movable patch's work.
 constexpr float kCoarseFraction = 1.0F / 3;
 
@@ -50,7 +48,7 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
       return !patch.cost->has_progressed;
     }
     CostSample& sample = samples.emplace_back(CostSample{.id = patch.id});
-    if (std::max(*factor, 1 / *factor) > kMinInferredFactor) {
+    if (is_large_change(*factor)) {
       sample.factor = *factor;
       sample.threshold_seconds = model.estimate_work(*patch.cost, now).step_seconds / std::sqrt(*factor);
       has_change = true;
@@ -66,10 +64,10 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
 }
 
 LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const LinkEstimate& link,
-                          const StealingRules& rules) {
+                          bool prices_moves) {
   const std::vector<LocalPatch> patches = host.list_patches();
   const CostModel& model = host.get_cost_model();
-  if (rules.infers_cost_changes) infer_cost_changes(patches, model, now);
+
   LoadSurvey survey;
   survey.patches.reserve(patches.size());
   for (const LocalPatch& patch : patches) {
@@ -81,7 +79,7 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
       entry.work = static_cast<float>(estimate.remaining_seconds) +
                    static_cast<float>(horizon.step.value - patch.step.value) * entry.step_work;
     }
-    if (rules.prices_moves) {
+    if (prices_moves) {
       const MigrationPrice price = estimate_migration_price(patch, link);
       entry.price_seconds = static_cast<float>(price.transfer_seconds + price.cpu_seconds);
     }

@@ -5,7 +5,6 @@
 
 #include "stealing/matching.h"
 #include "stealing/policy.h"
-#include "stealing/rules.h"
 
 namespace nudge {
 
@@ -32,7 +31,7 @@ struct LoadSurvey {
 };
 
 [[nodiscard]] LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const LinkEstimate& link,
-                                        const StealingRules& rules);
+                                        bool prices_moves = true);
 
 /// Fills in the work, the grain and the movable work.
 [[nodiscard]] NodeLoad summarize_survey(const LoadSurvey& survey);

@@ -1,5 +1,8 @@
 #include "stealing/patch_selection.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace nudge {
@@ -14,67 +17,91 @@ constexpr float kMaxStrayWorkFactor = 3.0F;
 /// Moving more of a node's work than this in one patch would undo the balance.
 constexpr float kMaxStrayWorkShare = 0.1F;
 
-struct Candidate {
-  const SurveyedPatch* entry;
-  std::vector<NeighborLocation> neighbors;
-  int cut_increase = 0;  ///< Neighbours on the victim, less neighbours on the thief.
-
-  /// The lowest is taken first.
-  [[nodiscard]] float get_score() const {
-    const float cut_share =
-        neighbors.empty() ? 0 : static_cast<float>(cut_increase) / static_cast<float>(neighbors.size());
-    return (1 + kCutWeight * std::clamp(cut_share, -1.0F, 1.0F)) / entry->work;
-  }
-};
-
 int count_neighbors(const std::vector<NeighborLocation>& neighbors, NodeId node) {
   return static_cast<int>(std::ranges::count(neighbors, node, &NeighborLocation::node));
 }
 
-PatchId get_id(const Candidate& candidate) { return candidate.entry->patch.id; }
-
-/// In id order.
-std::vector<Candidate> list_candidates(const LoadSurvey& survey, const PatchHost& host,
-                                       const SelectionRequest& request) {
-  std::vector<Candidate> candidates;
-  for (const SurveyedPatch& entry : survey.patches) {
-    if (!entry.is_worth_moving() || entry.work < request.min_patch_work || entry.work > kMaxOvershoot * request.work) {
-      continue;
+/// The candidates of one request, lowest score first. Looks up neighbours only along the border, which moves inward as
+/// patches are taken.
+class CandidateQueue {
+ public:
+  CandidateQueue(const LoadSurvey& survey, const PatchHost& host, const SelectionRequest& request)
+      : host_(host), request_(request) {
+    for (const SurveyedPatch& entry : survey.patches) {
+      if (!entry.is_worth_moving() || entry.work < request.min_patch_work || entry.work > kMaxOvershoot * request.work)
+        continue;
+      if (!candidates_.emplace(entry.patch.id, &entry).second) continue;
+      heap_.push_back({compute_score(entry, entry.patch.is_on_border), entry.patch.id});
     }
-    Candidate& candidate = candidates.emplace_back(Candidate{.entry = &entry});
-    if (!request.weighs_halo_cut) continue;
-    candidate.neighbors = host.list_neighbors(entry.patch);
-    candidate.cut_increase =
-        count_neighbors(candidate.neighbors, request.victim) - count_neighbors(candidate.neighbors, request.thief);
+    std::ranges::make_heap(heap_, std::greater{});
   }
-  std::ranges::stable_sort(candidates, {}, get_id);
-  return candidates;
-}
+
+  /// Returns null at the end.
+  [[nodiscard]] const SurveyedPatch* pop_candidate() {
+    while (!heap_.empty()) {
+      std::ranges::pop_heap(heap_, std::greater{});
+      const auto candidate = candidates_.extract(heap_.back().second);
+      heap_.pop_back();
+      if (candidate) return candidate.mapped();
+    }
+    return nullptr;
+  }
+
+  /// Counts `patch` as the thief's from now on. Its neighbours' scores can only fall, so their old entries may stay.
+  void take_patch(const LocalPatch& patch) {
+    if (!request_.weighs_halo_cut) return;
+    taken_ids_.insert(patch.id);
+    for (const NeighborLocation& neighbor : host_.list_neighbors(patch)) {
+      const auto found = candidates_.find(neighbor.patch);
+      if (found == candidates_.end()) continue;
+      heap_.emplace_back(compute_score(*found->second, true), neighbor.patch);
+      std::ranges::push_heap(heap_, std::greater{});
+    }
+  }
+
+ private:
+  [[nodiscard]] float compute_score(const SurveyedPatch& entry, bool is_on_border) const {
+    float cut_share = 1;  // Neighbours on the victim less those on the thief, over all.
+    if (is_on_border && request_.weighs_halo_cut) {
+      const std::vector<NeighborLocation> neighbors = host_.list_neighbors(entry.patch);
+      int cut_increase = 0;
+      for (const NeighborLocation& neighbor : neighbors) {
+        const NodeId node = taken_ids_.contains(neighbor.patch) ? request_.thief : neighbor.node;
+        cut_increase += (node == request_.victim ? 1 : 0) - (node == request_.thief ? 1 : 0);
+      }
+      cut_share = static_cast<float>(cut_increase) / static_cast<float>(std::max<std::size_t>(neighbors.size(), 1));
+    }
+    return (1 + kCutWeight * cut_share) / entry.work;
+  }
+
+  const PatchHost& host_;
+  const SelectionRequest& request_;
+  absl::flat_hash_map<PatchId, const SurveyedPatch*> candidates_;
+  absl::flat_hash_set<PatchId> taken_ids_;
+  std::vector<std::pair<float, PatchId>> heap_;
+};
 
 }  // namespace
 
 std::vector<LocalPatch> select_patches(const LoadSurvey& survey, const PatchHost& host,
                                        const SelectionRequest& request) {
-  std::vector<Candidate> candidates = list_candidates(survey, host, request);
+  CandidateQueue queue(survey, host, request);
+  float min_work = request.work;
+  for (const SurveyedPatch& entry : survey.patches)
+    min_work = entry.is_worth_moving() ? std::min(min_work, entry.work) : min_work;
   std::vector<LocalPatch> selected;
   SelectionRequest rest = request;
-  const auto is_excluded = [&](const Candidate& candidate) {
-    const SurveyedPatch& entry = *candidate.entry;
-    return entry.work > kMaxOvershoot * rest.work || entry.patch.size_bytes > rest.max_size_bytes ||
-           (!entry.is_cheap() && entry.step_work > rest.max_expensive_step_work);
-  };
-  while (std::erase_if(candidates, is_excluded), !candidates.empty()) {
-    const auto best = std::ranges::min_element(candidates, {}, &Candidate::get_score);
-    const SurveyedPatch& entry = *best->entry;
-    selected.push_back(entry.patch);
-    rest.work -= entry.work;
-    rest.max_size_bytes -= entry.patch.size_bytes;
-    rest.max_expensive_step_work -= entry.step_work;
-    for (const NeighborLocation& neighbor : best->neighbors) {
-      const auto found = std::ranges::lower_bound(candidates, neighbor.patch, {}, get_id);
-      if (found != candidates.end() && get_id(*found) == neighbor.patch) found->cut_increase -= 2;
-    }
-    candidates.erase(best);
+  while (kMaxOvershoot * rest.work >= min_work) {
+    const SurveyedPatch* entry = queue.pop_candidate();
+    if (entry == nullptr) break;
+    if (entry->work > kMaxOvershoot * rest.work || entry->patch.size_bytes > rest.max_size_bytes ||
+        (!entry->is_cheap() && entry->step_work > rest.max_expensive_step_work))
+      continue;
+    selected.push_back(entry->patch);
+    queue.take_patch(entry->patch);
+    rest.work -= entry->work;
+    rest.max_size_bytes -= entry->patch.size_bytes;
+    rest.max_expensive_step_work -= entry->step_work;
   }
   return selected;
 }
@@ -85,7 +112,8 @@ std::map<NodeId, std::vector<LocalPatch>> select_stray_patches(const LoadSurvey&
   const float max_work =
       survey.step_work * std::min(kMaxStrayWorkFactor / static_cast<float>(survey.patches.size()), kMaxStrayWorkShare);
   for (const SurveyedPatch& entry : survey.patches) {
-    if (!entry.patch.is_movable || !entry.is_cheap() || entry.step_work > max_work) continue;
+    if (!entry.patch.is_on_border || !entry.patch.is_movable || !entry.is_cheap() || entry.step_work > max_work)
+      continue;
     const std::vector<NeighborLocation> neighbors = host.list_neighbors(entry.patch);
     if (2 * count_neighbors(neighbors, self) > static_cast<int>(neighbors.size())) continue;
     const NodeId home = host.get_home(entry.patch.id);

@@ -10,13 +10,13 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-constexpr NodeId kVictim{1};
+constexpr NodeId kVictim = FakePatchHost::kSelf;
 constexpr NodeId kThief{2};
 constexpr std::uint64_t kLargeSizeBytes = 64U << 20U;
 
 class PatchSelectionTest : public ::testing::Test {
  protected:
-  LoadSurvey survey(Step horizon = FakePatchHost::kStep) { return survey_patches(host, {horizon}, {}, link, {}); }
+  LoadSurvey survey(Step horizon = FakePatchHost::kStep) { return survey_patches(host, {horizon}, {}, link); }
 
   std::vector<std::uint64_t> select_ids(SelectionRequest request) {
     request.victim = kVictim;
@@ -79,6 +79,7 @@ TEST_F(PatchSelectionTest, InfersACostJumpBetweenTwoPatchesThatMeasuredIt) {
   host.finish_task({3}, 0, 10e-3);
   host.finish_task({4}, 0, 0.5e-3);
   host.finish_task({6}, 0, 0.5e-3);
+  infer_cost_changes(host.list_patches(), host.get_cost_model(), {});
   const LoadSurvey result = survey();
   EXPECT_NEAR(result.patches[1].work, 20e-3, 1e-5);
   EXPECT_NEAR(result.patches[4].work, 1e-3, 1e-5);

@@ -41,7 +41,6 @@ void PolicyBase::migrate_patches(const std::vector<LocalPatch>& patches, NodeId 
     get_host().get_cost_model().fix_predictions(*patch.cost);
     patch.cost->overload_seconds = 0;
     patch.cost->has_progressed = false;
-    patch.cost->has_foreign_history = true;
   }
   if (patches.empty()) count_message(thief);
   const TimePoint start_time = get_time();

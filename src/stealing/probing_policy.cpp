@@ -115,7 +115,7 @@ class ProbingPolicy final : public PolicyBase {
   /// A node with an idle worker has no ready task to spare.
   [[nodiscard]] std::vector<LocalPatch> select_half(NodeId thief) {
     if (get_host().get_idle_worker_count() > 0) return {};
-    const LoadSurvey survey = survey_patches(get_host(), {horizon_}, get_time(), get_link(), {});
+    const LoadSurvey survey = survey_patches(get_host(), {horizon_}, get_time(), get_link());
     charge_patch_visits(survey.patches.size());
     return select_patches(survey, get_host(), {.victim = get_self(), .thief = thief, .work = survey.work / 2});
   }

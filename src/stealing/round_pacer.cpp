@@ -19,8 +19,11 @@ constexpr double kDeviationMargin = 6;
 constexpr double kMinRoundFraction = 0.3;
 constexpr double kMaxRoundFraction = 0.8;
 /// With fewer round trips than this remaining, a round's own cost matters, and the lower limit rises.
-constexpr double kCostlyRoundTrips = 500;
+constexpr double kCostlyRoundTrips = 200;
 constexpr double kMinCostlyRoundFraction = 0.5;
+/// A deviation above this share of the mean shows a jump in costs, of which each round uncovers only a part.
+constexpr double kUpsetDeviationShare = 0.4;
+constexpr double kUpsetRoundFraction = 0.12;
 /// A step's first round comes this far into it, when the first tasks have been measured.
 constexpr double kFirstRoundFraction = 0.15;
 constexpr double kMinPeriodSeconds = 1e-3;
@@ -86,7 +89,9 @@ double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEsti
       mean_seconds < get_min_period_seconds(link) && latest_seconds < kFirstRoundFraction * step_seconds;
   if (is_last_round) return latest_seconds + kFirstRoundFraction * step_seconds;
   const bool is_costly = mean_seconds < kCostlyRoundTrips * get_round_trip_seconds(link);
-  return std::clamp(mean_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance),
+  const double deviation_seconds = std::sqrt(cluster.finish_variance);
+  if (!is_costly && deviation_seconds > kUpsetDeviationShare * mean_seconds) return kUpsetRoundFraction * mean_seconds;
+  return std::clamp(mean_seconds - kDeviationMargin * deviation_seconds,
                     (is_costly ? kMinCostlyRoundFraction : kMinRoundFraction) * mean_seconds,
                     kMaxRoundFraction * mean_seconds);
 }

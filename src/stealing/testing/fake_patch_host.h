@@ -1,6 +1,7 @@
 // A PatchHost whose patches a test sets up directly.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "stealing/policy.h"
@@ -11,6 +12,7 @@ namespace nudge {
 class FakePatchHost final : public PatchHost {
  public:
   static constexpr Step kStep{2};
+  static constexpr NodeId kSelf{1};
 
   struct Patch {
     PatchCost cost;
@@ -40,6 +42,8 @@ class FakePatchHost final : public PatchHost {
       patches.push_back({.id = id,
                          .step = kStep,
                          .is_movable = patch.is_movable,
+                         .is_on_border = std::ranges::any_of(
+                             patch.neighbors, [](const NeighborLocation& neighbor) { return neighbor.node != kSelf; }),
                          .size_bytes = patch.size_bytes,
                          .cost = &patch.cost});
     }
