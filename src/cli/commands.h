@@ -56,6 +56,8 @@ void add_simulate_command(CommandLine& command_line);
 void add_watch_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);
 void add_metrics_command(CommandLine& command_line);
+void add_dashboard_command(CommandLine& command_line);
+void add_trace_command(CommandLine& command_line);
 void add_export_command(CommandLine& command_line);
 void add_verify_command(CommandLine& command_line);
 void add_recover_command(CommandLine& command_line);

@@ -1,9 +1,8 @@
 // `metrics`: prints the cluster's Prometheus metrics, or serves them over HTTP.
-#include <httplib.h>
-
 #include <mutex>
 
 #include "cli/commands.h"
+#include "cli/http_server.h"
 #include "client/cluster.h"
 #include "client/prometheus.h"
 #include "transport/listener.h"
@@ -24,12 +23,6 @@ void bind_options(CLI::App& command, MetricsOptions& options) {
 void serve_metrics(Cluster& cluster, const Address& listen_address) {
   httplib::Server server;
   std::mutex cluster_mutex;
-  // The library's default, SO_REUSEPORT, would share a used port instead of failing.
-  server.set_socket_options([](socket_t descriptor) {
-    const int is_enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  server.set_payload_max_length(0);
   server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
     try {
       const std::scoped_lock lock(cluster_mutex);
@@ -40,15 +33,7 @@ void serve_metrics(Cluster& cluster, const Address& listen_address) {
     }
   });
   const auto [host, port_text] = split_address(listen_address);
-  int port = std::stoi(port_text);
-  if (port == 0) {
-    port = server.bind_to_any_port(host);
-  } else if (!server.bind_to_port(host, port)) {
-    port = -1;
-  }
-  if (port < 0) throw_error("cannot listen on {}: the port is in use, or the address is not local", listen_address);
-  fmt::print(stderr, "serving http://{}:{}/metrics\n", host, port);
-  server.listen_after_bind();
+  serve_http(server, host, std::stoi(port_text), "/metrics");
 }
 
 ExitCode execute_metrics(const MetricsOptions& options, const ApplicationFactory& /*create_application*/) {

@@ -12,6 +12,7 @@
 #include "client/operations.h"
 #include "client/secret.h"
 #include "consensus/ledger.h"
+#include "observability/timeline_file.h"
 #include "platform/linux_disk.h"
 #include "transport/listener.h"
 
@@ -151,6 +152,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   workload_options.step_count = workload.final_step.value;
 
   std::filesystem::remove(config.data_directory / kDrainedFileName);
+  std::filesystem::remove(config.data_directory / kTimelineFileName);
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) outcome = run_incarnation(config, workload, secret, state);
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);

@@ -5,6 +5,7 @@
 
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "observability/timeline_file.h"
 #include "storage/retention.h"
 #include "telemetry/report.h"
 
@@ -105,6 +106,7 @@ void NodeSupervisor::begin_exit() {
     fmt::print(stderr, "error: {}\n", error.what());
     is_report_failed_ = true;
   }
+  write_timeline();
   linger_timer_.start(kLingerTime);
   const auto on_archive_complete = [this] {
     is_archive_complete_ = true;
@@ -119,6 +121,17 @@ void NodeSupervisor::write_report() const {
   RunTotals totals = telemetry_.get_totals();
   totals.startup_time += setup_time_;
   write_text_file(config_.run.workload.report_path, build_report(totals).dump(2) + "\n");
+}
+
+void NodeSupervisor::write_timeline() const {
+  if (!final_step_) return;
+  try {
+    OutputFile file(config_.data_directory / kTimelineFileName);
+    file.write(encode_timeline_file({telemetry_.get_timeline(), telemetry_.get_totals()}));
+    file.commit();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: {}\n", error.what());
+  }
 }
 
 void NodeSupervisor::exit_if_ready() {

@@ -38,6 +38,7 @@ class NodeSupervisor final : public NodeObserver {
   void report_task_crash(const std::string& task, int signal_number);
   void begin_exit();
   void write_report() const;
+  void write_timeline() const;
   void exit_if_ready();
 
   const NodeConfig& config_;

@@ -11,6 +11,7 @@
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
+#include "observability/snapshot_collector.h"
 
 namespace nudge {
 namespace {
@@ -28,12 +29,14 @@ struct RunCommandOptions {
   RunOptions run;
   ProcessOptions process;
   std::filesystem::path directory;
+  std::filesystem::path dashboard_path;
 };
 
 void bind_options(CLI::App& command, RunCommandOptions& options) {
   add_run_options(command, options.run);
   command.add_option("--data-dir", options.directory, "Holds all nodes' directories; an existing run is resumed")
       ->required();
+  command.add_option("--dashboard", options.dashboard_path, "Save the dashboard page to this HTML file");
   add_process_options(command, options.process);
 }
 
@@ -164,12 +167,29 @@ Workload load_or_resume_workload(RunCommandOptions& options, const ApplicationFa
   return workload;
 }
 
+/// After the nodes have exited.
+void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
+  // The directories of the nodes, as this process holds the lock on their parent.
+  ClusterLocation location;
+  for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
+    if (entry.is_directory()) location.directories.push_back(entry.path());
+  }
+  try {
+    DashboardSnapshot snapshot = SnapshotCollector(location).collect_snapshot();
+    snapshot.cluster.status = status;
+    write_text_file(options.dashboard_path, format_dashboard_page(build_dashboard_data(snapshot)));
+  } catch (const Error& error) {
+    fmt::print(stderr, "no dashboard was written: {}\n", error.what());
+  }
+}
+
 ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactory& create_application) {
   RunCommandOptions options = arguments;
   options.directory = std::filesystem::absolute(options.directory);
   EndpointFile endpoint_file(options.directory);
   const std::filesystem::path& report_path = options.run.workload.report_path;
   check_output_path(report_path);
+  check_output_path(options.dashboard_path);
   prepare_output_directory(options.run.archive_directory);
   const Workload workload = load_or_resume_workload(options, create_application);
   const std::filesystem::path secret_file = options.directory / "secret";
@@ -193,6 +213,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
     if (report) write_text_file(report_path, *report);
     if (!report) fmt::print(stderr, "no report was written, as no node saw the end of the run\n");
   }
+  if (!options.dashboard_path.empty()) save_dashboard(options, status);
   if (code == ExitCode::kFailed) throw Error(format_outcome(status, workload.final_step));
   fmt::print(stderr, "{}\n", format_outcome(status, workload.final_step));
   return code;

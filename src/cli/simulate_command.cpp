@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/simulation_outputs.h"
 #include "platform/process_tuning.h"
 #include "simulator/discarding_disk.h"
 #include "simulator/lower_bound.h"
@@ -23,6 +24,7 @@ constexpr std::size_t kMinDiscardingNodeCount = 100;
 
 struct SimulateOptions {
   RunOptions run;
+  SimulationOutputOptions outputs;
   std::string network = "fast";
   std::uint64_t seed = 0;
   std::size_t thread_count = 0;
@@ -78,6 +80,7 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   command.add_option("--add-at-step", options.added_node_step, "They join after this step")
       ->check(require_integer(1))
       ->needs(added);
+  add_simulation_output_options(command, options.outputs);
   command.add_flag("--verbose", options.is_verbose, "Print the nodes' logs, with virtual time");
 }
 
@@ -124,6 +127,7 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
     run.add_checkers(expected);
   }
   run.get_cluster().add_observer(printer);
+  SimulationOutputs outputs(options.outputs, run.get_cluster());
   run.start();
   run.run_until_finished();
 
@@ -131,6 +135,7 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   const double bound = compute_lost_fraction_bound(totals, simulation.cluster.simulator.profile);
   fmt::print(stderr, "simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
              totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
+  outputs.write_files(totals);
   if (options.run.workload.report_path.empty()) return;
   Json report = build_report(totals);
   report["is_simulated"] = true;

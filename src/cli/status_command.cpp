@@ -2,6 +2,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/run_identity.h"
 #include "client/operations.h"
 #include "telemetry/report.h"
 
@@ -48,6 +49,7 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
                        {"consumers", status.consumers},
                        {"waiting_tasks", status.waiting_tasks},
                        {"warnings", list_warnings(status)},
+                       {"configuration", extract_configuration(reply.identity)},
                        {"report", reply.epoch == Epoch{} ? Json() : build_report(reply.totals)}};
   fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
 }

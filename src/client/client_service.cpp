@@ -38,6 +38,12 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
   });
   messenger.subscribe<CommitsRequest>(
       [this](NodeId client, const CommitsRequest& request) { receive_commits_request(client, request); });
+  messenger.subscribe<TimelineRequest>([this, &messenger](NodeId client, const TimelineRequest& request) {
+    messenger.send(client, TimelineReply{request.request_id, telemetry_.get_timeline()});
+  });
+  messenger.subscribe<TraceRequest>([this, &messenger](NodeId client, const TraceRequest& request) {
+    messenger.send(client, execute_trace_request(request));
+  });
   messenger.subscribe<SessionEnd>([this](NodeId client, SessionEnd) { close_session(client); });
   messenger.add_link_failure_handler(
       [this](NodeId peer, const Address&, LinkFailure, const std::string&) { close_session(peer); });
@@ -103,6 +109,19 @@ std::string ClientService::execute_command(const CommandRequest& request) {
       return {};
   }
   return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
+}
+
+TraceReply ClientService::execute_trace_request(const TraceRequest& request) {
+  const Step computed_step =
+      std::max(node_.get_counters().computed_step, node_.get_control().get_status().committed_step);
+  TraceReply reply{request.request_id, clock_.get_time().time_since_epoch(), computed_step};
+  if (request.action == TraceAction::kStart) {
+    trace_session_id_ = request.session_id;
+    node_.get_trace_recorder().start_recording(request.steps);
+  } else if (request.action == TraceAction::kFetch && request.session_id == trace_session_id_) {
+    reply.trace = node_.get_trace_recorder().take_trace();
+  }
+  return reply;
 }
 
 ClientService::Session& ClientService::renew_session(NodeId client) {

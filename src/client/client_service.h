@@ -35,6 +35,7 @@ class ClientService final : public NodeObserver {
 
   [[nodiscard]] StatusReply build_status(const StatusRequest& request);
   [[nodiscard]] std::string execute_command(const CommandRequest& request);
+  [[nodiscard]] TraceReply execute_trace_request(const TraceRequest& request);
   Session& renew_session(NodeId client);
   void receive_commits_request(NodeId client, const CommitsRequest& request);
   void answer_commits_request(NodeId client, const CommitsRequest& request);
@@ -50,6 +51,7 @@ class ClientService final : public NodeObserver {
   ViewPointer view_;
   TimePoint progress_time_;  ///< Of the latest commit or view.
   std::map<NodeId, Session> sessions_;
+  std::uint64_t trace_session_id_ = 0;
   Timer answer_timer_;
   Timer expiry_timer_;
   std::function<void()> on_clients_finished_;

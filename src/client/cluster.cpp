@@ -167,7 +167,8 @@ StatusReply Cluster::get_status() {
   if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, "the nodes are starting"}};
   StatusReply reply{.status = stored.get_status(),
                     .final_step = stored.get_run().settings.final_step,
-                    .consumers = list_consumers(stored.get_run().variables)};
+                    .consumers = list_consumers(stored.get_run().variables),
+                    .identity = stored.get_run().identity};
   stored.read_commits(std::max(reply.status.committed_step, Step{1}), [&](const CommitRecord& commit) {
     reply.min_copies = stored.count_copies(commit);
     return false;

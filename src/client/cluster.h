@@ -43,6 +43,16 @@ class Cluster {
   /// Best effort: the status shows whether it took effect.
   void send_command(const CommandRequest& command);
 
+  /// Sends `request` to each of `members`, which are from a status reply. Returns the replies by index.
+  template <typename Request>
+  std::vector<std::optional<typename Request::Reply>> call_members(const std::vector<Member>& members,
+                                                                   const Request& request, Duration timeout) {
+    std::vector<Address> addresses;
+    addresses.reserve(members.size());
+    for (const Member& member : members) addresses.push_back(member.address);
+    return connection_->call_all(addresses, request, timeout, [](const auto&) { return false; });
+  }
+
   /// True if no process uses the directories.
   [[nodiscard]] bool is_stopped();
   [[nodiscard]] bool has_had_contact() const { return has_had_contact_; }

@@ -24,6 +24,8 @@ ClientConnection::ClientConnection(const std::string& secret)
   subscribe_reply<StatusReply>();
   subscribe_reply<CommitsReply>();
   subscribe_reply<CommandReply>();
+  subscribe_reply<TimelineReply>();
+  subscribe_reply<TraceReply>();
   messenger_.add_link_failure_handler(std::bind_front(&ClientConnection::record_link_failure, this));
   loop_thread_ = std::thread([this] { static_cast<void>(host_.run()); });
 }

@@ -7,8 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "engine/trace_recorder.h"
 #include "membership/control_plane.h"
 #include "telemetry/run_totals.h"
+#include "telemetry/timeline.h"
 
 namespace nudge {
 
@@ -92,6 +94,42 @@ struct CommandRequest {
   std::string name;  ///< Of the node or the consumer.
   Step last_read_step;
   NUDGE_FIELDS(request_id, kind, name, last_read_step)
+};
+
+struct TimelineReply {
+  static constexpr MessageTraits kTraits = make_client_traits(20);
+  std::uint64_t request_id = 0;
+  NodeTimeline timeline;  ///< The times are relative to the reply.
+  NUDGE_FIELDS(request_id, timeline)
+};
+
+struct TimelineRequest {
+  static constexpr MessageTraits kTraits = make_client_traits(21);
+  using Reply = TimelineReply;
+  std::uint64_t request_id = 0;
+  NUDGE_FIELDS(request_id)
+};
+
+struct TraceReply {
+  static constexpr MessageTraits kTraits = make_client_traits(22);
+  std::uint64_t request_id = 0;
+  Duration time{};  ///< The node's monotonic clock.
+  Step computed_step;
+  std::optional<NodeTrace> trace;  ///< Only for kFetch, and only to the session that started the recording.
+  NUDGE_FIELDS(request_id, time, computed_step, trace)
+};
+
+enum class TraceAction : std::uint8_t { kReadClock, kStart, kFetch };
+
+/// A node records one trace at a time: kStart replaces that of any session.
+struct TraceRequest {
+  static constexpr MessageTraits kTraits = make_client_traits(23);
+  using Reply = TraceReply;
+  std::uint64_t request_id = 0;
+  TraceAction action = TraceAction::kReadClock;
+  std::uint64_t session_id = 0;  ///< Nonzero.
+  StepRange steps;
+  NUDGE_FIELDS(request_id, action, session_id, steps)
 };
 
 /// Throws Error unless `name` has 1 to 64 letters, digits, '.', '_' or '-'.

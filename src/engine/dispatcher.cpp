@@ -115,11 +115,13 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   const bool has_surplus = queue.get_compute_task_count() > 0 || !background_jobs_.empty() ||
                            queue.get_short_job_count() > kShortJobsPerWakeup;
   if (idle_worker_count_ > 0 && has_surplus) context_.platform.executor.wake_worker();
+  if (context_.trace.is_recording()) worker.traced_start_time = context_.platform.clock.get_time();
   return &worker;
 }
 
 void Dispatcher::complete_job(std::size_t worker_index, Duration cpu_time) {
   Worker& worker = workers_[worker_index];
+  if (worker.traced_start_time) trace_job(worker_index);
   if (worker.error) return engine_.fail_run(*std::exchange(worker.error, std::nullopt));
   engine_.set_in_worker(true);
   Activation* activation = worker.work.activation;
@@ -165,6 +167,23 @@ void Dispatcher::assign_work(Worker& worker, const ReadyWork& work) {
   }
   if (inspector_ && worker.is_compute && activation.running_task_count == 0) inspector_(activation, work.task);
   engine_.start_task(activation, work.task);
+}
+
+void Dispatcher::trace_job(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  const TimePoint start_time = std::exchange(worker.traced_start_time, std::nullopt).value();
+  const Activation* activation = worker.work.activation;
+  if (activation == nullptr) return;
+  TracedJob job{.activation = activation->id,
+                .start_time = start_time.time_since_epoch(),
+                .end_time = context_.platform.clock.get_time().time_since_epoch(),
+                .worker_index = static_cast<std::uint16_t>(worker_index),
+                .kind = JobKind::kStageChange};
+  if (worker.work.task != ReadyWork::kAdvance) {
+    job.kernel = activation->execution.get_graph().get_tasks()[worker.work.task].kernel;
+    job.kind = worker.is_compute ? JobKind::kComputeTask : JobKind::kShortTask;
+  }
+  context_.trace.add_job(job);
 }
 
 void Dispatcher::set_idle_cause(Worker& worker, IdleCause cause) {

@@ -58,6 +58,7 @@ class Dispatcher final : private JobSource {
     bool has_finished_step = false;
     FinishedStep finished_step;
     std::optional<std::string> error;
+    std::optional<TimePoint> traced_start_time;  ///< Of a job that started while a trace was recorded.
 
     IdleCause idle_cause = &IdleTimes::recovery;  ///< Null while it has a job.
     TimePoint idle_since;
@@ -68,6 +69,7 @@ class Dispatcher final : private JobSource {
 
   [[nodiscard]] bool assign_job(Worker& worker);
   void assign_work(Worker& worker, const ReadyWork& work);
+  void trace_job(std::size_t worker_index);
   void set_idle_cause(Worker& worker, IdleCause cause);
   [[nodiscard]] IdleCause find_idle_cause() const;
 

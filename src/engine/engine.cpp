@@ -116,6 +116,10 @@ BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder)
   ++activation.move_count;
   BufferChain encoded_state = encode(static_cast<const ActivationState&>(activation));
   table_.retain_snapshot(activation, encoded_state);
+  if (context_.trace.is_recording()) {
+    const Duration time = context_.platform.clock.get_time().time_since_epoch();
+    context_.trace.add_migration({activation.id, time, new_holder, get_size_bytes(encoded_state)});
+  }
   router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, new_holder}, false);
   table_.release(activation);
   request_settle();

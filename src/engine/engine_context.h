@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/counters.h"
+#include "engine/trace_recorder.h"
 #include "membership/control_plane.h"
 #include "nudge/core.h"
 #include "platform/platform.h"
@@ -17,6 +18,7 @@ struct EngineContext {
   ControlPlane& control;
   Storage& storage;
   NodeCounters& counters;
+  TraceRecorder& trace;
 };
 
 }  // namespace nudge

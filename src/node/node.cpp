@@ -26,7 +26,8 @@ class Node::Components final : public ControlObserver {
         control(create_control_plane(platform, messenger, add_archive(options.control, platform.archive))),
         storage(create_storage(platform, messenger, *control, counters,
                                {.on_congestion_change = [this] { engine.open_window(); }})),
-        context{platform, messenger, application, *control, *storage, counters},
+        trace(application),
+        context{platform, messenger, application, *control, *storage, counters, trace},
         engine(context),
         dispatcher(context, engine),
         migrator(context, engine, dispatcher),
@@ -56,6 +57,7 @@ class Node::Components final : public ControlObserver {
     engine.on_commit(commit);
     census.on_commit(commit);
     deadlock_detector.on_commit();
+    trace.on_commit(commit.step);
     for (NodeObserver* observer : observers) observer->on_commit(commit);
   }
 
@@ -77,6 +79,7 @@ class Node::Components final : public ControlObserver {
   Messenger messenger;
   std::unique_ptr<ControlPlane> control;
   std::unique_ptr<Storage> storage;
+  TraceRecorder trace;
   EngineContext context;
   Engine engine;
   Dispatcher dispatcher;
@@ -103,6 +106,8 @@ Messenger& Node::get_messenger() { return components_->messenger; }
 ControlPlane& Node::get_control() { return *components_->control; }
 
 Storage& Node::get_storage() { return *components_->storage; }
+
+TraceRecorder& Node::get_trace_recorder() { return components_->trace; }
 
 const NodeCounters& Node::get_counters() {
   components_->dispatcher.update_idle_times();

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/counters.h"
+#include "engine/trace_recorder.h"
 #include "membership/control_plane.h"
 #include "nudge/core.h"
 #include "platform/platform.h"
@@ -48,6 +49,7 @@ class Node {
   [[nodiscard]] ControlPlane& get_control();
   [[nodiscard]] Storage& get_storage();
   [[nodiscard]] const NodeCounters& get_counters();
+  [[nodiscard]] TraceRecorder& get_trace_recorder();
   /// Names the running tasks, and a few of the oldest waiting tasks and what each waits for.
   [[nodiscard]] std::string describe_waiting_tasks() const;
 

@@ -60,6 +60,14 @@ RunTotals Telemetry::get_totals() const {
   return totals;
 }
 
+NodeTimeline Telemetry::get_timeline() const {
+  if (!view_) return {};
+  const Member& self = view_->get_members()[position_.rank];
+  NodeTimeline timeline{self.name, self.worker_count, timeline_.list_readings()};
+  timeline.shift_times(-sources_.platform.clock.get_time().time_since_epoch());
+  return timeline;
+}
+
 void Telemetry::on_view(const ViewPointer& view) {
   if (has_run_ended_) return;
   const TimePoint now = sources_.platform.clock.get_time();
@@ -74,10 +82,12 @@ void Telemetry::on_view(const ViewPointer& view) {
     epoch_totals_.worker_count += member.worker_count;
   }
 
+  committed_step_ = view->get_base_step();
   if (!previous_view) {
     accounted_time_ = now;
     sampled_counters_ = sources_.get_counters();
     sampled_cpu_time_ = sources_.platform.process.get_cpu_time();
+    record_reading();
     flush_timer_.start(kFlushInterval);
     return;
   }
@@ -86,6 +96,7 @@ void Telemetry::on_view(const ViewPointer& view) {
 
 void Telemetry::on_commit(const CommitRecord& commit) {
   if (!view_ || has_run_ended_) return;
+  committed_step_ = commit.step;
   if (!batch_timer_.is_pending()) {
     batch_timer_.start(Duration::zero());
     const TimePoint now = sources_.platform.clock.get_time();
@@ -119,6 +130,14 @@ void Telemetry::sample_usage() {
        .peer_count_max = platform.network.get_peer_count()};
   sampled_counters_ = counters;
   sampled_cpu_time_ = cpu_time;
+  record_reading();
+}
+
+void Telemetry::record_reading() {
+  const NodeCounters& counters = sampled_counters_;
+  timeline_.add_reading({sources_.platform.clock.get_time().time_since_epoch(), counters.task_cpu_time,
+                         counters.idle_times, counters.migrations, std::max(counters.computed_step, committed_step_),
+                         committed_step_});
 }
 
 void Telemetry::flush_usage(bool is_last) {

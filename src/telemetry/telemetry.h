@@ -9,6 +9,7 @@
 #include "collective/tree.h"
 #include "node/node.h"
 #include "telemetry/run_totals.h"
+#include "telemetry/timeline.h"
 
 namespace nudge {
 
@@ -31,6 +32,8 @@ class Telemetry final : public NodeObserver {
 
   /// Exact as to commits. The resource use lags by a few seconds until is_final.
   [[nodiscard]] RunTotals get_totals() const;
+  /// This node's counters, once a second. The times are relative to now. Empty before the first view.
+  [[nodiscard]] NodeTimeline get_timeline() const;
   /// True once the run has ended, and all nodes have reported or the wait for them has timed out.
   [[nodiscard]] bool is_final() const { return is_final_; }
   /// `callback` runs once, when is_final becomes true.
@@ -46,6 +49,7 @@ class Telemetry final : public NodeObserver {
   struct EarlierTotals;
 
   void sample_usage();
+  void record_reading();
   void flush_usage(bool is_last);
   void flush_last_usage_if_complete();
   void receive_delta(NodeId source, const UsageDelta& message);
@@ -68,6 +72,8 @@ class Telemetry final : public NodeObserver {
   Duration sampled_cpu_time_{};
   ResourceUsage unsent_usage_;
   Timer flush_timer_;
+  TimelineRecorder timeline_;
+  Step committed_step_;
 
   bool has_run_ended_ = false;
   bool has_sent_last_usage_ = false;

@@ -1,0 +1,114 @@
+// `dashboard`: serves the page that shows a run, or saves it as a report.
+#include <mutex>
+#include <regex>
+
+#include "cli/commands.h"
+#include "cli/http_server.h"
+#include "cli/output.h"
+#include "observability/snapshot_collector.h"
+
+namespace nudge {
+namespace {
+
+constexpr double kMinRefreshIntervalS = 2;
+/// Bounds this process's traffic to about 4 MB/s.
+constexpr double kMaxPolledNodesPerSecond = 200;
+
+struct DashboardOptions {
+  ClusterLocation location;
+  int port = 0;
+  std::filesystem::path output_path;
+};
+
+void bind_options(CLI::App& command, DashboardOptions& options) {
+  add_cluster_options(command, options.location);
+  CLI::Option* output = command.add_option("--output", options.output_path, "Save the page to this file, and exit");
+  command.add_option("--port", options.port, "The port on 127.0.0.1; by default a free one")
+      ->check(require_integer(0, 65535))
+      ->excludes(output);
+}
+
+/// Asks the cluster only when a browser asks, and at most once per refresh interval. Thread-safe.
+class DashboardCache {
+ public:
+  /// Throws Error if the cluster is unreachable.
+  explicit DashboardCache(SnapshotCollector& collector) : collector_(collector) { refresh_data(); }
+
+  /// While the cluster is unreachable: the last data, with the error as its reason.
+  Json get_data() {
+    const std::scoped_lock lock(mutex_);
+    try {
+      if (std::chrono::steady_clock::now() >= expiry_time_) refresh_data();
+    } catch (const Error& error) {
+      data_["state"] = "unreachable";
+      data_["reason"] = error.what();
+    }
+    return data_;
+  }
+
+ private:
+  void refresh_data() {
+    const DashboardSnapshot snapshot = collector_.collect_snapshot();
+    const double interval_s =
+        std::max(kMinRefreshIntervalS, static_cast<double>(snapshot.timelines.size()) / kMaxPolledNodesPerSecond);
+    data_ = build_dashboard_data(snapshot);
+    data_["refresh_interval_s"] = interval_s;
+    expiry_time_ = std::chrono::steady_clock::now() + from_seconds(interval_s);
+  }
+
+  SnapshotCollector& collector_;
+  std::mutex mutex_;
+  Json data_;
+  TimePoint expiry_time_;
+};
+
+/// Another site could otherwise read the page by resolving its own name to 127.0.0.1. Any port passes, for ssh -L.
+httplib::Server::HandlerResponse refuse_foreign_host(const httplib::Request& request, httplib::Response& response) {
+  static const std::regex loopback_host(R"((127\.0\.0\.1|localhost|\[::1\])(:[0-9]{1,5})?)", std::regex::icase);
+  if (std::regex_match(request.get_header_value("Host"), loopback_host)) {
+    return httplib::Server::HandlerResponse::Unhandled;
+  }
+  response.status = 403;
+  response.set_content("the Host header must be 127.0.0.1, localhost or [::1]\n", "text/plain");
+  return httplib::Server::HandlerResponse::Handled;
+}
+
+void serve_dashboard(SnapshotCollector& collector, int port) {
+  DashboardCache cache(collector);
+  httplib::Server server;
+  server.set_pre_routing_handler(refuse_foreign_host);
+  server.set_default_headers(
+      {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
+  // With a charset, the library does not compress: its Brotli level takes seconds for the data of 2,000 nodes.
+  server.Get("/data", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(format_dashboard_json(cache.get_data()), "application/json; charset=utf-8");
+  });
+  server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
+    const std::string page = format_dashboard_page(cache.get_data());
+    response.set_content_provider(page.size(), "text/html; charset=utf-8",
+                                  [page](std::size_t offset, std::size_t length, httplib::DataSink& sink) {
+                                    return sink.write(page.data() + offset, length);
+                                  });
+  });
+  serve_http(server, "127.0.0.1", port, "/");
+}
+
+ExitCode execute_dashboard(const DashboardOptions& options, const ApplicationFactory& /*create_application*/) {
+  check_output_path(options.output_path);
+  SnapshotCollector collector(options.location);
+  if (options.output_path.empty()) {
+    serve_dashboard(collector, options.port);
+  } else {
+    write_text_file(options.output_path, format_dashboard_page(build_dashboard_data(collector.collect_snapshot())));
+  }
+  return ExitCode::kFinished;
+}
+
+}  // namespace
+
+void add_dashboard_command(CommandLine& command_line) {
+  command_line.add_command("dashboard", "Serve or save a page that shows where the time goes", bind_options,
+                           execute_dashboard);
+}
+
+}  // namespace nudge

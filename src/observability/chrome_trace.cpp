@@ -1,0 +1,83 @@
+#include "observability/chrome_trace.h"
+
+#include <algorithm>
+
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+/// Perfetto reserves id 0, and takes a thread whose id equals its process id for the main thread.
+constexpr std::uint64_t kThreadIdsPerNode = 2048;
+
+double to_microseconds(Duration duration) { return std::chrono::duration<double, std::micro>(duration).count(); }
+
+Duration find_earliest_time(const std::map<Rank, NodeTrace>& traces) {
+  Duration earliest = Duration::max();
+  for (const auto& [rank, trace] : traces) {
+    for (const TracedJob& job : trace.jobs) earliest = std::min(earliest, job.start_time);
+    for (const TracedMigration& migration : trace.migrations) earliest = std::min(earliest, migration.time);
+  }
+  return earliest;
+}
+
+Json describe_job(const TracedJob& job, const NodeTrace& trace, Duration origin) {
+  // Patch ids are strings, because readers parse numbers as doubles.
+  return {{"ph", "X"},
+          {"name", job.kind == JobKind::kStageChange ? "stage change" : trace.kernel_names.at(job.kernel)},
+          {"cat", job.kind == JobKind::kComputeTask ? "compute" : "runtime"},
+          {"ts", to_microseconds(job.start_time - origin)},
+          {"dur", to_microseconds(job.end_time - job.start_time)},
+          {"args", {{"step", job.activation.step.value}, {"patch", std::to_string(job.activation.patch.value)}}}};
+}
+
+Json describe_migration(const TracedMigration& migration, const std::string& thief_name, Duration origin) {
+  return {{"ph", "i"},
+          {"name", "migration"},
+          {"cat", "migration"},
+          {"s", "t"},
+          {"ts", to_microseconds(migration.time - origin)},
+          {"args",
+           {{"step", migration.activation.step.value},
+            {"patch", std::to_string(migration.activation.patch.value)},
+            {"thief", thief_name},
+            {"size_bytes", migration.size_bytes}}}};
+}
+
+Json describe_name(const char* kind, const std::string& name) {
+  return {{"ph", "M"}, {"name", kind}, {"args", {{"name", name}}}};
+}
+
+}  // namespace
+
+void write_chrome_trace(const std::vector<Member>& members, const std::map<Rank, NodeTrace>& traces,
+                        const std::function<void(std::string_view)>& write_text) {
+  std::map<NodeId, std::string> names;
+  for (const Member& member : members) names[member.id] = member.name;
+  const Duration origin = find_earliest_time(traces);
+  const char* separator = "\n";
+  write_text(R"({"displayTimeUnit":"ms","traceEvents":[)");
+  for (const auto& entry : traces) {
+    const Member& member = members.at(entry.first);
+    const NodeTrace& trace = entry.second;
+    const std::uint64_t process_id = (entry.first + 1) * kThreadIdsPerNode;
+    const auto write_event = [&](Json event, std::uint32_t thread_index) {
+      event["pid"] = process_id;
+      event["tid"] = process_id + 1 + thread_index;
+      write_text(std::exchange(separator, ",\n"));
+      write_text(event.dump(-1, ' ', false, Json::error_handler_t::replace));
+    };
+    write_event(describe_name("process_name", member.name), 0);
+    for (std::uint32_t index = 0; index < member.worker_count; ++index) {
+      write_event(describe_name("thread_name", fmt::format("worker {}", index)), index);
+    }
+    write_event(describe_name("thread_name", "migrations"), member.worker_count);
+    for (const TracedJob& job : trace.jobs) write_event(describe_job(job, trace, origin), job.worker_index);
+    for (const TracedMigration& migration : trace.migrations) {
+      write_event(describe_migration(migration, names[migration.thief], origin), member.worker_count);
+    }
+  }
+  write_text("\n]}\n");
+}
+
+}  // namespace nudge

@@ -1,0 +1,89 @@
+// The node-by-time heat map. When nodes outnumber its rows, a row stands for several, and a click zooms in.
+const CELL_SCALE = 250;
+const ABSENT_CELL = 255;
+const MAX_MAP_HEIGHT = 400;
+const MAX_ROW_COUNT = 100;
+const MAX_ROW_HEIGHT = 22;
+const LABEL_HEIGHT = 14;
+const HEAT_COLORS = [[253, 249, 235], [253, 204, 120], [240, 120, 60], [190, 35, 55], [70, 10, 50]];
+
+/** `level` is from 0 to 1. */
+function getHeatColor(level) {
+  const position = Math.min(level, 1) * (HEAT_COLORS.length - 1);
+  const index = Math.min(Math.floor(position), HEAT_COLORS.length - 2);
+  const [lower, upper] = HEAT_COLORS.slice(index);
+  return `rgb(${lower.map((value, channel) => Math.round(value + (upper[channel] - value) * (position - index)))})`;
+}
+
+/** The mean of each cause over `cells`, which are arrays of fractions or null. Null if all are null. */
+function averageCells(cells) {
+  const present = cells.filter(Boolean);
+  if (present.length === 0) return null;
+  return CAUSES.map((_, cause) => sumValues(present.map(cell => cell[cause])) / present.length);
+}
+
+/** Returns {name, cells, mean} for each node. */
+function decodeNodes(names, period) {
+  const bytes = atob(period.cells);
+  return names.map((name, node) => {
+    const cells = period.columns.map((_, column) => {
+      const offset = (node * period.columns.length + column) * CAUSES.length;
+      if (bytes.charCodeAt(offset) === ABSENT_CELL) return null;
+      return CAUSES.map((_, cause) => bytes.charCodeAt(offset + cause) / CELL_SCALE);
+    });
+    return {name, cells, mean: averageCells(cells)};
+  });
+}
+
+/** The cell that stands for `nodes` in `column`. A node without data counts as the worst. */
+function combineCells(nodes, column, getValue, isWorst) {
+  const cells = nodes.map(node => node.cells[column]);
+  if (!isWorst) return averageCells(cells);
+  return cells.includes(null) ? null : cells.reduce((worst, cell) => getValue(cell) > getValue(worst) ? cell : worst);
+}
+
+/** Draws the legend, and returns the value of the darkest color. That is the 99th percentile, rounded up. */
+function drawColorScale(values) {
+  const sorted = Float64Array.from(values).sort();
+  const limit = Math.min(1, roundUp(Math.max(0.1, sorted[Math.floor(0.99 * sorted.length)] ?? 0)));
+  const context = getElement("scale").getContext("2d");
+  for (let x = 0; x < 100; ++x) {
+    context.fillStyle = getHeatColor(x / 99);
+    context.fillRect(x, 0, 1, 1);
+  }
+  getElement("scale-limit").textContent = limit < 1 ? `≥ ${100 * limit}%` : "100%";
+  return limit;
+}
+
+/** `getValue(cell)` is the fraction shown. `zoomTo(index)` gets the index in `nodes` of a clicked group. */
+function drawHeatMap(period, nodes, getValue, zoomTo) {
+  const groupSize = Math.ceil(nodes.length / MAX_ROW_COUNT);
+  const isWorst = getElement("statistic").selectedIndex === 1;
+  const rows = Array.from({length: Math.ceil(nodes.length / groupSize)}, (_, row) => {
+    const group = nodes.slice(row * groupSize, (row + 1) * groupSize);
+    return {group, cells: period.columns.map((_, column) => combineCells(group, column, getValue, isWorst))};
+  });
+  getElement("grouping").hidden = groupSize === 1;
+  getElement("grouping").firstElementChild.textContent = `Row of ${groupSize} nodes`;
+
+  const limit = drawColorScale(rows.flatMap(row => row.cells.filter(Boolean).map(getValue)));
+  const rowHeight = Math.min(MAX_ROW_HEIGHT, Math.floor(MAX_MAP_HEIGHT / rows.length));
+  const plot = createPlot("heat-map", period, rowHeight * rows.length);
+  rows.forEach(({group, cells}, row) => {
+    cells.forEach((cell, column) => {
+      const color = cell ? getHeatColor(getValue(cell) / limit) : "#9aa5b5";
+      plot.fillColumn(column, row * rowHeight, (row + 1) * rowHeight, color);
+    });
+    if (row % Math.ceil(LABEL_HEIGHT / rowHeight) === 0) plot.drawLabel(group[0].name, (row + 0.5) * rowHeight);
+  });
+
+  attachTooltip(plot, (column, y) => {
+    const {group, cells} = rows[Math.floor(y / rowHeight)];
+    const title = groupSize === 1 ? group[0].name : `${group[0].name} to ${group.at(-1).name} (click to zoom)`;
+    return [title, ...(cells[column] ? describeCauses(cells[column]) : ["no data"])];
+  });
+  plot.canvas.style.cursor = groupSize > 1 ? "zoom-in" : "";
+  plot.canvas.onclick = event => {
+    if (groupSize > 1) zoomTo(Math.floor(groupSize * (event.offsetY - TOP_MARGIN) / rowHeight));
+  };
+}

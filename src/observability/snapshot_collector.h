@@ -1,0 +1,33 @@
+// Gathers dashboard snapshots from a cluster's nodes, or from their directories once they have exited.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "client/cluster.h"
+#include "observability/snapshot.h"
+
+namespace nudge {
+
+/// Asks every node directly, so it needs no working tree, and each node's work is independent of the cluster's size.
+class SnapshotCollector {
+ public:
+  explicit SnapshotCollector(const ClusterLocation& location)
+      : directories_(location.directories), cluster_(location) {}
+
+  /// A node that has stopped answering keeps its last timeline for an hour. Throws Error if the cluster is unreachable.
+  [[nodiscard]] DashboardSnapshot collect_snapshot();
+
+ private:
+  void update_timelines(const std::vector<Member>& members);
+  [[nodiscard]] DashboardSnapshot read_stopped_snapshot();
+  [[nodiscard]] std::vector<NodeTimeline> list_timelines() const;
+
+  std::vector<std::filesystem::path> directories_;
+  Cluster cluster_;
+  std::map<std::string, NodeTimeline> timelines_;  ///< By name, on this process's monotonic clock.
+  /// Kept, because counting the copies of a stopped cluster reads a whole step.
+  std::optional<DashboardSnapshot> stopped_snapshot_;
+};
+
+}  // namespace nudge

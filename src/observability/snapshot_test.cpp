@@ -1,0 +1,78 @@
+#include "observability/snapshot.h"
+
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::size_t kCauseCount = 6;
+
+/// Two workers that compute 50% of the time and wait 30% for halos, from `first_second` to `last_second`.
+NodeTimeline record_timeline(const std::string& name, std::int64_t first_second, std::int64_t last_second) {
+  TimelineRecorder recorder;
+  for (std::int64_t second = 0; first_second + second <= last_second; ++second) {
+    const auto count = static_cast<std::uint64_t>(second);
+    recorder.add_reading({.time = (first_second + second) * 1s,
+                          .task_cpu_time = second * 1000ms,
+                          .idle_times = {.halo_wait = second * 600ms},
+                          .migrations = 3 * count,
+                          .computed_step = Step{count + 2},
+                          .committed_step = Step{count}});
+  }
+  return {name, 2, recorder.list_readings()};
+}
+
+std::string decode_cells(const Json& window) {
+  std::string cells;
+  EXPECT_TRUE(absl::Base64Unescape(window["cells"].get<std::string>(), &cells));
+  return cells;
+}
+
+TEST(DashboardTest, KeepsThirtyDaysInBoundedMemoryWithoutLosingTime) {
+  constexpr std::int64_t kSecondCount = 30 * 86400;
+  const NodeTimeline timeline = record_timeline("n0", 0, kSecondCount);
+  EXPECT_LE(timeline.readings.size(), TimelineRecorder::kRecentCount + TimelineRecorder::kMaxHistoryCount);
+  for (std::size_t index = 1; index < timeline.readings.size(); ++index) {
+    const Duration gap = timeline.readings[index].time - timeline.readings[index - 1].time;
+    EXPECT_TRUE(gap > 0s && gap <= kSecondCount * 1s / 100) << index;
+  }
+  const Json windows = build_dashboard_data({.timelines = {timeline}})["windows"];
+  ASSERT_EQ(windows.size(), 2);
+  EXPECT_EQ(windows[0]["end_s"], kSecondCount);
+  EXPECT_EQ(windows[1]["columns"].size(), 60);
+  EXPECT_EQ(windows[1]["columns"].back()["committed_step"], kSecondCount);
+  EXPECT_EQ(windows[1]["columns"].back()["computed_step"], kSecondCount + 2);
+  for (const Json& window : windows) {
+    for (const Json& column : window["columns"]) {
+      EXPECT_NEAR(column["lost_fractions"].front().get<double>(), 0.3, 1e-9);
+      EXPECT_NEAR(column["lost_fractions"].back().get<double>(), 0.2, 1e-9);
+      EXPECT_NEAR(column["migrations_per_s"].get<double>(), 3, 1e-9);
+    }
+  }
+}
+
+TEST(DashboardTest, MarksTheTimeBeforeANodeJoinedAsAbsent) {
+  const Json data = build_dashboard_data({.timelines = {record_timeline("n10", 3, 4), record_timeline("n9", 0, 4)}});
+  EXPECT_EQ(data["node_names"], Json::array({"n9", "n10"}));
+  const std::string present{75, 0, 0, 0, 0, 50};
+  EXPECT_EQ(decode_cells(data["windows"][0]),
+            present + present + present + present + std::string(3 * kCauseCount, '\xff') + present);
+}
+
+TEST(DashboardTest, HasNoWindowWithoutTwoReadings) {
+  EXPECT_TRUE(build_dashboard_data({.timelines = {{"n0"}, record_timeline("n1", 0, 0)}})["windows"].empty());
+}
+
+TEST(DashboardTest, NamesCannotEndTheScriptElement) {
+  const std::string page = format_dashboard_page(build_dashboard_data({.timelines = {{"</script><b>\xff"}}}));
+  EXPECT_THAT(page, Not(HasSubstr("<b>")));
+  EXPECT_THAT(page, HasSubstr("\\u003c/script>\\u003cb>"));
+}
+
+}  // namespace
+}  // namespace nudge

@@ -1,0 +1,127 @@
+"""The dashboard in headless Chromium: served from a running cluster, and saved as a report."""
+
+import http.client
+import json
+import os
+import re
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
+from selenium.webdriver.common.by import By
+
+from cluster_harness import SMALL_WORKLOAD, LocalCluster, ProcessGroup, run_nudge, wait_until
+
+MARKUP_NAME = "</script><img src=x>"
+COUNT_COLORS_SCRIPT = """
+    const canvas = document.getElementById("heat-map");
+    const {data} = canvas.getContext("2d").getImageData(120, 10, canvas.width - 150, canvas.height - 40);
+    return new Set(new Uint32Array(data.buffer)).size;"""
+
+
+@pytest.fixture
+def browser(tmp_path: Path) -> Iterator[webdriver.Chrome]:
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
+                 "disable-component-update", "disable-sync", "window-size=1280,1200",
+                 f"user-data-dir={tmp_path / 'profile'}", *(["no-sandbox"] if os.geteuid() == 0 else [])):
+        options.add_argument(f"--{flag}")
+    options.add_experimental_option("prefs", {"download.default_directory": str(tmp_path)})
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+
+
+def get_text(browser: webdriver.Chrome, element_id: str) -> str:
+    return browser.find_element(By.ID, element_id).text
+
+
+def get_summary(browser: webdriver.Chrome, label_prefix: str) -> str:
+    lines = get_text(browser, "summary").splitlines()
+    return next(value for label, value in zip(lines[::2], lines[1::2]) if label.startswith(label_prefix))
+
+
+def start_dashboard(processes: ProcessGroup, directory: Path) -> int:
+    """Returns the port."""
+    dashboard = processes.start_nudge("dashboard", "--data-dir", directory)
+    dashboard.wait_for_stderr("/\n")
+    return int(re.search(r"http://127\.0\.0\.1:(\d+)/", dashboard.read_stderr())[1])
+
+
+def test_live_page_follows_a_pause_and_shows_names_as_text(
+        start_cluster: Callable[..., LocalCluster], processes: ProcessGroup, browser: webdriver.Chrome,
+        tmp_path: Path) -> None:
+    cluster = start_cluster(3, "--keep-last", 2)
+    cluster.run.wait_for_lines(1)
+    added_node = processes.start_nudge(
+        "node", SMALL_WORKLOAD, "--listen", processes.reserve_address(), "--join", cluster.nodes[0]["address"],
+        "--data-dir", tmp_path / "added", "--secret-file", cluster.directory / "secret", "--name", MARKUP_NAME)
+    cluster.wait_for_status(state="running", node_count=4)
+    browser.get(f"http://127.0.0.1:{start_dashboard(processes, cluster.directory)}/")
+    first_step = get_summary(browser, "Committed step")
+    wait_until(lambda: get_summary(browser, "Committed step") != first_step, "the page shows a later step")
+    wait_until(lambda: MARKUP_NAME in get_text(browser, "worst-nodes"), "the table lists the added node")
+    wait_until(lambda: get_summary(browser, "Fewest copies") == "3", "the page shows 3 copies")
+
+    added_node.process.kill()
+    cluster.kill_nodes(2)
+    wait_until(lambda: get_text(browser, "state") == "paused" and get_text(browser, "reason"), "the page shows a pause")
+    browser.find_element(By.ID, "save").click()
+    browser.get(wait_until(lambda: next(tmp_path.glob("nudge-step-*.html"), None), "the report is saved").as_uri())
+    assert get_text(browser, "state") == "paused"
+    assert MARKUP_NAME in get_text(browser, "worst-nodes")
+    assert not browser.find_elements(By.TAG_NAME, "img")
+    assert not browser.find_element(By.ID, "save").is_displayed()
+
+
+def test_report_of_run_agrees_with_the_json_report(browser: webdriver.Chrome, data_directory: Path,
+                                                   tmp_path: Path) -> None:
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 40, "--data-dir", data_directory,
+              "--dashboard", tmp_path / "run.html", "--report", tmp_path / "report.json")
+    run_nudge("dashboard", "--data-dir", data_directory, "--output", tmp_path / "stopped.html")
+    report = json.loads((tmp_path / "report.json").read_text())
+    for name in ("run.html", "stopped.html"):
+        browser.get((tmp_path / name).as_uri())
+        assert get_text(browser, "state") == "finished"
+        assert [get_summary(browser, label) for label in ("Committed", "Fewest copies", "Nodes")] == ["40", "3", "3"]
+        assert get_summary(browser, "Steals") == f"{report['migrations']:,}"
+        assert len(get_text(browser, "worst-nodes").splitlines()) == 1 + 3
+
+
+def test_simulated_report_groups_nodes_and_zooms(browser: webdriver.Chrome, tmp_path: Path) -> None:
+    run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 120, "--steps", 6, "--cost-scale", 100, "--policy", "barrier",
+              "--threads", 1, "--dashboard", tmp_path / "page.html", "--report", tmp_path / "report.json")
+    browser.get((tmp_path / "page.html").as_uri())
+    assert get_text(browser, "simulated") == "simulated"
+    causes = dict(re.findall(r"([a-z ]+) ([\d.]+)%", get_text(browser, "cause-legend")))
+    assert list(causes) == ["halo wait", "reduction wait", "no work", "storage", "recovery", "overhead"]
+    lost_fraction = json.loads((tmp_path / "report.json").read_text())["lost_fraction"]
+    assert sum(map(float, causes.values())) == pytest.approx(100 * lost_fraction, abs=1)
+    assert browser.execute_script(COUNT_COLORS_SCRIPT) > 10
+
+    heat_map = browser.find_element(By.ID, "heat-map")
+    ActionChains(browser).move_to_element(heat_map).perform()
+    assert re.search(r"n\d+ to n\d+", get_text(browser, "tooltip"))
+    ActionChains(browser).click().move_by_offset(1, 1).perform()
+    assert re.search(r"^n\d+$", get_text(browser, "tooltip"), re.MULTILINE)
+
+
+def test_server_refuses_foreign_hosts_and_a_used_port(start_cluster: Callable[..., LocalCluster],
+                                                      processes: ProcessGroup) -> None:
+    cluster = start_cluster(3, "--keep-last", 2)
+    cluster.run.wait_for_lines(1)
+    port = start_dashboard(processes, cluster.directory)
+    expected_statuses = {"localhost:9": 200, f"127.0.0.1:{port}": 200, "other.test": 403, "localhost.other.test": 403}
+    for host, expected_status in expected_statuses.items():
+        for path in ("/", "/data"):
+            connection = http.client.HTTPConnection("127.0.0.1", port)
+            connection.request("GET", path, headers={"Host": host})
+            response = connection.getresponse()
+            assert (response.status, b"committed_step" in response.read()) == (expected_status, expected_status == 200)
+            connection.close()
+    assert "in use" in run_nudge("dashboard", "--data-dir", cluster.directory, "--port", port, expected_code=1).stderr

@@ -1,0 +1,65 @@
+"""`trace` and `simulate --trace` against the task and migration counts of the same steps."""
+
+import collections
+import itertools
+import json
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from cluster_harness import SMALL_WORKLOAD, LocalCluster, run_nudge
+
+Event = dict[str, Any]
+
+
+def read_events(path: Path) -> list[Event]:
+    """Also checks that no two jobs of one worker overlap."""
+    events = json.loads(path.read_text())["traceEvents"]
+    jobs = sorted((event["tid"], event["ts"], event["dur"]) for event in events if event["ph"] == "X")
+    for (thread, start, duration), (next_thread, next_start, _) in itertools.pairwise(jobs):
+        assert thread != next_thread or start + duration <= next_start + 1e-3
+    return events
+
+
+def list_node_names(events: list[Event]) -> list[str]:
+    return [event["args"]["name"] for event in events if event["name"] == "process_name"]
+
+
+def count_tasks(events: list[Event]) -> collections.Counter[tuple[int, str, str]]:
+    return collections.Counter((event["args"]["step"], event["args"]["patch"], event["name"])
+                               for event in events if event.get("cat") == "compute")
+
+
+def simulate_trace(path: Path, step_count: int, *options: object) -> list[Event]:
+    run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 3, "--steps", step_count, "--trace", path, *options)
+    return read_events(path)
+
+
+def test_simulated_trace_has_every_task_and_migration(tmp_path: Path) -> None:
+    events = simulate_trace(tmp_path / "trace.json", 8, "--trace-steps", 8, "--workers", 2, "--cost-scale", 20,
+                            "--report", tmp_path / "report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert count_tasks(events).total() == report["tasks_applied"]
+    assert len({event["tid"] for event in events if event.get("cat") == "compute"}) == 6
+    thieves = [event["args"]["thief"] for event in events if event["name"] == "migration"]
+    assert len(thieves) == report["migrations"] > 0
+    assert set(thieves) <= set(list_node_names(events))
+
+
+def test_trace_of_a_running_cluster(start_cluster: Callable[..., LocalCluster], tmp_path: Path) -> None:
+    cluster = start_cluster(3, "--keep-last", 2, "--workers", 2)
+    cluster.run.wait_for_lines(1)
+    path = tmp_path / "trace.json"
+    command = ("trace", "--data-dir", cluster.directory, "--output", path)
+    first, last = map(int, re.search(r"steps (\d+) to (\d+)", run_nudge(*command, "--steps", 3).stderr).groups())
+    assert last == first + 2
+    tasks = count_tasks(read_events(path))
+
+    run_nudge(*command, "--nodes", "n02,n00")
+    assert list_node_names(read_events(path)) == ["n00", "n02"]
+    assert "no node with this name" in run_nudge(*command, "--nodes", "n7", expected_code=1).stderr
+    assert "only later steps" in run_nudge(*command, "--from", 1, expected_code=1).stderr
+    cluster.stop_run()
+    assert "no node is running" in run_nudge(*command, expected_code=1).stderr
+    assert tasks == count_tasks(simulate_trace(path, last, "--trace-from", first, "--trace-steps", 3))
