@@ -1,4 +1,6 @@
 // `watch`: streams the committed steps.
+#include <iostream>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/progress.h"
@@ -12,6 +14,7 @@ struct WatchCommandOptions {
   ClusterLocation location;
   std::optional<std::uint64_t> first_step;
   std::string consumer;
+  bool needs_acknowledgement = false;
   double timeout_s = WatchOptions().timeout.count();
   std::filesystem::path report_path;
 };
@@ -21,6 +24,8 @@ void bind_options(CLI::App& command, WatchCommandOptions& options) {
   command.add_option("--from", options.first_step, "The first step to print")->check(require_integer(1));
   command.add_option("--consumer", options.consumer,
                      "Register under this name, so that retention waits for the reader");
+  command.add_flag("--acknowledge", options.needs_acknowledgement,
+                   "After each step, wait for a line on stdin; only then does the step count as read");
   command.add_option("--timeout", options.timeout_s, "Seconds to reconnect while no node answers")
       ->check(require_number(0, 1e9));
   command.add_option("--report", options.report_path, "When the run ends, write its measurements to this JSON file");
@@ -32,8 +37,11 @@ ExitCode execute_watch(const WatchCommandOptions& options, const ApplicationFact
   if (options.first_step) watch.first_step = Step{*options.first_step};
   Cluster cluster(options.location);
   ProgressDisplay display;
-  const auto print_commit = [](const CommitRecord& commit) {
+  const auto print_commit = [&](const CommitRecord& commit) {
     print_step_line(commit.step, format_hex(commit.digest));
+    if (std::string line; options.needs_acknowledgement && !std::getline(std::cin, line)) {
+      throw_error("stdin ended before step {} was acknowledged", commit.step);
+    }
     return true;
   };
   const PollResult result =

@@ -1,0 +1,85 @@
+"""Interprets the patches of the mesh library. docs/mesh.md gives the stored layout."""
+
+import re
+import struct
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+import numpy.typing as npt
+
+from nudge.errors import NudgeError
+from nudge.raw import Patch
+
+DESCRIPTOR_VERSION = 1
+# The level, the position and the scalar count.
+DESCRIPTOR_HEADER = struct.Struct("<4x i 3i B 51x")
+
+
+@dataclass(frozen=True, eq=False)
+class MeshPatch:
+    """One leaf of the mesh. Tuples have one element per axis, x first."""
+
+    id: int
+    level: int
+    position: tuple[int, ...]
+    """In patches of this level."""
+    lower: tuple[float, ...]
+    """The coordinates of the lower corner."""
+    cell_size: tuple[float, ...]
+    fields: dict[str, npt.NDArray[np.float64]]
+    """Indexed [component, x, y] or [component, x, y, z]. A face field has one more element along its axis."""
+    scalars: dict[str, float]
+    payload: npt.NDArray[np.uint8]
+
+
+class MeshLayout:
+    """What the configuration of a run says about its patches."""
+
+    def __init__(self, configuration: Mapping[str, str]) -> None:
+        """`configuration` is that of `status --json`. Raises NudgeError if it is not of a mesh simulation."""
+        version = configuration.get("amr.descriptor_version")
+        if version is None:
+            raise NudgeError("the run does not use the mesh library; read its raw blocks with read_patches")
+        if version != str(DESCRIPTOR_VERSION):
+            raise NudgeError(f"the run has mesh descriptors of version {version}, expected {DESCRIPTOR_VERSION}")
+        self.root_patches = tuple(map(int, configuration["amr.root_patches"].split()))
+        self.patch_cells = int(configuration["amr.patch_cells"])
+        self.lower = tuple(map(float, configuration["amr.lower"].split()))
+        self.upper = tuple(map(float, configuration["amr.upper"].split()))
+        self._scalar_names = _find_names(configuration, "scalar")
+        self._field_names = _find_names(configuration, "field")
+        self._field_shapes = {index: self._compute_shape(configuration, index) for index in self._field_names}
+
+    def decode_patch(self, patch: Patch) -> MeshPatch:
+        """The arrays share their memory with the blocks of `patch`."""
+        level, *position, scalar_count = DESCRIPTOR_HEADER.unpack_from(patch.descriptor)
+        position = position[:len(self.root_patches)]
+        scalars = struct.unpack_from(f"<{scalar_count}d", patch.descriptor, DESCRIPTOR_HEADER.size)
+        cell_size = tuple((upper - lower) / (root_count * self.patch_cells << level)
+                          for lower, upper, root_count in zip(self.lower, self.upper, self.root_patches))
+        return MeshPatch(
+            id=patch.id,
+            level=level,
+            position=tuple(position),
+            lower=tuple(lower + index * self.patch_cells * size
+                        for lower, index, size in zip(self.lower, position, cell_size)),
+            cell_size=cell_size,
+            fields={name: np.moveaxis(patch.blocks[1 + index].view("<f8").reshape(self._field_shapes[index], order="F"),
+                                      -1, 0)
+                    for index, name in self._field_names.items()},
+            scalars={name: scalars[index] for index, name in self._scalar_names.items()},
+            payload=patch.blocks[0] if patch.blocks else np.empty(0, np.uint8),
+        )
+
+    def _compute_shape(self, configuration: Mapping[str, str], index: int) -> tuple[int, ...]:
+        """Returns the extents of field `index`, the fastest first."""
+        face_axis = int(configuration[f"amr.field.{index}.face_axis"])
+        extents = (self.patch_cells + (axis == face_axis) for axis in range(len(self.root_patches)))
+        return (*extents, int(configuration[f"amr.field.{index}.component_count"]))
+
+
+def _find_names(configuration: Mapping[str, str], kind: str) -> dict[int, str]:
+    """Returns the names of the fields or scalars, in the order of their indexes."""
+    matches = ((re.fullmatch(rf"amr\.{kind}\.(\d+)\.name", key), name) for key, name in configuration.items())
+    return dict(sorted((int(match[1]), name) for match, name in matches if match))
