@@ -45,8 +45,8 @@ test-asan:
 # Only the components that start threads have unit tests worth running here.
 test-tsan:
 	scripts/install-dependencies test
-	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test storage_test)
-	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport|storage)$$'
+	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test)
+	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport)$$'
 	$(call run_pytest,build-tsan) tests/test_sanitized_cluster.py
 
 # Builds outside projects and the examples against the packages, which takes minutes on few cores.

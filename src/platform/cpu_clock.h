@@ -13,15 +13,21 @@ namespace nudge {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-/// The CPU time of the thread that owns the object. The kernel's clock costs a system call, so its last reading is
-/// extrapolated with the monotonic clock until the thread is preempted. A blocking system call may go unnoticed: it
-/// adds kMaxExtrapolation at most, and the next reading takes that back. See journal/worker-scheduling.md.
+/// The calling thread's CPU time. The kernel's clock costs a system call, so a reading shortly after another is
+/// extrapolated with the monotonic clock. A preemption can make it too large by kMaxExtrapolation at most, and the
+/// error does not accumulate. See journal/worker-scheduling.md.
 class ThreadCpuClock {
  public:
-  static constexpr Duration kMaxExtrapolation = std::chrono::milliseconds(2);
+  static constexpr Duration kMaxExtrapolation = std::chrono::microseconds(50);
 
-  [[nodiscard]] Duration get_time();
-  /// Call after a system call that may have left the core.
+  [[nodiscard]] Duration get_time() {
+    const Duration elapsed = std::chrono::steady_clock::now() - reading_time_;
+    if (elapsed < kMaxExtrapolation) return reading_ + elapsed;
+    reading_ = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+    reading_time_ = std::chrono::steady_clock::now();
+    return reading_;
+  }
+  /// Call when the thread may have left its core.
   void invalidate() { reading_time_ = {}; }
 
  private:

@@ -1,0 +1,74 @@
+# The TCP transport
+
+Figures are from `build/bin/platform_benchmark` and `perf`, on loopback, on a busy virtual machine with AMD EPYC cores.
+
+## One connection with lanes
+
+**Problem.** A 64 MiB patch must not delay a halo to the same peer.
+
+A second connection for bulk data was considered and not built. A node cannot open one to a client, so lanes within one
+connection are needed anyway, and two connections mean two handshakes and two ways for a link to fail. Instead frames
+are at most 256 KiB, urgent lanes fill a frame first, and `TCP_NOTSENT_LOWAT` keeps the kernel's unsent queue short.
+
+| bulk traffic on the link | halo round trip, p50 / p99 | throughput | CPU per byte and end |
+|---|---|---|---|
+| none | 86 / 143 us | | 18 us per message |
+| 32 KiB messages | 378 / 696 us | 1.9 GB/s | 0.46 ns |
+| 1 MiB messages | 330 / 640 us | 2.1 GB/s | 0.42 ns |
+| 64 MiB messages | 1,046 / 12,224 us | 0.8 GB/s | 0.99 ns |
+
+In the last row a halo waits about 1 ms instead of the 80 ms of the transfer. That row is slower than the others,
+probably because each message is received into fresh pages, which the loop faults in and later unmaps.
+
+The host's default congestion control was BBR, and I suspected its pacing timers. Forcing CUBIC changed nothing: the
+loop's kernel time on `uniform.toml` was 3.8 and 4.5% of task time, against 4.0 and 4.2%.
+
+## Simultaneous connects and idle links
+
+Neighbours send their first halos at the same moment, so simultaneous connects are the normal case. A tie-break during
+the handshake would have to trust an id that is not yet authenticated. So both connections open, and each sender keeps
+to its oldest. Idle links need a lossless close anyway, and the same close removes the duplicate later.
+
+One close frame each way is not enough: the end that answers cannot tell a peer that read everything from one that died.
+Hence the second, confirming frame.
+
+The first draft would have checked the peer's incarnation after authentication. A stale connect to a restarted node
+would then look to that node like a member's link that opened and failed, and end the epoch. The id is checked before
+the proof is sent.
+
+## Silence
+
+**Problem.** A partition between two members must be reported even if both still reach everyone else. A peer that is
+merely busy must not be.
+
+`TCP_USER_TIMEOUT` also fires when the peer is alive and its window stays closed, so it was not used. The loop reads
+`TCP_INFO` twice a second instead, and looks for retransmissions or probes that the peer's kernel does not answer.
+
+The first version counted one unanswered probe as silence, and the test with a peer that does not read failed. Linux
+answers out-of-window probes at most every 500 ms, and the next probe comes only after a backoff. Silence now needs two
+in a row.
+
+The handshake has 20 s, because first contact can take seconds on a large network. That has a price: in the test that
+cuts one link, a run stood still for 20 s whenever it needed a new connection across the cut.
+
+## Authentication
+
+A frame has two tags, so that memory is allocated only for an authenticated size. A tag costs 370 ns.
+
+| piece size | AES-256-GMAC | Poly1305 (ChaCha20-Poly1305 with associated data only) |
+|---|---|---|
+| 256 KiB | 3.9 GB/s | 9.3 GB/s |
+| 4 KiB | 3.8 GB/s | 8.5 GB/s |
+| 1,031 bytes | 3.3 GB/s | 4.3 GB/s |
+| 100 bytes | 1.4 GB/s | 1.1 GB/s |
+
+Poly1305 looked like a large gain, but real frames have many small pieces. In a node, OpenSSL's share of task time fell
+only from 1.4% to 1.2% on `uniform.toml`, and from 0.58% to 0.52% on `campaign.toml`. Its speed also rests on AVX-512
+IFMA, which many processors lack. GMAC stays.
+
+## What a node pays
+
+`campaign.toml` on 6 pinned nodes, per node and step: about 105 sends, 123 receives and 207 `epoll_wait` calls. As a
+share of task time, `sendmsg` took 0.75% (on loopback it also runs the receiver's TCP stack), `recvmsg` 0.3%, OpenSSL
+0.5%, and the transport's own code 0.07%. What remains is the kernel's cost per message and per byte, so further gains
+must come from sending less.
