@@ -11,3 +11,5 @@ pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib hwloc
 set(NUDGE_DEPENDENCIES
     tomlplusplus::tomlplusplus Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings fmt::fmt spdlog::spdlog
     OpenSSL::Crypto PkgConfig::nudge_system)
+# Asio 1.22 picks its allocation functions by whether a standard header precedes it, so translation units could disagree.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)

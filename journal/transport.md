@@ -32,8 +32,8 @@ to its oldest. Idle links need a lossless close anyway, and the same close remov
 One close frame each way is not enough: the end that answers cannot tell a peer that read everything from one that died.
 Hence the second, confirming frame.
 
-The first draft would have checked the peer's incarnation after authentication. A stale connect to a restarted node
-would then look to that node like a member's link that opened and failed, and end the epoch. The id is checked before
+If the incarnation were checked after authentication, a stale connect to a restarted node
+would look to that node like a member's link that opened and failed, and end the epoch. The id is checked before
 the proof is sent.
 
 ## Silence
