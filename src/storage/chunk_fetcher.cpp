@@ -15,6 +15,7 @@ std::vector<NodeId> list_replicas_first(const View& view, const ReplicaDisks& re
   }
   std::ranges::sort(candidates);
   std::vector<NodeId> nodes;
+  nodes.reserve(candidates.size());
   for (const auto& [copy_index, id] : candidates) nodes.push_back(id);
   return nodes;
 }

@@ -47,8 +47,8 @@ class OfflineReader::Source {
       if (!is_segment_name(file.name) || file.name.find('/') != std::string::npos) continue;
       std::optional<SegmentIndex> index = scan_segment(disk, file);
       if (!index) continue;
-      for (const BatchLocation& batch : index->get_batches()) batches_.push_back({files_.size(), batch});
-      files_.push_back({file.name, index->get_id()});
+      for (const BatchLocation& batch : index->get_batches()) batches_.push_back({segments_.size(), batch});
+      segments_.push_back(std::move(*index));
     }
     std::ranges::stable_sort(batches_, {}, &IndexedBatch::get_step);
   }
@@ -59,7 +59,8 @@ class OfflineReader::Source {
     if (std::ranges::binary_search(archived_steps_, step))
       files = select_parts(read_manifest(disk_, step), kAllPatches);
     for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
-      files.emplace_back(files_[batch.file_index]).batches = {batch.location};
+      const SegmentIndex& segment = segments_[batch.segment_index];
+      files.push_back({segment.get_file_name(), segment.get_id(), 0, {batch.location}});
     }
     CatalogPointer result;
     StepCatalog::load_catalog(
@@ -69,18 +70,37 @@ class OfflineReader::Source {
     return result;
   }
 
+  /// True if the step is in segments without any corrupt or missing batch, so that its records need no reading. Each
+  /// segment is read once and in order, however many steps refer to its chunks.
+  [[nodiscard]] bool verify_segments(Step step) {
+    if (std::ranges::binary_search(archived_steps_, step)) return false;
+    for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
+      const auto [entry, is_new] = is_intact_by_segment_.try_emplace(batch.segment_index);
+      if (is_new) entry->second = is_segment_intact(segments_[batch.segment_index]);
+      if (!entry->second) return false;
+    }
+    return true;
+  }
+
   [[nodiscard]] std::uint64_t take_corruption_count() { return std::exchange(corruption_count_, 0); }
 
  private:
   struct IndexedBatch {
-    std::size_t file_index;
+    std::size_t segment_index;
     BatchLocation location;
     [[nodiscard]] Step get_step() const { return location.step; }
   };
 
+  [[nodiscard]] bool is_segment_intact(const SegmentIndex& segment) const {
+    return covers_extent(segment.get_intact_extents(), {0, segment.get_batches().back().get_end_offset()}) &&
+           std::ranges::all_of(segment.get_batches(),
+                               [&](const BatchLocation& batch) { return verify_batch(disk_, segment, batch); });
+  }
+
   Disk& disk_;
   std::vector<Step> archived_steps_;
-  std::vector<SegmentFile> files_;
+  std::vector<SegmentIndex> segments_;
+  std::map<std::size_t, bool> is_intact_by_segment_;
   std::vector<IndexedBatch> batches_;  ///< By step.
   std::uint64_t corruption_count_ = 0;
 };
@@ -122,9 +142,9 @@ StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
   run_in_parallel(thread_count, sources_.size(), [&](std::size_t index) {
     static_cast<void>(sources_[index]->take_corruption_count());
     const CatalogPointer& catalog = catalogs[index] = sources_[index]->load_catalog(commit.step);
-    for (const ListedRecord& listed : catalog->list_records()) {
-      if (auto record = read_record_blocking(*catalog, listed.summary.patch))
-        intact_hashes[index].push_back(record->hash);
+    const bool is_intact = sources_[index]->verify_segments(commit.step);
+    for (const auto& [summary, size_bytes] : catalog->list_records()) {
+      if (is_intact || read_record_blocking(*catalog, summary.patch)) intact_hashes[index].push_back(summary.hash);
     }
   });
   absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.

@@ -35,7 +35,7 @@ void RecordSource::list_records(Step step, std::optional<PatchRange> home_range,
   });
 }
 
-void RecordSource::read_record(Step step, PatchId patch, StepCatalog::RecordCallback callback) {
+void RecordSource::read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback) {
   const auto search_members = [=, this](std::optional<PatchRecord> record) {
     record ? callback(std::move(record)) : server_.search_record(step, patch, callback);
   };
@@ -52,7 +52,7 @@ void RecordSource::open_local_catalog(Step step, std::function<void(CatalogPoint
 }
 
 void RecordSource::list_archived_records(Step step, PatchRange range,
-                                         std::function<void(std::vector<RecordSummary>)> callback) {
+                                         const std::function<void(std::vector<RecordSummary>)>& callback) {
   Disk& archive = *context_.platform.archive;
   const std::string name = format_manifest_name(step);
   const Epoch epoch = context_.view->get_epoch();

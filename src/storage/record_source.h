@@ -14,11 +14,12 @@ class RecordSource {
   void on_commit() { archive_catalog_ = {}; }
   void list_records(Step step, std::optional<PatchRange> home_range,
                     std::function<void(std::vector<RecordSummary>)> callback);
-  void read_record(Step step, PatchId patch, StepCatalog::RecordCallback callback);
+  void read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
 
  private:
   void open_local_catalog(Step step, std::function<void(CatalogPointer)> callback);
-  void list_archived_records(Step step, PatchRange range, std::function<void(std::vector<RecordSummary>)> callback);
+  void list_archived_records(Step step, PatchRange range,
+                             const std::function<void(std::vector<RecordSummary>)>& callback);
 
   StorageContext& context_;
   ReplicaStore& store_;

@@ -1,7 +1,6 @@
 #include "storage/record_writer.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace nudge {
 namespace {
@@ -11,8 +10,12 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
 
-auto view_chunks(auto& records) {
-  return records | std::views::transform([](auto& record) { return std::span(record.chunks); }) | std::views::join;
+std::vector<Chunk*> list_chunks(std::vector<PatchRecord>& records) {
+  std::vector<Chunk*> chunks;
+  for (PatchRecord& record : records) {
+    for (Chunk& chunk : record.chunks) chunks.push_back(&chunk);
+  }
+  return chunks;
 }
 
 }  // namespace
@@ -55,9 +58,9 @@ void RecordWriter::on_commit() {
 
 void RecordWriter::add_record(PatchRecord record) {
   const Step step = record.step;
-  std::list<RecordGroup>& groups = groups_[step];
-  if (groups.empty() || groups.back().is_flushed) groups.emplace_back();
-  RecordGroup& group = groups.back();
+  const auto [first, end] = groups_.equal_range(step);
+  const bool needs_group = first == end || std::prev(end)->second.is_flushed;
+  RecordGroup& group = (needs_group ? groups_.emplace_hint(end, step, RecordGroup{}) : std::prev(end))->second;
   for (const Chunk& chunk : record.chunks) group.data_bytes += chunk.data.size();
   group.records.push_back(std::move(record));
   if (group.data_bytes >= kBatchTargetBytes) {
@@ -69,8 +72,8 @@ void RecordWriter::add_record(PatchRecord record) {
 void RecordWriter::flush_records(Step step) {
   // Between steps few records are being built, so a new chunk generation reaches nearly all of the next ones.
   const bool ends_segment = rolling_segment_ && rolling_segment_->is_full();
-  for (auto& [group_step, groups] : groups_) {
-    if (group_step <= step || ends_segment) groups.back().is_flushed = true;
+  for (auto& [group_step, group] : groups_) {
+    if (group_step <= step || ends_segment) group.is_flushed = true;
   }
   send_flushed_groups();
   if (ends_segment && rolling_segment_) close_segment(rolling_segment_);
@@ -78,15 +81,15 @@ void RecordWriter::flush_records(Step step) {
 }
 
 bool RecordWriter::is_step_synced(Step step) const {
-  const auto found = groups_.find(step);
-  return found == groups_.end() || std::ranges::all_of(found->second, &RecordGroup::is_synced);
+  const auto [first, end] = groups_.equal_range(step);
+  return std::all_of(first, end, [](const auto& entry) { return entry.second.is_synced(); });
 }
 
 bool RecordWriter::is_congested() const { return count_unsynced_bytes() > kMaxUnsyncedBytes; }
 
 std::uint64_t RecordWriter::count_unsynced_bytes() const {
   std::uint64_t size_bytes = 0;
-  for (const RecordGroup& group : groups_ | std::views::values | std::views::join) {
+  for (const auto& [step, group] : groups_) {
     if (group.is_flushed && !group.is_synced()) size_bytes += group.data_bytes;
   }
   return size_bytes;
@@ -99,16 +102,14 @@ void RecordWriter::send_flushed_groups() {
 }
 
 void RecordWriter::append_flushed_groups() {
-  for (auto& [step, groups] : groups_) {
-    for (RecordGroup& group : groups) {
-      if (!group.is_flushed || group.segment) continue;
-      const SegmentPointer segment = open_segment(step);
-      if (!segment) return set_pause_reason(selector_.explain_shortage());
-      if (!supply_missing_chunks(group, *segment)) return;
-      segment->append_records(group.records);
-      group.segment = segment;
-      group.end_offset = segment->get_encoder().get_end_offset();
-    }
+  for (auto& [step, group] : groups_) {
+    if (!group.is_flushed || group.segment) continue;
+    const SegmentPointer segment = open_segment(step);
+    if (!segment) return set_pause_reason(selector_.explain_shortage());
+    if (!supply_missing_chunks(group, *segment)) return;
+    segment->append_records(group.records);
+    group.segment = segment;
+    group.end_offset = segment->get_encoder().get_end_offset();
   }
   fetched_chunks_ = {};
   set_pause_reason("");
@@ -137,8 +138,8 @@ void RecordWriter::close_segment(const SegmentPointer& segment) {
 
 bool RecordWriter::supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment) {
   ChunkMap missing_chunks;
-  for (const Chunk& chunk : view_chunks(group.records)) {
-    if (chunk.data.empty() && !segment.get_encoder().find_chunk(chunk.hash)) missing_chunks[chunk.hash];
+  for (const Chunk* chunk : list_chunks(group.records)) {
+    if (chunk->data.empty() && !segment.get_encoder().find_chunk(chunk->hash)) missing_chunks[chunk->hash];
   }
   if (missing_chunks.empty()) return true;
 
@@ -146,32 +147,33 @@ bool RecordWriter::supply_missing_chunks(RecordGroup& group, const ReplicatedSeg
     if (const auto found = missing_chunks.find(hash); found != missing_chunks.end()) found->second = data;
   };
   for (const auto& [hash, data] : fetched_chunks_) offer_chunk(hash, data);
-  for (const RecordGroup& other : groups_ | std::views::values | std::views::join) {
-    for (const Chunk& chunk : view_chunks(other.records)) {
-      if (!chunk.data.empty()) offer_chunk(chunk.hash, chunk.data);
+  for (auto& [step, other] : groups_) {
+    for (const Chunk* chunk : list_chunks(other.records)) {
+      if (!chunk->data.empty()) offer_chunk(chunk->hash, chunk->data);
     }
   }
-  for (Chunk& chunk : view_chunks(group.records)) {
-    const auto found = missing_chunks.find(chunk.hash);
-    if (!chunk.data.empty() || found == missing_chunks.end()) continue;
-    chunk.data = found->second;
-    group.data_bytes += chunk.data.size();
+  for (Chunk* chunk : list_chunks(group.records)) {
+    const auto found = missing_chunks.find(chunk->hash);
+    if (!chunk->data.empty() || found == missing_chunks.end()) continue;
+    chunk->data = found->second;
+    group.data_bytes += chunk->data.size();
   }
   absl::erase_if(missing_chunks, [](const auto& entry) { return !entry.second.empty(); });
   if (!missing_chunks.empty()) fetch_missing_chunks(group, missing_chunks);
   return missing_chunks.empty();
 }
 
-void RecordWriter::fetch_missing_chunks(const RecordGroup& group, const ChunkMap& missing_chunks) {
+void RecordWriter::fetch_missing_chunks(RecordGroup& group, const ChunkMap& missing_chunks) {
   ChunkMap unlocated_chunks = missing_chunks;
   std::vector<ChunkRequest> requests;
-  for (const SegmentPointer& segment : segments_ | std::views::values | std::views::reverse) {
+  for (auto entry = segments_.rbegin(); entry != segments_.rend(); ++entry) {
+    const SegmentPointer& segment = entry->second;
     const SegmentEncoder& encoder = segment->get_encoder();
     ChunkRequest request{encoder.get_id(), encoder.get_replicas()};
-    for (const Chunk& chunk : view_chunks(group.records)) {
-      const std::optional<ChunkExtent> extent = encoder.find_chunk(chunk.hash);
-      if (!extent || extent->offset >= segment->get_synced_offset() || !missing_chunks.contains(chunk.hash)) continue;
-      if (unlocated_chunks.erase(chunk.hash) != 0 || has_fetch_failed_) request.chunks.push_back(*extent);
+    for (const Chunk* chunk : list_chunks(group.records)) {
+      const std::optional<ChunkExtent> extent = encoder.find_chunk(chunk->hash);
+      if (!extent || extent->offset >= segment->get_synced_offset() || !missing_chunks.contains(chunk->hash)) continue;
+      if (unlocated_chunks.erase(chunk->hash) != 0 || has_fetch_failed_) request.chunks.push_back(*extent);
     }
     std::ranges::sort(request.chunks, {}, &ChunkExtent::offset);
     request.chunks.erase(std::ranges::unique(request.chunks, {}, &ChunkExtent::offset).begin(), request.chunks.end());
@@ -216,7 +218,7 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
 void RecordWriter::abandon_segment(const SegmentPointer& segment, bool has_lost_replica) {
   segment->abandon();
   close_segment(segment);
-  for (RecordGroup& group : groups_ | std::views::values | std::views::join) {
+  for (auto& [step, group] : groups_) {
     if (group.segment == segment && (has_lost_replica || !group.is_synced())) group.segment = nullptr;
   }
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 #include <map>
 
 #include "storage/chunk_fetcher.h"
@@ -50,7 +49,7 @@ class RecordWriter {
   void close_segment(const SegmentPointer& segment);
   /// Gives `group` the data of the chunks that `segment` lacks. Returns false if they must be fetched first.
   [[nodiscard]] bool supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment);
-  void fetch_missing_chunks(const RecordGroup& group, const ChunkMap& missing_chunks);
+  void fetch_missing_chunks(RecordGroup& group, const ChunkMap& missing_chunks);
 
   void handle_reply(NodeId source, const AppendReply& reply);
   /// Its groups that are not synced, or all with `has_lost_replica`, are appended again.
@@ -63,7 +62,7 @@ class RecordWriter {
   std::function<void()> on_progress_;
   ReplicaSelector selector_;
   ChunkFetcher fetcher_;
-  std::map<Step, std::list<RecordGroup>> groups_;
+  std::multimap<Step, RecordGroup> groups_;  ///< Only the last group of a step can be unflushed.
   /// By sequence: the open segments, and those with the last committed step or a later one.
   std::map<std::uint64_t, SegmentPointer> segments_;
   /// The steps that --keep-every selects get their own segments, so that no segment ever needs compaction.

@@ -34,8 +34,7 @@ void ReplicaStore::index_file(const FileInfo& file) {
   const std::uint64_t last_offset = index->get_batches().back().offset;
   for (const BatchLocation& batch : index->get_batches()) {
     if (batch.offset + kRepairWindowBytes < last_offset) continue;
-    const Buffer bytes = read_or_return_empty(disk_, file.name, batch.offset, batch.get_end_offset() - batch.offset);
-    if (!is_batch_intact(index->get_id(), batch, bytes)) index->mark_corrupt(batch.offset);
+    if (!verify_batch(disk_, *index, batch)) index->mark_corrupt(batch.offset);
   }
   const SegmentId id = index->get_id();
   segments_.emplace(id, std::move(*index));

@@ -14,12 +14,11 @@ constexpr std::uint64_t kReadOverheadBytes = 32 << 10;
 
 }  // namespace
 
-Scrubber::Scrubber(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption)
-    : context_(context),
-      store_(store),
+Scrubber::Scrubber(Clock& clock, ReplicaStore& store, std::function<void()> on_corruption)
+    : store_(store),
       on_corruption_(std::move(on_corruption)),
-      batch_timer_(context.platform.clock, [this] { check_next_batch(); }),
-      pass_timer_(context.platform.clock, [this] { start_pass(); }) {
+      batch_timer_(clock, [this] { check_next_batch(); }),
+      pass_timer_(clock, [this] { start_pass(); }) {
   for (const auto& [id, segment] : store.get_segments()) next_pass_[id] = 0;
   pass_timer_.start(kFirstPassDelay);
 }

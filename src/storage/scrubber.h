@@ -10,7 +10,7 @@ namespace nudge {
 class Scrubber {
  public:
   /// `on_corruption` is called for each corrupt batch, after `store` has recorded it.
-  Scrubber(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption);
+  Scrubber(Clock& clock, ReplicaStore& store, std::function<void()> on_corruption);
 
   /// Checks the segment next, and faster, because a read of it has failed.
   void prioritize_segment(const SegmentId& id);
@@ -22,7 +22,6 @@ class Scrubber {
   void start_pass();
   void check_next_batch();
 
-  StorageContext& context_;
   ReplicaStore& store_;
   std::function<void()> on_corruption_;
   Queue suspects_;

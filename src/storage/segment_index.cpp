@@ -87,6 +87,12 @@ std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file) {
   return index;
 }
 
+bool verify_batch(Disk& disk, const SegmentIndex& segment, const BatchLocation& batch) {
+  return is_batch_intact(
+      segment.get_id(), batch,
+      read_or_return_empty(disk, segment.get_file_name(), batch.offset, batch.get_end_offset() - batch.offset));
+}
+
 Buffer read_or_return_empty(Disk& disk, const std::string& name, std::uint64_t offset, std::uint64_t size_bytes) {
   try {
     return disk.read_blocking(name, offset, size_bytes);

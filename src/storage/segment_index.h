@@ -64,6 +64,9 @@ class SegmentIndex {
 /// Throws Error if the file has another format version.
 [[nodiscard]] std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file);
 
+/// Reads the batch and checks it with is_batch_intact. Blocks.
+[[nodiscard]] bool verify_batch(Disk& disk, const SegmentIndex& segment, const BatchLocation& batch);
+
 /// As Disk::read_blocking, but returns no bytes on an error, which callers treat as corruption.
 [[nodiscard]] Buffer read_or_return_empty(Disk& disk, const std::string& name, std::uint64_t offset,
                                           std::uint64_t size_bytes);

@@ -78,7 +78,7 @@ class NodeStorage final : public Storage {
     source_.list_records(step, home_range, std::move(callback));
   }
   void read_record(Step step, PatchId patch, StepCatalog::RecordCallback callback) override {
-    source_.read_record(step, patch, std::move(callback));
+    source_.read_record(step, patch, callback);
   }
 
   [[nodiscard]] std::optional<std::uint32_t> get_min_copies() const override { return auditor_.get_min_copies(); }
@@ -138,7 +138,7 @@ class NodeStorage final : public Storage {
   CommitReporter reporter_{context_};
   SegmentCopier copier_{context_, store_};
   Auditor auditor_{context_, store_};
-  Scrubber scrubber_{context_, store_, [this] { auditor_.request_audit(); }};
+  Scrubber scrubber_{context_.platform.clock, store_, [this] { auditor_.request_audit(); }};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
   DiskForecaster forecaster_{context_};
   Timer progress_timer_{context_.platform.clock, [this] { report_progress(); }};
