@@ -31,7 +31,8 @@ def read_raw_export(stream: IO[bytes]) -> Iterator[Patch]:
         descriptor = bytes(_read_exactly(stream, descriptor_size))
         (block_count,) = struct.unpack("<Q", _read_exactly(stream, 8))
         block_sizes = np.frombuffer(_read_exactly(stream, 8 * block_count), "<u8").tolist()
-        yield Patch(patch_id, descriptor, [np.frombuffer(_read_exactly(stream, size), np.uint8) for size in block_sizes])
+        blocks = [np.frombuffer(_read_exactly(stream, size), np.uint8) for size in block_sizes]
+        yield Patch(patch_id, descriptor, blocks)
 
 
 def _read_exactly(stream: IO[bytes], size_bytes: int) -> bytearray:

@@ -43,8 +43,9 @@ std::uint32_t find_or_add_task(std::vector<TaskHistory>& history, TaskIdentity i
   const auto matches = [&](const TaskHistory& task) { return task.identity == identity; };
   const auto middle = history.begin() + static_cast<std::ptrdiff_t>(std::min(first_index, history.size()));
   auto found = std::find_if(middle, history.end(), matches);
-  if (found == history.end() && (found = std::find_if(history.begin(), middle, matches)) == middle) {
-    found = history.insert(history.end(), {.identity = identity});
+  if (found == history.end()) {
+    found = std::find_if(history.begin(), middle, matches);
+    if (found == middle) found = history.insert(history.end(), {.identity = identity});
   }
   return static_cast<std::uint32_t>(found - history.begin());
 }
@@ -143,7 +144,10 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   }
   update_history(task, seconds);
   cost.is_measured = cost.has_progressed = true;
-  if (cost.unpaid_price_seconds > 0 && (cost.unpaid_price_seconds -= seconds) <= 0) ++repaid_migration_count_;
+  if (cost.unpaid_price_seconds > 0) {
+    cost.unpaid_price_seconds -= seconds;
+    if (cost.unpaid_price_seconds <= 0) ++repaid_migration_count_;
+  }
   const float change = is_first_task ? find_cost_change(cost).value_or(1) : 1;
   if (is_large_change(change)) ++large_change_count_;
   return change != 1;
