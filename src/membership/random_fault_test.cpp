@@ -104,7 +104,8 @@ void run_seed(std::uint64_t seed) {
   constexpr std::size_t kNodeCounts[] = {3, 4, 5, 6, 7, 9, 16};
   constexpr Duration kMaxFaultGaps[] = {10ms, 100ms, 1s, 5s, 12s};
   const std::size_t node_count = kNodeCounts[seed % std::size(kNodeCounts)];
-  ControlCluster cluster({.node_count = node_count, .seed = seed, .step_interval = 50ms});
+  // The short interval makes the log compact and the history span several files.
+  ControlCluster cluster({.node_count = node_count, .seed = seed, .step_interval = seed % 20 == 0 ? 3ms : 50ms});
   FaultInjector faults(cluster, seed);
   cluster.start_all_nodes();
   for (int fault_index = 0; fault_index < 25; ++fault_index) {
