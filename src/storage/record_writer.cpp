@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// A group is sent before its step ends once it has this much data. Each group costs 3 syncs and 4 messages.
+constexpr std::uint64_t kGroupTargetBytes = 8 << 20;
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
 
@@ -63,7 +65,7 @@ void RecordWriter::add_record(PatchRecord record) {
   RecordGroup& group = (needs_group ? groups_.emplace_hint(end, step, RecordGroup{}) : std::prev(end))->second;
   for (const Chunk& chunk : record.chunks) group.data_bytes += chunk.data.size();
   group.records.push_back(std::move(record));
-  if (group.data_bytes >= kBatchTargetBytes) {
+  if (group.data_bytes >= kGroupTargetBytes) {
     group.is_flushed = true;
     send_flushed_groups();
   }

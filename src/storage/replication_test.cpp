@@ -46,6 +46,18 @@ TEST(Replication, CommitSurvivesImmediatePowerLossOfAllNodes) {
     EXPECT_EQ(cluster.verify_step(commit.step).min_copies, 3);
 }
 
+TEST(Replication, ShortStepsCommitInGroupsAndLastOneAfterTimeout) {
+  StorageCluster cluster(3);
+  std::vector<std::size_t> commit_counts;
+  for (std::uint64_t step = 1; step <= 13; ++step) {
+    cluster.compute_step({step});
+    cluster.get_simulator().run_for(100ms);
+    commit_counts.push_back(cluster.get_log().commits.size());
+  }
+  EXPECT_THAT(commit_counts, testing::ElementsAre(1, 2, 3, 4, 4, 4, 4, 8, 8, 8, 8, 12, 12));
+  EXPECT_TRUE(cluster.wait_for_commit({13}, 500ms));
+}
+
 TEST(Replication, StoresOnlyChangedChunks) {
   StorageCluster cluster(3, kMostlyUnchanged);
   ASSERT_TRUE(cluster.commit_steps(1));

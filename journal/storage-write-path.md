@@ -1,0 +1,68 @@
+# The cost of storing every step
+
+## Problem
+
+On `uniform.toml` a 1-core node writes 1.1 MB and receives 2.2 MB every 100 ms, and storage may use about 2 ms of CPU
+for it. The figures below are from a shared virtual machine (ext4, virtio) under other load, so they are CPU times, with
+all runs given.
+
+## The system calls alone
+
+A loop that appends 1.08 MB to each of 3 files, with one `fdatasync` each, and starts new files every 32 rounds:
+
+| method | CPU per round, ms | sleeps per round |
+|---|---|---|
+| page cache | 2.14, 2.19, 5.43 | 10 to 14 |
+| page cache, overwriting old files | 0.85, 0.98, 1.37 | 8 to 12 |
+| `O_DIRECT` from a staging buffer | 0.69, 0.91, 1.41 | 9 to 10 |
+| the same with `fallocate` | 0.80, 0.89, 0.98 | 9 |
+| the same, overwriting old files | 0.69, 0.79, 1.15 | 8 to 9 |
+| `O_DIRECT`, staging buffer in huge pages | 0.55, 0.86, 0.95 | 9 to 10 |
+| the same with `O_DSYNC` | 0.58, 0.77, 0.98 | 9 to 10 |
+| the same, overwriting old files | 0.43, 0.61, 0.68 | 7 to 8 |
+
+We use `O_DIRECT` with huge pages. Preallocation and `O_DSYNC` gain nothing. Reusing files would save about 0.2 ms a
+round, most of it per sync, which grouping (below) already divides by four. It would leave stale bytes behind the end of
+every segment for start-up and `verify` to tell from corruption, so it was not built.
+
+## Grouping short steps
+
+In the real node the disk thread took 2.0 to 2.9 ms a step, three times the loop above. Encoding was not the cause: the
+functions that count, group and encode records were about 0.2% of the profile. The thread slept 19 to 25 times a step,
+for 3 segment syncs and the control log, and each wake-up preempts the worker.
+
+So steps under 250 ms are flushed in groups of 2 or 4 that end at multiples of the group size. Their batches share one
+message, one write and one sync, and their commits arrive together. Three nodes, 100 steps, alternating:
+
+| | disk thread, ms per step | its wake-ups per step | peak memory, MB |
+|---|---|---|---|
+| every step | 2.79, 2.02, 2.50 | 24, 19, 21 | 30, 26, 26 |
+| groups of 4 (and huge pages) | 1.22, 1.42, 1.18 | 7, 10, 9 | 41, 44, 43 |
+
+The cost is up to 0.5 s between acknowledgements, and up to 3 more short steps to run again after a failure.
+
+## When to send within a step
+
+We first sent a group at 2 MiB, to overlap replication with the step. That makes two groups of the 3.2 MB of
+`campaign.toml`. Simulated lost time, 16 nodes, 20 steps, 3 seeds:
+
+| group size | `slow` | `fast` |
+|---|---|---|
+| 2 MiB | 15.7, 15.7, 15.8% | 1.64, 1.57, 1.58% |
+| 4 MiB | 15.0, 14.6, 14.8% | 1.52, 1.58, 1.58% |
+| 8 MiB (chosen) | 14.9, 14.4, 14.7% | 1.51, 1.54, 1.53% |
+
+## Large states
+
+Six real nodes, each rewriting 48 patches of 1 MiB a step, with 2 MiB groups, stored 27.4 GB in 12.7, 12.0 and 12.8 s:
+2.1 to 2.3 GB/s. Six parallel `dd oflag=direct` on the same disk, between those runs, wrote 2.0 and 2.2 GB/s. The disk
+is the limit.
+
+## Reading
+
+`verify` read record by record in patch order, which is not the order on disk, and read unchanged chunks again for each
+step. It now reads each segment once from start to end, and falls back to records only where it finds corruption. With
+one thread per disk as well, 3.5 GB take 2.5, 2.5 and 3.9 s from a cold cache, against 10.5, 10.9 and 13.2 s.
+
+Prefetching the surrounding MiB with `posix_fadvise` did not help a cold `export` of 635 MB (2.6, 3.1 and 5.0 s against
+2.8, 3.3 and 5.5 s), and was removed.
