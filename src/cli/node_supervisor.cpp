@@ -68,7 +68,7 @@ void NodeSupervisor::on_view(const ViewPointer& view) {
 
 void NodeSupervisor::on_status_change() {
   const RunStatus status = node_.get_control().get_status();
-  if (has_ended(status.state) && !end_status_) end_status_ = status;
+  if (has_ended(status.state) && (!end_status_ || status.state == RunState::kFailed)) end_status_ = status;
   state_.has_run_ended = end_status_.has_value();
   const std::string summary = fmt::format("{} {}", static_cast<int>(status.state), status.reason);
   if (std::exchange(printed_status_, summary) == summary || has_ended(status.state)) return;

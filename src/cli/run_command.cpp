@@ -82,8 +82,9 @@ class RunFollower {
     return std::nullopt;
   }
 
-  /// The nodes exit when the archive is complete, which may take any time.
-  void wait_for_nodes() {
+  /// The nodes exit when the archive is complete, which may take any time. Returns the error of a node that failed.
+  std::optional<std::string> wait_for_nodes() {
+    std::optional<std::string> failure;
     nodes_.send_signal(SIGTERM);
     TimePoint deadline = std::chrono::steady_clock::now() + kExitTimeout;
     bool is_archiving = !options_.run.archive_directory.empty();
@@ -91,12 +92,16 @@ class RunFollower {
       std::this_thread::sleep_for(2ms);
       nodes_.kill_frozen_nodes();
       if (is_archiving) show_warnings();
-      for (const LocalNode* node : nodes_.reap_nodes()) is_archiving &= !node->get_exit_code();
+      for (const LocalNode* node : nodes_.reap_nodes()) {
+        is_archiving &= !node->get_exit_code();
+        if (node->get_exit_code() == static_cast<int>(ExitCode::kFailed)) failure = node->describe_exit();
+      }
       if (std::chrono::steady_clock::now() < deadline) continue;
-      if (!is_archiving) return;
+      if (!is_archiving) break;
       display_.show_message("waiting until the archive has the last step; a second Ctrl-C kills the nodes");
       deadline += 1min;
     }
+    return failure;
   }
 
   /// Prints the steps that the nodes committed but no longer served.
@@ -199,10 +204,11 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   LocalCluster nodes(options.directory, secret_file, options.run, options.process);
   endpoint_file.publish({nodes.list_addresses(), secret_file});
   RunStatus status;
+  std::optional<std::string> exit_failure;
   {
     RunFollower follower(options, workload.final_step, nodes);
     const std::optional<RunStatus> reported_status = follower.follow_nodes(secret_file);
-    follower.wait_for_nodes();
+    exit_failure = follower.wait_for_nodes();
     nodes.send_signal(SIGKILL);
     status = reported_status ? *reported_status : follower.follow_directories();
   }
@@ -215,6 +221,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
   if (code == ExitCode::kFailed) throw Error(format_outcome(status, workload.final_step));
+  if (exit_failure) throw Error(*exit_failure);
   fmt::print(stderr, "{}\n", format_outcome(status, workload.final_step));
   return code;
 }

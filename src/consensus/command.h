@@ -45,7 +45,8 @@ enum class Outcome : std::uint8_t { kNone, kFinished, kFailed };
 struct EndInvocation {
   Outcome outcome = Outcome::kFinished;
   std::string reason;
-  NUDGE_FIELDS(outcome, reason)
+  bool replaces_finish = false;  ///< Otherwise the first outcome is final.
+  NUDGE_FIELDS(outcome, reason, replaces_finish)
 };
 
 struct SetVariable {

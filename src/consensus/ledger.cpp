@@ -31,8 +31,8 @@ bool is_command_redundant(const Ledger& ledger, const MarkRecovered& command) {
 bool is_command_redundant(const Ledger& ledger, const SetPause& command) {
   return command.epoch != ledger.epoch || has_value(ledger.pause_reasons, command.source, command.reason);
 }
-bool is_command_redundant(const Ledger& ledger, const EndInvocation& /*command*/) {
-  return ledger.outcome != Outcome::kNone;
+bool is_command_redundant(const Ledger& ledger, const EndInvocation& command) {
+  return ledger.outcome == Outcome::kFailed || (ledger.outcome == Outcome::kFinished && !command.replaces_finish);
 }
 bool is_command_redundant(const Ledger& ledger, const SetVariable& command) {
   return (command.epoch != Epoch{} && command.epoch != ledger.epoch) ||

@@ -109,6 +109,9 @@ class ReplicatedControlPlane final : public ControlPlane {
   void report_failure(const std::string& reason) override {
     requests_.submit_command("end", EndInvocation{Outcome::kFailed, reason});
   }
+  void report_archive_failure(const std::string& reason) override {
+    requests_.submit_command("end/archive", EndInvocation{Outcome::kFailed, reason, true});
+  }
   void request_stop(const std::string& reason) override {
     requests_.submit_command("end", EndInvocation{Outcome::kFinished, reason});
   }

@@ -97,6 +97,8 @@ class ControlPlane {
   virtual void report_pause(Epoch epoch, const std::string& source, const std::string& reason) = 0;
   /// Ends this invocation as failed on every node. Saved steps stay intact.
   virtual void report_failure(const std::string& reason) = 0;
+  /// As report_failure, but also takes effect in the state kFinished, in which the nodes still wait for the archive.
+  virtual void report_archive_failure(const std::string& reason) = 0;
   /// Ends this invocation at a committed step: the state becomes kFinished, and nothing more is committed.
   virtual void request_stop(const std::string& reason) = 0;
   virtual void request_drain(const std::string& node_name) = 0;

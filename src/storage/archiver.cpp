@@ -42,7 +42,7 @@ void Archiver::archive_due_step() {
   while (handled_step_ + 1 < committed_step && !context_.retention.is_periodic(handled_step_ + 1))
     ++handled_step_.value;
   if (handled_step_ >= committed_step) {
-    if (!skipped_step_error_.empty()) context_.control.report_failure(std::exchange(skipped_step_error_, {}));
+    if (!skipped_step_error_.empty()) context_.control.report_archive_failure(std::exchange(skipped_step_error_, {}));
     return;
   }
   if (!is_finished && !context_.retention.is_periodic(handled_step_ + 1)) return;
@@ -90,8 +90,8 @@ void Archiver::claim_directory(std::function<void()> callback) {
     const RunIdentity& identity = context_.control.get_run_identity();
     if (!owner) return write_manifest_file(kArchiveIdentityName, {identity}, callback);
     if (owner->run_identity == identity) return callback();
-    context_.control.report_failure(fmt::format("the --archive directory belongs to another run: {}",
-                                                describe_identity_difference(owner->run_identity, identity)));
+    context_.control.report_archive_failure(fmt::format("the --archive directory belongs to another run: {}",
+                                                        describe_identity_difference(owner->run_identity, identity)));
   });
 }
 

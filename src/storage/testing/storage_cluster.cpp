@@ -73,6 +73,9 @@ class StorageCluster::TestNode final : public ControlPlane {
     if (reason.empty()) log_.pause_reasons.erase(source);
   }
   void report_failure(const std::string& reason) override {
+    if (log_.state != RunState::kFinished) report_archive_failure(reason);
+  }
+  void report_archive_failure(const std::string& reason) override {
     cluster_.update_log([&](SharedLog& log) {
       log.state = RunState::kFailed;
       log.failure = reason;
