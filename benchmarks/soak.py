@@ -27,8 +27,9 @@ EXIT_RESUMABLE = 75
 POLL_INTERVAL_S = 0.01
 PROGRESS_TIMEOUT_S = 180
 MEBIBYTE = 1 << 20
-COLUMNS = ["steps", "nodes", "after", "restart, s", "stop, s", "steps/s", "longest gap, s", "RSS early, MiB",
-           "RSS late, MiB", "descriptors", "threads", "segments, MiB", "history, MiB", "other files, MiB"]
+COLUMNS = ["steps", "nodes", "after", "restart, s", "reprint, s", "stop, s", "steps/s", "longest gap, s",
+           "RSS early, MiB", "RSS late, MiB", "descriptors", "threads", "segments, MiB", "history, MiB",
+           "other files, MiB"]
 
 
 @dataclass
@@ -87,6 +88,17 @@ class Job:
         self.processes.callback(process.kill)
         return process
 
+    def wait_for_commit(self, step: int) -> None:
+        """Asks the nodes, because `run` first prints all earlier steps again."""
+        argv = [self.options.program, "status", "--json", "--data-dir", self.directory / "cluster"]
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+        while self.run.poll() is None and time.monotonic() < deadline:
+            status = json.loads(subprocess.run(argv, capture_output=True).stdout or "{}")
+            if status.get("state") == "running" and status["committed_step"] >= step:
+                return
+            time.sleep(POLL_INTERVAL_S)
+        raise SystemExit(f"step {step} was not committed, exit code {self.run.poll()}; see {self.directory}")
+
     def wait_for_step(self, step: int) -> None:
         seen_step, seen_time = read_last_step(self.output_path), time.monotonic()
         while seen_step < step:
@@ -142,8 +154,10 @@ def run_job(options: argparse.Namespace, directory: Path, index: int, first_step
     with ExitStack() as processes:
         start_time = time.monotonic()
         job = Job(options, directory, node_count, processes)
+        job.wait_for_commit(first_step)
+        resume_time = time.monotonic()
         job.wait_for_step(first_step)
-        resume_time, job.longest_gap_s = time.monotonic(), 0
+        reprint_time, job.longest_gap_s = time.monotonic(), 0
         nodes = json.loads((directory / "cluster/cluster.json").read_text())["nodes"]
         client = job.start_process([options.program, "watch", "--data-dir", directory / "cluster"], subprocess.PIPE)
         samples = []
@@ -152,17 +166,17 @@ def run_job(options: argparse.Namespace, directory: Path, index: int, first_step
             samples.append(sample_node(nodes[0]))
             job.restart_node(random.choice(nodes[1:]))
         job.wait_for_step(end_step)
+        client.kill()
+        client_output = client.communicate()[0]
         end_time = time.monotonic()
         job.end_run(ending, nodes)
         stop_duration_s = time.monotonic() - end_time
-        client.kill()
-        client_output = client.communicate()[0]
     if ending == "disk loss":
         shutil.rmtree(directory / "cluster")
 
     last_step, late = read_last_step(job.output_path), samples[-1]
     print_row([f"{first_step}-{last_step}", node_count, ENDINGS[(index - 1) % len(ENDINGS)] if index else "",
-               f"{resume_time - start_time:.2f}", f"{stop_duration_s:.2f}",
+               f"{resume_time - start_time:.2f}", f"{reprint_time - start_time:.2f}", f"{stop_duration_s:.2f}",
                f"{(end_step - first_step) / (end_time - resume_time):.0f}", f"{job.longest_gap_s:.2f}",
                samples[0].rss_bytes // MEBIBYTE, late.rss_bytes // MEBIBYTE, late.descriptor_count, late.thread_count,
                *(f"{size / MEBIBYTE:.1f}" for size in (late.segment_bytes, late.history_bytes, late.other_bytes))])

@@ -65,7 +65,9 @@ def get_status(*cluster_arguments: object) -> dict[str, Any]:
 
 def is_process_alive(pid: int) -> bool:
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        # The main thread is a zombie before the last thread has released the process's files and locks.
+        return (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+                or len(os.listdir(f"/proc/{pid}/task")) > 1)
     except (FileNotFoundError, ProcessLookupError):
         return False
 
