@@ -8,6 +8,7 @@ install(TARGETS nudge_program)
 install(PROGRAMS scripts/nudge-bundle scripts/nudge-launch TYPE BIN)
 install(DIRECTORY include/nudge TYPE INCLUDE)
 install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/nudge)
+install(DIRECTORY python DESTINATION ${CMAKE_INSTALL_DATADIR}/nudge PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs/ TYPE DOC)
 
 install(EXPORT nudgeTargets NAMESPACE nudge:: DESTINATION ${config_directory})

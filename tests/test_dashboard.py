@@ -71,6 +71,9 @@ def test_live_page_follows_a_pause_and_shows_names_as_text(
     added_node.process.kill()
     cluster.kill_nodes(2)
     wait_until(lambda: get_text(browser, "state") == "paused" and get_text(browser, "reason"), "the page shows a pause")
+    assert get_summary(browser, "Fewest copies") == "unknown"
+    wait_until(lambda: float(re.search(r"recovery ([\d.]+)%", get_text(browser, "cause-legend"))[1]) > 5,
+               "the pause counts as recovery")
     browser.find_element(By.ID, "save").click()
     browser.get(wait_until(lambda: next(tmp_path.glob("nudge-step-*.html"), None), "the report is saved").as_uri())
     assert get_text(browser, "state") == "paused"
@@ -124,4 +127,8 @@ def test_server_refuses_foreign_hosts_and_a_used_port(start_cluster: Callable[..
             response = connection.getresponse()
             assert (response.status, b"committed_step" in response.read()) == (expected_status, expected_status == 200)
             connection.close()
+    connection = http.client.HTTPConnection("127.0.0.1", port)
+    connection.request("GET", "/", headers={"Range": "bytes=0-99999999"})
+    assert connection.getresponse().status == 416
+    connection.close()
     assert "in use" in run_nudge("dashboard", "--data-dir", cluster.directory, "--port", port, expected_code=1).stderr

@@ -42,6 +42,7 @@ def test_simulated_trace_has_every_task_and_migration(tmp_path: Path) -> None:
     report = json.loads((tmp_path / "report.json").read_text())
     assert count_tasks(events).total() == report["tasks_applied"]
     assert len({event["tid"] for event in events if event.get("cat") == "compute"}) == 6
+    assert max(event.get("ts", 0) for event in events) < 1e6 * report["wall_s"]
     thieves = [event["args"]["thief"] for event in events if event["name"] == "migration"]
     assert len(thieves) == report["migrations"] > 0
     assert set(thieves) <= set(list_node_names(events))

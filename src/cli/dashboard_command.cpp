@@ -63,32 +63,40 @@ class DashboardCache {
 };
 
 /// Another site could otherwise read the page by resolving its own name to 127.0.0.1. Any port passes, for ssh -L.
-httplib::Server::HandlerResponse refuse_foreign_host(const httplib::Request& request, httplib::Response& response) {
+httplib::Server::HandlerResponse refuse_unsupported_request(const httplib::Request& request,
+                                                            httplib::Response& response) {
   static const std::regex loopback_host(R"((127\.0\.0\.1|localhost|\[::1\])(:[0-9]{1,5})?)", std::regex::icase);
-  if (std::regex_match(request.get_header_value("Host"), loopback_host)) {
+  if (!std::regex_match(request.get_header_value("Host"), loopback_host)) {
+    response.status = 403;
+    response.set_content("the Host header must be 127.0.0.1, localhost or [::1]\n", "text/plain");
+  } else if (!request.ranges.empty()) {
+    // The library passes ranges to a content provider without checking them against the content's size.
+    response.status = 416;
+  } else {
     return httplib::Server::HandlerResponse::Unhandled;
   }
-  response.status = 403;
-  response.set_content("the Host header must be 127.0.0.1, localhost or [::1]\n", "text/plain");
   return httplib::Server::HandlerResponse::Handled;
+}
+
+/// Response::set_content would compress with Brotli's slowest level, which gains nothing on loopback.
+void set_uncompressed_content(httplib::Response& response, const std::string& content, const char* content_type) {
+  response.set_content_provider(content.size(), content_type,
+                                [content](std::size_t offset, std::size_t length, httplib::DataSink& sink) {
+                                  return sink.write(content.data() + offset, length);
+                                });
 }
 
 void serve_dashboard(SnapshotCollector& collector, int port) {
   DashboardCache cache(collector);
   httplib::Server server;
-  server.set_pre_routing_handler(refuse_foreign_host);
+  server.set_pre_routing_handler(refuse_unsupported_request);
   server.set_default_headers(
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
-  // With a charset, the library does not compress: its Brotli level takes seconds for the data of 2,000 nodes.
-  server.Get("/data", [&](const httplib::Request&, httplib::Response& response) {
-    response.set_content(format_dashboard_json(cache.get_data()), "application/json; charset=utf-8");
-  });
   server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
-    const std::string page = format_dashboard_page(cache.get_data());
-    response.set_content_provider(page.size(), "text/html; charset=utf-8",
-                                  [page](std::size_t offset, std::size_t length, httplib::DataSink& sink) {
-                                    return sink.write(page.data() + offset, length);
-                                  });
+    set_uncompressed_content(response, format_dashboard_page(cache.get_data()), "text/html; charset=utf-8");
+  });
+  server.Get("/data", [&](const httplib::Request&, httplib::Response& response) {
+    set_uncompressed_content(response, format_dashboard_json(cache.get_data()), "application/json");
   });
   serve_http(server, "127.0.0.1", port, "/");
 }

@@ -71,10 +71,13 @@ void SimulationOutputs::write_dashboard(const RunTotals& totals) {
 void SimulationOutputs::write_trace() {
   const std::vector<Rank> ranks = select_ranks(newest_view_->get_members(), options_.trace_node_names);
   std::map<Rank, NodeTrace> traces;
-  for (const Machine* machine : cluster_.list_running_machines()) {
+  for (Machine* machine : cluster_.list_running_machines()) {
     Node& node = *SimulatedCluster::find_node(*machine);
     const std::optional<Rank> rank = newest_view_->find_rank(node.get_messenger().get_self());
-    if (rank && std::ranges::binary_search(ranks, *rank)) traces[*rank] = node.get_trace_recorder().take_trace();
+    if (!rank || !std::ranges::binary_search(ranks, *rank)) continue;
+    traces[*rank] = node.get_trace_recorder().take_trace();
+    // Each machine's clock has its own origin.
+    traces[*rank].shift_times(-machine->get_platform().clock.get_time().time_since_epoch());
   }
   write_trace_file(options_.trace_path, newest_view_->get_members(), traces);
 }

@@ -60,12 +60,7 @@ class TraceSession {
     for (std::optional<TraceReply>& reply : cluster_.call_members(members_, request, kFetchTimeout)) {
       const Duration offset = clock_offsets_[traces.size()];
       std::optional<NodeTrace>& trace = traces.emplace_back(reply ? std::move(reply->trace) : std::nullopt);
-      if (!trace) continue;
-      for (TracedMigration& migration : trace->migrations) migration.time += offset;
-      for (TracedJob& job : trace->jobs) {
-        job.start_time += offset;
-        job.end_time += offset;
-      }
+      if (trace) trace->shift_times(offset);
     }
     return traces;
   }

@@ -83,6 +83,10 @@ void Dispatcher::set_halted(bool is_halted) {
   if (std::exchange(is_halted_, is_halted) && !is_halted) context_.platform.executor.wake_worker();
 }
 
+void Dispatcher::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) != is_paused) update_idle_times();
+}
+
 void Dispatcher::update_idle_times() {
   if (idle_worker_count_ == 0) return;
   const IdleCause cause = find_idle_cause();
@@ -204,6 +208,7 @@ Dispatcher::IdleCause Dispatcher::find_idle_cause() const {
   if (oldest->phase == Activation::Phase::kGated) {
     return oldest->id.step > engine_.get_window().get_storage_limit() ? &IdleTimes::storage : &IdleTimes::no_work;
   }
+  if (is_paused_) return &IdleTimes::recovery;
   return oldest->execution.is_awaiting_reduction() ? &IdleTimes::reduction_wait : &IdleTimes::halo_wait;
 }
 

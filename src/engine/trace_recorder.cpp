@@ -4,6 +4,14 @@
 
 namespace nudge {
 
+void NodeTrace::shift_times(Duration offset) {
+  for (TracedMigration& migration : migrations) migration.time += offset;
+  for (TracedJob& job : jobs) {
+    job.start_time += offset;
+    job.end_time += offset;
+  }
+}
+
 void TraceRecorder::start_recording(StepRange steps) {
   steps_ = steps;
   trace_ = {};

@@ -45,6 +45,8 @@ struct NodeTrace {
   std::vector<TracedMigration> migrations;  ///< From this node.
   std::map<std::uint32_t, std::string> kernel_names;
   std::uint64_t dropped_event_count = 0;
+
+  void shift_times(Duration offset);
   NUDGE_FIELDS(jobs, migrations, kernel_names, dropped_event_count)
 };
 

@@ -64,6 +64,7 @@ class Node::Components final : public ControlObserver {
   void on_status_change() override {
     const RunState state = control->get_status().state;
     dispatcher.set_halted(state == RunState::kFinished || state == RunState::kFailed);
+    dispatcher.set_paused(state == RunState::kPaused || state == RunState::kRecovering);
     storage->on_status_change();
     for (NodeObserver* observer : observers) observer->on_status_change();
   }

@@ -19,8 +19,10 @@ constexpr Duration kMinColumnWidth = 1s;
 constexpr std::int64_t kMaxColumnCount = 100;
 /// The wait causes, then overhead.
 constexpr std::size_t kCauseCount = kWaitCauses.size() + 1;
-/// A heat map cell has one byte per cause: its share of the worker time in units of 1 / kCellScale.
-constexpr double kCellScale = 250;
+/// A heat map cell has one byte per cause: kCellOffset + kCellScale times its share of the worker time. Overhead can be
+/// negative, because a task is counted when it ends. The page clamps it after averaging, which avoids a bias.
+constexpr double kCellScale = 200;
+constexpr double kCellOffset = 50;
 constexpr char kAbsentCell = '\xff';
 
 /// What some nodes did during an interval.
@@ -39,13 +41,13 @@ struct IntervalUsage {
     committed_step = std::max(committed_step, other.committed_step);
     return *this;
   }
-  /// Overhead can be slightly negative, because a task is counted when it ends.
   [[nodiscard]] double compute_fraction(std::size_t cause) const {
-    return worker_time_s > 0 ? std::clamp(lost_times_s[cause] / worker_time_s, 0.0, 1.0) : 0;
+    return worker_time_s > 0 ? std::clamp(lost_times_s[cause] / worker_time_s, -kCellOffset / kCellScale, 1.0) : 0;
   }
   [[nodiscard]] Json list_fractions() const {
     Json fractions = Json::array();
-    for (std::size_t cause = 0; cause < kCauseCount; ++cause) fractions.push_back(compute_fraction(cause));
+    for (std::size_t cause = 0; cause < kCauseCount; ++cause)
+      fractions.push_back(std::max(0.0, compute_fraction(cause)));
     return fractions;
   }
 };
@@ -93,7 +95,7 @@ Json build_window(const std::vector<const NodeTimeline*>& timelines, Duration or
       const IntervalUsage usage = measure_interval(*timeline, begin + index * width, begin + (index + 1) * width);
       columns[index] += usage;
       for (std::size_t cause = 0; cause < kCauseCount; ++cause) {
-        const auto level = static_cast<char>(std::lround(kCellScale * usage.compute_fraction(cause)));
+        const auto level = static_cast<char>(std::lround(kCellOffset + kCellScale * usage.compute_fraction(cause)));
         cells.push_back(usage.worker_time_s > 0 ? level : kAbsentCell);
       }
     }

@@ -19,6 +19,8 @@ DashboardSnapshot SnapshotCollector::collect_snapshot() {
   }
   if (std::exchange(stopped_snapshot_, std::nullopt)) timelines_.clear();
   DashboardSnapshot snapshot{.cluster = cluster_.get_status()};
+  // The count is from before the pause, and includes the copies of unreachable nodes.
+  if (snapshot.cluster.status.state == RunState::kPaused) snapshot.cluster.min_copies.reset();
   if (!snapshot.cluster.members.empty()) update_timelines(snapshot.cluster.members);
   snapshot.timelines = list_timelines();
   return snapshot;

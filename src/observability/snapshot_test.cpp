@@ -59,7 +59,7 @@ TEST(DashboardTest, KeepsThirtyDaysInBoundedMemoryWithoutLosingTime) {
 TEST(DashboardTest, MarksTheTimeBeforeANodeJoinedAsAbsent) {
   const Json data = build_dashboard_data({.timelines = {record_timeline("n10", 3, 4), record_timeline("n9", 0, 4)}});
   EXPECT_EQ(data["node_names"], Json::array({"n9", "n10"}));
-  const std::string present{75, 0, 0, 0, 0, 50};
+  const std::string present{110, 50, 50, 50, 50, 90};
   EXPECT_EQ(decode_cells(data["windows"][0]),
             present + present + present + present + std::string(3 * kCauseCount, '\xff') + present);
 }

@@ -20,7 +20,7 @@ const STEP_SERIES = [
 
 const getElement = id => document.getElementById(id);
 const sumValues = values => values.reduce((sum, value) => sum + value, 0);
-const formatPercent = fraction => `${(100 * fraction).toFixed(1)}%`;
+const formatPercent = fraction => `${(100 * Math.max(0, fraction)).toFixed(1)}%`;
 const formatCount = value => Math.round(value).toLocaleString("en");
 
 function chooseTimeUnit(seconds) {

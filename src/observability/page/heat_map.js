@@ -1,5 +1,6 @@
 // The node-by-time heat map. When nodes outnumber its rows, a row stands for several, and a click zooms in.
-const CELL_SCALE = 250;
+const CELL_SCALE = 200;
+const CELL_OFFSET = 50;
 const ABSENT_CELL = 255;
 const MAX_MAP_HEIGHT = 400;
 const MAX_ROW_COUNT = 100;
@@ -7,9 +8,9 @@ const MAX_ROW_HEIGHT = 22;
 const LABEL_HEIGHT = 14;
 const HEAT_COLORS = [[253, 249, 235], [253, 204, 120], [240, 120, 60], [190, 35, 55], [70, 10, 50]];
 
-/** `level` is from 0 to 1. */
+/** `level` is clamped to 0 to 1. */
 function getHeatColor(level) {
-  const position = Math.min(level, 1) * (HEAT_COLORS.length - 1);
+  const position = Math.max(0, Math.min(level, 1)) * (HEAT_COLORS.length - 1);
   const index = Math.min(Math.floor(position), HEAT_COLORS.length - 2);
   const [lower, upper] = HEAT_COLORS.slice(index);
   return `rgb(${lower.map((value, channel) => Math.round(value + (upper[channel] - value) * (position - index)))})`;
@@ -29,7 +30,7 @@ function decodeNodes(names, period) {
     const cells = period.columns.map((_, column) => {
       const offset = (node * period.columns.length + column) * CAUSES.length;
       if (bytes.charCodeAt(offset) === ABSENT_CELL) return null;
-      return CAUSES.map((_, cause) => bytes.charCodeAt(offset + cause) / CELL_SCALE);
+      return CAUSES.map((_, cause) => (bytes.charCodeAt(offset + cause) - CELL_OFFSET) / CELL_SCALE);
     });
     return {name, cells, mean: averageCells(cells)};
   });
