@@ -43,18 +43,29 @@ struct Box {
   friend constexpr bool operator==(const Box&, const Box&) = default;
 };
 
+template <typename Value>
+struct ArrayView;
+/// Throws Error unless `index` and `component` are within `view`.
+void check_index(const ArrayView<const double>& view, const Index& index, int component);
+
 /// The values of a field on one patch. Cells are indexed from 0 to patch_cells - 1, and ghost cells lie outside that
-/// range. Face i is the lower face of cell i. Indices are not checked.
+/// range. Face i is the lower face of cell i. Indices are checked only in code compiled with NUDGE_CHECK_INDICES.
 template <typename Value>
 struct ArrayView {
   Value* origin = nullptr;                  ///< Component 0 at index {0, 0, 0}.
   std::array<std::ptrdiff_t, 3> strides{};  ///< In values; strides[0] is 1.
   std::ptrdiff_t component_stride = 0;
+  int component_count = 0;
+  int ghost_width = 0;
 
-  [[nodiscard]] Value& operator()(const Index& index, int component = 0) const {
+  // Always inlined, so that the linker cannot mix checked and unchecked copies.
+  [[nodiscard, gnu::always_inline]] Value& operator()(const Index& index, int component = 0) const {
+#ifdef NUDGE_CHECK_INDICES
+    check_index({origin, strides, component_stride, component_count, ghost_width}, index, component);
+#endif
     return origin[index[0] + index[1] * strides[1] + index[2] * strides[2] + component * component_stride];
   }
-  [[nodiscard]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
+  [[nodiscard, gnu::always_inline]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
     return (*this)({i, j, k}, component);
   }
 };

@@ -172,7 +172,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
     const Box padded_box = get_padded_box(field);
     std::vector<double>& buffer = buffers[field_index];
     buffer.resize(std::max(buffer.size(), field.count_values(padded_box)));
-    const OutputView padded = make_view(buffer.data(), padded_box);
+    const OutputView padded = make_view(buffer.data(), padded_box, field.component_count);
     invalidate_corners(field, padded);
     for (std::size_t index = 0; index < links.size(); ++index) {
       const Box box = get_ghost_box(program.topology, field, links[index], field.halo_width);

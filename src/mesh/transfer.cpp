@@ -111,7 +111,7 @@ Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_
 
 InputView view_field(const FieldSpec& field, ConstBytes block) {
   if (block.empty()) throw Error(fmt::format("field '{}' is read before a kernel of this step wrote it", field.name));
-  return make_view(view_as<double>(block).data(), field.owned_box);
+  return make_view(view_as<double>(block).data(), field.owned_box, field.component_count);
 }
 
 void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {

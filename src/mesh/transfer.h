@@ -24,22 +24,24 @@ struct FieldSpec : FieldOptions {
 
 /// Views `values` as a dense array over `box`, one component after another.
 template <typename Value>
-[[nodiscard]] ArrayView<Value> make_view(Value* values, const Box& box) {
+[[nodiscard]] ArrayView<Value> make_view(Value* values, const Box& box, int component_count = 0) {
   const std::ptrdiff_t row_size = box.get_extent(0);
   const std::ptrdiff_t plane_size = row_size * box.get_extent(1);
   return {values - (box.lower[0] + box.lower[1] * row_size + box.lower[2] * plane_size),
           {1, row_size, plane_size},
-          plane_size * box.get_extent(2)};
+          plane_size * box.get_extent(2),
+          component_count,
+          -box.lower[0]};
 }
 
 [[nodiscard]] inline InputView make_input_view(const OutputView& view) {
-  return {view.origin, view.strides, view.component_stride};
+  return {view.origin, view.strides, view.component_stride, view.component_count, view.ghost_width};
 }
 
 /// Views a block that holds `field`. Throws Error if no kernel has written it.
 [[nodiscard]] InputView view_field(const FieldSpec& field, ConstBytes block);
 [[nodiscard]] inline OutputView view_field(const FieldSpec& field, MutableBytes block) {
-  return make_view(view_as<double>(block).data(), field.owned_box);
+  return make_view(view_as<double>(block).data(), field.owned_box, field.component_count);
 }
 
 // Each function fills `box` of `target`. Index 0 of both views is the source patch's lower corner.
