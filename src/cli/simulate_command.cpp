@@ -101,7 +101,7 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
                                .added_node_step = {options.added_node_step}};
   simulation.cluster = {
       .simulator = {.seed = options.seed,
-                    .profile = get_hardware_profile(options.network),
+                    .profile = get_hardware_profile(options.network, options.run.node_count),
                     .log_level = options.is_verbose ? LogLevel::kDebug : LogLevel::kWarning,
                     .thread_count = choose_thread_count(options)},
       .node_count = options.run.node_count,

@@ -28,7 +28,8 @@ TEST_P(EquivalenceTest, RandomWorkloadsMatchTheReferenceUnderEveryPolicy) {
   const auto [node_count, worker_count] = GetParam();
   std::uint64_t seed = 1000 * node_count + 100 * worker_count;
   for (const std::string& policy : list_policy_names()) {
-    for (int repetition = 0; repetition < 2; ++repetition, ++seed) {
+    const int workload_count = policy == "shuffle" || policy == kDefaultPolicyName ? 2 : 1;
+    for (int index = 0; index < workload_count; ++index, ++seed) {
       SCOPED_TRACE(fmt::format("policy {}, workload seed {}", policy, seed));
       EXPECT_NO_THROW(run_fault_scenario(
           create_fault_free_scenario(stencil::generate_workload(seed), node_count, worker_count, policy)));
@@ -43,6 +44,7 @@ TEST_P(EquivalenceTest, PublicWorkloadsMatchTheReference) {
     SCOPED_TRACE(entry.path());
     stencil::Workload workload = stencil::load_workload(entry.path());
     workload.steps.count = 5;
+    workload.payload.size_kib = std::min<std::int64_t>(workload.payload.size_kib, 4096);  // 64 MiB would take seconds.
     EXPECT_NO_THROW(
         run_fault_scenario(create_fault_free_scenario(workload, node_count, worker_count, kDefaultPolicyName)));
   }

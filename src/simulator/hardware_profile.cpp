@@ -14,16 +14,20 @@ HardwareProfile get_medium_profile() {
   profile.link_bytes_per_second = 155e6;
   profile.packet_cpu_time = 85us;
   profile.link_cpu_seconds_per_byte = 3e-9;
+  profile.measurable_link_cpu_fraction = 1;
+  profile.disk_cpu_seconds_per_byte = 0.2e-9;
   profile.connect_time = 5ms;
   profile.disk_bytes_per_second = 200e6;
   return profile;
 }
 
-HardwareProfile get_slow_profile() {
+HardwareProfile get_slow_profile(std::size_t machine_count) {
   HardwareProfile profile = get_medium_profile();
   profile.packet_cpu_time = 235us;
   profile.link_cpu_seconds_per_byte = 5.25e-9;
   profile.measurable_link_cpu_fraction = 0.55;
+  profile.tail_loss_probability = 1.0 / 150;
+  if (machine_count > 256) profile.connect_time = 30ms;
   profile.sync_cpu_time = 800us;
   profile.disk_cpu_seconds_per_byte = 1.2e-9;
   profile.background_cpu_fraction = 0.014;
@@ -32,10 +36,10 @@ HardwareProfile get_slow_profile() {
 
 }  // namespace
 
-HardwareProfile get_hardware_profile(const std::string& name) {
+HardwareProfile get_hardware_profile(const std::string& name, std::size_t machine_count) {
   if (name == "fast") return {};
   if (name == "medium") return get_medium_profile();
-  if (name == "slow") return get_slow_profile();
+  if (name == "slow") return get_slow_profile(machine_count);
   throw_error("unknown network '{}': the valid names are fast, medium and slow", name);
 }
 

@@ -9,16 +9,20 @@
 
 namespace nudge {
 
-/// The defaults are the `fast` profile: processes on one host. CPU times are those of a machine of speed 1.
+/// The defaults are the `fast` profile: processes on one host. CPU times are those of a machine of speed 1, and include
+/// what is not charged separately: wake-ups, cold caches, hashing and the handlers. See
+/// journal/simulator-calibration.md.
 struct HardwareProfile {
   Duration link_latency = std::chrono::microseconds(25);  ///< One way.
   double link_bytes_per_second = 1.6e9;                   ///< Per machine and direction, shared by its links.
   /// A packet is one write to a socket: the messages queued for one peer, or a part of a large one.
   std::uint64_t max_packet_bytes = 256 * 1024;
-  Duration packet_cpu_time = std::chrono::microseconds(10);  ///< Per end.
+  Duration packet_cpu_time = std::chrono::microseconds(35);  ///< Per end.
   Duration message_cpu_time = Duration(500);                 ///< Per end, for each message of a packet.
-  double link_cpu_seconds_per_byte = 0.5e-9;                 ///< Per end.
-  double measurable_link_cpu_fraction = 1;                 ///< The share of these CPU times that a LinkEstimate shows.
+  double link_cpu_seconds_per_byte = 0.7e-9;                 ///< Per end.
+  double measurable_link_cpu_fraction = 0.4;  ///< The share of these CPU times that a LinkEstimate shows.
+  /// That the last packet of a bulk burst is lost, and stalls its link for a retransmission timeout.
+  double tail_loss_probability = 0;
   Duration connect_time = std::chrono::microseconds(200);  ///< In addition to a round trip.
   Duration link_timeout = std::chrono::seconds(7);         ///< A link without progress fails after this.
 
@@ -26,7 +30,7 @@ struct HardwareProfile {
   Duration read_latency = std::chrono::microseconds(100);
   double disk_bytes_per_second = 1.6e9;
   Duration sync_cpu_time = std::chrono::microseconds(50);
-  double disk_cpu_seconds_per_byte = 0.2e-9;
+  double disk_cpu_seconds_per_byte = 0.4e-9;
 
   /// Every reading of the clock is later than the one before, as on real hardware, also within one callback.
   bool is_clock_strictly_increasing = false;
@@ -39,7 +43,7 @@ struct HardwareProfile {
 };
 
 /// `name` is "fast", "medium" or "slow" (1-core virtual machines). Throws Error otherwise.
-[[nodiscard]] HardwareProfile get_hardware_profile(const std::string& name);
+[[nodiscard]] HardwareProfile get_hardware_profile(const std::string& name, std::size_t machine_count = 0);
 
 [[nodiscard]] constexpr Duration scale_duration(Duration duration, double factor) {
   return Duration(static_cast<std::int64_t>(static_cast<double>(duration.count()) * factor));

@@ -221,8 +221,10 @@ void SimulatedNetwork::send_data_packet(Link& link) {
 
 void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration departure_time) {
   const LinkConditions& conditions = fabric_.get_port(machine_).conditions;
+  const bool ends_burst = packet.size_bytes >= kBulkPacketBytes && link.queued_bytes == 0;
+  const double loss_probability = conditions.loss_probability + (ends_burst ? profile_.tail_loss_probability : 0);
   const bool is_lost = !link.lost_packets.empty() || fabric_.is_blocked(machine_, link.machine) ||
-                       random_.draw_boolean(conditions.loss_probability);
+                       random_.draw_boolean(loss_probability);
   if (!link.stall_time && (is_lost || fabric_.is_blocked(link.machine, machine_))) {
     link.stall_time = timeline_.get_time();
     schedule_retransmission(link);

@@ -121,7 +121,7 @@ TEST(SimulatedExecutorTest, JobsTakeTheirChargedTimeAndTheLoopPreemptsThem) {
   EXPECT_NEAR(to_seconds(pair.simulator.get_time()), 0.057, 0.0002);
 }
 
-TEST(SimulatedNetworkTest, HaloOvertakesBulkWhichRunsAtLinkSpeed) {
+TEST(SimulatedNetworkTest, HaloOvertakesBulkWhichRunsAtTheLinkOrCpuLimit) {
   MachinePair pair;
   pair.send(1, 16'000'000, Lane::kBulk);
   pair.simulator.run_for(2ms);
@@ -129,7 +129,12 @@ TEST(SimulatedNetworkTest, HaloOvertakesBulkWhichRunsAtLinkSpeed) {
   pair.simulator.run_for(1ms);
   EXPECT_THAT(pair.get_receiver().types, ElementsAre(2));
   ASSERT_TRUE(pair.simulator.run_until([&] { return pair.get_receiver().types.size() == 2; }, 1s));
-  EXPECT_NEAR(to_seconds(pair.simulator.get_time()), 0.011, 0.001);
+  const HardwareProfile& profile = pair.simulator.get_profile();
+  const double cpu_seconds_per_byte =
+      profile.link_cpu_seconds_per_byte +
+      to_seconds(profile.packet_cpu_time) / static_cast<double>(profile.max_packet_bytes);
+  const double expected_s = 16e6 * std::max(1 / profile.link_bytes_per_second, cpu_seconds_per_byte);
+  EXPECT_NEAR(to_seconds(pair.simulator.get_time()), expected_s, 0.001);
 }
 
 TEST(SimulatedNetworkTest, ReplyUsesTheInboundLink) {
