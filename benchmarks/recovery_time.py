@@ -13,7 +13,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+from nudge_program import REPOSITORY, add_program_options, run_nudge
+
 # The gaps before the fault give the baseline, and those after it hold the recovery.
 BASELINE_STEP_COUNT = 5
 RECOVERY_STEP_COUNT = 4
@@ -35,10 +36,6 @@ FAULTS = {
     "pause-1": Fault(signal.SIGSTOP, 1, False),
     "pause-coordinator": Fault(signal.SIGSTOP, 1, True),
 }
-
-
-def run_nudge(options: argparse.Namespace, *arguments: object) -> str:
-    return subprocess.run([options.program, *map(str, arguments)], check=True, capture_output=True, text=True).stdout
 
 
 def choose_victims(options: argparse.Namespace, directory: Path, fault: Fault) -> list[int]:
@@ -88,8 +85,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--fault-step", type=int, default=8, help="the fault follows this step's commit")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--program", default=REPOSITORY / "build/bin/nudge")
-    parser.add_argument("--scratch-dir", help="where the data directories are created")
+    add_program_options(parser)
     options = parser.parse_args()
     if options.fault_step <= BASELINE_STEP_COUNT:
         parser.error(f"--fault-step must be above {BASELINE_STEP_COUNT}")

@@ -20,7 +20,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+from nudge_program import REPOSITORY, add_program_options, print_header, print_row, run_nudge
+
 NODE_COUNTS = [3, 5, 4, 3]
 ENDINGS = ["SIGTERM", "SIGKILL", "disk loss"]
 EXIT_RESUMABLE = 75
@@ -183,25 +184,16 @@ def run_job(options: argparse.Namespace, directory: Path, index: int, first_step
     return last_step, client_output
 
 
-def print_row(cells: list[Any]) -> None:
-    print("|", " | ".join(map(str, cells)), "|", flush=True)
-
-
 def check_archive(options: argparse.Namespace, directory: Path, reference_path: Path) -> None:
-    for subcommand in ("verify", "watch"):
-        result = subprocess.run([options.program, subcommand, "--archive", directory / "archive"], check=True,
-                                stdout=subprocess.PIPE)
-    if result.stdout != reference_path.read_bytes():
+    run_nudge(options, "verify", "--archive", directory / "archive")
+    if run_nudge(options, "watch", "--archive", directory / "archive") != reference_path.read_text():
         raise SystemExit(f"the digests in the archive differ from {reference_path}")
 
 
 def run_campaign(options: argparse.Namespace, directory: Path) -> None:
     reference_path = directory / "reference.out"
-    with reference_path.open("w") as output:
-        subprocess.run(list(map(str, [options.program, "reference", *format_workload_arguments(options)])), check=True,
-                       stdout=output, stderr=subprocess.DEVNULL)
-    print_row(COLUMNS)
-    print_row(["---"] * len(COLUMNS))
+    reference_path.write_text(run_nudge(options, "reference", *format_workload_arguments(options)))
+    print_header(COLUMNS)
     last_step = 0
     for index in range(options.jobs):
         last_step, client_output = run_job(options, directory, index, last_step + 1)
@@ -219,8 +211,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=10)
     parser.add_argument("--kills", type=int, default=5, help="per job, at least 1")
     parser.add_argument("--keep-every", type=int, default=1000)
-    parser.add_argument("--program", default=REPOSITORY / "build/bin/nudge")
-    parser.add_argument("--scratch-dir", help="where the run's directory is created; it is kept after a failure")
+    add_program_options(parser)
     return parser.parse_args()
 
 
@@ -228,7 +219,7 @@ def main() -> None:
     options = parse_options()
     directory = Path(tempfile.mkdtemp(prefix="soak-", dir=options.scratch_dir))
     run_campaign(options, directory)
-    shutil.rmtree(directory)
+    shutil.rmtree(directory)  # It is kept after a failure.
 
 
 if __name__ == "__main__":
