@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, LocalCluster, compute_reference, export_reference,
-                             export_step, get_status, is_process_alive, run_nudge, wait_until)
+from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference,
+                             export_reference, export_step, get_status, is_process_alive, run_nudge, wait_until)
 
 
 def check_resume(data_directory: Path, node_count: int, step_count: int, *options: object) -> None:
@@ -100,3 +100,13 @@ def test_run_follows_nodes_that_were_all_restarted(start_cluster: Callable[..., 
     lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
     assert json.loads((tmp_path / "report.json").read_text())["steps_committed"] > 0
     check_resume(cluster.directory, 3, len(lines) + 1)
+
+
+def test_signal_during_start_of_node_is_a_stop(processes: ProcessGroup, data_directory: Path, tmp_path: Path) -> None:
+    (tmp_path / "secret").write_text("a secret")
+    node = processes.start_nudge("node", SMALL_WORKLOAD, "--listen", processes.reserve_address(), "--join",
+                                 processes.reserve_address(), "--data-dir", data_directory, "--secret-file",
+                                 tmp_path / "secret")
+    node.wait_for_stderr("waiting for a node of --join")
+    node.process.send_signal(signal.SIGUSR1)
+    node.wait_for_exit(EXIT_RESUMABLE)

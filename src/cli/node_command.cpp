@@ -60,9 +60,10 @@ bool inherit_options(ClientConnection& connection, const std::vector<Address>& a
 }
 
 /// With --scale and --nodes the options are complete. Otherwise those of the nodes that are already running apply.
-void complete_options(NodeConfig& config, const std::string& secret) {
+/// Returns false if a stop signal ends the wait for them.
+bool complete_options(NodeConfig& config, const std::string& secret, StopSignalLatch& signal_latch) {
   RunOptions& options = config.run;
-  if (options.workload.scale && options.node_count > 0) return;
+  if (options.workload.scale && options.node_count > 0) return true;
   std::vector<Address> peers = config.join_addresses;
   const bool is_listed =
       std::erase_if(peers, [&](const Address& address) {
@@ -72,6 +73,7 @@ void complete_options(NodeConfig& config, const std::string& secret) {
   ClientConnection connection(secret);
   for (int attempt = 1; !inherit_options(connection, peers, options); ++attempt) {
     if (is_listed) break;
+    if (signal_latch.poll_signal()) return false;
     if (attempt % 100 == 10) {
       fmt::print(stderr, "waiting for a node of --join to answer ({})\n", connection.get_last_failure());
     }
@@ -81,9 +83,10 @@ void complete_options(NodeConfig& config, const std::string& secret) {
     options.node_count =
         std::max<std::uint32_t>(kMinNodeCount, static_cast<std::uint32_t>(config.join_addresses.size()));
   }
-  if (options.workload.scale) return;
+  if (options.workload.scale) return true;
   const std::optional<RunIdentity> stored = find_stored_identity({config.data_directory, options.archive_directory});
   options.workload.scale = stored ? find_scale(*stored) : options.node_count;
+  return true;
 }
 
 HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, const std::string& secret,
@@ -145,7 +148,10 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   Workload workload = load_workload(workload_options, std::max<std::uint32_t>(kMinNodeCount, config.run.node_count),
                                     create_application);
   const Buffer given_options = encode_shared_options(config.run);
-  complete_options(config, secret);
+  if (!complete_options(config, secret, state.signal_latch)) {
+    fmt::print(stderr, "{}: stopped by a signal before a node of --join answered\n", config.name);
+    return ExitCode::kResumable;
+  }
   if (encode_shared_options(config.run) != given_options) {
     workload = load_workload(workload_options, 0, create_application);
   }

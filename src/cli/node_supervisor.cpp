@@ -35,10 +35,9 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }),
       stop_timer_(host.get_event_loop(), [this] { exit_if_stop_is_blocked(); }),
       linger_timer_(host.get_event_loop(), [this] { exit_if_ready(); }) {
-  for (const int signal_number : {SIGTERM, SIGUSR1, SIGINT}) {
-    host.set_signal_handler(signal_number, [this, signal_number] {
-      request_stop(fmt::format("{} received SIG{}", config_.name, sigabbrev_np(signal_number)));
-    });
+  for (const int signal_number : kStopSignals) {
+    host.set_signal_handler(signal_number,
+                            [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
   }
   host.set_task_crash_handler(std::bind_front(&NodeSupervisor::report_task_crash, this));
   telemetry.add_final_callback([this] { begin_exit(); });
@@ -47,6 +46,9 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
 
 void NodeSupervisor::start() {
   if (state_.stop_reason) return request_stop(*state_.stop_reason);
+  if (const std::optional<int> signal_number = state_.signal_latch.poll_signal()) {
+    return request_stop(describe_stop_signal(config_.name, *signal_number));
+  }
   if (config_.process.wall_time_s <= 0) return;
   const Duration wall_time = from_seconds(config_.process.wall_time_s);
   const TimePoint stop_time = state_.start_time + wall_time - std::min(wall_time / 10, kMaxWallTimeMargin);

@@ -1,11 +1,11 @@
 // Decides when one incarnation of a real node stops and exits.
 #pragma once
 
-#include <csignal>
 #include <optional>
 #include <string>
 
 #include "cli/node_config.h"
+#include "cli/stop_signal.h"
 #include "client/client_service.h"
 #include "transport/host.h"
 
@@ -14,6 +14,7 @@ namespace nudge {
 /// What outlives the incarnations of one process.
 struct ProcessState {
   TimePoint start_time = std::chrono::steady_clock::now();
+  StopSignalLatch signal_latch;
   std::optional<std::string> stop_reason;  ///< Set once a signal or the wall time has asked for a stop.
   bool has_run_ended = false;
 };
