@@ -177,4 +177,7 @@ def test_whole_cluster_restarts_with_two_empty_disks(cluster: RecordedCluster) -
         with kill_nodes(cluster, cluster.indexes):
             cluster.audit_disks()
             cluster.wipe_disks(wiped_nodes)
+            acknowledged_step = cluster.history.get_acknowledged_step()
     check_promises(cluster, is_one_invocation=False)
+    # A step that was rolled back is computed again with the same digest, which only the report reveals.
+    assert cluster.history.final_step - cluster.history.report["steps_committed"] >= acknowledged_step

@@ -25,6 +25,13 @@ CLI::Validator require_range(Number minimum, Number maximum, const char* noun) {
           ""};
 }
 
+/// Only committed steps are stored, so otherwise some of the steps that the user asked to keep would be missing.
+void check_period_is_committed(std::uint64_t keep_every, std::uint64_t commit_interval) {
+  if (keep_every % commit_interval == 0 || commit_interval % keep_every == 0) return;
+  throw CLI::ValidationError(fmt::format("step {} is not stored with --commit-interval {}; use a multiple of {}",
+                                         keep_every, commit_interval, commit_interval));
+}
+
 }  // namespace
 
 CommandLine::CommandLine(const ApplicationFactory& create_application)
@@ -71,7 +78,11 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--policy", options.policy, "Load balancing policy")->check(CLI::IsMember(list_policy_names()));
   command.add_option("--keep-last", options.keep_last, "Keep the newest N steps; by default all steps are kept")
       ->check(require_integer(1));
-  command.add_option("--keep-every", options.keep_every, "Keep every Mth step")->check(require_integer(1));
+  command.add_option("--keep-every", options.keep_every, "Keep every Mth step")
+      ->check(require_integer(1))
+      ->each([&options](const std::string& period) {
+        check_period_is_committed(std::stoull(period), options.workload.commit_interval);
+      });
   command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
   command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
       ->check(require_number(0, 1));

@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/run_identity.h"
+#include "cli/stop_signal.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
@@ -41,7 +42,7 @@ void bind_options(CLI::App& command, RunCommandOptions& options) {
 }
 
 void install_signal_handlers() {
-  for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1}) {
+  for (const int signal_number : kStopSignals) {
     std::signal(signal_number, [](int received) {
       ++stop_signal_count;
       if (received == SIGINT) ++interrupt_count;
@@ -172,6 +173,31 @@ Workload load_or_resume_workload(RunCommandOptions& options, const ApplicationFa
   return workload;
 }
 
+/// Zero if `directory` holds no run.
+Step find_stored_step(const std::filesystem::path& directory) {
+  const StoredCluster stored({directory});
+  return stored.has_run() ? stored.get_run().committed_step : Step{};
+}
+
+/// The nodes resume from their disks if those hold a run, which would take back the archive's later commits.
+void check_archive_is_not_newer(const RunCommandOptions& options) {
+  if (options.run.archive_directory.empty()) return;
+  const Step node_step = find_stored_step(options.directory);
+  const Step archived_step = find_stored_step(options.run.archive_directory);
+  if (node_step == Step{} || node_step >= archived_step) return;
+  throw_error("{} ends at step {}, but the --archive directory has step {}. Give a new --data-dir to resume from there",
+              options.directory.string(), node_step, archived_step);
+}
+
+/// The log records that a step is archived, but not in which directory.
+void check_archive_has_step(const std::filesystem::path& archive_directory, Step step) {
+  if (archive_directory.empty() || find_stored_step(archive_directory) >= step) return;
+  throw_error(
+      "the --archive directory {} lacks the last step, {}, which an earlier invocation archived. Copy that "
+      "archive here, or continue with a larger --steps",
+      archive_directory.string(), step);
+}
+
 /// After the nodes have exited.
 void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
   // The directories of the nodes, as this process holds the lock on their parent.
@@ -197,6 +223,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   check_output_path(options.dashboard_path);
   prepare_output_directory(options.run.archive_directory);
   const Workload workload = load_or_resume_workload(options, create_application);
+  check_archive_is_not_newer(options);
   const std::filesystem::path secret_file = options.directory / "secret";
   create_secret_file(secret_file);
 
@@ -222,6 +249,9 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
   if (code == ExitCode::kFailed) throw Error(format_outcome(status, workload.final_step));
   if (exit_failure) throw Error(*exit_failure);
+  if (code == ExitCode::kFinished && stop_signal_count == 0) {
+    check_archive_has_step(options.run.archive_directory, status.committed_step);
+  }
   fmt::print(stderr, "{}\n", format_outcome(status, workload.final_step));
   return code;
 }

@@ -15,22 +15,30 @@ OfflineReader& open_reader(std::optional<OfflineReader>& reader, const std::vect
   return reader ? *reader : reader.emplace(disks);
 }
 
+/// Its segment files are not copies on nodes.
+bool is_archive_part_directory(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory.parent_path() / kArchiveIdentityName) &&
+         directory.filename().string().starts_with(kManifestPrefix);
+}
+
 }  // namespace
 
 StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories) : directories_(directories) {
-  for (const std::filesystem::path& directory : expand_directories(directories)) add_directory(directory);
-  if (run_) retention_.emplace(run_->settings, run_->variables, run_->committed_step);
-  if (archive_ == nullptr) return;
-  const auto archived = find_archived_run(*archive_);
-  if (!archived) return;
-  if (!run_) {
-    run_ = {.identity = archived->identity,
-            .settings = {.final_step = archived->base_step},
-            .committed_step = archived->base_step,
-            .is_finished = true};
+  for (const std::filesystem::path& directory : expand_directories(directories)) {
+    if (!is_archive_part_directory(directory)) add_directory(directory);
   }
-  const std::string difference = describe_identity_difference(run_->identity, archived->identity);
+  if (run_) {
+    node_step_ = run_->committed_step;
+    retention_.emplace(run_->settings, run_->variables, node_step_);
+  }
+  if (archive_ == nullptr) return;
+  const Step archived_step = archived_steps_.back();
+  const RunIdentity identity = read_archive_identity(*archive_, archived_step);
+  if (!run_) run_ = {.identity = identity, .settings = {.final_step = archived_step}, .is_finished = true};
+  const std::string difference = describe_identity_difference(run_->identity, identity);
   if (!difference.empty()) throw_error("the archive is of another run than the data directories: {}", difference);
+  // A later invocation may have continued from the archive in other data directories.
+  run_->committed_step = std::max(run_->committed_step, archived_step);
 }
 
 void StoredCluster::add_directory(const std::filesystem::path& directory) {
@@ -42,6 +50,7 @@ void StoredCluster::add_directory(const std::filesystem::path& directory) {
     return;
   }
   node_disks_.push_back(&disk);
+  node_directories_.push_back(directory);
   std::optional<StoredRun> run = read_stored_run(disk);
   if (!run) return;
   if (run_ && run_->run_id != run->run_id) {
@@ -81,7 +90,9 @@ void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_
     for (auto disk = node_disks_.begin(); disk != node_disks_.end() && next_step == step_before_round; ++disk) {
       std::ranges::for_each(read_stored_commits(**disk, next_step, kMaxCommitsPerReply), consume_if_next);
     }
-    if (next_step == step_before_round && archive_ != nullptr) read_archived_commits(*archive_, consume_if_next);
+    if (next_step == step_before_round && archive_ != nullptr && next_step <= archived_steps_.back()) {
+      std::ranges::for_each(read_archived_commits(*archive_, archived_steps_, next_step), consume_if_next);
+    }
     if (next_step == step_before_round) throw_error("no directory has an intact commit record of step {}", next_step);
   }
 }
@@ -89,7 +100,8 @@ void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_
 void StoredCluster::read_step(const CommitRecord& commit,
                               const std::function<void(const PatchRecord&)>& consume_record) {
   if (!is_saved_on_nodes(commit.step) && !is_archived(commit.step)) {
-    if (retention_) throw Error(retention_->explain_drop(commit.step).value_or("the step is not saved"));
+    if (retention_ && commit.step <= node_step_)
+      throw Error(retention_->explain_drop(commit.step).value_or("the step is not saved"));
     throw_error("step {} was dropped by retention: the archive has only its digest", commit.step);
   }
   std::vector<Disk*> disks = node_disks_;
@@ -112,7 +124,19 @@ std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRec
   return open_reader(archive_reader_, {archive_}).verify_step(commit);
 }
 
-bool StoredCluster::is_saved_on_nodes(Step step) const { return retention_ && retention_->is_saved(step); }
+std::vector<std::string> StoredCluster::list_corrupt_control_files() const {
+  std::vector<std::string> paths;
+  for (std::size_t index = 0; index < node_disks_.size(); ++index) {
+    for (const std::string& name : find_corrupt_control_files(*node_disks_[index])) {
+      paths.push_back(node_directories_[index] / name);
+    }
+  }
+  return paths;
+}
+
+bool StoredCluster::is_saved_on_nodes(Step step) const {
+  return retention_ && step <= node_step_ && retention_->is_saved(step);
+}
 
 bool StoredCluster::is_archived(Step step) const { return std::ranges::binary_search(archived_steps_, step); }
 

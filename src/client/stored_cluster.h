@@ -37,6 +37,8 @@ class StoredCluster {
   [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit);
   /// Nothing if the step is not archived.
   [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit);
+  [[nodiscard]] const std::vector<Step>& get_archived_steps() const { return archived_steps_; }
+  [[nodiscard]] std::vector<std::string> list_corrupt_control_files() const;
 
  private:
   void add_directory(const std::filesystem::path& directory);
@@ -46,6 +48,8 @@ class StoredCluster {
   std::vector<std::filesystem::path> directories_;
   std::vector<std::unique_ptr<Disk>> disks_;
   std::vector<Disk*> node_disks_;
+  std::vector<std::filesystem::path> node_directories_;  ///< Parallel to node_disks_.
+  Step node_step_;                                       ///< The newest commit on the nodes' disks.
   Disk* archive_ = nullptr;
   std::vector<Step> archived_steps_;
   std::optional<StoredRun> run_;

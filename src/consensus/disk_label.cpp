@@ -3,20 +3,15 @@
 #include "consensus/record_file.h"
 
 namespace nudge {
-namespace {
-
-constexpr const char* kFileName = "control.id";
-
-}  // namespace
 
 std::optional<DiskLabel> read_disk_label(Disk& disk) {
-  const RecordFile file = read_record_file(disk, kFileName);
+  const RecordFile file = read_record_file(disk, kLabelFileName);
   if (file.payloads.empty()) return std::nullopt;
-  return decode<DiskLabel>({file.payloads.front()});
+  return decode_payload<DiskLabel>(kLabelFileName, file.payloads.front());
 }
 
 void write_disk_label(Disk& disk, const DiskLabel& label, Disk::WriteCallback callback) {
-  disk.replace(kFileName, {encode_file_header(), frame_record(encode(label))}, std::move(callback));
+  disk.replace(kLabelFileName, {encode_file_header(), frame_record(encode(label))}, std::move(callback));
 }
 
 }  // namespace nudge

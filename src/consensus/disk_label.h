@@ -8,6 +8,8 @@
 
 namespace nudge {
 
+inline constexpr const char* kLabelFileName = "control.id";
+
 struct DiskLabel {
   DiskId id;
   /// The next generation that this disk takes part in bootstrapping is higher.

@@ -14,7 +14,7 @@ constexpr std::string_view kNamePrefix = "commits-";
 HistorySegment decode_segment(Step base_step, const RecordFile& file) {
   HistorySegment segment{.base_step = base_step, .size_bytes = file.intact_bytes};
   for (const Buffer& payload : file.payloads) {
-    auto commit = decode<CommitRecord>({payload});
+    auto commit = decode_payload<CommitRecord>(format_segment_name(base_step), payload);
     if (commit.previous_step != segment.get_last_step()) return {.base_step = base_step};
     segment.commits.push_back(std::move(commit));
   }

@@ -3,19 +3,14 @@
 #include "consensus/record_file.h"
 
 namespace nudge {
-namespace {
-
-constexpr const char* kFileName = "control.log";
-
-}  // namespace
 
 std::optional<Ledger> read_log_file(Disk& disk) {
-  const RecordFile file = read_record_file(disk, kFileName);
+  const RecordFile file = read_record_file(disk, kControlLogFileName);
   if (file.payloads.empty()) return std::nullopt;
-  Ledger ledger = decode<std::pair<Ledger, Buffer>>({file.payloads.front()}).first;
+  Ledger ledger = decode_payload<std::pair<Ledger, Buffer>>(kControlLogFileName, file.payloads.front()).first;
   std::vector<LogEntry> entries;
   for (const Buffer& payload : std::span(file.payloads).subspan(1)) {
-    auto [index, entry] = decode<std::pair<LogIndex, LogEntry>>({payload});
+    auto [index, entry] = decode_payload<std::pair<LogIndex, LogEntry>>(kControlLogFileName, payload);
     if (index <= ledger.position.index || index > ledger.position.index + entries.size() + 1) break;
     entries.resize(index - ledger.position.index - 1);
     entries.push_back(std::move(entry));
@@ -26,7 +21,9 @@ std::optional<Ledger> read_log_file(Disk& disk) {
   return ledger;
 }
 
-void remove_log_file(Disk& disk, Disk::WriteCallback callback) { disk.remove(kFileName, std::move(callback)); }
+void remove_log_file(Disk& disk, Disk::WriteCallback callback) {
+  disk.remove(kControlLogFileName, std::move(callback));
+}
 
 Buffer encode_log_record(LogIndex index, const LogEntry& entry) { return frame_record(encode(index, entry)); }
 
@@ -37,14 +34,14 @@ void LogFile::replace_contents(const BufferChain& ledger, const BufferChain& rec
   position_ = position;
   size_bytes_ = get_size_bytes(contents);
   ++replacement_count_;
-  disk_.replace(kFileName, std::move(contents), wrap_callback(std::move(callback)));
+  disk_.replace(kControlLogFileName, std::move(contents), wrap_callback(std::move(callback)));
 }
 
 void LogFile::append_records(BufferChain records, LogPosition position, Callback callback) {
   NUDGE_CHECK(can_append());
   position_ = position;
   const std::uint64_t offset = std::exchange(size_bytes_, size_bytes_ + get_size_bytes(records));
-  disk_.write(kFileName, offset, std::move(records), wrap_callback(std::move(callback)));
+  disk_.write(kControlLogFileName, offset, std::move(records), wrap_callback(std::move(callback)));
 }
 
 Disk::WriteCallback LogFile::wrap_callback(Callback callback) {

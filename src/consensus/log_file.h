@@ -10,6 +10,8 @@
 
 namespace nudge {
 
+inline constexpr const char* kControlLogFileName = "control.log";
+
 /// Blocking. Returns the ledger with every intact entry applied, committed or not. Throws Error on another format.
 [[nodiscard]] std::optional<Ledger> read_log_file(Disk& disk);
 

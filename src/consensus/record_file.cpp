@@ -21,13 +21,16 @@ struct RecordHeader {
 
 std::uint64_t compute_checksum(ConstBytes payload) { return hash_bytes(payload).low; }
 
-std::optional<Buffer> parse_record(const Buffer& contents, std::uint64_t offset) {
+/// Reads the record after the intact bytes of `file`.
+std::optional<Buffer> parse_record(const Buffer& contents, RecordFile& file) {
+  const std::uint64_t offset = file.intact_bytes;
   RecordHeader header;
   if (contents.size() - offset < sizeof(header)) return std::nullopt;
   std::memcpy(&header, contents.data() + offset, sizeof(header));
   if (header.size_bytes > contents.size() - offset - sizeof(header)) return std::nullopt;
   Buffer payload = contents.slice(offset + sizeof(header), header.size_bytes);
-  if (compute_checksum(payload.get_bytes()) != header.checksum) return std::nullopt;
+  file.is_corrupt = compute_checksum(payload.get_bytes()) != header.checksum;
+  if (file.is_corrupt) return std::nullopt;
   return payload;
 }
 
@@ -55,7 +58,7 @@ Buffer frame_record(const BufferChain& payload) {
 
 RecordFile parse_record_file(const std::string& name, const Buffer& contents) {
   RecordFile file;
-  while (const std::optional<Buffer> payload = parse_record(contents, file.intact_bytes)) {
+  while (const std::optional<Buffer> payload = parse_record(contents, file)) {
     if (file.intact_bytes == 0) {
       check_file_header(name, *payload);
     } else {

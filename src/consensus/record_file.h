@@ -18,11 +18,22 @@ namespace nudge {
 struct RecordFile {
   std::vector<Buffer> payloads;    ///< After the header, up to the first torn or corrupt record.
   std::uint64_t intact_bytes = 0;  ///< Zero if the header is not intact.
+  bool is_corrupt = false;  ///< A complete record has a wrong checksum. An interrupted append leaves an incomplete one.
 };
 
 /// Throws Error if the file has another format version.
 [[nodiscard]] RecordFile parse_record_file(const std::string& name, const Buffer& contents);
 /// Blocking. A missing file has no records.
 [[nodiscard]] RecordFile read_record_file(Disk& disk, const std::string& name);
+
+/// The checksum of `payload` was intact, so if it does not decode, the writer had another format. Throws Error then.
+template <typename Value>
+[[nodiscard]] Value decode_payload(const std::string& file_name, const Buffer& payload) {
+  try {
+    return decode<Value>({payload});
+  } catch (const Error& error) {
+    throw_error("{} was written by a build with another format version: {}", file_name, error.what());
+  }
+}
 
 }  // namespace nudge

@@ -5,6 +5,7 @@
 #include "consensus/disk_label.h"
 #include "consensus/history_segment.h"
 #include "consensus/log_file.h"
+#include "consensus/record_file.h"
 
 namespace nudge {
 
@@ -47,6 +48,13 @@ std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::
   if (!commits.empty()) return commits;
   const std::optional<Ledger> ledger = read_log_file(disk);
   return ledger ? select_commits(ledger->recent_commits, first_step, max_count) : commits;
+}
+
+std::vector<std::string> find_corrupt_control_files(Disk& disk) {
+  std::vector<std::string> names{kLabelFileName, kControlLogFileName};
+  for (const Step base_step : list_history_segments(disk)) names.push_back(format_segment_name(base_step));
+  std::erase_if(names, [&](const std::string& name) { return !read_record_file(disk, name).is_corrupt; });
+  return names;
 }
 
 }  // namespace nudge

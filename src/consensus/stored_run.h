@@ -36,4 +36,7 @@ struct StoredRun {
 /// the disk holds. Returns none if this disk lacks that commit or its copy is corrupt: try another disk.
 [[nodiscard]] std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count);
 
+/// The names of the control files that have a record with a wrong checksum.
+[[nodiscard]] std::vector<std::string> find_corrupt_control_files(Disk& disk);
+
 }  // namespace nudge

@@ -10,19 +10,8 @@ namespace {
 
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 1;
-constexpr std::string_view kManifestPrefix = "step-";
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
-
-/// One or more consecutive commits, from the first at or after `first_step`, which is at most the last of `steps`.
-std::vector<CommitRecord> read_commits_from(Disk& archive, const std::vector<Step>& steps, Step first_step) {
-  for (auto step = std::ranges::lower_bound(steps, first_step); step != steps.end(); ++step) {
-    std::vector<CommitRecord> commits = read_manifest(archive, *step).commits;
-    std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step < first_step; });
-    if (!commits.empty() && commits.front().previous_step < std::max(first_step, Step{1})) return commits;
-  }
-  throw_error("the archive has no manifest with the commit of step {}", first_step);
-}
 
 }  // namespace
 
@@ -89,15 +78,24 @@ std::optional<ArchivedRun> find_archived_run(Disk& archive) {
       .identity = read_manifest(archive, last_step).run_identity,
       .base_step = last_step,
       .variables = {{kRetentionVariable, format_retention_state({.horizon = last_step, .archived = last_step})}},
-      .read_commits = [&archive, steps](Step first_step) { return read_commits_from(archive, steps, first_step); }};
+      .read_commits = [&archive, steps](Step first_step) { return read_archived_commits(archive, steps, first_step); }};
 }
 
-void read_archived_commits(Disk& archive, const std::function<void(const CommitRecord&)>& consume_commit) {
-  const std::vector<Step> steps = list_archived_steps(archive);
-  for (Step next_step{1}; !steps.empty() && next_step <= steps.back();) {
-    const std::vector<CommitRecord> commits = read_commits_from(archive, steps, next_step);
-    std::ranges::for_each(commits, consume_commit);
-    next_step = commits.back().step + 1;
+std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps, Step first_step) {
+  for (auto step = std::ranges::lower_bound(steps, first_step); step != steps.end(); ++step) {
+    std::vector<CommitRecord> commits = read_manifest(archive, *step).commits;
+    std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step < first_step; });
+    if (!commits.empty() && commits.front().previous_step < std::max(first_step, Step{1})) return commits;
+  }
+  throw_error("the archive has no manifest with the commit of step {}", first_step);
+}
+
+RunIdentity read_archive_identity(Disk& archive, Step step) {
+  try {
+    return read_manifest(archive, step).run_identity;
+  } catch (const Error&) {
+    return decode_manifest(kArchiveIdentityName, archive.read_blocking(kArchiveIdentityName, 0, kMaxManifestBytes))
+        .run_identity;
   }
 }
 

@@ -1,7 +1,6 @@
 // The manifests of an archive directory. Its records are in segment files, which OfflineReader reads.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +9,8 @@
 
 namespace nudge {
 
+/// Starts the name of a step's manifest, and that of the directory of its parts.
+inline constexpr std::string_view kManifestPrefix = "step-";
 inline constexpr std::uint64_t kMaxManifestBytes = std::uint64_t{1} << 40U;
 inline constexpr PatchRange kAllPatches{{0}, {~std::uint64_t{0}}};
 
@@ -48,7 +49,11 @@ inline constexpr const char* kArchiveIdentityName = "run.identity";
 [[nodiscard]] std::vector<Step> list_archived_steps(Disk& archive);
 /// For ControlOptions::open_archive. Nothing if the archive has no step. `archive` must outlive the result.
 [[nodiscard]] std::optional<ArchivedRun> find_archived_run(Disk& archive);
-/// Passes the commits up to the last archived step, in order, without gaps.
-void read_archived_commits(Disk& archive, const std::function<void(const CommitRecord&)>& consume_commit);
+/// One or more consecutive commits, from the first at or after `first_step`. `steps` is from list_archived_steps.
+/// Reads no earlier manifest, so a damaged one does not affect later steps.
+[[nodiscard]] std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps,
+                                                              Step first_step);
+/// From the manifest of `step`, or from the identity file if that manifest is corrupt.
+[[nodiscard]] RunIdentity read_archive_identity(Disk& archive, Step step);
 
 }  // namespace nudge

@@ -18,10 +18,12 @@ void expect_archive_holds(StorageCluster& cluster, const std::vector<Step>& step
   for (const Step step : steps)
     EXPECT_EQ(cluster.export_from_disks({&archive}, step), cluster.get_expected_export(step));
   Step last_step;
-  read_archived_commits(archive, [&](const CommitRecord& commit) {
-    last_step = last_step + 1;
-    EXPECT_EQ(commit.digest, cluster.get_commit(last_step).digest);
-  });
+  while (last_step < steps.back()) {
+    for (const CommitRecord& commit : read_archived_commits(archive, steps, last_step + 1)) {
+      last_step = last_step + 1;
+      EXPECT_EQ(commit.digest, cluster.get_commit(last_step).digest);
+    }
+  }
   EXPECT_EQ(last_step, steps.back());
 }
 

@@ -56,8 +56,14 @@ class OfflineReader::Source {
   /// The catalog adds the corrupt copies that it finds to take_corruption_count().
   [[nodiscard]] CatalogPointer load_catalog(Step step) {
     std::vector<SegmentFile> files;
-    if (std::ranges::binary_search(archived_steps_, step))
-      files = select_parts(read_manifest(disk_, step), kAllPatches);
+    try {
+      if (std::ranges::binary_search(archived_steps_, step)) {
+        files = select_parts(read_manifest(disk_, step), kAllPatches);
+      }
+    } catch (const Error&) {
+      // The nodes' disks may have the step too.
+      ++corruption_count_;
+    }
     for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
       const SegmentIndex& segment = segments_[batch.segment_index];
       files.push_back({segment.get_file_name(), segment.get_id(), 0, {batch.location}});

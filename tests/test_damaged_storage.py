@@ -1,0 +1,81 @@
+"""What the commands say about data directories and archives that are damaged, or don't belong together."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import SMALL_WORKLOAD, compute_reference, export_reference, export_step, run_nudge
+
+
+def run_steps(data_directory: Path, step_count: int, *options: object, expected_code: int = 0) -> str:
+    """Returns stderr."""
+    return run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", data_directory, "--steps", step_count,
+                     "--cost-scale", 0, *options, expected_code=expected_code).stderr
+
+
+def corrupt_byte(path: Path, offset: int) -> None:
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 0xFF
+    path.write_bytes(content)
+
+
+def check_export(step: int, tmp_path: Path, *location: object) -> None:
+    expected = export_reference(SMALL_WORKLOAD, 3, step, tmp_path / "reference.raw")
+    assert export_step(step, tmp_path / "run.raw", *location) == expected
+
+
+@pytest.fixture
+def archive(data_directory: Path, tmp_path: Path) -> Path:
+    """Holds steps 4, 8 and 12. The nodes hold steps 11 and 12."""
+    run_steps(data_directory, 12, "--archive", tmp_path / "archive", "--keep-every", 4, "--keep-last", 2)
+    return tmp_path / "archive"
+
+
+def test_archive_does_not_count_as_copy_on_nodes(data_directory: Path, archive: Path) -> None:
+    shutil.rmtree(data_directory / "n02")
+    output = run_nudge("verify", "--data-dir", data_directory, "--archive", archive, expected_code=1).stdout
+    assert "step 12: 2 copies on nodes" in output
+
+
+@pytest.mark.parametrize("damaged_step", [4, 12])
+def test_corrupt_manifest_affects_only_its_step(damaged_step: int, data_directory: Path, archive: Path,
+                                                tmp_path: Path) -> None:
+    manifest = archive / f"step-{damaged_step:010}.manifest"
+    corrupt_byte(manifest, 100)
+    check_export(8, tmp_path, "--archive", archive)
+    check_export(12, tmp_path, "--archive", archive, "--data-dir", data_directory)
+    output = run_nudge("verify", "--archive", archive, expected_code=1).stdout
+    assert manifest.name in output and "step 8: 1 copies in the archive\n" in output
+
+
+def test_data_directory_behind_archive_is_not_resumed(data_directory: Path, archive: Path, tmp_path: Path) -> None:
+    run_steps(tmp_path / "next-job", 15, "--archive", archive)
+    location = ["--data-dir", data_directory, "--archive", archive]
+    assert run_nudge("watch", *location).stdout.splitlines() == compute_reference(SMALL_WORKLOAD, 3, 15)
+    check_export(15, tmp_path, *location)
+    run_nudge("verify", *location)
+    error = run_steps(data_directory, 20, "--archive", archive, expected_code=1)
+    assert "step 12" in error and "step 15" in error
+
+
+def test_finished_run_does_not_claim_a_lost_archive(data_directory: Path, archive: Path, tmp_path: Path) -> None:
+    shutil.rmtree(archive)
+    options = ["--archive", archive, "--keep-every", 4]
+    assert "lacks the last step" in run_steps(data_directory, 12, *options, expected_code=1)
+    run_steps(data_directory, 13, *options)
+    check_export(13, tmp_path, "--archive", archive)
+
+
+@pytest.mark.parametrize("name", ["control.id", "control.log", "commits-00000000000000000000.log"])
+def test_verify_names_corrupt_control_file_and_resume_repairs_it(name: str, data_directory: Path) -> None:
+    run_steps(data_directory, 4)
+    corrupt_byte(data_directory / "n01" / name, 50)
+    assert f"n01/{name}: corrupt" in run_nudge("verify", "--data-dir", data_directory, expected_code=1).stdout
+    run_steps(data_directory, 6)
+    assert "corrupt control file" not in run_nudge("verify", "--data-dir", data_directory).stdout
+
+
+def test_keep_every_must_select_committed_steps(data_directory: Path) -> None:
+    error = run_steps(data_directory, 30, "--keep-every", 10, "--commit-interval", 4, expected_code=2)
+    assert "--keep-every" in error and "--commit-interval" in error
