@@ -22,7 +22,11 @@ constexpr float kMinRunsPerStep = 0.05F;
 constexpr float kDecay = 0.99F;
 
 /// Keeps a run of wrong predictions from hiding the next real change entirely.
-constexpr float kMinChangeShare = 0.1F;
+constexpr float kMinOwnChangeShare = 0.1F;
+
+constexpr float kMinInferredChangeShare = 0.7F;
+/// A scaled estimate stays below this multiple of the node's longest task, as one slow measurement can give any ratio.
+constexpr float kMaxScaledTaskFactor = 2;
 
 /// The high bits of a task order.
 enum class OrderClass : std::uint8_t { kProbe, kUnknown, kLocal };
@@ -79,10 +83,10 @@ void ChangeCalibrator::add_sample(float factor, float old_seconds, float seconds
   sums.actual_change = kDecay * sums.actual_change + seconds - old_seconds;
 }
 
-float ChangeCalibrator::calibrate_factor(float factor) const {
+float ChangeCalibrator::calibrate_factor(float factor, float min_share) const {
   const Sums& sums = sums_.at(factor > 1 ? 1 : 0);
   if (sums.predicted_change == 0) return factor;
-  return 1 + (factor - 1) * std::clamp(sums.actual_change / sums.predicted_change, kMinChangeShare, 1.0F);
+  return 1 + (factor - 1) * std::clamp(sums.actual_change / sums.predicted_change, min_share, 1.0F);
 }
 
 PatchCost CostModel::create_cost(const PatchCost* parent) {
@@ -143,6 +147,7 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
     cost.predicted_seconds += task.seconds;
   }
   update_history(task, seconds);
+  longest_task_seconds_ = std::max(longest_task_seconds_, seconds);
   cost.is_measured = cost.has_progressed = true;
   if (cost.unpaid_price_seconds > 0) {
     cost.unpaid_price_seconds -= seconds;
@@ -181,10 +186,11 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
 
 WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) const {
   const std::optional<float> change = find_cost_change(cost);
-  const float factor =
-      change ? own_changes_.calibrate_factor(*change) : inferred_changes_.calibrate_factor(cost.inferred_factor);
+  const float factor = change ? own_changes_.calibrate_factor(*change, kMinOwnChangeShare)
+                              : inferred_changes_.calibrate_factor(cost.inferred_factor, kMinInferredChangeShare);
   const auto estimate_seconds = [&](const TaskHistory& task) {
-    return estimate_task_seconds(task) * (task.run_count == 0 && task.sample_count > 0 ? factor : 1);
+    if (factor == 1 || task.run_count > 0 || task.sample_count == 0) return estimate_task_seconds(task);
+    return std::min(task.seconds * factor, std::max(task.seconds, kMaxScaledTaskFactor * longest_task_seconds_));
   };
   WorkEstimate work{patch_overhead_seconds_, patch_overhead_seconds_};
   for (const TaskHistory& task : cost.history) {

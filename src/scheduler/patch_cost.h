@@ -90,7 +90,8 @@ class ChangeCalibrator {
  public:
   /// A task that used to take `old_seconds`, and was expected to change by `factor`, took `seconds`.
   void add_sample(float factor, float old_seconds, float seconds);
-  [[nodiscard]] float calibrate_factor(float factor) const;
+  /// Keeps at least `min_share` of the change.
+  [[nodiscard]] float calibrate_factor(float factor, float min_share) const;
 
  private:
   struct Sums {
@@ -139,6 +140,7 @@ class CostModel {
   ChangeCalibrator own_changes_;  ///< From a patch's first tasks to its others.
   ChangeCalibrator inferred_changes_;
   float patch_overhead_seconds_ = 0;
+  float longest_task_seconds_ = 0;
   float median_error_ = 0.1F;  ///< Of the relative prediction errors.
   std::uint64_t large_change_count_ = 0;
   std::uint64_t repaid_migration_count_ = 0;

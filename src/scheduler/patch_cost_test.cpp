@@ -48,9 +48,15 @@ TEST_F(CostModelTest, CountsTheStagesThatHaveNotBegun) {
 }
 
 TEST_F(CostModelTest, AppliesOneTasksJumpToTheWholePatch) {
-  run_step(cost, {2, 8});
+  run_step(cost, {2, 3});
   model.finish_task(kPatch, cost, 0, milliseconds(20));
-  EXPECT_NEAR(get_remaining_ms(), 80, 0.01);
+  EXPECT_NEAR(get_remaining_ms(), 30, 0.01);
+}
+
+TEST_F(CostModelTest, BoundsAJumpByTheLongestMeasuredTask) {
+  run_step(cost, {1, 20});
+  model.finish_task(kPatch, cost, 0, milliseconds(15));
+  EXPECT_NEAR(get_remaining_ms(), 40, 0.01);
 }
 
 TEST_F(CostModelTest, AveragesNoiseAndFollowsAJump) {

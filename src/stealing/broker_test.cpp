@@ -137,6 +137,18 @@ TEST(BrokerTest, ExchangesALargePatchForSmallOnes) {
   EXPECT_NEAR(uneven.get_max_finish_seconds(), 0.16F, 0.005F);
 }
 
+TEST(RoundPacerTest, AvoidsLateMovesWhereMigrationsStall) {
+  RoundPacer pacer;
+  GroupLoad cluster{.capacity = 10, .work = 0.3F, .max_pull_seconds = 0.002F};
+  EXPECT_LT(pacer.decide_round(cluster, {}).target.tolerance_seconds, 0.01F);
+  cluster.max_pull_seconds = 0.22F;
+  BalanceTarget target;
+  for (int round = 0; round < 50; ++round) target = pacer.decide_round(cluster, {}).target;
+  EXPECT_GT(target.tolerance_seconds, 0.15F);
+  cluster.work = 5;
+  EXPECT_LT(pacer.decide_round(cluster, {}).target.tolerance_seconds, 0.06F);
+}
+
 TEST(BrokerTest, ComparesNodesAtTheLatestHorizon) {
   const std::vector<GroupLoad> loads{{.horizon = {{3}}, .work = 1, .step_work = 2}, {.horizon = {{5}}, .work = 1}};
   const GroupLoad total = merge_loads(loads);

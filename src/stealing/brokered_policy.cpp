@@ -26,6 +26,7 @@ struct Pull {
   Ticket ticket;
   NodeLoad thief;
   std::uint64_t max_size_bytes = 0;
+  TimePoint send_time;  ///< Stays on the thief.
   NUDGE_FIELDS(ticket_id, horizon, ticket, thief, max_size_bytes)
 };
 
@@ -65,7 +66,8 @@ class BrokeredPolicy final : public PolicyBase {
   }
   void end_view() override { report_timer_.cancel(); }
   void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t /*patch_count*/) override {
-    pulls_.erase(ticket);
+    if (const auto pull = pulls_.extract(ticket))
+      max_pull_time_ = std::max(max_pull_time_, get_time() - pull.mapped().send_time);
   }
 
   [[nodiscard]] LoadSurvey survey(Horizon horizon) {
@@ -115,6 +117,7 @@ class BrokeredPolicy final : public PolicyBase {
                      .patch_count = static_cast<std::uint32_t>(local.patches.size()),
                      .stage_count = local.stage_count,
                      .step_overhead = step_overhead_,
+                     .max_pull_seconds = static_cast<float>(to_seconds(std::exchange(max_pull_time_, {}))),
                      .max_memory_fraction =
                          static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
                      .busiest_nodes = {load_}};
@@ -156,7 +159,7 @@ class BrokeredPolicy final : public PolicyBase {
     for (const Ticket& ticket : plan.transfers.imports) {
       if (ticket.victim == get_self() || !get_view().find_rank(ticket.victim)) continue;
       const std::uint64_t max_size_bytes = (budget_bytes - reserved_bytes_) / (plan.transfers.imports.size() + 1);
-      const Pull pull{++last_ticket_id_, decision_.horizon, ticket, load_, max_size_bytes};
+      const Pull pull{++last_ticket_id_, decision_.horizon, ticket, load_, max_size_bytes, get_time()};
       pulls_.emplace(pull.ticket_id, pull);
       send(ticket.victim, pull);
     }
@@ -254,6 +257,7 @@ class BrokeredPolicy final : public PolicyBase {
   float surplus_step_work_ = 0;
   bool was_overloaded_ = false;
   std::map<std::uint64_t, Pull> pulls_;  ///< Unanswered, by ticket id.
+  Duration max_pull_time_{};             ///< Since the last report.
   std::uint64_t last_ticket_id_ = kNoTicket;
 };
 

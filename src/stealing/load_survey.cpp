@@ -2,12 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "stealing/pricing.h"
 
 namespace nudge {
 namespace {
 
+/// After this many large increases on a node, each unmeasured patch is charged a share of the increase. The node's own
+/// measurements have become slow, and the charge spreads those patches over thieves that measure them in parallel.
+constexpr int kMinIncreaseCount = 2;
+constexpr float kSuspectedIncreaseShare = 0.2F;
 /// A patch is large from this share of the largest movable patch's work.
 constexpr float kCoarseFraction = 1.0F / 3;
 
@@ -43,9 +48,9 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
     if (patch.step != step) return true;
     const std::optional<float> factor = model.find_cost_change(*patch.cost);
     if (!factor) {
-      // A patch that has just arrived keeps what its victim inferred.
+      // A patch that has just arrived keeps at least what its victim inferred.
       if (patch.cost->has_progressed) patch.cost->inferred_factor = 1;
-      return !patch.cost->has_progressed;
+      return false;
     }
     CostSample& sample = samples.emplace_back(CostSample{.id = patch.id});
     if (is_large_change(*factor)) {
@@ -57,9 +62,16 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
   });
   if (!has_change) return;
   std::ranges::sort(samples, {}, &CostSample::id);
+  const CostSample largest = std::ranges::max(samples, {}, &CostSample::factor);
+  const bool is_increase_confirmed =
+      std::ranges::count_if(samples, [](const CostSample& sample) { return sample.factor > 1; }) >= kMinIncreaseCount;
   for (const LocalPatch& patch : patches) {
+    const float victims_factor = std::exchange(patch.cost->inferred_factor, 1.0F);
     const double step_seconds = model.estimate_work(*patch.cost, now).step_seconds;
-    patch.cost->inferred_factor = interpolate_factor(samples, patch.id, step_seconds);
+    float factor = interpolate_factor(samples, patch.id, step_seconds);
+    const float suspected_factor = is_increase_confirmed ? get_applicable_factor(largest, step_seconds) : 1;
+    if (suspected_factor > 1) factor = std::max(factor, std::lerp(1.0F, suspected_factor, kSuspectedIncreaseShare));
+    patch.cost->inferred_factor = patch.cost->has_progressed ? factor : std::max(factor, victims_factor);
   }
 }
 

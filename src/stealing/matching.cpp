@@ -23,7 +23,9 @@ bool finishes_later(const NodeLoad& left, const NodeLoad& right) {
 class Matcher {
  public:
   Matcher(std::span<const GroupLoad> children, const Transfers& transfers, const BalanceTarget& target)
-      : children_(children.begin(), children.end()), result_(children.size()) {
+      : children_(children.begin(), children.end()),
+        result_(children.size()),
+        feeds_starving_nodes_(target.feeds_starving_nodes) {
     for (const Ticket& ticket : transfers.exports) forward_export(ticket);
     float work = 0;
     float capacity = 0;
@@ -100,7 +102,7 @@ class Matcher {
   }
 
   [[nodiscard]] bool is_starving(std::size_t child_index) const {
-    return get_finish_seconds(children_[child_index]) < kStarvationFraction * mean_seconds_;
+    return feeds_starving_nodes_ && get_finish_seconds(children_[child_index]) < kStarvationFraction * mean_seconds_;
   }
 
   /// The nodes of the children that must give work away, latest finish time first.
@@ -180,6 +182,7 @@ class Matcher {
 
   std::vector<GroupLoad> children_;
   std::vector<Transfers> result_;
+  bool feeds_starving_nodes_;
   float mean_seconds_ = 0;   ///< This group's finish time after its imports and exports.
   float limit_seconds_ = 0;  ///< A group that is ahead of the cluster tolerates more imbalance.
   float tolerance_seconds_ = 0;
@@ -213,6 +216,7 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     total.stage_count += child.stage_count;
     total.patch_count += child.patch_count;
     total.step_overhead += child.step_overhead;
+    total.max_pull_seconds = std::max(total.max_pull_seconds, child.max_pull_seconds);
     total.max_memory_fraction = std::max(total.max_memory_fraction, child.max_memory_fraction);
     total.busiest_nodes.insert(total.busiest_nodes.end(), child.busiest_nodes.begin(), child.busiest_nodes.end());
   }

@@ -46,10 +46,11 @@ struct GroupLoad {
   float stage_count = 0;                ///< Per step, summed over the patches.
   float step_overhead = 0;              ///< The workers' time per step that goes neither to tasks nor to waiting.
   float finish_variance = 0;            ///< Of the nodes' finish times, weighted by capacity.
+  float max_pull_seconds = 0;           ///< Of the pulls that were answered since the last report.
   float max_memory_fraction = 0;        ///< Of any node's budget.
   std::vector<NodeLoad> busiest_nodes;  ///< Latest finish time first.
   NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, stage_count, step_overhead, finish_variance,
-               max_memory_fraction, busiest_nodes)
+               max_pull_seconds, max_memory_fraction, busiest_nodes)
 };
 
 /// The right to pull `work` from `victim`.
@@ -69,10 +70,11 @@ struct Transfers {
 
 /// The whole cluster's aim in one round.
 struct BalanceTarget {
-  float finish_seconds = 0;     ///< The mean finish time.
-  float tolerance_seconds = 0;  ///< How much later a node may finish.
-  float min_ticket_work = 0;    ///< A smaller move does not repay its messages.
-  NUDGE_FIELDS(finish_seconds, tolerance_seconds, min_ticket_work)
+  float finish_seconds = 0;          ///< The mean finish time.
+  float tolerance_seconds = 0;       ///< How much later a node may finish.
+  float min_ticket_work = 0;         ///< A smaller move does not repay its messages.
+  bool feeds_starving_nodes = true;  ///< Even from nodes within the tolerance.
+  NUDGE_FIELDS(finish_seconds, tolerance_seconds, min_ticket_work, feeds_starving_nodes)
 };
 
 /// Adds the work of the steps after `load.horizon`, up to `step`.

@@ -32,6 +32,11 @@ constexpr double kMaxIdlePeriodSeconds = 0.1;
 /// Bounds the reaction time when estimates are far too high.
 constexpr double kMaxPeriodSeconds = 1;
 
+/// A pull that takes longer than this has stalled, as on a retransmission timeout.
+constexpr float kMinStallSeconds = 0.1F;
+constexpr float kMaxStallSeconds = 0.3F;
+constexpr float kStallWeight = 0.05F;
+
 constexpr double kMinTicketSeconds = 0.4e-3;
 /// The rest of the overhead is fixed per node, or falls on the replicas.
 constexpr float kPatchOverheadShare = 0.7F;
@@ -54,6 +59,11 @@ float divide_by_patch_count(float total, const GroupLoad& cluster) {
 
 RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstimate& link) {
   if (first_step_ == Step{}) first_step_ = cluster.horizon.step;
+  if (cluster.max_pull_seconds > 0) {
+    const float seconds =
+        cluster.max_pull_seconds < kMinStallSeconds ? 0 : std::min(cluster.max_pull_seconds, kMaxStallSeconds);
+    stall_seconds_ = std::lerp(stall_seconds_, seconds, kStallWeight);
+  }
   double delay_seconds =
       std::max(std::min(choose_delay_seconds(cluster, link), kMaxPeriodSeconds), get_min_period_seconds(link));
   if (cluster.work > 0) {
@@ -65,7 +75,12 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
   BalanceTarget target{.finish_seconds = divide_by_capacity(cluster.work, cluster),
                        .min_ticket_work = static_cast<float>(kMinTicketSeconds + get_round_trip_seconds(link))};
   const float relative_tolerance = cluster.horizon.counts_whole_step ? kWholeStepTolerance : kRelativeTolerance;
-  target.tolerance_seconds = std::max(target.min_ticket_work, relative_tolerance * target.finish_seconds);
+  // A stalled migration delays the step by what it lasts beyond the step's end, so a late move must gain more than
+  // that.
+  const float risk_seconds = cluster.horizon.counts_whole_step ? 0 : stall_seconds_ - target.finish_seconds;
+  target.tolerance_seconds =
+      std::max({target.min_ticket_work, relative_tolerance * target.finish_seconds, risk_seconds});
+  target.feeds_starving_nodes = risk_seconds <= 0;
   return {.horizon = cluster.horizon,
           .counts_whole_step_next = divide_by_patch_count(cluster.stage_count, cluster) >= kMinWholeStepStageCount,
           .target = target,
@@ -85,8 +100,8 @@ double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEsti
   if (cluster.horizon.step == first_step_ || cluster.busiest_nodes.empty()) return kMinRoundFraction * mean_seconds;
 
   const double latest_seconds = cluster.busiest_nodes.front().work / cluster.busiest_nodes.front().capacity;
-  const bool is_last_round =
-      mean_seconds < get_min_period_seconds(link) && latest_seconds < kFirstRoundFraction * step_seconds;
+  const bool is_last_round = mean_seconds < std::max<double>(get_min_period_seconds(link), stall_seconds_ / 2) &&
+                             latest_seconds < kFirstRoundFraction * step_seconds;
   if (is_last_round) return latest_seconds + kFirstRoundFraction * step_seconds;
   const bool is_costly = mean_seconds < kCostlyRoundTrips * get_round_trip_seconds(link);
   const double deviation_seconds = std::sqrt(cluster.finish_variance);

@@ -29,6 +29,7 @@ class RoundPacer {
 
   Step first_step_;  ///< Of this epoch. Its estimates are guesses, and re-runs can appear at any moment.
   double idle_seconds_ = 0;
+  float stall_seconds_ = 0;  ///< The expected length of the worst stall among one round's migrations.
 };
 
 }  // namespace nudge
