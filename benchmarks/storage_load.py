@@ -26,13 +26,14 @@ def measure_disk_limit(options: argparse.Namespace) -> float:
 
 
 def print_throughput(options: argparse.Namespace) -> None:
-    print_header(["commit interval", "disk limit, MB/s", "stored, MB/s", "lost", "waiting for storage", "bottleneck"])
+    print_header(["commit interval", "disk limit, MB/s", "stored, MB/s", "lost", "storage wait", "replication CPU",
+                  "bottleneck"])
     for commit_interval in (1, 8):
         disk_limit = measure_disk_limit(options)
         report = measure_run(options, REPOSITORY / "benchmarks/large_state.toml", "--commit-interval", commit_interval)
         print_row([commit_interval, f"{disk_limit / 1e6:.0f}", f"{report['stored_bytes'] / report['wall_s'] / 1e6:.0f}",
                    f"{report['lost_fraction']:.1%}", f"{report['wait_fractions']['storage']:.1%}",
-                   report["is_storage_bottleneck"]])
+                   f"{report['replication_cpu_fraction']:.1%}", report["is_storage_bottleneck"]])
 
 
 def print_archive_cost(options: argparse.Namespace) -> None:

@@ -163,3 +163,19 @@ def test_forecast_names_the_option_to_set(processes: ProcessGroup, data_director
     cluster.run.wait_for_stderr("the disks will be full near step")
     assert "--keep-last" in cluster.run.read_stderr()
     cluster.stop_run()
+
+
+def test_patch_above_256_mib_is_resumed_and_exported(data_directory: Path, tmp_path: Path) -> None:
+    workload = tmp_path / "large.toml"
+    workload.write_text("mesh = {patches_per_node = 1, patch_cells = 4}\n"
+                        f"payload = {{patch_fraction = 1, size_kib = {257 << 10}, modified_kib = 64}}")
+    for node_count, step_count in [(3, 2), (4, 4)]:
+        result = run_nudge("run", workload, "--scale", 1, "--nodes", node_count, "--steps", step_count,
+                           "--keep-last", 1, "--data-dir", data_directory)
+        assert result.stdout.splitlines() == compute_reference(workload, 1, step_count)
+    run_nudge("verify", "--data-dir", data_directory)
+    exported = export_step(4, tmp_path / "step.raw", "--data-dir", data_directory)
+    is_equal = exported == export_reference(workload, 1, 4, tmp_path / "step.raw")  # Too large for pytest's diff.
+    assert is_equal and len(exported) > 256 << 20
+    shutil.rmtree(data_directory)
+    (tmp_path / "step.raw").unlink()

@@ -5,7 +5,7 @@
 namespace nudge {
 namespace {
 
-/// Storage is called the bottleneck when workers wait for it for more than this share of their time.
+/// Storage is called the bottleneck when waiting for it and replication take more than this share of the core time.
 constexpr double kStorageBottleneckFraction = 0.05;
 
 double divide_or_zero(double numerator, double denominator) { return denominator > 0 ? numerator / denominator : 0; }
@@ -77,6 +77,7 @@ Json build_report(const RunTotals& totals) {
   const NodeCounters& counters = totals.usage.counters;
   const double wall_s = to_seconds(totals.wall_time);
   const double idle_fraction = compute_idle_fraction(totals);
+  const Duration storage_time = counters.idle_times.storage + totals.usage.replication_cpu_time;
   return {
       {"node_count", totals.node_count},
       {"worker_count", totals.worker_count},
@@ -90,8 +91,8 @@ Json build_report(const RunTotals& totals) {
       {"idle_fraction", idle_fraction},
       {"overhead_fraction", compute_lost_fraction(totals) - idle_fraction},
       {"wait_fractions", build_wait_fractions(totals)},
-      {"is_storage_bottleneck",
-       compute_core_fraction(totals, counters.idle_times.storage) > kStorageBottleneckFraction},
+      {"replication_cpu_fraction", compute_core_fraction(totals, totals.usage.replication_cpu_time)},
+      {"is_storage_bottleneck", compute_core_fraction(totals, storage_time) > kStorageBottleneckFraction},
       {"committed_bytes", totals.committed_bytes},
       {"stored_bytes", counters.stored_bytes},
       {"tasks_applied", totals.work.task_count},

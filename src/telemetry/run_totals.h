@@ -23,12 +23,13 @@ inline constexpr std::array<std::pair<const char*, Duration IdleTimes::*>, 5> kW
 struct ResourceUsage {
   NodeCounters counters;
   Duration process_cpu_time{};
-  Duration steal_cpu_time_max{};  ///< Of one node since it joined, divided by its worker count.
+  Duration replication_cpu_time{};  ///< Sending and receiving copies: their bytes times the link's measured cost.
+  Duration steal_cpu_time_max{};    ///< Of one node since it joined, divided by its worker count.
   std::uint64_t peak_rss_bytes_max = 0;
   std::uint64_t peer_count_max = 0;
 
   ResourceUsage& operator+=(const ResourceUsage& other);
-  NUDGE_FIELDS(counters, process_cpu_time, steal_cpu_time_max, peak_rss_bytes_max, peer_count_max)
+  NUDGE_FIELDS(counters, process_cpu_time, replication_cpu_time, steal_cpu_time_max, peak_rss_bytes_max, peer_count_max)
 };
 
 /// What the counters of one node gained between the readings `earlier` and `later`.

@@ -9,6 +9,8 @@ constexpr Duration kFlushInterval = std::chrono::seconds(1);
 /// After the run's end, the wait for nodes that may have died. Meanwhile the sums of the others move on.
 constexpr Duration kFinalTimeout = std::chrono::seconds(2);
 constexpr Duration kFinalFlushInterval = std::chrono::milliseconds(250);
+/// Two of three copies cross a link, which has two ends.
+constexpr double kLinkBytesPerStoredByte = 4.0 / 3;
 
 }  // namespace
 
@@ -122,9 +124,12 @@ void Telemetry::sample_usage() {
   const Platform& platform = sources_.platform;
   const NodeCounters& counters = sources_.get_counters();
   const Duration cpu_time = platform.process.get_cpu_time();
+  const auto link_bytes =
+      kLinkBytesPerStoredByte * static_cast<double>(counters.stored_bytes - sampled_counters_.stored_bytes);
   unsent_usage_ +=
       {.counters = subtract_counters(counters, sampled_counters_),
        .process_cpu_time = cpu_time - sampled_cpu_time_,
+       .replication_cpu_time = from_seconds(link_bytes * platform.network.get_link_estimate().cpu_seconds_per_byte),
        .steal_cpu_time_max = counters.steal_cpu_time / static_cast<Duration::rep>(platform.executor.get_worker_count()),
        .peak_rss_bytes_max = platform.process.get_peak_rss_bytes(),
        .peer_count_max = platform.network.get_peer_count()};

@@ -152,5 +152,14 @@ TEST(ReportTest, RuntimeThreadsOfAnIdleWorkerCountAsOverhead) {
   EXPECT_EQ(report["is_storage_bottleneck"], true);
 }
 
+TEST(Report, ReplicationAloneCanBeTheStorageBottleneck) {
+  RunTotals totals{.wall_time = 10s, .worker_count = 2};
+  totals.usage.replication_cpu_time = 500ms;
+  EXPECT_EQ(build_report(totals)["is_storage_bottleneck"], false);
+  totals.usage.replication_cpu_time = 2s;
+  EXPECT_NEAR(build_report(totals)["replication_cpu_fraction"], 0.1, 1e-9);
+  EXPECT_EQ(build_report(totals)["is_storage_bottleneck"], true);
+}
+
 }  // namespace
 }  // namespace nudge
