@@ -88,6 +88,10 @@ void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, 
 void DirectoryWriter::sync_file(const std::string& name) {
   OpenFile& file = open_file(name);
   check_system_call(::fdatasync(file.handle.get_descriptor()));
+  // Writes to an unlinked file succeed, but nothing can read them again.
+  struct stat status {};
+  check_system_call(::fstat(file.handle.get_descriptor(), &status));
+  if (status.st_nlink == 0) report_deleted_file(name);
   if (!file.is_entry_synced) sync_directory((directory_ / name).parent_path());
   file.is_entry_synced = true;
 }
@@ -112,7 +116,14 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
 
 void DirectoryWriter::remove_file(const std::string& name) {
   files_.erase(name);
+  written_names_.erase(name);
   std::filesystem::remove(directory_ / name);
+}
+
+void DirectoryWriter::report_deleted_file(const std::string& name) {
+  files_.erase(name);
+  written_names_.erase(name);
+  throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory));
 }
 
 void DirectoryWriter::close_idle_files(std::size_t max_count) {
@@ -123,7 +134,11 @@ void DirectoryWriter::close_idle_files(std::size_t max_count) {
 
 DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
   auto found = files_.find(name);
-  if (found == files_.end()) found = files_.emplace(name, OpenFile{create_file(directory_, name)}).first;
+  if (found == files_.end()) {
+    if (written_names_.contains(name) && !std::filesystem::exists(directory_ / name)) report_deleted_file(name);
+    found = files_.emplace(name, OpenFile{create_file(directory_, name)}).first;
+    written_names_.insert(name);
+  }
   found->second.last_use = ++use_count_;
   return found->second;
 }

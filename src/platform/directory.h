@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -43,7 +44,8 @@ class DirectoryWriter {
 
   /// Whole 4 KiB blocks bypass the page cache.
   void write_file(const std::string& name, std::uint64_t offset, const BufferChain& data);
-  /// Makes the writes to `name` and its directory entry durable.
+  /// Makes the writes to `name` and its directory entry durable. This or write_file fails once with ENOENT if another
+  /// process has deleted the file since the last write.
   void sync_file(const std::string& name);
   void replace_file(const std::string& name, const BufferChain& data);
   void remove_file(const std::string& name);
@@ -59,10 +61,12 @@ class DirectoryWriter {
   };
 
   [[nodiscard]] OpenFile& open_file(const std::string& name);
+  [[noreturn]] void report_deleted_file(const std::string& name);
   void write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data);
 
   std::filesystem::path directory_;
   std::map<std::string, OpenFile> files_;
+  std::set<std::string> written_names_;  ///< Also those of closed files.
   std::uint64_t use_count_ = 0;
   Buffer staging_;
 };

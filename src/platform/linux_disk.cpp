@@ -206,7 +206,8 @@ class LinuxDisk final : public ReadOnlyDisk {
   void measure_free_bytes() {
     std::error_code error;
     const fs::space_info space = fs::space(get_directory(), error);
-    free_bytes_ = error ? 0 : space.available;
+    // After an error the next write reports the real cause, which is not a full disk.
+    if (!error) free_bytes_ = space.available;
   }
 
   EventLoop& loop_;

@@ -86,5 +86,22 @@ TEST(LinuxDisk, ArchiveThatDisappearsIsNotCreatedAgain) {
   EXPECT_FALSE(fs::exists(path));
 }
 
+TEST(LinuxDisk, WriteToADeletedFileFailsWhetherItIsOpenOrClosed) {
+  for (const auto open_disk : {open_data_directory, open_archive_directory}) {
+    const TemporaryDirectory directory;
+    EventLoop loop;
+    const auto disk = open_disk(loop, directory.get_path());
+    disk->write("file", 0, {create_pattern(4096, 1)}, [&](std::error_code error) {
+      expect_success(error);
+      EXPECT_TRUE(fs::remove(directory.get_path() / "file"));
+      disk->write("file", 4096, {create_pattern(4096, 2)}, [&](std::error_code second_error) {
+        EXPECT_EQ(second_error, std::errc::no_such_file_or_directory);
+        loop.stop();
+      });
+    });
+    loop.run();
+  }
+}
+
 }  // namespace
 }  // namespace nudge

@@ -90,12 +90,17 @@ void ReplicaStore::finish_append(const BatchHeader& header, std::error_code erro
   if (error) {
     segment.mark_corrupt(batch.offset);
     last_failure_time_ = context_.platform.clock.get_time();
+    if (error == std::errc::no_such_file_or_directory) check_all_segments();
   } else {
     context_.counters.stored_bytes += batch.get_end_offset() - batch.offset;
   }
   for (const Requester& requester : requesters.mapped()) {
     send_append_reply(requester, header, error ? error.message() : "");
   }
+}
+
+void ReplicaStore::check_all_segments() {
+  for (const auto& [id, segment] : segments_) on_corruption_(id);
 }
 
 void ReplicaStore::send_append_reply(const Requester& requester, const BatchHeader& header,

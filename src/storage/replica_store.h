@@ -45,6 +45,8 @@ class ReplicaStore {
   void index_file(const FileInfo& file);
   void append_batch(const Requester& requester, BufferChain bytes);
   void finish_append(const BatchHeader& header, std::error_code error);
+  /// After another process has deleted one of the files.
+  void check_all_segments();
   void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error);
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.
