@@ -114,7 +114,7 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
 Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder) {
   const bool has_run =
       std::any_of(joiners.begin(), joiners.end(), [](const JoinRequest* j) { return j->run_id != RunId{}; });
-  if (!is_founder || has_run) {
+  if (has_run || (!is_founder && !may_replace_founder(joiners))) {
     return {
         .is_paused = true,
         .reason = fmt::format(
@@ -130,6 +130,16 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
       survey == SeedSurvey::Result::kIncomplete && now - joiners_.get_growth_time() < kStartupQuietTime;
   if (is_surveying || now < founding_time_) return {.reason = "asking the --join addresses for an existing run"};
   return {.voters = choose_new_voters(joiners)};
+}
+
+/// A run has its log on at least 3 disks, so the 1 or 2 nodes that are missing can't be all that hold one.
+bool Bootstrapper::may_replace_founder(Joiners joiners) {
+  const std::size_t expected_count = options_.expected_node_count;
+  if (joiners.size() >= expected_count || joiners.size() + kMinNodeCount <= expected_count) return false;
+  const Address& founder = options_.join_addresses.front();
+  messenger_.send_to_address(founder, Heartbeat{});
+  return refusing_addresses_.contains(founder) &&
+         platform_.clock.get_time() - joiners_.get_growth_time() >= kStartupQuietTime;
 }
 
 Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSummary& log) {

@@ -51,6 +51,7 @@ class Bootstrapper {
 
   [[nodiscard]] Plan plan_generation(std::span<const JoinRequest* const> joiners, bool is_founder);
   [[nodiscard]] Plan plan_founding(std::span<const JoinRequest* const> joiners, bool is_founder);
+  [[nodiscard]] bool may_replace_founder(std::span<const JoinRequest* const> joiners);
   [[nodiscard]] Plan plan_resumption(std::span<const JoinRequest* const> joiners, const LogSummary& log);
   void begin_round(const Plan& plan, std::span<const JoinRequest* const> joiners);
   void receive_promise(NodeId source, Promise promise);

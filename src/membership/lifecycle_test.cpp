@@ -61,6 +61,18 @@ TEST(LifecycleTest, StartsWithoutAMissingNodeAfterATimeoutButNeverWithTwo) {
   EXPECT_TRUE(cluster.wait_until_running(3));
 }
 
+TEST(LifecycleTest, StartsWithoutADeadFounderUnlessThreeNodesAreMissing) {
+  ControlCluster cluster({.node_count = 6});
+  cluster.get_node_options().join_addresses.push_back(cluster.get_machine(1).get_address());
+  for (const MachineIndex index : {1, 2, 3}) cluster.start_node(index);
+  cluster.get_simulator().run_for(60s);
+  EXPECT_EQ(cluster.get_latest_epoch(), Epoch{});
+  cluster.start_node(4);
+  ASSERT_TRUE(cluster.wait_until_running(4));
+  cluster.start_node(0);
+  EXPECT_TRUE(cluster.wait_until_running(5));
+}
+
 TEST(LifecycleTest, WipedFounderRejoinsTheRun) {
   ControlCluster cluster({.node_count = 5});
   cluster.get_node_options().expected_node_count = 3;
