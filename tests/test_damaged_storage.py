@@ -1,11 +1,14 @@
 """What the commands say about data directories and archives that are damaged, or don't belong together."""
 
 import shutil
+import signal
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, compute_reference, export_reference, export_step, run_nudge
+from cluster_harness import (SMALL_WORKLOAD, WORKLOAD_DIRECTORY, LocalCluster, compute_reference, export_reference,
+                             export_step, run_nudge)
 
 
 def run_steps(data_directory: Path, step_count: int, *options: object, expected_code: int = 0) -> str:
@@ -79,3 +82,51 @@ def test_verify_names_corrupt_control_file_and_resume_repairs_it(name: str, data
 def test_keep_every_must_select_committed_steps(data_directory: Path) -> None:
     error = run_steps(data_directory, 30, "--keep-every", 10, "--commit-interval", 4, expected_code=2)
     assert "--keep-every" in error and "--commit-interval" in error
+
+
+def test_segments_deleted_under_a_running_node_are_not_counted(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(5)
+    cluster.signal_node(1, signal.SIGSTOP)
+    for path in (cluster.directory / "n01").glob("*.segment"):
+        path.unlink()
+    cluster.signal_node(1, signal.SIGCONT)
+    cluster.run.wait_for_more_lines(30)
+    last_step = len(cluster.stop_run())
+    run_steps(cluster.directory, last_step + 1)
+    assert "is corrupt" in (cluster.directory / "n01" / "node.log").read_text()
+    run_nudge("verify", "--data-dir", cluster.directory)
+
+
+def test_finished_run_has_repaired_its_copies(data_directory: Path) -> None:
+    arguments = ["run", WORKLOAD_DIRECTORY / "campaign.toml", "--nodes", 3, "--cost-scale", 0, "--data-dir",
+                 data_directory]
+    run_nudge(*arguments, "--steps", 8)
+    for name in ("n00", "n02"):
+        shutil.rmtree(data_directory / name)
+    run_nudge(*arguments, "--steps", 9)
+    run_nudge("verify", "--data-dir", data_directory)
+
+
+@pytest.mark.parametrize("options", [[], ["--nodes", 3]])
+def test_resume_replaces_the_directories_of_lost_voters(options: list[object], data_directory: Path) -> None:
+    arguments = ["run", SMALL_WORKLOAD, "--scale", 3, "--data-dir", data_directory]
+    run_nudge(*arguments, "--nodes", 4, "--steps", 4)
+    for name in ("n01", "n03"):
+        shutil.rmtree(data_directory / name)
+    assert run_nudge(*arguments, *options).stdout.splitlines() == compute_reference(SMALL_WORKLOAD, 3)
+
+
+def test_new_run_is_not_founded_over_records(data_directory: Path) -> None:
+    run_steps(data_directory, 3)
+    for path in data_directory.glob("n*/control.log"):
+        path.unlink()
+    assert "control.log" in run_steps(data_directory, 3, expected_code=1)
+
+
+def test_node_without_quorum_does_not_count_the_copies_of_dead_nodes(
+        start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(3)
+    cluster.wait_for_status(state="running", min_copies=3)
+    cluster.kill_nodes(1, 2)
+    assert cluster.wait_for_status(state="paused")["min_copies"] is None

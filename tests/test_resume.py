@@ -1,8 +1,10 @@
 """Stopping a run, and resuming it from the disks or the archive."""
 
+import fcntl
 import json
 import shutil
 import signal
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -110,3 +112,20 @@ def test_signal_during_start_of_node_is_a_stop(processes: ProcessGroup, data_dir
     node.wait_for_stderr("waiting for a node of --join")
     node.process.send_signal(signal.SIGUSR1)
     node.wait_for_exit(EXIT_RESUMABLE)
+
+
+def test_run_starts_although_its_first_node_is_killed(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(4)
+    cluster.kill_nodes(0)
+    cluster.run.wait_for_lines(3)
+    lines = cluster.stop_run()
+    assert lines == compute_reference(SMALL_WORKLOAD, 3, len(lines))
+
+
+def test_run_waits_for_the_lock_of_a_dying_process(processes: ProcessGroup, data_directory: Path) -> None:
+    check_resume(data_directory, 3, 2)
+    with (data_directory / "n01" / "endpoints.json").open("a") as locked_file:
+        fcntl.lockf(locked_file, fcntl.LOCK_EX)
+        run = processes.start_nudge("run", SMALL_WORKLOAD, "--data-dir", data_directory)
+        time.sleep(0.5)
+    assert run.wait_for_exit() == compute_reference(SMALL_WORKLOAD, 3)

@@ -15,6 +15,7 @@
 
 #include "cli/output.h"
 #include "client/endpoint_file.h"
+#include "client/stored_cluster.h"
 #include "consensus/ledger.h"
 #include "platform/linux_process.h"
 #include "telemetry/report.h"
@@ -217,17 +218,21 @@ std::optional<std::string> LocalCluster::read_report() const {
 }
 
 std::vector<std::uint32_t> list_node_directories(const std::filesystem::path& directory) {
-  std::vector<std::uint32_t> indexes;
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
+  std::set<std::uint32_t> indexes;
+  const auto add_name = [&](const std::string& name) {
     std::uint32_t index = 0;
-    if (absl::SimpleAtoi(name.substr(1), &index) && name == format_node_name(index) && entry.is_directory() &&
-        !std::filesystem::exists(entry.path() / kDrainedFileName)) {
-      indexes.push_back(index);
+    if (name.starts_with('n') && absl::SimpleAtoi(name.substr(1), &index) && name == format_node_name(index) &&
+        !std::filesystem::exists(directory / name / kDrainedFileName)) {
+      indexes.insert(index);
     }
+  };
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.is_directory()) add_name(entry.path().filename());
   }
-  std::ranges::sort(indexes);
-  return indexes;
+  if (const StoredCluster stored({directory}); stored.has_run()) {
+    for (const Server& server : stored.get_run().servers) add_name(server.name);
+  }
+  return {indexes.begin(), indexes.end()};
 }
 
 }  // namespace nudge

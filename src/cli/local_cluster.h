@@ -61,7 +61,8 @@ class LocalCluster {
   std::deque<PortReservation> ports_;
 };
 
-/// The indexes of the node directories in `directory` that hold data, in ascending order.
+/// The indexes of the node directories in `directory` that hold data, in ascending order. Includes the
+/// voters whose directory is gone: the log has a quorum again once they are started with an empty one.
 [[nodiscard]] std::vector<std::uint32_t> list_node_directories(const std::filesystem::path& directory);
 
 }  // namespace nudge

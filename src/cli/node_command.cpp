@@ -122,10 +122,6 @@ HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, 
 
 /// Fails early if the address is unusable, and chooses the port if it is 0.
 void resolve_addresses(NodeConfig& config, const std::string& secret) {
-  if (config.listen_address.empty()) {
-    if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");
-    apply_slurm_environment(config);
-  }
   for (const Address& address : config.join_addresses) static_cast<void>(split_address(address));
   config.listen_address = Host({.listen_address = config.listen_address, .secret = secret}).get_listen_address();
   if (config.advertised_address.empty()) config.advertised_address = get_reachable_address(config.listen_address);
@@ -137,8 +133,13 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   ProcessState state;
   NodeConfig config = arguments;
   const std::string secret = read_secret_file(config.secret_file);
-  resolve_addresses(config, secret);
+  if (config.listen_address.empty()) {
+    if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");
+    apply_slurm_environment(config);
+  }
+  // The lock comes first: it waits for a killed predecessor, which also holds the port.
   EndpointFile endpoint_file(config.data_directory);
+  resolve_addresses(config, secret);
   endpoint_file.publish({{config.advertised_address}, config.secret_file});
   check_output_path(config.run.workload.report_path);
   prepare_output_directory(config.run.archive_directory);

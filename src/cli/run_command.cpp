@@ -13,6 +13,7 @@
 #include "client/operations.h"
 #include "client/secret.h"
 #include "observability/snapshot_collector.h"
+#include "storage/segment_format.h"
 
 namespace nudge {
 namespace {
@@ -83,23 +84,24 @@ class RunFollower {
     return std::nullopt;
   }
 
-  /// The nodes exit when the archive is complete, which may take any time. Returns the error of a node that failed.
-  std::optional<std::string> wait_for_nodes() {
+  /// The nodes exit when the archive and the repair are complete, which may take any time. Returns the error of a node
+  /// that failed.
+  std::optional<std::string> wait_for_nodes(bool is_complete) {
     std::optional<std::string> failure;
     nodes_.send_signal(SIGTERM);
     TimePoint deadline = std::chrono::steady_clock::now() + kExitTimeout;
-    bool is_archiving = !options_.run.archive_directory.empty();
+    bool is_storing = is_complete || !options_.run.archive_directory.empty();
     while ((nodes_.has_live_node() || nodes_.has_restarted_node()) && !is_abort_requested()) {
       std::this_thread::sleep_for(2ms);
       nodes_.kill_frozen_nodes();
-      if (is_archiving) show_warnings();
+      if (is_storing) show_warnings();
       for (const LocalNode* node : nodes_.reap_nodes()) {
-        is_archiving &= !node->get_exit_code();
+        is_storing &= !node->get_exit_code();
         if (node->get_exit_code() == static_cast<int>(ExitCode::kFailed)) failure = node->describe_exit();
       }
       if (std::chrono::steady_clock::now() < deadline) continue;
-      if (!is_archiving) break;
-      display_.show_message("waiting until the archive has the last step; a second Ctrl-C kills the nodes");
+      if (!is_storing) break;
+      display_.show_message("waiting until all copies are stored; a second Ctrl-C kills the nodes");
       deadline += 1min;
     }
     return failure;
@@ -157,6 +159,18 @@ class RunFollower {
   };
 };
 
+/// A new run would mix its records with these, and its retention would delete them.
+void check_no_segments(const std::filesystem::path& directory) {
+  for (const std::uint32_t index : list_node_directories(directory)) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory / format_node_name(index))) {
+      if (!is_segment_name(entry.path())) continue;
+      throw_error(
+          "{} has records of a run, but no node has a readable control.log. Restore one, or give a new --data-dir",
+          entry.path().parent_path().string());
+    }
+  }
+}
+
 /// Takes the node count and the scale from an existing run. Throws Error if that has another identity.
 Workload load_or_resume_workload(RunCommandOptions& options, const ApplicationFactory& create_application) {
   RunOptions& run = options.run;
@@ -166,6 +180,7 @@ Workload load_or_resume_workload(RunCommandOptions& options, const ApplicationFa
   const std::uint64_t default_scale = stored ? find_scale(*stored).value_or(run.node_count) : run.node_count;
   Workload workload = load_workload(run.workload, default_scale, create_application);
   run.workload.scale = workload.scale;
+  if (!StoredCluster({options.directory}).has_run()) check_no_segments(options.directory);
   if (!stored) return workload;
   const std::string difference =
       describe_identity_difference(*stored, build_run_identity(*workload.application, workload.scale));
@@ -235,7 +250,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   {
     RunFollower follower(options, workload.final_step, nodes);
     const std::optional<RunStatus> reported_status = follower.follow_nodes(secret_file);
-    exit_failure = follower.wait_for_nodes();
+    exit_failure = follower.wait_for_nodes(reported_status && reported_status->committed_step >= workload.final_step);
     nodes.send_signal(SIGKILL);
     status = reported_status ? *reported_status : follower.follow_directories();
   }

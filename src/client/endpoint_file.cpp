@@ -5,10 +5,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <system_error>
+#include <thread>
 
 #include "base/check.h"
 
@@ -16,6 +18,8 @@ namespace nudge {
 namespace {
 
 constexpr const char* kFileName = "endpoints.json";
+/// A process that was just killed holds its lock until the kernel has ended all of its threads.
+constexpr std::chrono::milliseconds kLockTimeout{2000};
 
 }  // namespace
 
@@ -37,6 +41,10 @@ EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(direc
   if (descriptor_ < 0) {
     throw_error("cannot write to the data directory {}: {}", directory.string(),
                 std::generic_category().message(errno));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (is_directory_in_use(directory) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kLockTimeout / 100);
   }
   struct flock lock = {.l_type = F_WRLCK};
   if (fcntl(descriptor_, F_OFD_SETLK, &lock) != 0 || ftruncate(descriptor_, 0) != 0) {

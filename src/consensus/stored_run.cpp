@@ -39,7 +39,8 @@ std::optional<StoredRun> read_stored_run(Disk& disk) {
                    .committed_step = ledger->committed_step,
                    .is_finished = ledger->outcome == Outcome::kFinished,
                    .is_failed = ledger->outcome == Outcome::kFailed,
-                   .reason = ledger->outcome_reason};
+                   .reason = ledger->outcome_reason,
+                   .servers = ledger->configuration};
 }
 
 std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count) {

@@ -24,6 +24,7 @@ struct StoredRun {
   bool is_finished = false;  ///< The last invocation reached its final step or was stopped.
   bool is_failed = false;
   std::string reason;  ///< Why it was stopped or failed.
+  Configuration servers;
 };
 
 /// The log file's ledger, with the commits that only the history holds. Throws Error on a newer format.

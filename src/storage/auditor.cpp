@@ -68,7 +68,17 @@ void Auditor::on_view() {
   min_copies_.reset();
   is_round_running_ = false;
   round_timer_.cancel();
-  if (context_.is_root()) request_audit();
+  if (!context_.is_root()) return;
+  request_audit();
+  // The epochs that exiting nodes cause must not hold up the others.
+  is_publishing_progress_ = context_.control.get_status().state != RunState::kFinished ||
+                            context_.control.get_variables().contains(kRepairProgressVariable);
+  if (context_.committed_step > Step{}) publish_progress("counting");
+}
+
+void Auditor::publish_progress(const std::string& progress) {
+  if (!is_publishing_progress_) return;
+  context_.control.set_variable(kRepairProgressVariable, progress, context_.view->get_epoch());
 }
 
 void Auditor::on_commit() {
@@ -162,6 +172,7 @@ void Auditor::finish_round(const Findings& findings, const std::vector<CommitRec
     min_copies_ = 0;
   }
   const bool is_repaired = findings.incomplete_segment_count == 0;
+  publish_progress(is_repaired ? "" : fmt::format("{} segments left", findings.incomplete_segment_count));
   if (is_repaired && std::ranges::any_of(context_.view->get_members(), &Member::is_draining)) {
     const Epoch epoch = context_.view->get_epoch();
     context_.control.set_variable(kRepairedEpochVariable, fmt::format("{}", epoch), epoch);

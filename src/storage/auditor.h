@@ -9,6 +9,9 @@
 
 namespace nudge {
 
+/// Set while saved steps may lack copies. Its value changes with each round that makes progress.
+inline constexpr const char* kRepairProgressVariable = "storage/repair_progress";
+
 /// A round has two waves. In the first, every member describes its copies of each segment to the segment's home: its
 /// writer, or a member chosen by hash if that has left. In the second, the homes plan repairs. The root starts rounds
 /// after each new epoch or corruption, until nothing needs repair.
@@ -48,6 +51,7 @@ class Auditor {
   [[nodiscard]] static SegmentCopy describe_copy(const SegmentIndex& segment, const Scope& scope);
   void send_inventories(const Scope& scope, std::function<void(UnwritableMembers)> on_completion);
   [[nodiscard]] Findings order_repairs(const UnwritableMembers& unwritable);
+  void publish_progress(const std::string& progress);
   void finish_round(const Findings& findings, const std::vector<CommitRecord>& counted_commits);
 
   StorageContext& context_;
@@ -61,6 +65,7 @@ class Auditor {
   std::optional<Step> uncovered_corrupt_step_;
   Timer round_timer_;
   Duration round_interval_{};
+  bool is_publishing_progress_ = false;
   bool is_round_running_ = false;
   bool is_round_requested_ = false;
   std::optional<std::uint32_t> min_copies_;

@@ -16,6 +16,8 @@ namespace nudge {
 namespace {
 
 constexpr Duration kRetentionInterval = std::chrono::seconds(1);
+/// After the final step, a node waits for repair until that has made no progress for this long.
+constexpr Duration kRepairProgressTimeout = std::chrono::seconds(30);
 
 /// Wires the parts together.
 class NodeStorage final : public Storage {
@@ -114,6 +116,24 @@ class NodeStorage final : public Storage {
     context_.control.set_variable(kRetentionVariable, format_retention_state(state), context_.view->get_epoch());
   }
 
+  /// Nothing restores copies once the run is complete. A stop does not wait: it may have a deadline, and is resumed.
+  [[nodiscard]] Duration get_repair_wait() {
+    const auto progress = context_.control.get_variables().find(kRepairProgressVariable);
+    if (progress == context_.control.get_variables().end() ||
+        context_.committed_step < context_.control.get_settings().final_step) {
+      return {};
+    }
+    const TimePoint now = context_.platform.clock.get_time();
+    if (std::exchange(repair_progress_, progress->second) != progress->second) {
+      repair_deadline_ = now + kRepairProgressTimeout;
+    }
+    if (now >= repair_deadline_) {
+      context_.log(LogLevel::kWarning, "repair has stalled ({}): saved steps may have fewer than 3 copies",
+                   repair_progress_);
+    }
+    return repair_deadline_ - now;
+  }
+
   void exit_if_complete() {
     const bool awaits_archive = context_.view && context_.platform.archive != nullptr &&
                                 context_.control.get_status().state != RunState::kFailed &&
@@ -125,6 +145,7 @@ class NodeStorage final : public Storage {
         context_.retention.get_logged_state() != context_.retention.get_target_state()) {
       return exit_timer_.start(remaining_time);
     }
+    if (const Duration wait = get_repair_wait(); wait > Duration::zero()) return exit_timer_.start(wait);
     std::exchange(exit_callback_, {})();
   }
 
@@ -146,6 +167,8 @@ class NodeStorage final : public Storage {
   Timer exit_timer_{context_.platform.clock, [this] { exit_if_complete(); }};
   std::function<void()> exit_callback_;
   TimePoint deletion_deadline_;
+  TimePoint repair_deadline_;
+  std::string repair_progress_;
   bool is_congested_ = false;
 };
 
