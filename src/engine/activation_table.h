@@ -43,7 +43,6 @@ struct StepLedger {
   bool is_released = false;
   bool is_policy_notified = true;
   bool is_storage_notified = true;
-  bool are_reductions_reported = false;
 };
 
 class ActivationTable {

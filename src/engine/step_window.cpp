@@ -46,10 +46,12 @@ void StepWindow::add_finished_work(const Activation& activation, const Token& ou
 void StepWindow::report_finished_steps(StealingPolicy* policy) {
   for (auto& [step, ledger] : table_.get_ledgers()) {
     if (ledger.live_count > 0) break;
-    if (step > committed_step_ && is_stored(step)) {
-      auto reductions = ledger.are_reductions_reported ? std::nullopt : find_commit_reductions(ledger);
-      ledger.are_reductions_reported |= reductions.has_value();
-      if (!std::exchange(ledger.is_storage_notified, true) || reductions) {
+    // Storage starts only when the step's reductions show that every node has finished it. Earlier, the copies would
+    // take CPU time from the nodes that everybody waits for. See journal/replication-timing.md.
+    if (step > committed_step_ && is_stored(step) && !ledger.is_storage_notified) {
+      auto reductions = find_commit_reductions(ledger);
+      ledger.is_storage_notified = reductions.has_value() || ledger.finished.empty();
+      if (ledger.is_storage_notified) {
         context_.storage.finish_step(step, std::exchange(ledger.unreported_work, {}), std::move(reductions));
       }
     }

@@ -1,0 +1,50 @@
+# When a step's copies are sent
+
+**Problem.** On real 1-core machines `campaign.toml` lost 18% at 16 nodes, 22% at 64 and 32 to 37% at 300, and the growth
+was all idle time: 3%, 5% and 18%. The simulator showed 2 to 4% idle at 300.
+
+## Wrong guesses
+
+| guess | test, 300 machines | result |
+|---|---|---|
+| First contact with a peer is slow (measured: 30 ms median, 70 ms at most, against 2.4 ms warm) | a background process kept every pair warm | idle 16.2% against 19.0%, and more overhead: not the main cause |
+| The host pauses machines | a 6 s spin on each machine, recording gaps | 3 gaps of 10 to 15 ms on 300 machines |
+| Processor speeds differ | the simulator with a speed ratio of 2 | idle 3.7% against 2.4% |
+
+## Finding it
+
+A temporary build logged, on 100 machines, each message's one-way delay, each plan and each node's finish time. Two things
+showed on the node that finished last:
+
+1. In the last 150 ms of a step, messages and plans were 60 to 100 ms late. Nodes that had finished sent their records at
+   once, and receiving 3.4 MB twice costs about 70 ms of a core there. It landed unpredictably on brokers and on nodes
+   that still had tasks, after the last round that could have corrected for it.
+2. About 3 migrations a step arrived 200 to 250 ms late, and nothing else did unless it was queued behind one. The
+   machines' network is a tunnel over TCP, whose counters showed 152 retransmission timeouts in 16 steps. One such
+   stall in the last 200 ms of a step holds up every node, and the chance of one grows with the cluster.
+
+## Options
+
+100 machines, 14 steps, one run each.
+
+| change | lost | idle |
+|---|---|---|
+| none (16 steps, three runs) | 28.5, 26.6, 26.5% | 13.7, 11.9, 12.5% |
+| a larger receive buffer, through `SO_RCVLOWAT` | 27.7% | 13.7% |
+| that, Reno instead of BBR, and batches of 0.5 MB throughout the step | 27.3% | 10.0% |
+| that buffer, Reno, and copies sent after the step's reductions | 24.1% | 9.5% |
+| a fixed 2 MB receive buffer, and copies sent after the step's reductions | 23.1% | 8.6% |
+
+**Chosen:** copies are sent after the step's persistent reductions are known, unless more than 8 MB has accumulated. The
+CPU time then falls at the start of the next step, where the rounds see it. It also halves the completion reports. The
+socket options did not remove the 200 ms stalls, and were not adopted.
+
+The cost is that idle time at the end of a step no longer does the copying. Simulated, 24 nodes, before and after:
+
+| | `campaign` | `drift` | `steal_storm` | `uniform` |
+|---|---|---|---|---|
+| `fast` | 1.67, 1.66% | 5.35, 5.29% | 5.56, 6.25% | 7.01, 6.96% |
+| `slow` | 16.0, 15.3% | 38.4, 39.5% | | |
+
+The stalls remain. Removing their effect would take running a migrated patch on both nodes and keeping the first
+result, which the one-holder rule for tokens does not allow today.
