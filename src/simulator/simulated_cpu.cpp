@@ -6,6 +6,13 @@
 #include "base/simulated_time.h"
 
 namespace nudge {
+namespace {
+
+// Linux gives a worker of lower priority a small share of a core even while the event loop is saturated.
+constexpr int kMaxJobSlowdown = 64;
+constexpr Duration kMaxStarvationTime = std::chrono::milliseconds(500);
+
+}  // namespace
 
 SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
                            Duration clock_offset)
@@ -87,7 +94,10 @@ Duration SimulatedCpu::charge_loop_time(Duration cpu_time) {
   const Duration duration = scale_duration(cpu_time, slowdown_);
   cpu_time_ += duration;
   loop_busy_until_ = std::max(loop_busy_until_, timeline_.get_time()) + duration;
-  if (awake_count_ == workers_.size()) workers_[preemption_count_++ % workers_.size()].busy_until += duration;
+  if (awake_count_ == workers_.size()) {
+    Worker& worker = workers_[preemption_count_++ % workers_.size()];
+    worker.busy_until = std::max(worker.busy_until, std::min(worker.busy_until + duration, worker.latest_end_time));
+  }
   return loop_busy_until_;
 }
 
@@ -98,6 +108,7 @@ void SimulatedCpu::wake_worker() {
   const bool shares_core_with_loop = ++awake_count_ == workers_.size();
   worker->busy_until = std::max({worker->busy_until, timeline_.get_time(),  //
                                  shares_core_with_loop ? loop_busy_until_ : Duration::zero()});
+  worker->latest_end_time = worker->busy_until + kMaxStarvationTime;
   schedule_worker(worker - workers_.begin());
 }
 
@@ -149,6 +160,7 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
   }
   cpu_time_ += duration;
   worker.busy_until += scale_duration(duration, 1 / (1 - profile_.background_cpu_fraction));
+  worker.latest_end_time = worker.busy_until + kMaxStarvationTime + kMaxJobSlowdown * duration;
   return is_batched && worker.busy_until - timeline_.get_time() < profile_.job_batch_time;
 }
 

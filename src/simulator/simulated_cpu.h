@@ -58,6 +58,7 @@ class SimulatedCpu final : public Clock, public Executor {
     bool is_suspended = false;             ///< Its event came due during a pause.
     std::optional<Duration> job_cpu_time;  ///< Set while it has a job.
     Duration busy_until{};
+    Duration latest_end_time{};  ///< Preemption delays the job no further.
   };
 
   void schedule_timer(TimerId id, TimePoint deadline);
