@@ -7,7 +7,8 @@
 
 namespace nudge {
 
-inline constexpr Rank kMaxBrokerFanOut = 16;
+/// With 16, a broker spent 2.8% of its time on steps of 140 ms.
+inline constexpr Rank kMaxBrokerFanOut = 8;
 
 /// A contiguous range of ranks. Level 0 is a single node, which is its own broker.
 struct BrokerGroup {
