@@ -1,0 +1,28 @@
+# Porting a code from the manual
+
+A 2D wave equation was written outside the repository, against the installed package, from `porting.md`, `mesh.md` and
+`packaging.md`. Its author, a model, had seen runtime code, the mesh descriptor and the plotfile writer, but not the mesh library's public headers
+or the examples.
+
+| what got in the way | fix |
+|---|---|
+| The first attempt did not compile, and the manual could not say why. `mesh.md` had only a fragment, and never showed a kernel's body. The guesses `for_each_cell([](int i, int j))`, `region.get_cell_center` and `region.get_cell_size` were all wrong. The headers had to be read. | `mesh.md` starts with the finished program, and has a table of the `Region` members. |
+| The CMake lines name no build type, so the kernels were compiled without optimization. | `packaging.md` says so. |
+| In 2D, `view(i, j, 1)` looks like component 1 and is `k` = 1. | The table says so, and the index check catches it. |
+
+Then five likely mistakes were made on purpose.
+
+| mistake | before | with `-DNUDGE_CHECK_INDICES` |
+|---|---|---|
+| A misspelt input key | Refused with its line and the valid keys. | |
+| An undeclared read | Stopped with the task and the field. | |
+| No `halo_width` | `run` finished with wrong values. `reference --check` called the task nondeterministic, which misleads. | Step 1 stops: "index -1 along axis 0 is outside 0 to 15", with the remedy. |
+| `reads_local` instead of `reads` | The same. | The same kind of error. |
+| A stencil wider than the halo | **Nothing noticed it**: the read lands in the next row, so it is deterministic. | Step 1 stops: "index 16 along axis 0 is outside 0 to 15". |
+
+The check is a call per access in the user's innermost loop, so it is a build option and not the default. Its cost was
+not measured. Checking without a rebuild would need a branch per access, which is likely to keep loops from vectorizing.
+
+The finished program gives the same final digest under `reference --check`, `reference --threads 8` and
+`simulate --faults`. Read back from a 3-node `run` with the Python package, it is within 5.3e-4 of the exact standing wave
+on 64 x 64 cells at time 0.25. The text in `mesh.md` was extracted from the installed manual, compiled and run.
