@@ -13,6 +13,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 from cluster_harness import SMALL_WORKLOAD, LocalCluster, ProcessGroup, run_nudge, wait_until
 
@@ -106,6 +107,12 @@ def test_simulated_report_groups_nodes_and_zooms(browser: webdriver.Chrome, tmp_
     lost_fraction = json.loads((tmp_path / "report.json").read_text())["lost_fraction"]
     assert sum(map(float, causes.values())) == pytest.approx(100 * lost_fraction, abs=1)
     assert browser.execute_script(COUNT_COLORS_SCRIPT) > 10
+
+    images = set()
+    for statistic in ("most lost", "least lost", "mean"):
+        Select(browser.find_element(By.ID, "statistic")).select_by_visible_text(statistic)
+        images.add(browser.execute_script("return document.getElementById('heat-map').toDataURL()"))
+    assert len(images) == 3
 
     heat_map = browser.find_element(By.ID, "heat-map")
     ActionChains(browser).move_to_element(heat_map).perform()

@@ -6,6 +6,7 @@
 #include "cli/http_server.h"
 #include "cli/output.h"
 #include "observability/snapshot_collector.h"
+#include "platform/process_tuning.h"
 
 namespace nudge {
 namespace {
@@ -103,6 +104,7 @@ void serve_dashboard(SnapshotCollector& collector, int port) {
 
 ExitCode execute_dashboard(const DashboardOptions& options, const ApplicationFactory& /*create_application*/) {
   check_output_path(options.output_path);
+  raise_descriptor_limit();
   SnapshotCollector collector(options.location);
   if (options.output_path.empty()) {
     serve_dashboard(collector, options.port);

@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/trace_output.h"
 #include "client/operations.h"
+#include "platform/process_tuning.h"
 
 namespace nudge {
 namespace {
@@ -113,6 +114,7 @@ StepRange begin_trace(TraceSession& session, const TraceOptions& options, Step f
 
 ExitCode execute_trace(const TraceOptions& options, const ApplicationFactory& /*create_application*/) {
   check_output_path(options.output_path);
+  raise_descriptor_limit();
   Cluster cluster(options.location);
   const StatusReply status = cluster.query_running_cluster(kAllMembers);
   if (status.members.empty() || has_ended(status.status.state)) {

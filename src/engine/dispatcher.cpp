@@ -202,13 +202,12 @@ void Dispatcher::set_idle_cause(Worker& worker, IdleCause cause) {
 }
 
 Dispatcher::IdleCause Dispatcher::find_idle_cause() const {
-  if (engine_.get_policy() == nullptr) return &IdleTimes::recovery;
+  if (is_paused_ || engine_.get_policy() == nullptr) return &IdleTimes::recovery;
   const Activation* oldest = engine_.get_table().find_oldest_live();
   if (oldest == nullptr || !oldest->is_movable()) return &IdleTimes::no_work;
   if (oldest->phase == Activation::Phase::kGated) {
     return oldest->id.step > engine_.get_window().get_storage_limit() ? &IdleTimes::storage : &IdleTimes::no_work;
   }
-  if (is_paused_) return &IdleTimes::recovery;
   return oldest->execution.is_awaiting_reduction() ? &IdleTimes::reduction_wait : &IdleTimes::halo_wait;
 }
 

@@ -28,7 +28,7 @@ class Dispatcher final : private JobSource {
   void submit_job(BackgroundJob job);
   /// While the run is finished or failed, no work starts.
   void set_halted(bool is_halted);
-  /// While the run is paused or recovering, a wait for a halo or a reduction counts as recovery.
+  /// While the run is paused or recovering, all idle time counts as recovery.
   void set_paused(bool is_paused);
   void set_task_inspector(TaskInspector inspector) { inspector_ = std::move(inspector); }
   /// Adds the idle time so far to the node's counters.

@@ -136,6 +136,7 @@ Json build_windows(const std::vector<const NodeTimeline*>& timelines) {
 
 Json build_dashboard_data(const DashboardSnapshot& snapshot) {
   std::vector<const NodeTimeline*> timelines;
+  timelines.reserve(snapshot.timelines.size());
   for (const NodeTimeline& timeline : snapshot.timelines) timelines.push_back(&timeline);
   std::ranges::sort(timelines, {}, [](const NodeTimeline* timeline) {
     return std::pair(timeline->name.size(), std::string_view(timeline->name));

@@ -63,7 +63,10 @@ void tune_node_process() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 256 << 20);
   mallopt(M_TOP_PAD, 64 << 20);
+  raise_descriptor_limit();
+}
 
+void raise_descriptor_limit() {
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;

@@ -11,6 +11,8 @@ void pin_process(std::size_t first_core_index, std::size_t core_count);
 
 /// Sets the allocator and the descriptor limit.
 void tune_node_process();
+/// To the hard limit. For a process that connects to many nodes.
+void raise_descriptor_limit();
 
 /// Lets the process's other threads preempt the calling thread.
 void lower_thread_priority();

@@ -36,11 +36,12 @@ function decodeNodes(names, period) {
   });
 }
 
-/** The cell that stands for `nodes` in `column`. A node without data counts as the worst. */
-function combineCells(nodes, column, getValue, isWorst) {
+/** The cell that stands for `nodes` in `column`. A node without data counts as having lost most. */
+function combineCells(nodes, column, getValue, statistic) {
   const cells = nodes.map(node => node.cells[column]);
-  if (!isWorst) return averageCells(cells);
-  return cells.includes(null) ? null : cells.reduce((worst, cell) => getValue(cell) > getValue(worst) ? cell : worst);
+  if (statistic === "mean") return averageCells(cells);
+  const sorted = cells.filter(Boolean).sort((left, right) => getValue(left) - getValue(right));
+  return sorted[statistic === "least lost" ? 0 : cells.length - 1] ?? null;
 }
 
 /** Draws the legend, and returns the value of the darkest color. That is the 99th percentile, rounded up. */
@@ -59,10 +60,10 @@ function drawColorScale(values) {
 /** `getValue(cell)` is the fraction shown. `zoomTo(index)` gets the index in `nodes` of a clicked group. */
 function drawHeatMap(period, nodes, getValue, zoomTo) {
   const groupSize = Math.ceil(nodes.length / MAX_ROW_COUNT);
-  const isWorst = getElement("statistic").selectedIndex === 1;
+  const statistic = getElement("statistic").value;
   const rows = Array.from({length: Math.ceil(nodes.length / groupSize)}, (_, row) => {
     const group = nodes.slice(row * groupSize, (row + 1) * groupSize);
-    return {group, cells: period.columns.map((_, column) => combineCells(group, column, getValue, isWorst))};
+    return {group, cells: period.columns.map((_, column) => combineCells(group, column, getValue, statistic))};
   });
   getElement("grouping").hidden = groupSize === 1;
   getElement("grouping").firstElementChild.textContent = `Row of ${groupSize} nodes`;
