@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "platform/directory.h"
 
 namespace nudge {
 namespace {
@@ -70,12 +71,12 @@ void check_output_path(const std::filesystem::path& path) {
 
 void prepare_output_directory(const std::filesystem::path& directory) {
   if (directory.empty()) return;
-  std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  try {
+    create_private_directory(std::filesystem::absolute(directory));
+    check_system_call(access((directory / ".").c_str(), W_OK));
+  } catch (const std::system_error& error) {
+    throw_error("cannot write to the directory {}: {}", directory.string(), error.code().message());
   }
-  if (!error && access(directory.c_str(), W_OK) != 0) error = {errno, std::generic_category()};
-  if (error) throw_error("cannot write to the directory {}: {}", directory.string(), error.message());
 }
 
 }  // namespace nudge

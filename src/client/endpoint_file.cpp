@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "platform/directory.h"
 
 namespace nudge {
 namespace {
@@ -34,9 +35,11 @@ bool is_directory_in_use(const std::filesystem::path& directory) {
 }
 
 EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(directory / kFileName) {
-  std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) chmod(directory.c_str(), S_IRWXU);
-  if (error) throw_error("cannot create the data directory {}: {}", directory.string(), error.message());
+  try {
+    create_private_directory(std::filesystem::absolute(directory));
+  } catch (const std::system_error& error) {
+    throw_error("cannot create the data directory {}: {}", directory.string(), error.code().message());
+  }
   descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor_ < 0) {
     throw_error("cannot write to the data directory {}: {}", directory.string(),
