@@ -31,6 +31,7 @@ All were in code whose own tests passed. None gave a wrong digest or lost an ack
 | Paused for good on 3 nodes | 1 in 3,000 | A restarted voter never finished catching up. |
 | A paused node reported "recovering" | 1 in 5,000 | A partition on top of a shortage hid the reason. |
 | A second run was founded | 1 in 35,000 | Two emptied disks and a new node did not wait for the one node that held the run. |
+| A corrupt copy was never repaired | up to 1 in 5,000 | Scrubbing found it before its step committed, when audits did not cover it yet. |
 | An evicted node never rejoined | 1 in 70,000 | It kept following the coordinator, and did not learn of its eviction. |
 
 The first fix for the deleted segment was wrong: it skipped old segments, but this one had been appended to after its
@@ -44,6 +45,7 @@ is now replayed on the commit that failed.
 - A new record may refer to an unchanged chunk that a fault had silently corrupted on one disk, and so has 2 intact
   copies until scrubbing finds it. The checker undoes injected damage before it counts, and separately requires that
   repair restores 3 real copies.
+- An evicted node does not restart after the last step, so its disk is missing from repair. The checker restarts it.
 - With a majority of the voters gone for good, the run pauses by design. The campaign then runs `recover`.
 
 ## What it missed

@@ -39,6 +39,19 @@ so each node kept ten steps' bytes, not two.
 Discarding is wrong for a workload whose unchanged chunks are read back when a segment ends. Guessing that from the
 workload was rejected. The read throws instead, and `simulate` starts again with all bytes kept.
 
+## Result
+
+`campaign.toml` on `fast`, on an otherwise idle machine of 32 cores, start-up included:
+
+| nodes | steps | threads | real time | memory |
+|---|---|---|---|---|
+| 2,000 | 6 | 16 | 27 to 39 s (3 runs) | not measured |
+| 2,000 | 4 | 28 | 27 s | 15 GB |
+| 10,000 | 4 | 28 | 93 s | 73 GB |
+
+At 2,000 nodes, 28 threads are no faster than 16, and with 16 over half of the CPU time is in the kernel, where they
+yield while they wait.
+
 ## Allocators
 
 256 nodes, 8 steps, one thread, four runs at once, user and system CPU seconds:

@@ -1,0 +1,57 @@
+# Calibrating the simulator's costs
+
+**Problem.** The first cost model was filled in from microbenchmarks of sockets and disks. Policies are tuned in the
+simulator and the large-cluster figures come from it, so it has to agree with real runs where both exist.
+
+## `fast`
+
+Real: 24 pinned nodes on an otherwise idle 32-core AMD EPYC virtual machine, `--keep-last 2`, median of 3 runs. The
+runtime's CPU per task is `(process_cpu_s - task_cpu_s) / tasks_applied`.
+
+| workload, steps | us per task: real | first model | calibrated | lost %: real | first model | calibrated |
+|---|---|---|---|---|---|---|
+| campaign, 8 | 148 | 78 | 133 | 4.2 | 2.3 | 3.0 |
+| drift, 40 | 110 | 66 | 109 | 9.3 | 5.3 | 8.2 |
+| uniform, 40 | 23.7 | 14.6 | 21.5 | 13.8 | 7.0 | 9.9 |
+| uniform, 40, policy `none` | 19.2 | 14.0 | 20.7 | 12.2 | 7.0 | 10.5 |
+| interior_backlog, 3 | 5.5 | 3.8 | 5.5 | 2.3 | 1.4 | 2.0 |
+| steal_storm, 30 | 53 | 28 | 51 | 10.9 | 8.0 | 8.8 |
+
+The first model charged about half of the real overhead. Four costs were raised one at a time to get each workload's
+sensitivity: per packet, per byte, per job and per callback. Two were enough to explain the difference. A packet went
+from 10 to 35 us per end, which now includes waking the event loop and the cache misses of the preempted worker. Link and
+disk went up by 0.2 ns per byte each, which covers hashing and authentication. The 2 us per job stayed.
+
+These six runs are the ones that were fitted, so they do not test the model. Overhead now agrees within 11%. Lost time is
+still 0.3 to 3.9 points too low, mostly as idle time: real cores change speed from moment to moment, and virtual ones do
+not. So simulated `fast` figures are optimistic, most of all for short steps.
+
+A node's own link estimator times only its `write` calls, so policies are shown 40% of the packet and byte costs. That
+share is a guess, which keeps what they see near the microbenchmarks' values.
+
+## `slow`
+
+The first values were those that a process on a 1-core virtual machine measures of itself: 85 us per packet and 3 ns per
+byte. They remain as `--network medium`. A plain TCP stream beside a busy loop on the real machines showed that the
+tunnel and the hypervisor take much more from the same core: 235 us and 5.25 ns per end, 0.8 ms and 1.2 ns per byte for a
+synced write, and 1.4% in the background. `slow` uses those, unfitted. It also stalls 1 in 150 bulk bursts for 200 ms and
+takes 30 ms for a first contact above 256 machines, as was seen on them.
+
+`campaign.toml`, lost time, one run each. The simulation used `--speed-ratio 1.3`, and code up to 50 minutes newer than
+the real runs, with fewer messages and later replication, so the real figures are somewhat too high for this comparison.
+
+| machines | real | simulated |
+|---|---|---|
+| 16 | 17.8% | 16.0% |
+| 16, `--commit-interval 8` | 12.1% | 9.7% |
+| 64 | 22.3% | 17.9% |
+| 300 | 32.3% (idle 18.4%) | 20.9% (idle 8.1%) |
+
+The model is within 3 points at 16 machines and not beyond. What is missing is idle time that grows with the cluster:
+each step waits for the worst delay on any machine.
+
+## A starved worker
+
+The event loop first preempted tasks without limit. With unprotected thieves on `slow`, one victim's loop was saturated
+and its last task never ended, which the fault campaign reported as a stall. On Linux a worker of lower priority keeps a
+share of the core, so a job's delay is now bounded.
