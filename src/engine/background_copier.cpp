@@ -59,6 +59,14 @@ void BackgroundCopier::on_view() {
   staged_blocks_.clear();
 }
 
+std::uint64_t BackgroundCopier::count_staged_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const auto& [copy, blocks] : staged_blocks_) {
+    for (const auto& [block, data] : blocks) size_bytes += data.size();
+  }
+  return size_bytes;
+}
+
 bool BackgroundCopier::is_worthwhile(const Activation& activation) const {
   // A gated patch is not running anyway. A re-run may share its id with a later activation on this node.
   if (activation.phase == Activation::Phase::kGated || activation.may_have_successors) return false;

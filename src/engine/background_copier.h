@@ -15,6 +15,7 @@ class BackgroundCopier {
   BackgroundCopier(const EngineContext& context, Engine& engine);
 
   void on_view();
+  [[nodiscard]] std::uint64_t count_staged_bytes() const;
   /// True if sending the movable `activation` in one message would stop it for long.
   [[nodiscard]] bool is_worthwhile(const Activation& activation) const;
   void start_copy(PatchId patch, NodeId thief);

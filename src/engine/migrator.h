@@ -25,6 +25,7 @@ class Migrator final : public PatchHost {
   }
   [[nodiscard]] CostModel& get_cost_model() override { return engine_.get_cost_model(); }
   [[nodiscard]] std::size_t get_idle_worker_count() const override { return dispatcher_.get_idle_worker_count(); }
+  [[nodiscard]] std::uint64_t count_staged_bytes() const override { return copier_.count_staged_bytes(); }
   void migrate_patches(const std::vector<LocalPatch>& patches, NodeId thief, std::uint64_t ticket) override;
   void set_step_gate(Step step) override { engine_.set_step_gate(step); }
 

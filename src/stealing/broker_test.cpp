@@ -69,7 +69,8 @@ NodeLoad make_divisible_load(float work, float capacity = 1) {
 }
 
 class ClusterSizeTest : public ::testing::TestWithParam<Rank> {};
-INSTANTIATE_TEST_SUITE_P(AroundEachFanOut, ClusterSizeTest, ::testing::Values(2, 3, 8, 9, 24, 64, 65, 512, 513, 2003, 4097));
+INSTANTIATE_TEST_SUITE_P(AroundEachFanOut, ClusterSizeTest,
+                         ::testing::Values(2, 3, 8, 9, 24, 64, 65, 512, 513, 2003, 4097));
 
 TEST_P(ClusterSizeTest, GroupsNestAndHaveBoundedFanOut) {
   for (Rank rank = 0; rank < GetParam(); ++rank) {

@@ -1,6 +1,8 @@
 // Brokered predictive pull: nodes report their remaining work up the broker tree, tickets come down, thieves pull.
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <optional>
 
 #include "stealing/broker.h"
 #include "stealing/patch_selection.h"
@@ -14,7 +16,9 @@ namespace {
 constexpr float kMaxMemoryFractionForPush = 0.75F;
 /// A node whose steps take this much longer than the mean is overloaded.
 constexpr float kOverloadFactor = 1.1F;
+/// Of the newest step, in the moving average of the overhead.
 constexpr float kOverheadWeight = 0.25F;
+/// The first steps of an epoch, in which re-runs may block the other nodes.
 constexpr std::uint64_t kRecoveryStepCount = 3;
 /// The ticket of a migration that nobody pulled.
 constexpr std::uint64_t kNoTicket = 0;
@@ -66,8 +70,8 @@ class BrokeredPolicy final : public PolicyBase {
   }
   void end_view() override { report_timer_.cancel(); }
   void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t /*patch_count*/) override {
-    if (const auto pull = pulls_.extract(ticket))
-      max_pull_time_ = std::max(max_pull_time_, get_time() - pull.mapped().send_time);
+    const auto pull = pulls_.extract(ticket);
+    if (pull) max_pull_time_ = std::max(max_pull_time_, get_time() - pull.mapped().send_time);
   }
 
   [[nodiscard]] LoadSurvey survey(Horizon horizon) {
@@ -85,8 +89,8 @@ class BrokeredPolicy final : public PolicyBase {
   /// Skips the steps in which no patch has shown a large change.
   void infer_changes() {
     const CostModel& model = get_host().get_cost_model();
-    if (rules_.infers_cost_changes && model.get_large_change_count() != step_start_change_count_)
-      infer_cost_changes(get_host().list_patches(), model, get_time());
+    if (!rules_.infers_cost_changes || model.get_large_change_count() == step_start_change_count_) return;
+    infer_cost_changes(get_host().list_patches(), model, get_time());
   }
 
   void send_report() {
@@ -95,34 +99,42 @@ class BrokeredPolicy final : public PolicyBase {
     if (get_member().is_draining) {
       drain_patches();
     } else {
-      infer_changes();
-      const LoadSurvey local = survey(horizon_);
-      load_ = summarize_survey(local);
-      load_.node = get_self();
-      load_.capacity = static_cast<float>(get_member().worker_count);
-      // After a failure, work that has been blocked for a whole round must not keep the node from taking the re-runs.
-      const bool is_recovering = horizon_.step <= get_view().get_base_step() + kRecoveryStepCount;
-      if (!std::exchange(has_run_task_, false) && get_host().get_idle_worker_count() == get_member().worker_count &&
-          is_recovering) {
-        load_.work = load_.coarse_work = load_.fine_work = 0;
-      }
-      load_.work += get_inbound_work(horizon_);
-      reserved_bytes_ = local.size_bytes;
-      for (const auto& [id, pull] : pulls_) reserved_bytes_ += pull.max_size_bytes;
-      report.load = {.horizon = horizon_,
-                     .node_count = 1,
-                     .capacity = load_.capacity,
-                     .work = load_.work,
-                     .step_work = load_.step_work,
-                     .patch_count = static_cast<std::uint32_t>(local.patches.size()),
-                     .stage_count = local.stage_count,
-                     .step_overhead = step_overhead_,
-                     .max_pull_seconds = static_cast<float>(to_seconds(std::exchange(max_pull_time_, {}))),
-                     .max_memory_fraction =
-                         static_cast<float>(local.size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
-                     .busiest_nodes = {load_}};
+      report.load = measure_load();
     }
     forward_report(report);
+  }
+
+  /// After a failure, work that has been blocked for a whole round must not keep the node from taking the re-runs.
+  [[nodiscard]] bool is_blocked_by_recovery() const {
+    return horizon_.step <= get_view().get_base_step() + kRecoveryStepCount && !has_run_task_ &&
+           get_host().get_idle_worker_count() == get_member().worker_count;
+  }
+
+  [[nodiscard]] GroupLoad measure_load() {
+    infer_changes();
+    const LoadSurvey local = survey(horizon_);
+    load_ = summarize_survey(local);
+    load_.node = get_self();
+    load_.capacity = static_cast<float>(get_member().worker_count);
+    if (is_blocked_by_recovery()) load_.work = load_.coarse_work = load_.fine_work = 0;
+    has_run_task_ = false;
+    load_.work += get_inbound_work(horizon_);
+
+    const std::uint64_t size_bytes = local.size_bytes + get_host().count_staged_bytes();
+    reserved_bytes_ = size_bytes;
+    for (const auto& [id, pull] : pulls_) reserved_bytes_ += pull.max_size_bytes;
+    return {
+        .horizon = horizon_,
+        .node_count = 1,
+        .capacity = load_.capacity,
+        .work = load_.work,
+        .step_work = load_.step_work,
+        .patch_count = static_cast<std::uint32_t>(local.patches.size()),
+        .stage_count = local.stage_count,
+        .step_overhead = step_overhead_,
+        .max_pull_seconds = static_cast<float>(to_seconds(std::exchange(max_pull_time_, {}))),
+        .max_memory_fraction = static_cast<float>(size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
+        .busiest_nodes = {load_}};
   }
 
   void forward_report(const LoadReport& report) {
@@ -200,13 +212,14 @@ class BrokeredPolicy final : public PolicyBase {
     const IdleTimes& idle = counters.idle_times;
     const Duration total = get_time().time_since_epoch() * get_member().worker_count - counters.task_cpu_time -
                            idle.halo_wait - idle.reduction_wait - idle.no_work - idle.storage - idle.recovery;
-    if (total_overhead_)
-      step_overhead_ = std::max(
-          0.0F, std::lerp(step_overhead_, static_cast<float>(to_seconds(total - *total_overhead_)), kOverheadWeight));
-    total_overhead_ = total;
+    const std::optional<Duration> previous_total = std::exchange(total_overhead_, total);
+    if (!previous_total) return;
+    const auto seconds = static_cast<float>(to_seconds(total - *previous_total));
+    step_overhead_ = std::max(std::lerp(step_overhead_, seconds, kOverheadWeight), 0.0F);
   }
 
   void defragment() {
+    const CpuTimeScope scope(*this);
     for (const auto& [node, patches] :
          select_stray_patches(survey({released_step_}), get_host(), get_self(), released_step_.value)) {
       if (can_receive(node)) migrate_patches(patches, node, kNoTicket);
@@ -219,9 +232,8 @@ class BrokeredPolicy final : public PolicyBase {
     std::erase_if(patches, [](const LocalPatch& patch) { return !patch.is_movable; });
     std::ranges::sort(patches, {}, &LocalPatch::id);
     std::vector<NodeId> receivers;
-    for (Rank offset = 1;
-         offset < get_view().get_size() && receivers.size() < std::min<std::size_t>(patches.size(), kMaxBrokerFanOut);
-         ++offset) {
+    const std::size_t max_receiver_count = std::min<std::size_t>(patches.size(), kMaxBrokerFanOut);
+    for (Rank offset = 1; offset < get_view().get_size() && receivers.size() < max_receiver_count; ++offset) {
       const NodeId node = get_view().get_id((get_rank() + offset) % get_view().get_size());
       if (can_receive(node)) receivers.push_back(node);
     }

@@ -41,6 +41,8 @@ class PatchHost {
   [[nodiscard]] virtual NodeId get_home(PatchId patch) const = 0;
   [[nodiscard]] virtual CostModel& get_cost_model() = 0;
   [[nodiscard]] virtual std::size_t get_idle_worker_count() const = 0;
+  /// The memory of the patches that are being copied to this node in the background.
+  [[nodiscard]] virtual std::uint64_t count_staged_bytes() const = 0;
 
   /// Sends movable patches in one message, which may be empty. `ticket` is passed to the thief's policy.
   /// A large patch leaves list_patches at once, but runs on here until it has been copied in the background.

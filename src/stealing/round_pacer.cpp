@@ -12,7 +12,7 @@ constexpr float kRelativeTolerance = 0.1F;
 constexpr float kMinWholeStepStageCount = 6;
 constexpr float kWholeStepTolerance = 0.02F;
 /// Whole steps are balanced once per stage, but at most once in this multiple of a message's CPU time.
-constexpr double kWholeStepPeriodMessages = 1000;
+constexpr double kWholeStepPeriodMessages = 4000;
 
 /// The next round comes when the mean remaining time has fallen to this many standard deviations, within the limits.
 constexpr double kDeviationMargin = 6;

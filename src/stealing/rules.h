@@ -3,7 +3,7 @@
 
 namespace nudge {
 
-/// All are on by default. journal/stealing-ablations.md has the measurements.
+/// All are on by default. journal/stealing-policy.md has the measurements.
 struct StealingRules {
   bool prices_moves = true;
   bool infers_cost_changes = true;

@@ -55,6 +55,7 @@ class FakePatchHost final : public PatchHost {
   NodeId get_home(PatchId patch) const override { return patches_.at(patch).home; }
   CostModel& get_cost_model() override { return model_; }
   std::size_t get_idle_worker_count() const override { return 0; }
+  std::uint64_t count_staged_bytes() const override { return 0; }
   void migrate_patches(const std::vector<LocalPatch>& patches, NodeId /*thief*/, std::uint64_t /*ticket*/) override {
     for (const LocalPatch& patch : patches) patches_.erase(patch.id);
   }
