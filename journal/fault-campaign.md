@@ -46,6 +46,8 @@ is now replayed on the commit that failed.
   copies until scrubbing finds it. The checker undoes injected damage before it counts, and separately requires that
   repair restores 3 real copies.
 - An evicted node does not restart after the last step, so its disk is missing from repair. The checker restarts it.
+- A run whose archive is full at its end fails by design. That is accepted only if a fault was active then, and a
+  restart must complete the archive.
 - With a majority of the voters gone for good, the run pauses by design. The campaign then runs `recover`.
 
 ## What it missed

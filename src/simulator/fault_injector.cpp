@@ -113,7 +113,10 @@ void FaultInjector::on_view(Machine& machine, const ViewPointer& view) {
 
 void FaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
   const Duration commit_gap = machine.get_time() - std::exchange(last_commit_time_, machine.get_time());
-  if (commit.step == cluster_.get_options().node.control.settings.final_step) remaining_count_ = 0;
+  if (commit.step == cluster_.get_options().node.control.settings.final_step) {
+    remaining_count_ = 0;
+    has_disturbed_last_step_ = active_count_ > 0;
+  }
   if (trigger_step_ && commit.step >= *trigger_step_) trigger_after(random_.draw_boolean(0.2) ? 100us : commit_gap);
   for (Machine* expendable : expendable_machines_) {
     if (random_.draw_boolean(0.2)) stale_volumes_[expendable->get_index()] = expendable->get_volume();

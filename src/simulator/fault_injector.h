@@ -58,6 +58,9 @@ class FaultInjector final : public ClusterObserver {
   /// True once all faults have ended. None is injected after the last step is acknowledged.
   [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
 
+  /// True if a fault was active when the last step was acknowledged.
+  [[nodiscard]] bool has_disturbed_last_step() const { return has_disturbed_last_step_; }
+
   void on_view(Machine& machine, const ViewPointer& view) override;
   void on_acknowledgement(Machine& machine, const CommitRecord& commit) override;
 
@@ -94,6 +97,7 @@ class FaultInjector final : public ClusterObserver {
   std::vector<Machine*> drained_machines_;
   std::map<MachineIndex, Volume> stale_volumes_;
   std::optional<Step> trigger_step_;
+  bool has_disturbed_last_step_ = false;
   bool has_lost_machine_ = false;
   bool triggers_on_view_ = false;
   std::uint64_t trigger_count_ = 0;

@@ -9,6 +9,8 @@
 #include "simulator/checkers/durability_checker.h"
 #include "simulator/checkers/exactly_once_checker.h"
 #include "simulator/checkers/pause_checker.h"
+#include "simulator/volume_reader.h"
+#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {
@@ -54,6 +56,7 @@ void SimulationRun::start() {
 void SimulationRun::run_until_finished() {
   Simulator& simulator = cluster_.get_simulator();
   const Step final_step = cluster_.get_options().node.control.settings.final_step;
+  has_restarted_for_archive_ = false;
   Step step;
   bool has_tried_recovery = false;
   std::uint64_t task_count = 0;
@@ -79,8 +82,33 @@ void SimulationRun::run_until_finished() {
     for (; step >= options_.added_node_step && options_.added_node_count > 0; --options_.added_node_count)
       cluster_.add_node();
   }
+  if (options_.cluster.machine.has_archive) complete_archive();
   for (const auto& checker : checkers_) checker->check_final_state();
   throw_on_violation();
+}
+
+void SimulationRun::complete_archive() {
+  Simulator& simulator = cluster_.get_simulator();
+  const Duration deadline = simulator.get_time() + kTaskTimeout;
+  VolumeReader archive(simulator.get_archive());
+  while (true) {
+    throw_on_violation();
+    if (!cluster_.find_failure_reason().empty()) {
+      has_restarted_for_archive_ = true;
+      for (Machine* machine : cluster_.list_running_machines()) machine->restart();
+    } else if (std::ranges::count(list_archived_steps(archive), cluster_.get_acknowledged_step()) > 0) {
+      return;
+    }
+    if (simulator.get_time() > deadline) {
+      throw_error("progress: the last step is not archived{}", cluster_.describe_nodes(kDescribedNodeCount));
+    }
+    simulator.run_for(kCheckInterval);
+  }
+}
+
+bool SimulationRun::is_excused_failure(const std::string& reason) const {
+  return injector_.has_disturbed_last_step() && !has_restarted_for_archive_ &&
+         reason.find("cannot archive step") != std::string::npos;
 }
 
 RunTotals SimulationRun::collect_totals() {
@@ -102,7 +130,8 @@ void SimulationRun::throw_on_violation() {
   for (const auto& checker : checkers_) {
     if (!checker->get_violation().empty()) throw Error(checker->get_violation());
   }
-  if (const std::string reason = cluster_.find_failure_reason(); !reason.empty()) throw Error(reason);
+  if (const std::string reason = cluster_.find_failure_reason(); !reason.empty() && !is_excused_failure(reason))
+    throw Error(reason);
 }
 
 std::uint64_t SimulationRun::count_executed_tasks() {

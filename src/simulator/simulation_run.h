@@ -36,10 +36,14 @@ class SimulationRun {
   [[nodiscard]] FaultInjector& get_fault_injector() { return injector_; }
 
  private:
+  /// A fault at the end of a run may fail its archiving. Then the same command must complete it afterwards.
+  void complete_archive();
+  [[nodiscard]] bool is_excused_failure(const std::string& reason) const;
   void throw_on_violation();
   [[nodiscard]] std::uint64_t count_executed_tasks();
 
   SimulationOptions options_;
+  bool has_restarted_for_archive_ = false;
   std::vector<std::unique_ptr<Checker>> checkers_;
   SimulatedCluster cluster_;
   FaultInjector injector_;
