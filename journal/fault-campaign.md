@@ -24,6 +24,7 @@ All were in code whose own tests passed. None gave a wrong digest or lost an ack
 | symptom | seeds | cause |
 |---|---|---|
 | Commits counted fewer tasks than the reference | 1 in 5 | Work on a node without a record in that commit was never reported. |
+| The same again, after a later change | 1 in 170 | A step whose report waited for its reductions was released by the report of the next step. |
 | Deadlock after two failures | 1 in 3,000 | A re-run's successor existed elsewhere and was dropped. Its holder then died, and the predecessor counted as finished. It is now kept as a snapshot. |
 | Assertion, then an endless loop | 1 in 200, 1 in 5,000 | An evicted node learned of commits for steps that it was still computing. |
 | Assertion under `barrier` | 1 in 1,000 | After a recovery, a patch started a task between the count and the repartition. |

@@ -44,13 +44,15 @@ void StepWindow::add_finished_work(const Activation& activation, const Token& ou
 }
 
 void StepWindow::report_finished_steps(StealingPolicy* policy) {
+  bool is_withholding = false;  // Storage takes a finished step to mean that the earlier ones are finished too.
   for (auto& [step, ledger] : table_.get_ledgers()) {
     if (ledger.live_count > 0) break;
     // Storage starts only when the step's reductions show that every node has finished it. Earlier, the copies would
     // take CPU time from the nodes that everybody waits for. See journal/replication-timing.md.
-    if (step > committed_step_ && is_stored(step) && !ledger.is_storage_notified) {
+    if (!is_withholding && step > committed_step_ && is_stored(step) && !ledger.is_storage_notified) {
       auto reductions = find_commit_reductions(ledger);
       ledger.is_storage_notified = reductions.has_value() || ledger.finished.empty();
+      is_withholding = !ledger.is_storage_notified;
       if (ledger.is_storage_notified) {
         context_.storage.finish_step(step, std::exchange(ledger.unreported_work, {}), std::move(reductions));
       }
