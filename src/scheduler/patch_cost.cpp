@@ -192,7 +192,7 @@ WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) cons
     if (factor == 1 || task.run_count > 0 || task.sample_count == 0) return estimate_task_seconds(task);
     return std::min(task.seconds * factor, std::max(task.seconds, kMaxScaledTaskFactor * longest_task_seconds_));
   };
-  WorkEstimate work{patch_overhead_seconds_, patch_overhead_seconds_};
+  WorkEstimate work;
   for (const TaskHistory& task : cost.history) {
     const float seconds = estimate_seconds(task);
     const auto run_count = static_cast<float>(task.run_count);

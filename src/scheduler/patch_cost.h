@@ -123,8 +123,6 @@ class CostModel {
   [[nodiscard]] std::optional<float> find_cost_change(const PatchCost& cost) const;
   /// Before a migration: tasks without samples keep this node's estimate, which comes from patches nearer to them.
   void fix_predictions(PatchCost& cost) const;
-  /// The runtime's own CPU time per patch and step, for hashing, storing and halos. Estimates include it.
-  void set_patch_overhead(float seconds) { patch_overhead_seconds_ = seconds; }
   /// The patches whose first task of a step has shown a large change so far.
   [[nodiscard]] std::uint64_t get_large_change_count() const { return large_change_count_; }
   /// The migrations to this node whose price the patch has since repaid in work.
@@ -139,7 +137,6 @@ class CostModel {
   std::map<std::uint32_t, InheritedCostPredictor> predictors_by_kernel_;
   ChangeCalibrator own_changes_;  ///< From a patch's first tasks to its others.
   ChangeCalibrator inferred_changes_;
-  float patch_overhead_seconds_ = 0;
   float longest_task_seconds_ = 0;
   float median_error_ = 0.1F;  ///< Of the relative prediction errors.
   std::uint64_t large_change_count_ = 0;

@@ -1,6 +1,5 @@
 // Brokered predictive pull: nodes report their remaining work up the broker tree, tickets come down, thieves pull.
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <optional>
 
@@ -16,8 +15,6 @@ namespace {
 constexpr float kMaxMemoryFractionForPush = 0.75F;
 /// A node whose steps take this much longer than the mean is overloaded.
 constexpr float kOverloadFactor = 1.1F;
-/// Of the newest step, in the moving average of the overhead.
-constexpr float kOverheadWeight = 0.25F;
 /// The first steps of an epoch, in which re-runs may block the other nodes.
 constexpr std::uint64_t kRecoveryStepCount = 3;
 /// The ticket of a migration that nobody pulled.
@@ -48,7 +45,6 @@ class BrokeredPolicy final : public PolicyBase {
     if (step <= released_step_) return;
     released_step_ = step;
     step_start_change_count_ = get_host().get_cost_model().get_large_change_count();
-    measure_overhead();
     if (rules_.defragments && decision_.max_memory_fraction < kMaxMemoryFractionForPush) defragment();
   }
   void on_task_finished() override { has_run_task_ = true; }
@@ -131,7 +127,6 @@ class BrokeredPolicy final : public PolicyBase {
         .step_work = load_.step_work,
         .patch_count = static_cast<std::uint32_t>(local.patches.size()),
         .stage_count = local.stage_count,
-        .step_overhead = step_overhead_,
         .max_pull_seconds = static_cast<float>(to_seconds(std::exchange(max_pull_time_, {}))),
         .max_memory_fraction = static_cast<float>(size_bytes) / static_cast<float>(get_context().memory_budget_bytes),
         .busiest_nodes = {load_}};
@@ -161,7 +156,6 @@ class BrokeredPolicy final : public PolicyBase {
   void apply_plan(const Plan& plan) {
     if (plan.decision.horizon.step > decision_.horizon.step) charge_overload();
     decision_ = plan.decision;
-    get_host().get_cost_model().set_patch_overhead(decision_.patch_overhead_seconds);
     surplus_step_work_ = load_.step_work - kOverloadFactor * decision_.step_seconds * load_.capacity;
     horizon_ = {std::max(horizon_.step, decision_.horizon.step), decision_.counts_whole_step_next};
     report_timer_.start(decision_.report_delay);
@@ -206,18 +200,6 @@ class BrokeredPolicy final : public PolicyBase {
     }
   }
 
-  /// Measures how much of the workers' time since the last step went neither to tasks nor to waiting.
-  void measure_overhead() {
-    const NodeCounters& counters = get_context().counters;
-    const IdleTimes& idle = counters.idle_times;
-    const Duration total = get_time().time_since_epoch() * get_member().worker_count - counters.task_cpu_time -
-                           idle.halo_wait - idle.reduction_wait - idle.no_work - idle.storage - idle.recovery;
-    const std::optional<Duration> previous_total = std::exchange(total_overhead_, total);
-    if (!previous_total) return;
-    const auto seconds = static_cast<float>(to_seconds(total - *previous_total));
-    step_overhead_ = std::max(std::lerp(step_overhead_, seconds, kOverheadWeight), 0.0F);
-  }
-
   void defragment() {
     const CpuTimeScope scope(*this);
     for (const auto& [node, patches] :
@@ -259,8 +241,6 @@ class BrokeredPolicy final : public PolicyBase {
   Horizon horizon_;  ///< Its step is the newest that is known to be released on any node.
   Step released_step_;
   std::uint64_t step_start_change_count_ = 0;
-  std::optional<Duration> total_overhead_;
-  float step_overhead_ = 0;
 
   bool has_run_task_ = false;         ///< Since the last report.
   NodeLoad load_;                     ///< As last reported.

@@ -215,7 +215,6 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     total.step_work += child.step_work;
     total.stage_count += child.stage_count;
     total.patch_count += child.patch_count;
-    total.step_overhead += child.step_overhead;
     total.max_pull_seconds = std::max(total.max_pull_seconds, child.max_pull_seconds);
     total.max_memory_fraction = std::max(total.max_memory_fraction, child.max_memory_fraction);
     total.busiest_nodes.insert(total.busiest_nodes.end(), child.busiest_nodes.begin(), child.busiest_nodes.end());

@@ -44,12 +44,11 @@ struct GroupLoad {
   float step_work = 0;
   std::uint32_t patch_count = 0;
   float stage_count = 0;                ///< Per step, summed over the patches.
-  float step_overhead = 0;              ///< The workers' time per step that goes neither to tasks nor to waiting.
   float finish_variance = 0;            ///< Of the nodes' finish times, weighted by capacity.
   float max_pull_seconds = 0;           ///< Of the pulls that were answered since the last report.
   float max_memory_fraction = 0;        ///< Of any node's budget.
   std::vector<NodeLoad> busiest_nodes;  ///< Latest finish time first.
-  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, stage_count, step_overhead, finish_variance,
+  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, stage_count, finish_variance,
                max_pull_seconds, max_memory_fraction, busiest_nodes)
 };
 

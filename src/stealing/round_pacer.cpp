@@ -38,8 +38,6 @@ constexpr float kMaxStallSeconds = 0.3F;
 constexpr float kStallWeight = 0.05F;
 
 constexpr double kMinTicketSeconds = 0.4e-3;
-/// The rest of the overhead is fixed per node, or falls on the replicas.
-constexpr float kPatchOverheadShare = 0.7F;
 
 double get_round_trip_seconds(const LinkEstimate& link) {
   return to_seconds(link.round_trip + 4 * link.message_cpu_time);
@@ -51,8 +49,8 @@ double get_min_period_seconds(const LinkEstimate& link) {
 
 float divide_by_capacity(float work, const GroupLoad& cluster) { return work / std::max(cluster.capacity, 1.0F); }
 
-float divide_by_patch_count(float total, const GroupLoad& cluster) {
-  return total / static_cast<float>(std::max(cluster.patch_count, 1U));
+float get_mean_stage_count(const GroupLoad& cluster) {
+  return cluster.stage_count / static_cast<float>(std::max(cluster.patch_count, 1U));
 }
 
 }  // namespace
@@ -82,10 +80,9 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
       std::max({target.min_ticket_work, relative_tolerance * target.finish_seconds, risk_seconds});
   target.feeds_starving_nodes = risk_seconds <= 0;
   return {.horizon = cluster.horizon,
-          .counts_whole_step_next = divide_by_patch_count(cluster.stage_count, cluster) >= kMinWholeStepStageCount,
+          .counts_whole_step_next = get_mean_stage_count(cluster) >= kMinWholeStepStageCount,
           .target = target,
           .step_seconds = divide_by_capacity(cluster.step_work, cluster),
-          .patch_overhead_seconds = kPatchOverheadShare * divide_by_patch_count(cluster.step_overhead, cluster),
           .max_memory_fraction = cluster.max_memory_fraction,
           .report_delay = from_seconds(delay_seconds)};
 }
@@ -93,7 +90,7 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
 double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEstimate& link) const {
   const double step_seconds = divide_by_capacity(cluster.step_work, cluster);
   if (cluster.horizon.counts_whole_step) {
-    return std::max(step_seconds / std::max(divide_by_patch_count(cluster.stage_count, cluster), 1.0F),
+    return std::max(step_seconds / std::max(get_mean_stage_count(cluster), 1.0F),
                     kWholeStepPeriodMessages * to_seconds(link.message_cpu_time));
   }
   const double mean_seconds = divide_by_capacity(cluster.work, cluster);

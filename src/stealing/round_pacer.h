@@ -11,12 +11,10 @@ struct RoundDecision {
   Horizon horizon;
   bool counts_whole_step_next = false;
   BalanceTarget target;
-  float step_seconds = 0;            ///< The length of a perfectly balanced step.
-  float patch_overhead_seconds = 0;  ///< The cluster's mean per patch and step.
+  float step_seconds = 0;  ///< The length of a perfectly balanced step.
   float max_memory_fraction = 0;
   Duration report_delay{};  ///< Until the next round.
-  NUDGE_FIELDS(horizon, counts_whole_step_next, target, step_seconds, patch_overhead_seconds, max_memory_fraction,
-               report_delay)
+  NUDGE_FIELDS(horizon, counts_whole_step_next, target, step_seconds, max_memory_fraction, report_delay)
 };
 
 /// Rounds come faster as the end of the horizon nears and as estimates prove wrong, and slower while nobody has work.
