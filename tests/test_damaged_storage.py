@@ -98,13 +98,14 @@ def test_segments_deleted_under_a_running_node_are_not_counted(start_cluster: Ca
     run_nudge("verify", "--data-dir", cluster.directory)
 
 
-def test_finished_run_has_repaired_its_copies(data_directory: Path) -> None:
+@pytest.mark.parametrize("final_step", [8, 9])
+def test_finished_run_has_repaired_its_copies(final_step: int, data_directory: Path) -> None:
     arguments = ["run", WORKLOAD_DIRECTORY / "campaign.toml", "--nodes", 3, "--cost-scale", 0, "--data-dir",
                  data_directory]
     run_nudge(*arguments, "--steps", 8)
     for name in ("n00", "n02"):
         shutil.rmtree(data_directory / name)
-    run_nudge(*arguments, "--steps", 9)
+    run_nudge(*arguments, "--steps", final_step)
     run_nudge("verify", "--data-dir", data_directory)
 
 
@@ -130,3 +131,30 @@ def test_node_without_quorum_does_not_count_the_copies_of_dead_nodes(
     cluster.wait_for_status(state="running", min_copies=3)
     cluster.kill_nodes(1, 2)
     assert cluster.wait_for_status(state="paused")["min_copies"] is None
+
+
+def test_copied_directory_is_refused_until_it_has_its_own_id(data_directory: Path) -> None:
+    run_steps(data_directory, 3)
+    shutil.rmtree(data_directory / "n02")
+    shutil.copytree(data_directory / "n01", data_directory / "n02")
+    assert "control.id" in run_steps(data_directory, 5, expected_code=1)
+    (data_directory / "n02" / "control.id").unlink()
+    run_steps(data_directory, 5)
+    run_nudge("verify", "--data-dir", data_directory)
+
+
+def test_run_ends_if_too_few_nodes_remain_to_archive(start_cluster: Callable[..., LocalCluster],
+                                                     tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start_cluster(3, "--archive", archive)
+    cluster.run.wait_for_lines(3)
+    # The first attempt fails, so the node dies while the others wait for the second.
+    archive.rename(tmp_path / "unmounted")
+    cluster.run.process.send_signal(signal.SIGTERM)
+    cluster.wait_for_status(state="finished")
+    cluster.kill_nodes(1)
+    (tmp_path / "unmounted").rename(archive)
+    last_step = len(cluster.run.wait_for_exit(1))
+    assert "lacks the last step" in cluster.run.read_stderr()
+    run_steps(cluster.directory, last_step, "--archive", archive)
+    check_export(last_step, tmp_path, "--archive", archive)

@@ -16,7 +16,9 @@
 #include "cli/output.h"
 #include "client/endpoint_file.h"
 #include "client/stored_cluster.h"
+#include "consensus/disk_label.h"
 #include "consensus/ledger.h"
+#include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "telemetry/report.h"
 
@@ -85,6 +87,14 @@ void prepare_node_directory(const std::filesystem::path& directory) {
   }
 }
 
+void check_disk_ids_differ(const std::vector<LocalNode>& nodes) {
+  std::set<DiskId> disk_ids;
+  for (const LocalNode& node : nodes) {
+    const std::optional<DiskLabel> label = read_disk_label(*open_directory_read_only(node.data_directory));
+    if (label && !disk_ids.insert(label->id).second) throw Error(describe_copied_directory(node.name));
+  }
+}
+
 }  // namespace
 
 std::optional<int> LocalNode::get_exit_code() const {
@@ -119,6 +129,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::fi
     // Fewer than 3 nodes could not take over the copies.
     if (index >= options.node_count && options.node_count >= kMinNodeCount) add_node(index);
   }
+  check_disk_ids_differ(nodes_);
 
   RunOptions node_options = options;
   node_options.node_count = static_cast<std::uint32_t>(nodes_.size());

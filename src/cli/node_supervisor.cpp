@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr Duration kStopTimeout = 3s;
 /// After the end, for clients that are between two nodes.
 constexpr Duration kLingerTime = 2s;
+/// After the end, the archive needs the log. A node gives up once this many checks have found that unavailable.
+constexpr int kMaxBlockedCheckCount = 8;
+constexpr Duration kArchiveCheckInterval = 1s;
 /// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.
 constexpr Duration kMaxWallTimeMargin = 10min;
 
@@ -34,7 +37,8 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       setup_time_(std::chrono::steady_clock::now() - state.start_time),
       wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }),
       stop_timer_(host.get_event_loop(), [this] { exit_if_stop_is_blocked(); }),
-      linger_timer_(host.get_event_loop(), [this] { exit_if_ready(); }) {
+      linger_timer_(host.get_event_loop(), [this] { exit_if_ready(); }),
+      archive_timer_(host.get_event_loop(), [this] { exit_if_archive_is_blocked(); }) {
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
                             [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
@@ -116,6 +120,17 @@ void NodeSupervisor::begin_exit() {
   };
   if (end_status_.value().state == RunState::kFailed || !final_step_) return on_archive_complete();
   node_.get_storage().prepare_exit(on_archive_complete);
+  if (!config_.run.archive_directory.empty()) archive_timer_.start(kArchiveCheckInterval);
+}
+
+void NodeSupervisor::exit_if_archive_is_blocked() {
+  if (is_archive_complete_) return;
+  blocked_check_count_ = node_.get_control().is_log_available() ? 0 : blocked_check_count_ + 1;
+  if (blocked_check_count_ < kMaxBlockedCheckCount) return archive_timer_.start(kArchiveCheckInterval);
+  host_.get_process().exit(ExitCode::kResumable,
+                           fmt::format("too few nodes remain to confirm that step {} is archived. It is on the nodes' "
+                                       "disks, and the same command archives it",
+                                       end_status_.value().committed_step));
 }
 
 void NodeSupervisor::write_report() const {

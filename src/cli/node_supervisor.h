@@ -41,6 +41,7 @@ class NodeSupervisor final : public NodeObserver {
   void write_report() const;
   void write_timeline() const;
   void exit_if_ready();
+  void exit_if_archive_is_blocked();
 
   const NodeConfig& config_;
   ProcessState& state_;
@@ -57,6 +58,8 @@ class NodeSupervisor final : public NodeObserver {
   Timer wall_timer_;
   Timer stop_timer_;
   Timer linger_timer_;
+  Timer archive_timer_;
+  int blocked_check_count_ = 0;  ///< Consecutive checks that found the log unavailable.
 };
 
 }  // namespace nudge

@@ -208,8 +208,8 @@ void check_archive_is_not_newer(const RunCommandOptions& options) {
 void check_archive_has_step(const std::filesystem::path& archive_directory, Step step) {
   if (archive_directory.empty() || find_stored_step(archive_directory) >= step) return;
   throw_error(
-      "the --archive directory {} lacks the last step, {}, which an earlier invocation archived. Copy that "
-      "archive here, or continue with a larger --steps",
+      "the --archive directory {} lacks the last step, {}. If nodes have died, run the same command again. If an "
+      "earlier invocation archived the step elsewhere, copy that archive here",
       archive_directory.string(), step);
 }
 
@@ -246,12 +246,14 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   LocalCluster nodes(options.directory, secret_file, options.run, options.process);
   endpoint_file.publish({nodes.list_addresses(), secret_file});
   RunStatus status;
+  bool is_end_reported = false;
   std::optional<std::string> exit_failure;
   {
     RunFollower follower(options, workload.final_step, nodes);
     const std::optional<RunStatus> reported_status = follower.follow_nodes(secret_file);
     exit_failure = follower.wait_for_nodes(reported_status && reported_status->committed_step >= workload.final_step);
     nodes.send_signal(SIGKILL);
+    is_end_reported = reported_status.has_value();
     status = reported_status ? *reported_status : follower.follow_directories();
   }
 
@@ -264,9 +266,8 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
   if (code == ExitCode::kFailed) throw Error(format_outcome(status, workload.final_step));
   if (exit_failure) throw Error(*exit_failure);
-  if (code == ExitCode::kFinished && stop_signal_count == 0) {
+  if (is_end_reported && !is_abort_requested())
     check_archive_has_step(options.run.archive_directory, status.committed_step);
-  }
   fmt::print(stderr, "{}\n", format_outcome(status, workload.final_step));
   return code;
 }

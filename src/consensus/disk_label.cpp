@@ -14,4 +14,9 @@ void write_disk_label(Disk& disk, const DiskLabel& label, Disk::WriteCallback ca
   disk.replace(kLabelFileName, {encode_file_header(), frame_record(encode(label))}, std::move(callback));
 }
 
+std::string describe_copied_directory(const std::string& node_name) {
+  return fmt::format("{} has the disk id of another node. If its data directory is a copy, delete {} in the copy",
+                     node_name, kLabelFileName);
+}
+
 }  // namespace nudge

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "consensus/log_entry.h"
 #include "platform/disk.h"
@@ -22,5 +23,8 @@ struct DiskLabel {
 /// Blocking. Returns nothing if the file is missing or corrupt. Throws Error on another format.
 [[nodiscard]] std::optional<DiskLabel> read_disk_label(Disk& disk);
 void write_disk_label(Disk& disk, const DiskLabel& label, Disk::WriteCallback callback);
+
+/// Two nodes with one disk id would take each other for their former incarnations.
+[[nodiscard]] std::string describe_copied_directory(const std::string& node_name);
 
 }  // namespace nudge

@@ -69,6 +69,10 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }
 
+  [[nodiscard]] bool is_log_available() const override {
+    return tree_.is_current() && !tree_.get_route().root.is_paused;
+  }
+
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};

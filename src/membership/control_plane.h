@@ -82,6 +82,8 @@ class ControlPlane {
   [[nodiscard]] virtual const RunIdentity& get_run_identity() const = 0;
   /// Never kRunning on a node that has lost contact with the coordinator.
   [[nodiscard]] virtual RunStatus get_status() const = 0;
+  /// False while the log can't acknowledge entries, as far as this node knows. The status hides that after the end.
+  [[nodiscard]] virtual bool is_log_available() const = 0;
   /// Valid from the first view, and constant within an epoch.
   [[nodiscard]] virtual const RunSettings& get_settings() const = 0;
   /// Passes the acknowledged commits from `first_step` on, at most `max_count`, without gaps. Passes none if this

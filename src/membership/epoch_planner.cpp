@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/disk_label.h"
 #include "membership/timing.h"
 
 namespace nudge {
@@ -113,7 +114,11 @@ std::vector<Member> EpochPlanner::take_joiners() {
   const Member* self = head_.find_member(messenger_.get_self());
   if (self != nullptr) disks.insert(self->disk);
   for (const JoinRequest* request : joiners_.get_joiners()) {
-    if (disks.insert(request->member.disk).second) members.push_back(request->member);
+    if (disks.insert(request->member.disk).second) {
+      members.push_back(request->member);
+    } else if (self == nullptr || self->address != request->member.address) {
+      platform_.process.log(LogLevel::kWarning, describe_copied_directory(request->member.name));
+    }
   }
   joiners_ = {};
   return members;
@@ -130,8 +135,11 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict&
   }
   for (const Member& member : head_.members->get_view().get_members()) {
     if (member.id == messenger_.get_self()) continue;
-    if (disks.contains(member.disk) || addresses.contains(member.address))
+    if (addresses.contains(member.address)) {
       verdict.evictions.emplace(member.id, "it was restarted");
+    } else if (disks.contains(member.disk)) {
+      verdict.evictions.emplace(member.id, "its data directory, or a copy of it, has joined from another address");
+    }
   }
 }
 

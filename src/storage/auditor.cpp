@@ -68,10 +68,11 @@ void Auditor::on_view() {
   min_copies_.reset();
   is_round_running_ = false;
   round_timer_.cancel();
+  const bool is_first_view = !std::exchange(has_had_view_, true);
   if (!context_.is_root()) return;
   request_audit();
   // The epochs that exiting nodes cause must not hold up the others.
-  is_publishing_progress_ = context_.control.get_status().state != RunState::kFinished ||
+  is_publishing_progress_ = is_first_view || context_.control.get_status().state != RunState::kFinished ||
                             context_.control.get_variables().contains(kRepairProgressVariable);
   if (context_.committed_step > Step{}) publish_progress("counting");
 }

@@ -61,6 +61,8 @@ class Auditor {
   std::function<void()> join_inventory_reply_;
   std::map<SegmentId, std::map<Rank, SegmentCopy>> copies_;  ///< Of the segments whose home this node is.
 
+  bool has_had_view_ = false;
+
   // On the root.
   std::optional<Step> uncovered_corrupt_step_;
   Timer round_timer_;

@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kRetentionInterval = std::chrono::seconds(1);
 /// After the final step, a node waits for repair until that has made no progress for this long.
 constexpr Duration kRepairProgressTimeout = std::chrono::seconds(30);
+constexpr Duration kFirstProgressDelay = std::chrono::milliseconds(500);
 
 /// Wires the parts together.
 class NodeStorage final : public Storage {
@@ -27,6 +28,10 @@ class NodeStorage final : public Storage {
       : context_{platform, messenger, control, counters}, callbacks_(std::move(callbacks)) {}
 
   void on_view(const ViewPointer& view) override {
+    // A resumed run may be complete at once, before the root's first kRepairProgressVariable has arrived.
+    if (!context_.view && view->get_base_step() > Step{}) {
+      earliest_exit_time_ = context_.platform.clock.get_time() + kFirstProgressDelay;
+    }
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     context_.committed_step = std::max(context_.committed_step, view->get_base_step());
@@ -118,12 +123,10 @@ class NodeStorage final : public Storage {
 
   /// Nothing restores copies once the run is complete. A stop does not wait: it may have a deadline, and is resumed.
   [[nodiscard]] Duration get_repair_wait() {
-    const auto progress = context_.control.get_variables().find(kRepairProgressVariable);
-    if (progress == context_.control.get_variables().end() ||
-        context_.committed_step < context_.control.get_settings().final_step) {
-      return {};
-    }
+    if (context_.committed_step < context_.control.get_settings().final_step) return {};
     const TimePoint now = context_.platform.clock.get_time();
+    const auto progress = context_.control.get_variables().find(kRepairProgressVariable);
+    if (progress == context_.control.get_variables().end()) return earliest_exit_time_ - now;
     if (std::exchange(repair_progress_, progress->second) != progress->second) {
       repair_deadline_ = now + kRepairProgressTimeout;
     }
@@ -167,6 +170,7 @@ class NodeStorage final : public Storage {
   Timer exit_timer_{context_.platform.clock, [this] { exit_if_complete(); }};
   std::function<void()> exit_callback_;
   TimePoint deletion_deadline_;
+  TimePoint earliest_exit_time_;
   TimePoint repair_deadline_;
   std::string repair_progress_;
   bool is_congested_ = false;

@@ -46,6 +46,7 @@ class StorageCluster::TestNode final : public ControlPlane {
   void start(ControlObserver& /*observer*/) override {}
   [[nodiscard]] DiskId get_disk_id() const override { return {index + 1}; }
   [[nodiscard]] RunStatus get_status() const override { return {log_.state}; }
+  [[nodiscard]] bool is_log_available() const override { return true; }
   [[nodiscard]] const RunSettings& get_settings() const override { return log_.settings; }
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
