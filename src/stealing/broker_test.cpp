@@ -150,6 +150,16 @@ TEST(RoundPacerTest, AvoidsLateMovesWhereMigrationsStall) {
   EXPECT_LT(pacer.decide_round(cluster, {}).target.tolerance_seconds, 0.06F);
 }
 
+TEST(RoundPacerTest, ChecksAgainSoonIfARoundMeetsTheStartOfAStep) {
+  RoundPacer pacer;
+  GroupLoad cluster{
+      .horizon = {Step{1}}, .capacity = 1, .work = 1, .step_work = 1, .busiest_nodes = {{.capacity = 1, .work = 1}}};
+  EXPECT_GT(to_seconds(pacer.decide_round(cluster, {}).report_delay), 0);
+  cluster.horizon.step = Step{2};
+  EXPECT_LT(to_seconds(pacer.decide_round(cluster, {}).report_delay), 0.2);
+  EXPECT_GT(to_seconds(pacer.decide_round(cluster, {}).report_delay), 0.5);
+}
+
 TEST(BrokerTest, ComparesNodesAtTheLatestHorizon) {
   const std::vector<GroupLoad> loads{{.horizon = {{3}}, .work = 1, .step_work = 2}, {.horizon = {{5}}, .work = 1}};
   const GroupLoad total = merge_loads(loads);

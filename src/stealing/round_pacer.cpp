@@ -26,6 +26,7 @@ constexpr double kUpsetDeviationShare = 0.4;
 constexpr double kUpsetRoundFraction = 0.12;
 /// A step's first round comes this far into it, when the first tasks have been measured.
 constexpr double kFirstRoundFraction = 0.15;
+constexpr double kUnmeasuredFraction = 0.08;
 constexpr double kMinPeriodSeconds = 1e-3;
 constexpr double kMinPeriodRoundTrips = 8;
 constexpr double kMaxIdlePeriodSeconds = 0.1;
@@ -64,6 +65,7 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
   }
   double delay_seconds =
       std::max(std::min(choose_delay_seconds(cluster, link), kMaxPeriodSeconds), get_min_period_seconds(link));
+  previous_step_ = cluster.horizon.step;
   if (cluster.work > 0) {
     idle_seconds_ = 0;
   } else {
@@ -100,6 +102,10 @@ double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEsti
   const bool is_last_round = mean_seconds < std::max<double>(get_min_period_seconds(link), stall_seconds_ / 2) &&
                              latest_seconds < kFirstRoundFraction * step_seconds;
   if (is_last_round) return latest_seconds + kFirstRoundFraction * step_seconds;
+  // At the very start of a step nothing is measured yet, so equal estimates mean nothing.
+  if (std::abs(mean_seconds - step_seconds) < kUnmeasuredFraction * step_seconds &&
+      cluster.horizon.step > previous_step_)
+    return kFirstRoundFraction * step_seconds;
   const bool is_costly = mean_seconds < kCostlyRoundTrips * get_round_trip_seconds(link);
   const double deviation_seconds = std::sqrt(cluster.finish_variance);
   if (!is_costly && deviation_seconds > kUpsetDeviationShare * mean_seconds) return kUpsetRoundFraction * mean_seconds;

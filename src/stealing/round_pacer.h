@@ -25,7 +25,8 @@ class RoundPacer {
  private:
   [[nodiscard]] double choose_delay_seconds(const GroupLoad& cluster, const LinkEstimate& link) const;
 
-  Step first_step_;  ///< Of this epoch. Its estimates are guesses, and re-runs can appear at any moment.
+  Step first_step_;     ///< Of this epoch. Its estimates are guesses, and re-runs can appear at any moment.
+  Step previous_step_;  ///< The last round's horizon.
   double idle_seconds_ = 0;
   float stall_seconds_ = 0;  ///< The expected length of the worst stall among one round's migrations.
 };
