@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/operations.h"
 #include "simulator/discarding_disk.h"
 
 namespace nudge {
@@ -156,8 +157,8 @@ std::string SimulatedCluster::describe_nodes(std::size_t max_node_count) {
       continue;
     }
     const RunStatus status = node->get_control().get_status();
-    description += fmt::format("\n{}: state {} at step {}, coordinator '{}', reason '{}'. {}", machine.get_name(),
-                               static_cast<int>(status.state), status.committed_step, status.coordinator, status.reason,
+    description += fmt::format("\n{}: {} at step {}, coordinator '{}', reason '{}'. {}", machine.get_name(),
+                               format_state(status.state), status.committed_step, status.coordinator, status.reason,
                                node->describe_waiting_tasks());
   }
   return description;

@@ -1,0 +1,50 @@
+"""`simulate` from the command line."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import SMALL_WORKLOAD, compute_reference, run_nudge
+
+UNCHANGED_PAYLOAD_WORKLOAD = """
+mesh = {patches_per_node = 2, patch_cells = 4}
+steps = {count = 8}
+payload = {patch_fraction = 0.2, size_kib = 200, modified_kib = 1}
+"""
+
+
+@pytest.mark.parametrize("options", [
+    "--network slow --speed-ratio 2",
+    "--faults --seed 3",
+    "--add-nodes 2 --add-at-step 2 --check",
+    "--link-delay-ms 20 --link-mb-s 50 --workers 4",
+])
+def test_steps_equal_the_reference(options: str) -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 5, *options.split())
+    assert result.stdout.splitlines() == compute_reference(SMALL_WORKLOAD, 5)
+
+
+def test_report_is_labelled_and_independent_of_the_thread_count(tmp_path: Path) -> None:
+    reports = []
+    for thread_count in (1, 2):
+        report_path = tmp_path / f"{thread_count}.json"
+        run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 5, "--threads", thread_count, "--report", report_path)
+        reports.append(json.loads(report_path.read_text()))
+    assert reports[0] == reports[1]
+    assert reports[0]["is_simulated"]
+    assert 0 < reports[0]["lost_fraction_lower_bound"] < reports[0]["lost_fraction"]
+
+
+def test_large_run_starts_again_when_it_needs_discarded_chunks(tmp_path: Path) -> None:
+    workload = tmp_path / "payload.toml"
+    workload.write_text(UNCHANGED_PAYLOAD_WORKLOAD)
+    result = run_nudge("simulate", workload, "--nodes", 100, "--keep-last", 1, "--keep-every", 3)
+    assert "starts again" in result.stderr
+    assert result.stdout.splitlines() == compute_reference(workload, 100)
+
+
+def test_two_nodes_commit_nothing_and_say_why() -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 2, expected_code=1)
+    assert result.stdout == ""
+    assert "a commit needs 3" in result.stderr
