@@ -125,11 +125,12 @@ def test_new_run_is_not_founded_over_records(data_directory: Path) -> None:
     assert "control.log" in run_steps(data_directory, 3, expected_code=1)
 
 
-def test_node_without_quorum_does_not_count_the_copies_of_dead_nodes(
-        start_cluster: Callable[..., LocalCluster]) -> None:
+@pytest.mark.parametrize("dead_nodes", [(2,), (1, 2)])
+def test_paused_node_does_not_count_the_copies_of_dead_nodes(dead_nodes: tuple[int, ...],
+                                                             start_cluster: Callable[..., LocalCluster]) -> None:
     cluster = start_cluster(3)
     cluster.wait_for_status(state="running", min_copies=3)
-    cluster.kill_nodes(1, 2)
+    cluster.kill_nodes(*dead_nodes)
     assert cluster.wait_for_status(state="paused")["min_copies"] is None
 
 

@@ -95,5 +95,11 @@ TEST_F(ControlFilesTest, RefusesANewerFormat) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
 }
 
+TEST_F(ControlFilesTest, NamesAFileWhoseIntactRecordHasAnotherLayout) {
+  machine_.get_volume().files["control.log"].write(0, {encode_file_header(), frame_record(encode(std::uint8_t{1}))});
+  EXPECT_THAT([&] { return read_stored_run(get_disk()); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("control.log was written by a build with another")));
+}
+
 }  // namespace
 }  // namespace nudge
