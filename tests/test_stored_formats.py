@@ -1,0 +1,66 @@
+"""This build reads the data directories and archives of every release.
+
+Never replace a file in stored_runs/: a change of format needs a new version, and a reader for the old one. To add the
+file of a release, run `python3 tests/test_stored_formats.py VERSION`.
+"""
+
+import hashlib
+import json
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import SMALL_WORKLOAD, export_reference, export_step, get_status, run_nudge
+
+STORED_RUN_DIRECTORY = Path(__file__).resolve().parent / "stored_runs"
+STORED_PATTERNS = ["expected.json", "cluster/n*/control.*", "cluster/n*/commits-*", "cluster/n*/*.segment",
+                   "archive/run.identity", "archive/*.manifest", "archive/*/*.segment"]
+STEP_COUNT = 5
+SAVED_STEPS = {"cluster": [3, 4, 5], "archive": [2, 4, 5]}
+
+
+def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
+    member.uid = member.gid = 0
+    member.uname = member.gname = ""
+    return member
+
+
+def write_stored_run(version: str, directory: Path) -> None:
+    workload = directory / "workload.toml"
+    workload.write_text(SMALL_WORKLOAD.read_text().replace("patch_cells = 8", "patch_cells = 4"))
+    options = ["--scale", 1, "--steps", STEP_COUNT]
+    run_nudge("run", workload, *options, "--nodes", 3, "--data-dir", directory / "cluster", "--archive",
+              directory / "archive", "--keep-last", 3, "--keep-every", 2)
+    exports = {step: hashlib.sha256(export_reference(workload, 1, step, directory / "step.raw")).hexdigest()
+               for step in range(1, STEP_COUNT + 1)}
+    lines = run_nudge("reference", workload, *options).stdout.splitlines()
+    (directory / "expected.json").write_text(json.dumps({"lines": lines, "exports": exports}, indent=2))
+    with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz", "x:xz") as tar_file:
+        for path in sorted(path for pattern in STORED_PATTERNS for path in directory.glob(pattern)):
+            tar_file.add(path, path.relative_to(directory), filter=remove_owner)
+
+
+@pytest.mark.parametrize("location", SAVED_STEPS)
+@pytest.mark.parametrize("version", ["0.1"])
+def test_stored_run_is_read_whole(version: str, location: str, tmp_path: Path) -> None:
+    with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:
+        tar_file.extractall(tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    arguments = ["--data-dir", tmp_path / location]
+    assert run_nudge("watch", *arguments).stdout.splitlines() == expected["lines"]
+    status = get_status(*arguments)
+    assert (status["state"], status["committed_step"]) == ("finished", STEP_COUNT)
+    assert f"all {len(SAVED_STEPS[location])} saved steps are intact" in run_nudge("verify", *arguments).stdout
+    for step in SAVED_STEPS[location]:
+        content = export_step(step, tmp_path / "step.raw", *arguments)
+        assert hashlib.sha256(content).hexdigest() == expected["exports"][str(step)]
+    error = run_nudge("export", *arguments, "--step", 1, "--output", tmp_path / "step.raw", expected_code=1).stderr
+    assert "retention" in error
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        write_stored_run(sys.argv[1], Path(temporary_directory))
