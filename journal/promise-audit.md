@@ -1,32 +1,68 @@
-# The promise audit on real processes
+# Promise audit
 
-**Problem.** The simulator cannot show what real sockets, signals, threads and files do. The audit has to see only what
-a user sees, and needs silent partitions between chosen nodes.
+The promises of the brief, the command-line contract and the manual were checked on real processes by an auditor that
+had written none of the code. The result is `docs/guarantees.md`. No wrong digest, wrong byte, gap or repeat was seen.
+The defects were at the edges of an invocation (its start, its end, the next one) and in the offline tools. The simulator
+covers neither: it has no signals, no exit, and no second process that touches a disk.
 
-**Partitions.** A proxy on loopback was rejected: its kernel acknowledges everything, so the transport's timeouts would
-never be tested. Each node runs in its own network namespace on a bridge. A direction is cut with a permanent neighbour
-entry that names an unused MAC address. That drops packets without an error at the sender, and needs neither a firewall
-nor root. Each namespace is held by a process that reads the test's pipe, so a killed test leaves none behind.
+## Were the checkers strict?
 
-**Copies at the time of the acknowledgement.** Repair would hide a commit that came too early. So some tests kill or
-cut off most nodes at an arbitrary moment, and count the copies of every acknowledged step before anything can repair.
+One was not. A rollback after a restart of the whole cluster is invisible in the clients' record, because the lost steps
+are computed again with the same digests, and the check compared only the final step. The test now also requires that the
+last invocation's `steps_committed` starts at or after the acknowledged step. `test_random_campaign.py` resumes with
+`--steps 1`, which computes nothing and so cannot hide one. Neither found a rollback.
 
-**Results.** The directed faults and 42 seeds of the random schedule, 10 faults each, broke no promise. The audit found
-two weaknesses:
+The record's random exports were allowed to fail. Under kills, wipes and pauses of 2 nodes, 0 of 149 did.
 
-- With one link cut, the evicted node was admitted again within 0.14 s, three times, and stalled the run for 10 to 26 s
-  each time: 4 steps in 44 s. A node is now readmitted only once it has reached that peer.
-- The error for a crashed task said "kernel 11", because a signal handler cannot allocate a name. The crashed worker now
-  waits for a second while the event loop, which is still alive, names the task and tells the coordinator.
+## What was tried
 
-**Recovery time.** `benchmarks/recovery_time.py --fault-step 6`, `campaign.toml` on 24 pinned nodes, quiet machine, with
-a commit gap of about 0.77 s before the fault:
-
-| fault | added to the longest gap, three runs | re-executed, share of one step |
+| method | extent | defects |
 |---|---|---|
-| kill 1 node | 0.38, 0.38, 0.43 s | at most 0.05 |
-| kill the coordinator and another node | 0.23, 0.42, 0.45 s | at most 0.09 |
-| pause 1 node | 1.00, 1.03, 1.20 s | at most 0.06 |
-| pause the coordinator | 0.77, 1.03, 1.48 s | at most 0.05 |
+| Reading the offline readers, the exit path and the system calls | | 8 |
+| Directed scenarios that follow the contract literally | about 80 | 7 |
+| Random campaigns: random workload and options, kill or stop, damage to 2 disks, resume | 75 seeds | 2 |
+| Public workloads with new seeds, 5 double faults each, concurrent exports | 6 runs | 0 |
+| Shrinking from 11 nodes to 3 by killing the coordinator, alone or with another node | 6 runs | 0 |
 
-One node holds 0.04 of a step. The figures include the growth of the load between steps 6 and 10.
+## What was found
+
+| defect | cause | fix |
+|---|---|---|
+| Steps were acknowledged with 2 copies, and `status` said 3, after segment files were deleted under a running node (108 of 108 steps). | `pwrite` and `fdatasync` succeed on an unlinked file. A closed file was created again with a hole. | `fstat` after each sync, and a set of written names. The error starts a scrub of all segments. |
+| A short resume on 2 empty disks exited with 0 and left 20 of 21 steps with one copy. | The exit did not wait for repair, and nothing runs afterwards. | The root logs repair progress, and nodes wait for it after the final step. |
+| `verify` counted 3 copies where the nodes had 2. | The archive's step directories were taken for nodes. | They are skipped. |
+| `verify` passed with 2 of 3 control logs corrupt. | It checked segments only. | It names control files with a wrong checksum. |
+| One flipped bit in an old manifest made every later archived step unreadable. | Each read began at the first manifest. | A read begins at its own step's. |
+| `--keep-every 10 --commit-interval 4` kept every 20th step. | Uncommitted multiples were skipped silently. | Refused. |
+| `run` exited with 0 although the archive was empty. | The log records that a step is archived, not where. | `run` looks. |
+| Old data directories beside a newer archive took back its commits. | Disks win over the archive. | `run` refuses, and readers use the newer. |
+| With all control logs gone, a new run mixed its records with the old ones, and its steps were unreadable. | Segments carry no run id. | `run` refuses to found a run over segments. |
+| Killing the first node during the start hung the run. | Only that address founded a run. | Another node does after 10 s, if that address refuses connections and at most 2 nodes are missing: they can't hold all 3 copies of an existing log. |
+| A death among 3 nodes after the last commit hung the others, through any signal. | They waited for the log to record the archive. | They exit after 8 s. |
+| A signal during start-up killed a node. | Only a Host handled signals. | One handler lives as long as the process. |
+| 4 nodes, 2 directories deleted, resumed on 3: no quorum. | `run` started only existing directories. | It starts the log's voters too. |
+| A restart directly after `kill -9` could find the lock still held. | The kernel releases it with the last thread. | A wait of up to 2 s. |
+| A copied data directory hung the run without a reason. | Two nodes had one disk id. | An error from `run`, a warning from `node`. |
+| `min_copies` stayed 3 with 2 of 3 nodes dead. | No epoch can record the loss. | It is null then. |
+| A new data directory's own entry was never synced. | It was created before the code that syncs it ran. | One function creates both. Found by reading; no test can show it without a power cut. |
+
+A control file with another layout under the same version number gave "truncated data". It now names the file and the
+cause, and `test_stored_formats.py` fails if a layout changes.
+
+## Options that were rejected
+
+- Waiting for repair on a stop too. A stop has a deadline, and its run is resumed.
+- Refusing disks that are behind the archive in the bootstrap, which would cover `node`. After `nudge recover` the log
+  may rightly be a little behind, and an error there ends only the root.
+- A quorum of 2 disks, 1 empty voter and 1 missing voter. It changes the safety argument, and `run` can supply the
+  missing voter instead.
+
+## Read without a finding
+
+GMAC keys are per direction and per connection, from both random nonces, and the tag counter never repeats. A failed
+`fdatasync` is never retried as if it could succeed: the batch is marked corrupt and the control log is replaced.
+Each known libraft defect has its guard and a directed test. Slurm's `--signal` reaches the job step and not the batch
+shell, as the job script assumes.
+
+A wrong guess: a byte-order mark or CRLF in a workload file would change the run's identity. The identity is built from
+the parsed values, so it does not.
