@@ -129,7 +129,8 @@ void ControlTree::probe_seeds() {
   Advertisement advertisement = build_advertisement(!is_coordinating);
   advertisement.is_to_first_seed = true;
   if (!is_founder_) messenger_.send_to_address(seeds.front(), advertisement);
-  if (is_coordinating || seeds.size() == 1 || !is_fallback_due()) return;
+  // The first seed may be gone for good, and the nodes that a paused coordinator lacks may know only the other seeds.
+  if (seeds.size() == 1 || !(is_coordinating ? announcement_.is_paused : is_fallback_due())) return;
   advertisement.is_to_first_seed = false;
   messenger_.send_to_address(seeds[1 + (self_.value + tick_count_) % (seeds.size() - 1)], advertisement);
 }

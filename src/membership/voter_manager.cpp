@@ -64,6 +64,8 @@ void VoterManager::hand_over_leadership(const Ledger& head) {
     if (server.id == platform_.process.get_node_id()) continue;
     platform_.process.log(LogLevel::kInfo, fmt::format("handing the coordination over to {}", server.name));
     const NodeId successor = server.id;
+    // A transfer blocks proposals, the successor's eviction too, so after a failed one another voter is tried.
+    stalled_until_[successor] = platform_.clock.get_time() + kStallPenaltyTime;
     return replica_.operate_server(
         [&](RaftCore& leader, TimePoint now) { leader.transfer_leadership(successor, now); });
   }
