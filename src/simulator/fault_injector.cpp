@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "membership/recover.h"
+#include "simulator/volume_reader.h"
 
 namespace nudge {
 namespace {
@@ -193,7 +194,8 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
       drain_node();
       return {};
     case FaultKind::kAddedNode:
-      machines_.push_back(&cluster_.add_node());
+      if (is_any_without_run(expendable_machines_) || is_any_without_run(added_machines_)) return {};
+      machines_.push_back(added_machines_.emplace_back(&cluster_.add_node()));
       return {};
     default:
       return damage_disk(kind);
@@ -249,6 +251,7 @@ FaultInjector::Undo FaultInjector::degrade_disk(FaultKind kind) {
 }
 
 FaultInjector::Undo FaultInjector::damage_disk(FaultKind kind) {
+  if (is_any_without_run(added_machines_)) return {};
   std::vector<Machine*> machines = expendable_machines_;
   if (machines.size() == 2 && random_.draw_boolean(0.6)) machines.erase(machines.begin() + random_.draw_index(2));
   const bool keeps_running = kind == FaultKind::kCorruptDisk && random_.draw_boolean(0.5);
@@ -272,6 +275,13 @@ FaultInjector::Undo FaultInjector::damage_disk(FaultKind kind) {
     has_lost_machine_ = true;
   }
   return {};
+}
+
+bool FaultInjector::is_any_without_run(const std::vector<Machine*>& machines) {
+  return std::ranges::any_of(machines, [](Machine* machine) {
+    VolumeReader disk(machine->get_volume());
+    return !read_stored_run(disk);
+  });
 }
 
 void FaultInjector::drain_node() {

@@ -76,6 +76,8 @@ class FaultInjector final : public ClusterObserver {
   Undo block_directions(const std::vector<Machine*>& side, bool blocks_inbound, bool blocks_outbound);
   Undo damage_disk(FaultKind kind);
   Undo degrade_disk(FaultKind kind);
+  /// Three machines without a run found a new one if the others stay down, so no fault may produce three.
+  [[nodiscard]] static bool is_any_without_run(const std::vector<Machine*>& machines);
   void drain_node();
   /// Those whose drain has not finished take part in a restart of the cluster.
   void reclaim_undrained_machines();
@@ -95,6 +97,7 @@ class FaultInjector final : public ClusterObserver {
   std::vector<Machine*> machines_;  ///< Without those that are gone for good.
   std::vector<Machine*> expendable_machines_;
   std::vector<Machine*> drained_machines_;
+  std::vector<Machine*> added_machines_;
   std::map<MachineIndex, Volume> stale_volumes_;
   std::optional<Step> trigger_step_;
   bool has_disturbed_last_step_ = false;

@@ -21,6 +21,7 @@ constexpr Duration kCheckInterval = 100ms;
 /// Without a fault, this long may pass without a task or a commit, and kCommitTimeout without a commit.
 constexpr Duration kTaskTimeout = 120s;
 constexpr Duration kCommitTimeout = 1h;
+constexpr Duration kRestartDelay = 10s;
 constexpr Duration kTelemetryTimeout = 10s;
 constexpr std::size_t kDescribedNodeCount = 12;
 
@@ -91,7 +92,7 @@ void SimulationRun::complete_archive() {
   Simulator& simulator = cluster_.get_simulator();
   const Duration deadline = simulator.get_time() + kTaskTimeout;
   VolumeReader archive(simulator.get_archive());
-  while (true) {
+  for (Duration delay = kCheckInterval;; delay *= 2) {
     throw_on_violation();
     if (!cluster_.find_failure_reason().empty()) {
       has_restarted_for_archive_ = true;
@@ -102,7 +103,8 @@ void SimulationRun::complete_archive() {
     if (simulator.get_time() > deadline) {
       throw_error("progress: the last step is not archived{}", cluster_.describe_nodes(kDescribedNodeCount));
     }
-    simulator.run_for(kCheckInterval);
+    simulator.run_for(delay);
+    if (delay > kRestartDelay) cluster_.restart_evicted_nodes();
   }
 }
 

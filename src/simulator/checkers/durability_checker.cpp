@@ -5,7 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include "consensus/stored_run.h"
 #include "simulator/volume_reader.h"
 #include "storage/offline_reader.h"
 
@@ -46,19 +45,6 @@ std::string find_missing_copies(const DiskSet& set, const ExpectedRun& expected,
     }
   }
   return {};
-}
-
-/// After the last step an evicted node does not restart by itself. An epoch of under 3 members shows only on the disks.
-void restart_evicted_nodes(SimulatedCluster& cluster) {
-  std::optional<Ledger> newest;
-  for (Machine* machine : cluster.list_running_machines()) {
-    VolumeReader disk(machine->get_volume());
-    std::optional<Ledger> ledger = read_stored_ledger(disk);
-    if (ledger && (!newest || ledger->epoch > newest->epoch)) newest = std::move(ledger);
-  }
-  for (Machine* machine : cluster.list_running_machines()) {
-    if (newest && newest->find_member(machine->get_platform().process.get_node_id()) == nullptr) machine->restart();
-  }
 }
 
 }  // namespace
@@ -121,7 +107,7 @@ void DurabilityChecker::check_repair() {
     if (shortage.empty()) return;
     if (simulator.get_time() > deadline) return report_violation("repair does not finish: {}", shortage);
     simulator.run_for(delay);
-    restart_evicted_nodes(cluster_);
+    cluster_.restart_evicted_nodes();
   }
 }
 
