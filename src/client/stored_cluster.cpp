@@ -1,7 +1,6 @@
 #include "client/stored_cluster.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
@@ -21,12 +20,28 @@ bool is_archive_part_directory(const std::filesystem::path& directory) {
          directory.filename().string().starts_with(kManifestPrefix);
 }
 
+/// `directories` has the path of each of `disks`. Throws Error if they hold different runs.
+std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
+                                         const std::vector<std::filesystem::path>& directories) {
+  std::vector<StoredRun> runs;
+  for (std::size_t index = 0; index < disks.size(); ++index) {
+    std::optional<StoredRun> run = read_stored_run(*disks[index]);
+    if (!run) continue;
+    if (!runs.empty() && runs.front().run_id != run->run_id) {
+      throw_error("{} belongs to another run than the other data directories", directories[index].string());
+    }
+    runs.push_back(std::move(*run));
+  }
+  return runs.empty() ? std::nullopt : std::optional(select_latest_run(runs));
+}
+
 }  // namespace
 
 StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories) : directories_(directories) {
   for (const std::filesystem::path& directory : expand_directories(directories)) {
     if (!is_archive_part_directory(directory)) add_directory(directory);
   }
+  run_ = read_latest_run(node_disks_, node_directories_);
   if (run_) {
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
@@ -51,15 +66,6 @@ void StoredCluster::add_directory(const std::filesystem::path& directory) {
   }
   node_disks_.push_back(&disk);
   node_directories_.push_back(directory);
-  std::optional<StoredRun> run = read_stored_run(disk);
-  if (!run) return;
-  if (run_ && run_->run_id != run->run_id) {
-    throw_error("{} belongs to another run than the other data directories", directory.string());
-  }
-  const auto get_recency = [](const StoredRun& stored) {
-    return std::tuple(stored.committed_step, stored.settings.final_step, stored.is_finished || stored.is_failed);
-  };
-  if (!run_ || get_recency(*run) > get_recency(*run_)) run_ = std::move(run);
 }
 
 const StoredRun& StoredCluster::get_run() const {
@@ -82,6 +88,7 @@ void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_
   bool is_reading = true;
   const auto consume_if_next = [&](const CommitRecord& commit) {
     if (!is_reading || commit.previous_step >= next_step || commit.step < next_step) return;
+    if (commit.step > get_run().committed_step) return;
     next_step = commit.step + 1;
     is_reading = consume_commit(commit);
   };

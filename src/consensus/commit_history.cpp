@@ -88,7 +88,13 @@ void CommitHistory::read_commits(Step first_step, std::size_t max_count, ReadCal
   }
   disk_.read(format_segment_name(base_step), 0, kMaxSegmentFileBytes,
              [=, this, callback = std::move(callback)](std::error_code /*error*/, const Buffer& contents) {
-               HistorySegment segment = parse_history_segment(base_step, contents);
+               HistorySegment segment;
+               try {
+                 segment = parse_history_segment(base_step, contents);
+               } catch (const Error&) {
+                 // The file has another format, so it is not rewritten. Readers ask another node.
+                 return callback({});
+               }
                std::vector<CommitRecord> commits = select_commits(segment.commits, first_step, max_count);
                if (segment.size_bytes >= kSegmentBytes) {
                  cached_segment_ = std::move(segment);

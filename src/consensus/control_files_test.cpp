@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 
 #include "consensus/commit_history.h"
+#include "consensus/disk_label.h"
 #include "consensus/log_file.h"
 #include "consensus/record_file.h"
 #include "consensus/stored_run.h"
+#include "consensus/validation.h"
 #include "simulator/simulator.h"
 
 namespace nudge {
@@ -84,6 +86,69 @@ TEST_F(ControlFilesTest, AnyCorruptByteOrTruncationLeavesAnIntactPrefix) {
     }
     files[name] = original;
   }
+}
+
+/// Overwrites 1 to 4 bytes, and sometimes truncates.
+Buffer mutate_bytes(const Buffer& original, SeededRandom& random) {
+  Buffer bytes = Buffer::copy_from(original.get_bytes());
+  for (std::uint64_t count = random.draw_integer(1, 4); count > 0; --count) {
+    const std::uint64_t value = random.draw_boolean(0.5) ? random.draw_index(8) : random.draw_bits();
+    bytes.get_mutable_bytes()[random.draw_index(bytes.size())] = static_cast<std::byte>(value);
+  }
+  return random.draw_boolean(0.2) ? bytes.slice(0, random.draw_index(bytes.size())) : bytes;
+}
+
+TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnError) {
+  SeededRandom random(1);
+  auto& files = machine_.get_volume().files;
+  files[kLabelFileName].write(0, {encode_file_header(), frame_record(encode(DiskLabel{{1}}))});
+  for (const auto& [name, original] : std::map(files)) {
+    const std::vector<Buffer> payloads = read_record_file(get_disk(), name).payloads;
+    int error_count = 0;
+    for (int iteration = 0; iteration < 3000; ++iteration) {
+      BufferChain contents{encode_file_header()};
+      const Buffer* target = &payloads[random.draw_index(payloads.size())];
+      for (const Buffer& payload : payloads) {
+        contents.push_back(frame_record({&payload == target ? mutate_bytes(payload, random) : payload}));
+      }
+      (files[name] = {}).write(0, contents);
+      try {
+        static_cast<void>(read_stored_run(get_disk()));
+        static_cast<void>(read_stored_commits(get_disk(), Step{1}, 10));
+      } catch (const Error&) {
+        ++error_count;
+      }
+    }
+    EXPECT_GT(error_count, 0) << name;
+    files[name] = original;
+  }
+}
+
+TEST(LedgerTest, MutatedEntryIsAppliedOrRefusedWithoutAChange) {
+  SeededRandom random(2);
+  Ledger original = make_ledger();
+  original.attach_members(flatten_chain(encode(std::vector<Member>{})));
+  const std::vector<Buffer> commands{
+      encode_command(ChangeMembers{.added = flatten_chain(encode(std::vector<Member>{{.id = {1}, .name = "n1"}}))}),
+      make_commit_entry(2, Epoch{1}, 1).command, encode_command(SetVariable{{}, "key", "value"})};
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    const LogEntry entry{.term = 2, .command = mutate_bytes(random.draw_element(commands), random)};
+    Ledger ledger = original;
+    try {
+      ledger.apply_entry(entry);
+    } catch (const Error&) {
+      ASSERT_EQ(create_snapshot(ledger).state, create_snapshot(original).state);
+      ASSERT_THROW(validate_payloads({.entries = {entry}}), Error);
+    }
+  }
+}
+
+TEST(StoredRunTest, LatestRunOmitsSupersededCommitsButNoAcknowledgedOne) {
+  const StoredRun former_leader{.committed_step = Step{9}, .position = {{1}, 2, 20}, .acknowledged_step = Step{5}};
+  const StoredRun leader{.committed_step = Step{7}, .position = {{1}, 3, 19}, .acknowledged_step = Step{5}};
+  const StoredRun member{.committed_step = Step{8}, .position = {{1}, 1, 4}, .acknowledged_step = Step{8}};
+  EXPECT_EQ(select_latest_run({former_leader, leader}).committed_step, Step{7});
+  EXPECT_EQ(select_latest_run({leader, member}).committed_step, Step{8});
 }
 
 TEST_F(ControlFilesTest, RefusesANewerFormat) {

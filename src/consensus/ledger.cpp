@@ -73,11 +73,6 @@ void apply_command(Ledger& ledger, const ChangeMembers& command) {
   ledger.is_recovered = false;
   ledger.pause_reasons.clear();
   finish_at_final_step(ledger);
-  if (!ledger.members) return;
-  ledger.members = intern_member_table(ledger.run_id, ledger.position, [&] {
-    return MemberTable(ledger.epoch, ledger.base_step,
-                       change_members(ledger.members->get_view().get_members(), command));
-  });
 }
 
 void apply_command(Ledger& ledger, const CommitSteps& command) {
@@ -113,8 +108,14 @@ void apply_command(Ledger& /*ledger*/, const DrainNode& /*command*/) {}
 bool Ledger::apply_entry(const LogEntry& entry) {
   const std::optional<Command> command =
       entry.command.empty() ? std::nullopt : std::optional(decode_command(entry.command));
-  position.term = entry.term;
-  ++position.index;
+  const LogPosition next_position{position.generation, entry.term, position.index + 1};
+  // Decoding the added members can throw, so it precedes every change to the ledger.
+  if (const auto* change = command && members ? std::get_if<ChangeMembers>(&*command) : nullptr) {
+    members = intern_member_table(run_id, next_position, [&] {
+      return MemberTable(epoch + 1, committed_step, change_members(members->get_view().get_members(), *change));
+    });
+  }
+  position = next_position;
   if (entry.configuration) configuration = *entry.configuration;
   if (!command || is_redundant(*command)) return true;
   std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, *command);

@@ -1,6 +1,6 @@
 #include "consensus/libraft_types.h"
 
-#include <set>
+#include "consensus/validation.h"
 
 namespace nudge {
 namespace {
@@ -9,14 +9,6 @@ namespace {
 constexpr const char* kUnusedAddress = "";
 /// The version from which libraft reads `pre_vote` in vote results.
 constexpr unsigned char kVoteMessageVersion = 2;
-
-bool is_valid_configuration(const Configuration& configuration) {
-  std::set<NodeId> ids;
-  for (const Server& server : configuration) {
-    if (server.id == NodeId{} || !ids.insert(server.id).second) return false;
-  }
-  return count_voters(configuration) > 0;
-}
 
 bool are_valid_entries(const RaftMessage& message) {
   Term term = std::max<Term>(message.log_term, 1);

@@ -1,5 +1,7 @@
 #include "consensus/log_replica.h"
 
+#include "consensus/validation.h"
+
 namespace nudge {
 namespace {
 
@@ -71,6 +73,12 @@ void LogReplica::retire_if_removed(const Ledger& ledger) {
 
 void LogReplica::receive_envelope(NodeId source, Envelope envelope) {
   if (envelope.generation < std::max(generation_, promised_generation_)) return;
+  try {
+    validate_payloads(envelope.message);
+  } catch (const Error& error) {
+    return platform_.process.log(LogLevel::kWarning,
+                                 fmt::format("dropped a Raft message from {:x}: {}", source, error.what()));
+  }
   const bool is_from_leader = envelope.message.kind == RaftMessageKind::kAppendEntries ||
                               envelope.message.kind == RaftMessageKind::kInstallSnapshot;
   if (envelope.generation > generation_) {

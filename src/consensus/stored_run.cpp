@@ -31,6 +31,8 @@ std::optional<Ledger> read_stored_ledger(Disk& disk) {
 std::optional<StoredRun> read_stored_run(Disk& disk) {
   const std::optional<Ledger> ledger = read_stored_ledger(disk);
   if (!ledger) return std::nullopt;
+  const std::vector<Step> base_steps = list_history_segments(disk);
+  const Step history_step = base_steps.empty() ? Step{} : read_history_segment(disk, base_steps.back()).get_last_step();
   return StoredRun{.run_id = ledger->run_id,
                    .disk = read_disk_label(disk).value_or(DiskLabel{}).id,
                    .identity = ledger->identity,
@@ -40,7 +42,16 @@ std::optional<StoredRun> read_stored_run(Disk& disk) {
                    .is_finished = ledger->outcome == Outcome::kFinished,
                    .is_failed = ledger->outcome == Outcome::kFailed,
                    .reason = ledger->outcome_reason,
-                   .servers = ledger->configuration};
+                   .servers = ledger->configuration,
+                   .position = ledger->position,
+                   .acknowledged_step = std::min(history_step, ledger->committed_step)};
+}
+
+const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {
+  const Step acknowledged_step = std::ranges::max_element(runs, {}, &StoredRun::acknowledged_step)->acknowledged_step;
+  return *std::ranges::max_element(runs, {}, [&](const StoredRun& run) {
+    return rank_stored_log(run.committed_step, run.position, acknowledged_step);
+  });
 }
 
 std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count) {

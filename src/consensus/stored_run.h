@@ -1,6 +1,7 @@
 // Offline access to the control files of one data directory. Blocking and read-only, so a node may be running on it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -19,12 +20,14 @@ struct StoredRun {
   RunIdentity identity;
   RunSettings settings;
   std::map<std::string, std::string> variables;
-  /// The newest commit on this disk. Among several disks of a run, the highest holds.
+  /// The newest commit on this disk. On a voter it may be unacknowledged: see select_latest_run.
   Step committed_step;
   bool is_finished = false;  ///< The last invocation reached its final step or was stopped.
   bool is_failed = false;
   std::string reason;  ///< Why it was stopped or failed.
   Configuration servers;
+  LogPosition position;
+  Step acknowledged_step;  ///< The last step of the commit history.
 };
 
 /// The log file's ledger, with the commits that only the history holds. Throws Error on a newer format.
@@ -32,6 +35,16 @@ struct StoredRun {
 
 /// Returns nothing if the disk holds no run. Throws Error on a newer format.
 [[nodiscard]] std::optional<StoredRun> read_stored_run(Disk& disk);
+
+/// Orders the logs of one run, given the highest `acknowledged_step` of all disks. The greatest has that step and every
+/// other acknowledged commit, and no entry that a later term has superseded.
+[[nodiscard]] inline std::pair<Step, LogPosition> rank_stored_log(Step committed_step, const LogPosition& position,
+                                                                  Step acknowledged_step) {
+  return {std::min(committed_step, acknowledged_step), position};
+}
+
+/// Returns the element of `runs`, which is not empty, from which a resume with these disks continues.
+[[nodiscard]] const StoredRun& select_latest_run(const std::vector<StoredRun>& runs);
 
 /// Returns consecutive commits, from the first at or after `first_step`, at most `max_count` and possibly fewer than
 /// the disk holds. Returns none if this disk lacks that commit or its copy is corrupt: try another disk.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/validation.h"
 #include "membership/joiner_table.h"
 #include "membership/timing.h"
 
@@ -33,8 +34,14 @@ Applicant::Applicant(const Platform& platform, Messenger& messenger, const Contr
   messenger.subscribe<LinkProof>(
       [this](NodeId source, LinkProof /*message*/) { requests_.send_request({.linked_joiner = source}); });
   messenger.subscribe<Prepare>([this](NodeId source, Prepare prepare) { receive_prepare(source, prepare.generation); });
-  messenger.subscribe<InstallGeneration>([this](NodeId /*source*/, const InstallGeneration& installation) {
+  messenger.subscribe<InstallGeneration>([this](NodeId source, const InstallGeneration& installation) {
     if (installation.snapshot.position.generation != replica_.get_promised_generation()) return;
+    try {
+      validate_snapshot(installation.snapshot);
+    } catch (const Error& error) {
+      return platform_.process.log(LogLevel::kWarning,
+                                   fmt::format("dropped a snapshot from {:x}: {}", source, error.what()));
+    }
     installation_time_ = platform_.clock.get_time();
     replica_.install_generation(installation.snapshot);
     on_server_change_();

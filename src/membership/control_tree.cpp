@@ -161,6 +161,7 @@ void ControlTree::receive_advertisement(NodeId source, const Advertisement& adve
     if (!parent_) set_route(build_own_route());
     return;
   }
+  warn_of_other_run(advertisement);
   const bool is_same_identity = advertisement.identity == options_.run_identity;
   if (is_same_identity && is_usable_route(advertisement.route) && announcement_.generation == Generation{} &&
       source != get_parent()) {
@@ -178,6 +179,17 @@ void ControlTree::receive_advertisement(NodeId source, const Advertisement& adve
   }
   if (advertisement.needs_reply && is_route_confirmed()) messenger_.send(source, build_advertisement(false));
   if (!is_same_identity) refuse_if_outranked(advertisement);
+}
+
+/// Two runs that both have a coordinator ignore each other, and only the operator can choose between them.
+void ControlTree::warn_of_other_run(const Advertisement& advertisement) {
+  const RunId run_id = advertisement.route.root.run_id;
+  if (!is_member() || !advertisement.route.has_coordinator() || run_id == ledger_->run_id) return;
+  if (std::exchange(other_run_id_, run_id) == run_id) return;
+  platform_.process.log(LogLevel::kError,
+                        fmt::format("this node is a member of run {:016x}, but {} coordinates run {:016x} with the "
+                                    "same --join address. Both runs continue on their own disks: stop one of them.",
+                                    ledger_->run_id, advertisement.address, run_id));
 }
 
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {

@@ -67,6 +67,7 @@ class ControlTree {
   };
 
   void receive_advertisement(NodeId source, const Advertisement& advertisement);
+  void warn_of_other_run(const Advertisement& advertisement);
   void refuse_if_outranked(const Advertisement& advertisement);
   void receive_subscription(NodeId source, Subscribe subscription);
   void receive_route(NodeId source, const RouteUpdate& update);
@@ -97,6 +98,7 @@ class ControlTree {
   ControlTreeCallbacks callbacks_;
   NodeId self_;
   bool is_founder_;
+  RunId other_run_id_;  ///< Of the last warning.
   RootAnnouncement announcement_;
   Route route_;
   TimePoint coordinator_loss_time_;

@@ -1,6 +1,7 @@
 #include "membership/ledger_stream.h"
 
 #include "consensus/log_file.h"
+#include "consensus/validation.h"
 #include "membership/timing.h"
 
 namespace nudge {
@@ -27,7 +28,16 @@ void LedgerStream::publish_entries(std::vector<LogEntry> entries) {
   NUDGE_CHECK(ledger_.has_value());
   const EntryUpdate update{ledger_->position, std::move(entries)};
   messenger_.send_to_all(tree_.get_children(), update);
-  for (const LogEntry& entry : update.entries) on_change_(ledger_->apply_entry(entry));
+  for (const LogEntry& entry : update.entries) {
+    bool is_significant = false;
+    try {
+      is_significant = ledger_->apply_entry(entry);
+    } catch (const Error& error) {
+      return platform_.process.log(LogLevel::kWarning, fmt::format("dropped the log entries after index {}: {}",
+                                                                   ledger_->position.index, error.what()));
+    }
+    on_change_(is_significant);
+  }
 }
 
 void LedgerStream::publish_ledger(Ledger ledger) {
@@ -49,7 +59,7 @@ void LedgerStream::request_ledger_if_behind(const LogPosition& parent_position) 
 }
 
 void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
-  if (source != tree_.get_parent()) return;
+  if (source != tree_.get_parent() || !is_valid_configuration(update.ledger.configuration)) return;
   Ledger& ledger = update.ledger;
   const std::optional<Ledger>& known = ledger_ && ledger_->epoch != Epoch{} ? ledger_ : stored_ledger_;
   if (known && known->run_id != ledger.run_id) {
@@ -59,9 +69,11 @@ void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
       return remove_log_file(platform_.disk, [this](std::error_code /*error*/) { platform_.process.restart(); });
     }
     return platform_.process.exit(
-        ExitCode::kFailed, fmt::format("the data directory holds run {:016x}, but the cluster is running run {:016x}. "
-                                       "Join the directory's own cluster, or use an empty directory.",
-                                       known->run_id, ledger.run_id));
+        ExitCode::kFailed,
+        fmt::format("the data directory holds run {:016x} at step {}, but the cluster is running run {:016x} at step "
+                    "{}. The directory is unchanged. To continue its run, stop the cluster and start only that run's "
+                    "directories and empty ones. To join the cluster, use an empty directory.",
+                    known->run_id, known->committed_step, ledger.run_id, ledger.committed_step));
   }
 
   requested_parent_ = {};
@@ -71,17 +83,27 @@ void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
   } else if (update.members.empty()) {
     return request_ledger_if_behind(ledger.position);
   } else {
-    ledger.attach_members(update.members);
+    try {
+      ledger.attach_members(update.members);
+    } catch (const Error& error) {
+      return platform_.process.log(LogLevel::kWarning,
+                                   fmt::format("dropped a ledger from {:x}: {}", source, error.what()));
+    }
   }
   publish_ledger(std::move(ledger));
 }
 
 void LedgerStream::receive_entries(NodeId source, EntryUpdate update) {
   if (source != tree_.get_parent() || update.entries.empty()) return;
+  for (const LogEntry& entry : update.entries) {
+    if (entry.configuration && !is_valid_configuration(*entry.configuration)) return;
+  }
   const LogPosition& previous = update.previous_position;
   const LogPosition last{previous.generation, update.entries.back().term, previous.index + update.entries.size()};
   if (!ledger_ || ledger_->position < previous) return request_ledger_if_behind(last);
-  if (ledger_->position >= last) return;
+  // An index outside the update would make the count of entries to skip invalid.
+  if (ledger_->position >= last || ledger_->position.index < previous.index || ledger_->position.index >= last.index)
+    return;
   update.entries.erase(update.entries.begin(), update.entries.begin() + (ledger_->position.index - previous.index));
   publish_entries(std::move(update.entries));
 }

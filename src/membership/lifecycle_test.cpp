@@ -6,6 +6,7 @@
 #include "consensus/stored_run.h"
 #include "membership/recover.h"
 #include "membership/testing/control_cluster.h"
+#include "simulator/volume_reader.h"
 
 namespace nudge {
 namespace {
@@ -129,6 +130,67 @@ TEST(LifecycleTest, RefusesADiskOfAnotherRun) {
   cluster.get_simulator().run_for(2s);
   EXPECT_THAT(get_exit_reason(cluster, 3), HasSubstr("the data directory holds run"));
   EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
+}
+
+std::map<std::string, Buffer> read_all_files(Machine& machine) {
+  std::map<std::string, Buffer> contents;
+  for (const auto& [name, file] : machine.get_volume().files) contents[name] = file.read(0, file.get_size_bytes());
+  return contents;
+}
+
+TEST(LifecycleTest, DisksThatReturnAfterASecondRunWasFoundedAreRefusedAndUnchanged) {
+  ControlCluster cluster({.node_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cut_all_power(cluster);
+  // The second run has its own ControlCluster, because one ControlCluster checks for a single history.
+  ControlCluster second({.node_count = 3, .seed = 1});
+  second.start_all_nodes();
+  ASSERT_TRUE(second.wait_until_running(3));
+  for (MachineIndex index = 0; index < 3; ++index) {
+    second.get_simulator().add_machine().get_volume() = cluster.get_machine(index).get_volume();
+    second.start_node(3 + index);
+  }
+  second.get_simulator().run_for(60s);
+  for (MachineIndex index = 0; index < 3; ++index) {
+    EXPECT_THAT(get_exit_reason(second, 3 + index), HasSubstr("The directory is unchanged"));
+    EXPECT_EQ(read_all_files(second.get_machine(3 + index)), read_all_files(cluster.get_machine(index)));
+  }
+}
+
+/// The step that an offline reader shows without the disks in `lost_indexes`.
+Step read_offline_step(ControlCluster& cluster, const std::set<MachineIndex>& lost_indexes) {
+  std::vector<StoredRun> runs;
+  for (MachineIndex index = 0; index < cluster.get_simulator().get_machine_count(); ++index) {
+    VolumeReader disk(cluster.get_machine(index).get_volume());
+    const std::optional<StoredRun> run = read_stored_run(disk);
+    if (run && !lost_indexes.contains(index)) runs.push_back(*run);
+  }
+  return runs.empty() ? Step{} : select_latest_run(runs).committed_step;
+}
+
+TEST(LifecycleTest, OfflineStepIsTheBaseOfAResumeAndCoversAcknowledgedStepsWithoutAnyTwoDisks) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const std::size_t node_count = 3 + seed % 5;
+    ControlCluster cluster({.node_count = node_count, .seed = seed});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(node_count));
+    // An isolated coordinator may append commits that the next term supersedes.
+    if (seed % 2 == 1) cluster.get_simulator().get_fabric().partition({cluster.find_coordinator()});
+    cluster.get_simulator().run_for(SeededRandom(seed).draw_duration(3s));
+    cut_all_power(cluster);
+    for (MachineIndex first = 0; first < node_count; ++first) {
+      for (MachineIndex second = 0; second < first; ++second) {
+        EXPECT_GE(read_offline_step(cluster, {first, second}), cluster.get_acknowledged_step());
+      }
+    }
+    const Step offline_step = read_offline_step(cluster, {});
+    cluster.get_simulator().get_fabric().heal();
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(node_count));
+    EXPECT_EQ(cluster.get_node(0)->get_view()->get_base_step(), offline_step);
+  }
 }
 
 TEST(LifecycleTest, ResumesAFinishedRunOnOtherAddressesWithNewSettings) {

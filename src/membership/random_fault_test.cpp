@@ -12,9 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class FaultInjector {
+class ControlFaultInjector {
  public:
-  FaultInjector(ControlCluster& cluster, std::uint64_t seed)
+  ControlFaultInjector(ControlCluster& cluster, std::uint64_t seed)
       : cluster_(cluster), state_(seed), count_(cluster.get_simulator().get_machine_count()) {}
 
   std::uint64_t draw_below(std::uint64_t bound) { return mix_bits(state_ += 0x9e3779b97f4a7c15ULL) % bound; }
@@ -106,7 +106,7 @@ void run_seed(std::uint64_t seed) {
   const std::size_t node_count = kNodeCounts[seed % std::size(kNodeCounts)];
   // The short interval makes the log compact and the history span several files.
   ControlCluster cluster({.node_count = node_count, .seed = seed, .step_interval = seed % 20 == 0 ? 3ms : 50ms});
-  FaultInjector faults(cluster, seed);
+  ControlFaultInjector faults(cluster, seed);
   cluster.start_all_nodes();
   for (int fault_index = 0; fault_index < 25; ++fault_index) {
     const Duration max_gap = kMaxFaultGaps[faults.draw_below(std::size(kMaxFaultGaps))];

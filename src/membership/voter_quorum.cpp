@@ -1,8 +1,8 @@
 #include "membership/voter_quorum.h"
 
 #include <algorithm>
-#include <tuple>
 
+#include "consensus/stored_run.h"
 #include "membership/voter_plan.h"
 
 namespace nudge {
@@ -60,7 +60,7 @@ const JoinRequest* find_latest_log(std::span<const JoinRequest* const> joiners, 
     if (joiner->log) acknowledged_step = std::max(acknowledged_step, joiner->log->acknowledged_step);
   }
   const auto rank_log = [&](const LogSummary& log) {
-    return std::tuple(is_forced ? log.committed_step : std::min(log.committed_step, acknowledged_step), log.position);
+    return rank_stored_log(log.committed_step, log.position, is_forced ? log.committed_step : acknowledged_step);
   };
   const JoinRequest* latest = nullptr;
   const LogSummary* latest_log = nullptr;

@@ -3,6 +3,12 @@
 #include "storage/placement.h"
 
 namespace nudge {
+namespace {
+
+/// A search asks more members after this long, also if some have not answered: their disks may hang.
+constexpr Duration kAnswerTimeout = std::chrono::seconds(5);
+
+}  // namespace
 
 RecordServer::RecordServer(StorageContext& context, ReplicaStore& store) : context_(context), store_(store) {
   Messenger& messenger = context.messenger;
@@ -58,6 +64,11 @@ void RecordServer::ask_more_members(std::uint64_t request_id, Search& search) {
     context_.messenger.send(context_.view->get_id(candidates[search.asked_count]),
                             ReadRecords{request_id, search.step, {search.patch}});
   }
+  if (end == context_.view->get_size()) return;
+  context_.platform.clock.start_timer(kAnswerTimeout, [this, request_id, end] {
+    const auto found = searches_.find(request_id);
+    if (found != searches_.end() && found->second.asked_count == end) ask_more_members(request_id, found->second);
+  });
 }
 
 void RecordServer::receive_records(RecordsReply reply) {

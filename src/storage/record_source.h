@@ -18,6 +18,8 @@ class RecordSource {
 
  private:
   void open_local_catalog(Step step, std::function<void(CatalogPointer)> callback);
+  /// Passes no records if the disk does not answer within kListingTimeout.
+  void list_local_records(Step step, const std::function<void(std::vector<RecordSummary>)>& callback);
   void list_archived_records(Step step, PatchRange range,
                              const std::function<void(std::vector<RecordSummary>)>& callback);
 

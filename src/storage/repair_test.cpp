@@ -89,6 +89,37 @@ TEST(Repair, CorruptRecordIsReadFromAnotherCopy) {
   EXPECT_EQ(cluster.export_from_cluster({1}, 0), cluster.get_expected_export({1}));
 }
 
+TEST(Repair, RecoveryReadsDoNotWaitForHangingDisks) {
+  StorageCluster cluster(12, {.patch_count = 12});
+  ASSERT_TRUE(cluster.commit_steps(1));
+  // Only the node that computed patch 70 still answers.
+  for (std::size_t index = 0; index < 12; ++index)
+    cluster.get_machine(index).get_volume().slowdown = index == 7 ? 1 : 1e8;
+  std::optional<std::vector<RecordSummary>> listing;
+  std::optional<PatchRecord> record;
+  cluster.get_storage(0).list_records({1}, std::nullopt,
+                                      [&](std::vector<RecordSummary> result) { listing = std::move(result); });
+  cluster.get_storage(0).read_record({1}, {70}, [&](std::optional<PatchRecord> result) { record = std::move(result); });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return listing && record; }, 20s));
+  EXPECT_THAT(listing, testing::Optional(testing::IsEmpty()));
+  EXPECT_EQ(record.value_or(PatchRecord{}).hash, cluster.create_record({1}, 7).hash);
+}
+
+TEST(Repair, LateListingRestartsTheNodeOnlyIfTheRunHasNotRecovered) {
+  for (const RunState state : {RunState::kRunning, RunState::kPaused}) {
+    StorageCluster cluster(3, kLayout);
+    ASSERT_TRUE(cluster.commit_steps(1));
+    cluster.update_log([&](SharedLog& log) { log.state = state; });
+    cluster.get_machine(1).get_volume().slowdown = to_seconds(30s) / to_seconds(HardwareProfile{}.read_latency);
+    int callback_count = 0;
+    cluster.get_storage(1).list_records({1}, std::nullopt,
+                                        [&](const std::vector<RecordSummary>&) { ++callback_count; });
+    cluster.get_simulator().run_for(120s);
+    EXPECT_EQ(callback_count, 1);
+    EXPECT_EQ(cluster.get_machine(1).get_incarnation_count(), state == RunState::kRunning ? 1U : 2U);
+  }
+}
+
 TEST(Repair, NamesPatchesWhoseCopiesAreAllCorrupt) {
   StorageCluster cluster(3, kLayout);
   ASSERT_TRUE(cluster.commit_steps(1));
