@@ -79,6 +79,9 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   if (round_ && now > round_->deadline) round_.reset();
   if (round_ || now < earliest_round_time_) return {.reason = "starting the log"};
   const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
+  for (const JoinRequest* joiner : joiners) {
+    if (joiner->log && joiner->log->committed_step > Step{}) run_holder_name_ = joiner->member.name;
+  }
   if (joiners.size() < kMinNodeCount) {
     return {.is_paused = true,
             .reason = describe_node_shortage(list_members(joiners), former, options_.expected_node_count)};
@@ -112,6 +115,12 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
 }
 
 Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder) {
+  if (run_holder_name_) {
+    return {.is_paused = true,
+            .reason = fmt::format("{} holds a run with committed steps and is no longer reachable. The run continues "
+                                  "when it returns. To found a new run instead, restart {}.",
+                                  *run_holder_name_, options_.name)};
+  }
   const bool has_run =
       std::any_of(joiners.begin(), joiners.end(), [](const JoinRequest* j) { return j->run_id != RunId{}; });
   if (has_run || (!is_founder && !may_replace_founder(joiners))) {

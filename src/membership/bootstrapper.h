@@ -70,6 +70,8 @@ class Bootstrapper {
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
   std::set<Address> refusing_addresses_;
+  /// The last joiner that had commits. It prevents a founding even after its join request has expired.
+  std::optional<std::string> run_holder_name_;
 };
 
 }  // namespace nudge

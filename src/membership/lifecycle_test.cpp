@@ -103,6 +103,22 @@ TEST(LifecycleTest, EmptyNodesWaitForASeedThatMayHoldTheRun) {
   EXPECT_TRUE(cluster.wait_until_running(4));
 }
 
+TEST(LifecycleTest, FounderThatHasSeenTheRunNeverFoundsAnother) {
+  ControlCluster cluster({.node_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cut_all_power(cluster);
+  cluster.get_machine(0).get_volume().files.clear();
+  for (const MachineIndex index : {0, 1}) cluster.start_node(index);
+  cluster.get_simulator().run_for(3s);
+  cluster.get_machine(1).cut_power();
+  for (const MachineIndex index : {3, 4}) cluster.start_node(index);
+  cluster.get_simulator().run_for(60s);
+  EXPECT_THAT(cluster.get_status(3).reason, HasSubstr("n01 holds a run with committed steps"));
+  for (const MachineIndex index : {1, 2}) cluster.start_node(index);
+  EXPECT_TRUE(cluster.wait_until_running(5));
+}
+
 TEST(LifecycleTest, RefusesAJoinerWithAnotherIdentity) {
   ControlCluster cluster({.node_count = 3});
   cluster.start_all_nodes();
