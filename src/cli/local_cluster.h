@@ -39,7 +39,6 @@ class LocalCluster {
                const RunOptions& options, const ProcessOptions& process_options);
   ~LocalCluster();
 
-  [[nodiscard]] const std::vector<LocalNode>& get_nodes() const { return nodes_; }
   [[nodiscard]] std::vector<Address> list_addresses() const;
   [[nodiscard]] bool has_live_node() const;
   /// True if a node that was started again from cluster.json, and so is no child of this process, is running.

@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kStopTimeout = 3s;
 /// After the end, for clients that are between two nodes.
 constexpr Duration kLingerTime = 2s;
-/// After the end, the archive needs the log. A node gives up once this many checks have found that unavailable.
+/// After the end, the archive needs the log. A node exits once this many checks have found that unavailable.
 constexpr int kMaxBlockedCheckCount = 8;
 constexpr Duration kArchiveCheckInterval = 1s;
 /// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.

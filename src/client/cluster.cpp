@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollTimeout = kMaxPollTime + 1s;
-/// A status query waits this long for nodes that might know better, and for kContactTimeout if none has answered.
+/// A status query waits this long for nodes with a newer status, and for kContactTimeout if none has answered.
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kContactTimeout = 5s;
 /// A node refuses connections for a moment when it starts a new incarnation.

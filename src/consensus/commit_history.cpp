@@ -60,7 +60,7 @@ void CommitHistory::write_next_batch() {
   if (segment.synced_bytes == 0) records.push_back(encode_file_header());
   for (const CommitRecord& commit : commits) records.push_back(encode_commit_record(commit));
   is_writing_ = true;
-  disk_.write(format_segment_name(segment.contents.base_step), segment.synced_bytes, {flatten_chain(records)},
+  disk_.write(format_history_file_name(segment.contents.base_step), segment.synced_bytes, {flatten_chain(records)},
               [this, count = segment.contents.commits.size(), size_bytes = segment.contents.size_bytes,
                last_step = commits.back().step](std::error_code error) {
                 is_writing_ = false;
@@ -86,7 +86,7 @@ void CommitHistory::read_commits(Step first_step, std::size_t max_count, ReadCal
   if (cached_segment_.base_step == base_step && !cached_segment_.commits.empty()) {
     return callback(select_commits(cached_segment_.commits, first_step, max_count));
   }
-  disk_.read(format_segment_name(base_step), 0, kMaxSegmentFileBytes,
+  disk_.read(format_history_file_name(base_step), 0, kMaxSegmentFileBytes,
              [=, this, callback = std::move(callback)](std::error_code /*error*/, const Buffer& contents) {
                HistorySegment segment;
                try {

@@ -19,7 +19,7 @@ struct HistorySegment {
   [[nodiscard]] Step get_last_step() const { return commits.empty() ? base_step : commits.back().step; }
 };
 
-[[nodiscard]] std::string format_segment_name(Step base_step);
+[[nodiscard]] std::string format_history_file_name(Step base_step);
 /// Blocking. Returns the base steps, ascending.
 [[nodiscard]] std::vector<Step> list_history_segments(Disk& disk);
 /// Returns the intact prefix. Throws Error on another format.

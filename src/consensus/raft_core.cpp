@@ -48,7 +48,7 @@ void RaftCore::receive_message(NodeId source, RaftMessage message, TimePoint now
   const bool is_from_leader =
       message.kind == RaftMessageKind::kAppendEntries || message.kind == RaftMessageKind::kInstallSnapshot;
   if (is_from_leader && message.term < get_term()) {
-    // libraft would answer with an uninitialized log index. The sender may lead this term by then, and believe it.
+    // libraft would answer with an uninitialized log index. The sender may lead this term by then, and accept it.
     output_.messages.emplace_back(source, RaftMessage{.kind = RaftMessageKind::kAppendResult,
                                                       .term = get_term(),
                                                       .rejected_index = std::max<LogIndex>(message.log_index, 1)});

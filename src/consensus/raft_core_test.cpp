@@ -137,7 +137,7 @@ TEST(RaftCoreTest, ConfigurationInTheMiddleOfABatchIsRolledBack) {
   EXPECT_TRUE(campaigns_after_a_rolled_back_removal({}));
 }
 
-/// The leader promotes 4, tells only 2 and 3, and dies. They need 3 of the 4 votes.
+/// The leader promotes 4, replicates that only to 2 and 3, and crashes. They need 3 of the 4 votes.
 bool elects_with_an_unaware_promotee(RaftGuards guards) {
   RaftGroup group(make_configuration({1, 2, 3}, {4}), guards);
   EXPECT_TRUE(group.elect_leader(1, {1, 2, 3}));

@@ -64,7 +64,7 @@ std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::
 
 std::vector<std::string> find_corrupt_control_files(Disk& disk) {
   std::vector<std::string> names{kLabelFileName, kControlLogFileName};
-  for (const Step base_step : list_history_segments(disk)) names.push_back(format_segment_name(base_step));
+  for (const Step base_step : list_history_segments(disk)) names.push_back(format_history_file_name(base_step));
   std::erase_if(names, [&](const std::string& name) { return !read_record_file(disk, name).is_corrupt; });
   return names;
 }

@@ -140,7 +140,7 @@ std::optional<std::string> Applicant::find_restart_cause() const {
   const RootAnnouncement& root = tree_.get_route().root;
   if (root.generation == Generation{}) return std::nullopt;
   if (root.generation < replica_.get_promised_generation())
-    return "the log that this node gave up has a coordinator again";
+    return "the log that this node abandoned has a coordinator again";
   if (has_soft_state && member_epoch_ < root.pending_epoch &&
       std::ranges::count(root.remaining_ids, messenger_.get_self()) == 0) {
     return fmt::format("the pending epoch {} does not have this node as a member", root.pending_epoch);

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A child renews its subscription on every second tick, and gives up on its parent after a second unanswered one.
+/// A child renews its subscription on every second tick, and drops its parent after a second unanswered one.
 constexpr Duration kSubscriptionInterval = 3 * kTickInterval / 2;
 constexpr Duration kParentTimeout = 7 * kTickInterval / 2;
 constexpr Duration kChildTimeout = 4s;
@@ -240,7 +240,7 @@ void ControlTree::receive_redirect(NodeId source, const Redirect& redirect) {
 
 void ControlTree::adopt_parent(NodeId id, const Address& address) {
   if (parent_) messenger_.send(parent_->id, Unsubscribe{});
-  // A member that changes parents within a tree stays current, as the new parent vouched for the same root.
+  // A member that changes parents within a tree stays current, as the new parent advertised the same root.
   const auto confirmation_time = parent_ && route_.has_coordinator() ? parent_->confirmation_time : std::nullopt;
   parent_ = {id, address, platform_.clock.get_time() + kFirstContactTimeout, confirmation_time};
   send_subscription();

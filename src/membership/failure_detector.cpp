@@ -48,7 +48,7 @@ void FailureDetector::update_peers(const Ledger& ledger) {
 
 void FailureDetector::handle_tick() {
   const TimePoint now = clock_.get_time();
-  // While this node was not running, it could not hear its peers.
+  // While this node was not running, it could not receive heartbeats.
   const Duration own_delay = std::max(now - std::exchange(tick_time_, now) - kTickInterval, Duration::zero());
   peak_delay_ = std::chrono::duration_cast<Duration>(peak_delay_ * kDelayDecay);
   observe_delay(own_delay);

@@ -17,7 +17,7 @@ class HistoryService {
 
   /// Buffers the ledger's new commits, and fetches earlier ones from a peer if the history has fallen behind it.
   void follow_ledger();
-  /// Flushes now and then, and tries another peer if one has not helped.
+  /// Flushes periodically, and selects another peer if a request has timed out.
   void handle_tick();
   /// As ControlPlane::read_commits, but the callback may run inside the call.
   void read_commits(Step first_step, std::size_t max_count, CommitHistory::ReadCallback callback);

@@ -64,7 +64,7 @@ void LedgerStream::receive_ledger(NodeId source, LedgerUpdate update) {
   const std::optional<Ledger>& known = ledger_ && ledger_->epoch != Epoch{} ? ledger_ : stored_ledger_;
   if (known && known->run_id != ledger.run_id) {
     if (!tree_.get_route().has_coordinator()) return;
-    // A founding that was cut off before its first commit has nothing to protect.
+    // A founding that was interrupted before its first commit has no saved step.
     if (known->committed_step == Step{}) {
       return remove_log_file(platform_.disk, [this](std::error_code /*error*/) { platform_.process.restart(); });
     }

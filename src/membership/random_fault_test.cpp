@@ -15,16 +15,16 @@ using namespace std::chrono_literals;
 class ControlFaultInjector {
  public:
   ControlFaultInjector(ControlCluster& cluster, std::uint64_t seed)
-      : cluster_(cluster), state_(seed), count_(cluster.get_simulator().get_machine_count()) {}
+      : cluster_(cluster), random_(seed), count_(cluster.get_simulator().get_machine_count()) {}
 
-  std::uint64_t draw_below(std::uint64_t bound) { return mix_bits(state_ += 0x9e3779b97f4a7c15ULL) % bound; }
+  std::uint64_t draw_index(std::uint64_t bound) { return random_.draw_index(bound); }
 
   void inject_fault() {
-    const MachineIndex index = draw_below(count_);
-    const MachineIndex other = (index + 1 + draw_below(count_ - 1)) % count_;
+    const MachineIndex index = draw_index(count_);
+    const MachineIndex other = (index + 1 + draw_index(count_ - 1)) % count_;
     Machine& machine = cluster_.get_machine(index);
     Fabric& fabric = cluster_.get_simulator().get_fabric();
-    const std::uint64_t kind = draw_below(16);
+    const std::uint64_t kind = draw_index(16);
     cluster_.get_simulator().log(LogLevel::kInfo, machine.get_time(), machine.get_name(),
                                  fmt::format("fault {}, with machine {}", kind, other));
     switch (kind) {
@@ -43,15 +43,15 @@ class ControlFaultInjector {
       case 6:
         return fabric.partition({index, other});
       case 7:
-        return machine.jump_clock(draw_below(5000) * 1ms);
+        return machine.jump_clock(draw_index(5000) * 1ms);
       case 8:
         machine.get_volume().is_failing = true;
         return;
       case 9:
-        machine.get_volume().slowdown = static_cast<double>(1 + draw_below(2000));
+        machine.get_volume().slowdown = static_cast<double>(1 + draw_index(2000));
         return;
       case 10:
-        machine.get_link_conditions() = {.delay = draw_below(200) * 1ms, .jitter = 50ms, .loss_probability = 0.02};
+        machine.get_link_conditions() = {.delay = draw_index(200) * 1ms, .jitter = 50ms, .loss_probability = 0.02};
         return;
       case 11:
         return replace_disk(index);
@@ -94,7 +94,7 @@ class ControlFaultInjector {
   }
 
   ControlCluster& cluster_;
-  std::uint64_t state_;
+  SeededRandom random_;
   std::size_t count_;
   std::set<MachineIndex> replaced_;
   std::map<MachineIndex, std::map<std::string, SimulatedFile>> backups_;
@@ -109,8 +109,8 @@ void run_seed(std::uint64_t seed) {
   ControlFaultInjector faults(cluster, seed);
   cluster.start_all_nodes();
   for (int fault_index = 0; fault_index < 25; ++fault_index) {
-    const Duration max_gap = kMaxFaultGaps[faults.draw_below(std::size(kMaxFaultGaps))];
-    cluster.get_simulator().run_for(Duration(faults.draw_below(max_gap.count())));
+    const Duration max_gap = kMaxFaultGaps[faults.draw_index(std::size(kMaxFaultGaps))];
+    cluster.get_simulator().run_for(Duration(faults.draw_index(max_gap.count())));
     faults.inject_fault();
   }
   faults.heal_cluster();

@@ -1,5 +1,7 @@
-#include "base/check.h"
+#include <fmt/core.h>
+
 #include "nudge/mesh_types.h"
+#include "nudge/types.h"
 
 namespace nudge::mesh {
 
@@ -10,13 +12,13 @@ void check_index(const InputView& view, const Index& index, int component) {
     const int first = extents[axis] == 1 ? 0 : -view.ghost_width;
     const std::ptrdiff_t last = first + extents[axis] - 1;
     if (index[axis] >= first && index[axis] <= last) continue;
-    throw_error(
+    throw Error(fmt::format(
         "index {} along axis {} is outside {} to {}; ghost cells need a large enough halo_width and a declaration with "
         "reads, and cannot be written",
-        index[axis], axis, first, last);
+        index[axis], axis, first, last));
   }
   if (component < 0 || component >= view.component_count) {
-    throw_error("component {} is outside 0 to {}", component, view.component_count - 1);
+    throw Error(fmt::format("component {} is outside 0 to {}", component, view.component_count - 1));
   }
 }
 

@@ -1,22 +1,16 @@
 #include "reference/reference.h"
 
 #include <algorithm>
-#include <ctime>
 #include <map>
 #include <memory>
 
 #include "base/parallel.h"
 #include "graph/patch_execution.h"
 #include "graph/task_replay.h"
+#include "platform/cpu_clock.h"
 
 namespace nudge {
 namespace {
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 struct ReferencePatch {
   PatchExecution execution;
@@ -117,9 +111,10 @@ class ReferenceRun {
     }
     execution.prepare_task(task);
     const bool is_compute = execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
-    const Duration start_time = is_compute ? get_thread_cpu_time() : Duration{};
+    const Duration start_time = is_compute ? read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) : Duration{};
     execution.run_task(application_, task, patch.outputs);
-    if (is_compute) patch.work += {.task_count = 1, .task_cpu_time = get_thread_cpu_time() - start_time};
+    if (is_compute)
+      patch.work += {.task_count = 1, .task_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time};
   }
 
   void distribute_outputs(std::size_t patch_index) {

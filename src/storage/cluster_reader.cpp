@@ -28,7 +28,7 @@ class ClusterReader::Implementation {
     messenger.subscribe<ListReply>([this](NodeId, const ListReply& reply) { receive_listing(reply); });
     messenger.subscribe<RecordsReply>([this](NodeId, RecordsReply reply) { receive_records(std::move(reply)); });
     messenger.add_link_failure_handler([this](NodeId, const Address& address, LinkFailure, const std::string& detail) {
-      if (read_ && read_->asked_addresses.contains(address)) give_up_node(address, detail);
+      if (read_ && read_->asked_addresses.contains(address)) mark_node_failed(address, detail);
     });
   }
 
@@ -108,7 +108,7 @@ class ClusterReader::Implementation {
     for (const PatchId patch : request.mapped().patches) read_->entries.at(patch).is_requested = false;
   }
 
-  void give_up_node(const Address& address, const std::string& cause) {
+  void mark_node_failed(const Address& address, const std::string& cause) {
     read_->failures.emplace(address, cause);
     std::vector<std::uint64_t> request_ids;
     for (const auto& [id, request] : read_->requests) {
@@ -124,7 +124,7 @@ class ClusterReader::Implementation {
       const auto expired = std::ranges::find_if(
           read_->requests, [this](const auto& entry) { return entry.second.deadline < clock_.get_time(); });
       if (expired == read_->requests.end()) return advance_read();
-      give_up_node(Address(expired->second.address), "timeout");
+      mark_node_failed(Address(expired->second.address), "timeout");
     }
   }
 

@@ -13,7 +13,7 @@ namespace nudge {
 
 class ControlCluster;
 
-/// Stands in for the engine and storage: rank 0 reports each epoch as recovered and proposes a step now and then.
+/// Replaces the engine and storage: rank 0 reports each epoch as recovered and proposes a step periodically.
 class ControlNode final : private ControlObserver {
  public:
   ControlNode(ControlCluster& cluster, const Platform& platform, const ControlOptions& options);

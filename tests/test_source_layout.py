@@ -1,0 +1,64 @@
+"""Checks the source tree against the component table of docs/architecture.md, and the links between documents."""
+
+import re
+from collections import defaultdict
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+def list_components() -> list[str]:
+    """Returns the directories of src/ in the order of the table."""
+    section = (ROOT / "docs/architecture.md").read_text().split("## Components")[1].split("\n## ")[0]
+    cells = re.findall(r"^\| (`[^|]*)\|", section, re.MULTILINE)
+    return [name for cell in cells for name in re.findall(r"`(\w+)`", cell)]
+
+
+def list_library_sources(directory: str) -> list[Path]:
+    """Omits tests and the testing/ subdirectories, which may use any component."""
+    paths = sorted((ROOT / directory).iterdir())
+    return [path for path in paths if path.suffix in (".h", ".cpp") and not path.stem.endswith("_test")]
+
+
+def find_forbidden_includes(directory: str, allowed_prefixes: list[str]) -> list[str]:
+    return [f"{directory}/{path.name} includes {header}"
+            for path in list_library_sources(directory)
+            for header in re.findall(r'^#include "(\w+/.*)"', path.read_text(), re.MULTILINE)
+            if header.split("/")[0] not in allowed_prefixes]
+
+
+def test_table_lists_every_component() -> None:
+    assert sorted(list_components()) == sorted(path.name for path in (ROOT / "src").iterdir())
+
+
+def test_components_include_only_earlier_components() -> None:
+    components = list_components()
+    for index, component in enumerate(components):
+        assert find_forbidden_includes(f"src/{component}", ["nudge", *components[:index + 1]]) == []
+
+
+def test_public_headers_and_applications_include_only_the_public_api() -> None:
+    assert find_forbidden_includes("include/nudge", ["nudge"]) == []
+    for directory in [ROOT / "src/mesh", ROOT / "apps/stencil", *(ROOT / "examples").glob("*/")]:
+        assert find_forbidden_includes(str(directory.relative_to(ROOT)), ["nudge", directory.name]) == []
+
+
+def test_type_names_in_headers_are_unique_per_namespace() -> None:
+    """Two definitions of one name violate the one-definition rule, and the linker does not report it."""
+    headers_by_type = defaultdict(list)
+    for header in [*ROOT.glob("src/**/*.h"), *ROOT.glob("include/nudge/*.h")]:
+        for namespace, body in re.findall(r"^namespace ([\w:]+) \{$(.*?)^\}  // namespace \1$", header.read_text(),
+                                          re.MULTILINE | re.DOTALL):
+            for name in re.findall(r"^(?:struct|class|enum class) (\w+)[^;\n]*\{", body, re.MULTILINE):
+                headers_by_type[f"{namespace}::{name}"].append(header.name)
+    assert "nudge::Ledger" in headers_by_type
+    assert {name: headers for name, headers in headers_by_type.items() if len(headers) > 1} == {}
+
+
+def test_links_between_documents_resolve() -> None:
+    broken_links = []
+    for document in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]:
+        prose = re.sub(r"```.*?```|`[^`]*`", "", document.read_text(), flags=re.DOTALL)
+        broken_links += [f"{document.name}: {target}" for target in re.findall(r"\]\(([^)#:]+)[)#]", prose)
+                         if not (document.parent / target).exists()]
+    assert broken_links == []
