@@ -101,6 +101,10 @@ Printing the root's view of each round found every one of these. All figures are
 | A broker of 16 children spent 2.8% of a 140 ms step on messages. | Fan-out 8. | 1.7%; steal_storm, 256 nodes, 14.7 to 13.4 |
 | A round that met the very start of a step saw equal estimates, and the next came after 80% of the step. | Repeat it after 15%. | steal_storm, 2,000 nodes, 24.4 to 19.3 |
 
+A group's tolerance was half of a node's, and with fan-out 8 it added up over four levels. A fifth gave 3.55 against 3.81
+on `campaign` at 600 nodes, and 21.5 against 23.3 at 300 nodes on `slow`; `steal_storm` at 256 nodes went from 14.6 to 15.0.
+The other tables predate this change.
+
 Real processes showed one more. Selection was quadratic and looked up every patch's neighbours under the node lock, and
 3 nodes of 8 workers lost 38 to 55% on `uniform`. With a heap, lookups only along the border, and idle nodes reporting
 zero load only after a failure, they lost 19%, against 18% under `none`; other overheads fell in the same hour.

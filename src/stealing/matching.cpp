@@ -10,8 +10,8 @@ namespace {
 constexpr float kStarvationFraction = 0.6F;
 /// A ticket between groups makes new peers, so it must be this many times larger than one within a group.
 constexpr float kGroupTicketFactor = 4;
-/// A group's mean has a tighter tolerance than a node, since its own nodes vary around it.
-constexpr float kGroupToleranceDivisor = 2;
+/// A group's mean has a tighter tolerance than a node, since the excesses of all levels add up.
+constexpr float kGroupToleranceDivisor = 5;
 
 float get_finish_seconds(const auto& load) { return load.work / load.capacity; }
 
