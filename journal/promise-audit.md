@@ -18,8 +18,7 @@ The record's random exports were allowed to fail. Under kills, wipes and pauses 
 
 | method | extent | defects |
 |---|---|---|
-| Reading the offline readers, the exit path and the system calls | | 8 |
-| Directed scenarios that follow the contract literally | about 80 | 7 |
+| Reading the readers, the exit path and the system calls, then directed scenarios for each suspicion | about 60 | 15 |
 | Random campaigns: random workload and options, kill or stop, damage to 2 disks, resume | 75 seeds | 2 |
 | Public workloads with new seeds, 5 double faults each, concurrent exports | 6 runs | 0 |
 | Shrinking from 11 nodes to 3 by killing the coordinator, alone or with another node | 6 runs | 0 |
