@@ -35,8 +35,8 @@ dt_reduction = "{generator.choice(["every_step", "lagged", "none"])}"
 solver_iterations = [0, {generator.randint(0, 2)}]
 retry_probability = {generator.choice([0, 0.2])}
 [cost]
-min_ms = 0.2
-max_ms = 1.0
+min_ms = 1.0
+max_ms = 3.0
 [payload]
 patch_fraction = {generator.choice([0, 0.2])}
 size_kib = 150
