@@ -103,7 +103,7 @@ Printing the root's view of each round found every one of these. All figures are
 
 A group's tolerance was half of a node's, and with fan-out 8 it added up over four levels. A fifth gave 3.55 against 3.81
 on `campaign` at 600 nodes, and 21.5 against 23.3 at 300 nodes on `slow`; `steal_storm` at 256 nodes went from 14.6 to 15.0.
-The other tables predate this change.
+At 2,000 nodes `campaign` went from 4.1 to 3.7 (idle 1.1). The other tables predate this change.
 
 Real processes showed one more. Selection was quadratic and looked up every patch's neighbours under the node lock, and
 3 nodes of 8 workers lost 38 to 55% on `uniform`. With a heap, lookups only along the border, and idle nodes reporting
