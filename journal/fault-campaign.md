@@ -19,7 +19,7 @@ of re-executed tasks would need a bound that depends on the workload, and would 
 
 ## Bugs found
 
-All were in code whose own tests passed. None gave a wrong digest or lost an acknowledged record.
+None gave a wrong digest or lost an acknowledged record.
 
 | symptom | seeds | cause |
 |---|---|---|
@@ -63,3 +63,8 @@ loses a saved step. The scenarios now avoid the first and restart the node in th
 
 A drain never started on real processes, because the code compared two readings of the clock within one callback, where
 the virtual clock stood still. In 70% of seeds each reading is now a nanosecond later than the one before.
+
+## Result
+
+At commit 5216adc, seeds 1,000,000 to 1,099,999 all pass, in 5 minutes on 16 cores. The same range had shown the last
+failures above, so it is not a fresh sample.
