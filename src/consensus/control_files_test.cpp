@@ -1,6 +1,7 @@
 // The ledger, and the files that hold it.
 #include <gmock/gmock.h>
 
+#include "base/testing/mutation.h"
 #include "consensus/commit_history.h"
 #include "consensus/disk_label.h"
 #include "consensus/log_file.h"
@@ -88,18 +89,8 @@ TEST_F(ControlFilesTest, AnyCorruptByteOrTruncationLeavesAnIntactPrefix) {
   }
 }
 
-/// Overwrites 1 to 4 bytes, and sometimes truncates.
-Buffer mutate_bytes(const Buffer& original, SeededRandom& random) {
-  Buffer bytes = Buffer::copy_from(original.get_bytes());
-  for (std::uint64_t count = random.draw_integer(1, 4); count > 0; --count) {
-    const std::uint64_t value = random.draw_boolean(0.5) ? random.draw_index(8) : random.draw_bits();
-    bytes.get_mutable_bytes()[random.draw_index(bytes.size())] = static_cast<std::byte>(value);
-  }
-  return random.draw_boolean(0.2) ? bytes.slice(0, random.draw_index(bytes.size())) : bytes;
-}
-
 TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnError) {
-  SeededRandom random(1);
+  std::mt19937_64 random(1);
   auto& files = machine_.get_volume().files;
   files[kLabelFileName].write(0, {encode_file_header(), frame_record(encode(DiskLabel{{1}}))});
   for (const auto& [name, original] : std::map(files)) {
@@ -107,9 +98,11 @@ TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnEr
     int error_count = 0;
     for (int iteration = 0; iteration < 3000; ++iteration) {
       BufferChain contents{encode_file_header()};
-      const Buffer* target = &payloads[random.draw_index(payloads.size())];
+      const Buffer* target = &payloads[random() % payloads.size()];
       for (const Buffer& payload : payloads) {
-        contents.push_back(frame_record({&payload == target ? mutate_bytes(payload, random) : payload}));
+        const std::size_t size_bytes = iteration % 5 == 0 ? random() % payload.size() : payload.size();
+        contents.push_back(
+            frame_record({&payload == target ? mutate_bytes(payload, random).slice(0, size_bytes) : payload}));
       }
       (files[name] = {}).write(0, contents);
       try {
@@ -125,14 +118,14 @@ TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnEr
 }
 
 TEST(LedgerTest, MutatedEntryIsAppliedOrRefusedWithoutAChange) {
-  SeededRandom random(2);
+  std::mt19937_64 random(2);
   Ledger original = make_ledger();
   original.attach_members(flatten_chain(encode(std::vector<Member>{})));
   const std::vector<Buffer> commands{
       encode_command(ChangeMembers{.added = flatten_chain(encode(std::vector<Member>{{.id = {1}, .name = "n1"}}))}),
       make_commit_entry(2, Epoch{1}, 1).command, encode_command(SetVariable{{}, "key", "value"})};
   for (int iteration = 0; iteration < 10'000; ++iteration) {
-    const LogEntry entry{.term = 2, .command = mutate_bytes(random.draw_element(commands), random)};
+    const LogEntry entry{.term = 2, .command = mutate_bytes(commands[random() % commands.size()], random)};
     Ledger ledger = original;
     try {
       ledger.apply_entry(entry);

@@ -32,13 +32,7 @@ std::string describe_waiting_tasks(const EngineContext& context, Engine& engine)
   return describe_waits(context.application, list_oldest_executions(engine.get_table()));
 }
 
-struct DeadlockDetector::Poll {
-  static constexpr MessageTraits kTraits{Protocol::kDeadlock, 1};
-  Epoch epoch;
-  NUDGE_FIELDS(epoch)
-};
-
-void DeadlockDetector::Activity::merge_activity(const Activity& other) {
+void DeadlockDetector::Activity::merge_result(const Activity& other) {
   is_busy |= other.is_busy;
   started_job_count += other.started_job_count;
   messages_in_transit += other.messages_in_transit;
@@ -58,42 +52,36 @@ DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine,
     : context_(context),
       engine_(engine),
       dispatcher_(dispatcher),
-      poll_timer_(context.platform.clock, [this] { start_poll(); }) {
-  context.messenger.subscribe<Poll>([this](NodeId, const Poll&) { start_poll(); });
-  context.messenger.subscribe<Activity>([this](NodeId, const Activity& activity) { add_activity(activity); });
-}
+      poll_wave_(context.messenger, tree_,
+                 [this](std::monostate, const auto& callback) { callback(measure_activity()); }),
+      poll_timer_(context.platform.clock, [this] { start_poll(); }) {}
 
 void DeadlockDetector::on_view(const View& view) {
   tree_ = find_tree_position(view, context_.messenger.get_self());
-  missing_count_ = 0;
+  is_polling_ = false;
   poll_timer_.cancel();
   on_commit();
 }
 
 void DeadlockDetector::on_commit() {
   unchanged_poll_count_ = 0;
-  if (!tree_.parent && missing_count_ == 0 && tree_.subtree_end > 0) poll_timer_.start(kPollInterval);
+  if (!tree_.parent && !is_polling_ && tree_.subtree_end > 0) poll_timer_.start(kPollInterval);
 }
 
 void DeadlockDetector::start_poll() {
-  context_.messenger.send_to_all(tree_.children, Poll{context_.messenger.get_epoch()});
-  missing_count_ = tree_.children.size() + 1;
-  activity_ = {};
-  add_activity(measure_activity());
+  is_polling_ = true;
+  poll_wave_.start_wave({}, [this](const Activity& activity) { evaluate_activity(activity); });
 }
 
-void DeadlockDetector::add_activity(const Activity& activity) {
-  activity_.merge_activity(activity);
-  if (--missing_count_ > 0) return;
-  if (tree_.parent) return context_.messenger.send(*tree_.parent, activity_);
-
-  const bool is_stuck = !activity_.is_busy && activity_.messages_in_transit == 0 && !activity_.is_oldest_gated &&
-                        !activity_.description.empty() && context_.control.get_status().state == RunState::kRunning;
-  unchanged_poll_count_ = is_stuck && activity_ == previous_activity_ ? unchanged_poll_count_ + 1 : 0;
-  previous_activity_ = activity_;
+void DeadlockDetector::evaluate_activity(const Activity& activity) {
+  is_polling_ = false;
+  const bool is_stuck = !activity.is_busy && activity.messages_in_transit == 0 && !activity.is_oldest_gated &&
+                        !activity.description.empty() && context_.control.get_status().state == RunState::kRunning;
+  unchanged_poll_count_ = is_stuck && activity == previous_activity_ ? unchanged_poll_count_ + 1 : 0;
+  previous_activity_ = activity;
   if (unchanged_poll_count_ < kRequiredUnchangedPolls) return poll_timer_.start(kPollInterval);
   engine_.fail_run(fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}",
-                               activity_.oldest_step, activity_.description));
+                               activity.oldest_step, activity.description));
 }
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {

@@ -1,9 +1,11 @@
 // Turns an application's deadlock into a failure that names the waiting tasks.
 #pragma once
 
+#include <cereal/types/variant.hpp>
 #include <string>
+#include <variant>
 
-#include "collective/tree.h"
+#include "collective/tree_wave.h"
 #include "engine/dispatcher.h"
 
 namespace nudge {
@@ -21,9 +23,7 @@ class DeadlockDetector {
   void on_commit();
 
  private:
-  struct Poll;
   struct Activity {
-    static constexpr MessageTraits kTraits{Protocol::kDeadlock, 2};
     bool is_busy = false;
     std::uint64_t started_job_count = 0;
     std::int64_t messages_in_transit = 0;
@@ -33,21 +33,21 @@ class DeadlockDetector {
     std::uint32_t wait_rank = ~0U;
     std::string description;
 
-    void merge_activity(const Activity& other);
+    void merge_result(const Activity& other);
     friend bool operator==(const Activity&, const Activity&) = default;
     NUDGE_FIELDS(is_busy, started_job_count, messages_in_transit, oldest_step, is_oldest_gated, wait_rank, description)
   };
 
   void start_poll();
-  void add_activity(const Activity& activity);
+  void evaluate_activity(const Activity& activity);
   [[nodiscard]] Activity measure_activity() const;
 
   const EngineContext& context_;
   Engine& engine_;
   const Dispatcher& dispatcher_;
   TreePosition tree_;
-  std::size_t missing_count_ = 0;
-  Activity activity_;
+  TreeWave<std::monostate, Activity, MessageTraits{Protocol::kDeadlock, 1}> poll_wave_;
+  bool is_polling_ = false;
   Activity previous_activity_;
   int unchanged_poll_count_ = 0;
   Timer poll_timer_;

@@ -20,8 +20,10 @@ constexpr std::size_t kCommitsPerRead = 4096;
 Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_step_archived)
     : context_(context),
       on_step_archived_(std::move(on_step_archived)),
-      wave_(context, [&context, &store](const ArchiveRequest& request,
-                                        auto callback) { write_archive_part(context, store, request, callback); }),
+      wave_(context.messenger, context.tree,
+            [&context, &store](const ArchiveRequest& request, auto callback) {
+              write_archive_part(context, store, request, callback);
+            }),
       retry_timer_(context.platform.clock, [this] { archive_due_step(); }) {}
 
 void Archiver::on_view() {

@@ -1,8 +1,9 @@
 // Drives the archiving of steps from the tree root, one step at a time.
 #pragma once
 
+#include "collective/tree_wave.h"
 #include "storage/archive_part_writer.h"
-#include "storage/tree_wave.h"
+#include "storage/messages.h"
 
 namespace nudge {
 
@@ -38,7 +39,7 @@ class Archiver {
 
   StorageContext& context_;
   std::function<void()> on_step_archived_;
-  TreeWave<ArchiveRequest, ArchiveResult, StorageMessage::kArchiveWave> wave_;
+  TreeWave<ArchiveRequest, ArchiveResult, create_traits(StorageMessage::kArchiveWave)> wave_;
   Step archived_step_;
   Step handled_step_;  ///< No step up to it is due.
   Step current_step_;

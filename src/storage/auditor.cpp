@@ -47,8 +47,10 @@ void Auditor::Findings::merge_result(const Findings& other) {
 Auditor::Auditor(StorageContext& context, const ReplicaStore& store)
     : context_(context),
       store_(store),
-      inventory_wave_(context, [this](const Scope& scope, auto callback) { send_inventories(scope, callback); }),
-      evaluation_wave_(context, [this](const auto& unwritable, auto callback) { callback(order_repairs(unwritable)); }),
+      inventory_wave_(context.messenger, context.tree,
+                      [this](const Scope& scope, auto callback) { send_inventories(scope, callback); }),
+      evaluation_wave_(context.messenger, context.tree,
+                       [this](const auto& unwritable, auto callback) { callback(order_repairs(unwritable)); }),
       round_timer_(context.platform.clock, [this] { start_round(); }) {
   context.messenger.subscribe<AuditRequest>([this](NodeId, AuditRequest) {
     is_round_requested_ = true;

@@ -3,9 +3,10 @@
 
 #include <map>
 
+#include "collective/tree_wave.h"
+#include "storage/messages.h"
 #include "storage/repair_plan.h"
 #include "storage/replica_store.h"
-#include "storage/tree_wave.h"
 
 namespace nudge {
 
@@ -56,8 +57,8 @@ class Auditor {
 
   StorageContext& context_;
   const ReplicaStore& store_;
-  TreeWave<Scope, UnwritableMembers, StorageMessage::kInventoryWave> inventory_wave_;
-  TreeWave<UnwritableMembers, Findings, StorageMessage::kEvaluationWave> evaluation_wave_;
+  TreeWave<Scope, UnwritableMembers, create_traits(StorageMessage::kInventoryWave)> inventory_wave_;
+  TreeWave<UnwritableMembers, Findings, create_traits(StorageMessage::kEvaluationWave)> evaluation_wave_;
   std::function<void()> join_inventory_reply_;
   std::map<SegmentId, std::map<Rank, SegmentCopy>> copies_;  ///< Of the segments whose home this node is.
 
