@@ -7,6 +7,8 @@ target_include_directories(nudge_stencil PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(nudge_stencil PUBLIC nudge::nudge PRIVATE fmt::fmt tomlplusplus::tomlplusplus)
 # Unrolls the loops over the stencil's neighbours.
 set_source_files_properties(kernels.cpp PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
+# The speed of the cost loop must not depend on the address that the linker gives it.
+set_source_files_properties(cost.cpp PROPERTIES COMPILE_OPTIONS -falign-loops=64)
 
 add_executable(nudge_program main.cpp)
 set_target_properties(nudge_program PROPERTIES OUTPUT_NAME nudge)
