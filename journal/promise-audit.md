@@ -48,6 +48,12 @@ The record's random exports were allowed to fail. Under kills, wipes and pauses 
 A control file with another layout under the same version number gave "truncated data". It now names the file and the
 cause, and `test_stored_formats.py` fails if a layout changes.
 
+## After the fixes
+
+Commit `ec6e045` was audited again with new seeds, and nothing failed: 30 random campaigns (5000 to 5029), 12 random
+schedules of overlapping faults (8200 to 8211) with the directed faults, and 6 runs of public workloads with 5 double
+faults each, whose 108 concurrent exports all succeeded.
+
 ## Options that were rejected
 
 - Waiting for repair on a stop too. A stop has a deadline, and its run is resumed.
