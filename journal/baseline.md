@@ -1,0 +1,43 @@
+# The baseline
+
+The first commit that did the main job is c1e3539. It alternated with later commits (`nudge` below) on 24 pinned cores,
+through `benchmarks/compare.py --bin-dir`. The machine is that of [performance.md](../docs/performance.md). Rows with 3
+runs compare it with 5786061, and rows with 2 runs with ec6e045. Median and range:
+
+| workload | steps | runs | contender | steps per hour | lost, % |
+|---|---|---|---|---|---|
+| campaign | 20 | 3 | nudge | 3,511 (3,481 to 3,511) | 3.8 (3.8 to 4.0) |
+| campaign | 20 | 3 | c1e3539 | 3,754 (3,739 to 3,770) | 4.2 (4.1 to 4.5) |
+| drift | 40 | 3 | nudge | 12,069 (11,980 to 12,105) | 10.5 (10.2 to 11.0) |
+| drift | 40 | 3 | c1e3539 | 12,532 (12,396 to 12,601) | 13.3 (13.3 to 14.3) |
+| steal_storm | 40 | 3 | nudge | 22,454 (22,354 to 22,597) | 10.6 (10.4 to 11.1) |
+| steal_storm | 40 | 3 | c1e3539 | 22,871 (22,830 to 22,907) | 15.7 (15.3 to 15.8) |
+| campaign | 8 | 2 | nudge | 4,301 (4,262 to 4,340) | 5.1 (4.5 to 5.7) |
+| campaign | 8 | 2 | c1e3539 | 4,235 (4,160 to 4,310) | 6.2 (5.0 to 7.3) |
+| drift | 12 | 2 | nudge | 12,610 (12,348 to 12,872) | 12.6 (11.2 to 14.0) |
+| drift | 12 | 2 | c1e3539 | 12,253 (11,904 to 12,601) | 14.9 (13.1 to 16.7) |
+| steal_storm | 20 | 2 | nudge | 23,973 (23,698 to 24,247) | 11.9 (11.2 to 12.5) |
+| steal_storm | 20 | 2 | c1e3539 | 22,729 (22,445 to 23,013) | 16.2 (15.4 to 16.9) |
+| interior_backlog | 2 | 2 | nudge | 1,177 (1,174 to 1,180) | 4.0 (3.9 to 4.0) |
+| interior_backlog | 2 | 2 | c1e3539 | 1,184 (1,178 to 1,191) | 3.4 (3.3 to 3.5) |
+| uniform | 40 | 2 | nudge | 30,560 (30,320 to 30,799) | 15.5 (15.0 to 15.9) |
+| uniform | 40 | 2 | c1e3539 | 30,127 (29,067 to 31,188) | 17.0 (14.3 to 19.8) |
+| heavy_patch | 24 | 2 | nudge | 3,508 (3,123 to 3,893) | 82.2 (80.3 to 84.1) |
+| heavy_patch | 24 | 2 | c1e3539 | 3,074 (2,961 to 3,187) | 84.3 (83.7 to 84.9) |
+
+Only steal_storm gains throughput beyond the range, by 5%; drift loses about 3 points less. interior_backlog loses 0.6
+points more than at the baseline. The other differences are within the ranges.
+
+## A slowdown that lost time did not show
+
+5786061 lost less time than the baseline and yet made fewer steps per hour. Its `task_cpu_s` on drift was 255 to 258 s,
+against 238 to 239 s for the baseline and 236 to 237 s for the MPI peer, with the same cost loop in all three. We guessed
+that the loop's address was the cause, and compiled it with `-falign-loops=64`. After that, 12 steps took 71.5 and 72.2 s
+of task time, against 71.5 and 72.5 s for the baseline. Other commits lie between the two builds, and the slow loop's
+address was not inspected. Slower tasks make lost time look better, so compare `task_cpu_s` too.
+
+## The profile
+
+No symbol of the runtime exceeds 1.2% of core time, and no change came of the profile. Zero-filling is 0.1% on drift and
+hashing 0.2%. The largest items are TCP, frame authentication and the copy before `O_DIRECT` writes; the last two are
+untried candidates for a faster GHASH and for aligned receive buffers.
