@@ -25,7 +25,7 @@ runs compare it with 5786061, and rows with 2 runs with ec6e045. Median and rang
 | heavy_patch | 24 | 2 | nudge | 3,508 (3,123 to 3,893) | 82.2 (80.3 to 84.1) |
 | heavy_patch | 24 | 2 | c1e3539 | 3,074 (2,961 to 3,187) | 84.3 (83.7 to 84.9) |
 
-Only steal_storm gains throughput beyond the range, by 5%; drift loses about 3 points less. interior_backlog loses 0.6
+In ec6e045, only steal_storm gains throughput beyond the range, by 5%; drift loses about 3 points less. interior_backlog loses 0.6
 points more than at the baseline. The other differences are within the ranges.
 
 ## A slowdown that lost time did not show
