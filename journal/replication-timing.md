@@ -39,6 +39,9 @@ showed on the node that finished last:
 CPU time then falls at the start of the next step, where the rounds see it. It also halves the completion reports. The
 socket options did not remove the 200 ms stalls, and were not adopted.
 
+The last two rows also raised the size at which a batch is sent early from 2 to 16 MB. The adopted combination, without
+socket options and with 8 MB, has not been run on real machines.
+
 The cost is that idle time at the end of a step no longer does the copying. Simulated, 24 nodes, before and after:
 
 | | `campaign` | `drift` | `steal_storm` | `uniform` |
