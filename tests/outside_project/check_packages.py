@@ -29,7 +29,7 @@ def build_project(source_directory: Path, work_directory: Path, *cmake_options: 
     return work_directory / "build"
 
 
-def check_cluster_run(program: Path, data_directory: Path, *arguments: object, policy: str = "brokered") -> str:
+def check_local_run(program: Path, data_directory: Path, *arguments: object, policy: str = "brokered") -> str:
     """Checks that a cluster of 3 nodes equals the reference. Returns the step lines."""
     expected = run_command(program, "reference", *arguments).stdout
     cluster = run_command(program, "run", *arguments, "--nodes", 3, "--policy", policy, "--data-dir", data_directory)
@@ -40,7 +40,7 @@ def check_cluster_run(program: Path, data_directory: Path, *arguments: object, p
 def check_ring_programs(build_directory: Path) -> None:
     outputs = []
     for program in (build_directory / "ring_c", build_directory / "ring_fortran"):
-        outputs.append(check_cluster_run(program, program.with_suffix(".data"), policy="shuffle"))
+        outputs.append(check_local_run(program, program.with_suffix(".data"), policy="shuffle"))
         assert "the workload is invalid" in run_command(program, "reference", "invalid", expected_code=1).stderr
         error = run_command(program, "reference", "undeclared", expected_code=1).stderr
         assert "send_value" in error and "undeclared access" in error
@@ -78,7 +78,7 @@ def test_c_and_fortran_build_from_a_git_url(tmp_path: Path) -> None:
 @pytest.mark.parametrize("name", EXAMPLE_NAMES)
 def test_example_builds_from_the_cpack_archive(name: str, sdk_option: str, tmp_path: Path) -> None:
     build_directory = build_project(REPOSITORY / "examples" / name, tmp_path, sdk_option, "-DCMAKE_BUILD_TYPE=Release")
-    check_cluster_run(build_directory / name, tmp_path / "data", *tmp_path.glob("source/*.toml"), "--steps", 5)
+    check_local_run(build_directory / name, tmp_path / "data", *tmp_path.glob("source/*.toml"), "--steps", 5)
 
 
 def test_program_of_the_porting_guide_runs(sdk_option: str, tmp_path: Path) -> None:
@@ -87,4 +87,4 @@ def test_program_of_the_porting_guide_runs(sdk_option: str, tmp_path: Path) -> N
     code_blocks = re.findall("```cpp(.*?)```", (REPOSITORY / "docs/porting.md").read_text(), re.DOTALL)
     (project / "heat.cpp").write_text(code_blocks[0])
     shutil.copy(REPOSITORY / "examples/heat/CMakeLists.txt", project)
-    check_cluster_run(build_project(project, tmp_path, sdk_option) / "heat", tmp_path / "data")
+    check_local_run(build_project(project, tmp_path, sdk_option) / "heat", tmp_path / "data")
