@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/simulation_outputs.h"
 #include "platform/process_tuning.h"
+#include "simulator/commit_series.h"
 #include "simulator/discarding_disk.h"
 #include "simulator/lower_bound.h"
 #include "simulator/simulation_run.h"
@@ -128,12 +129,14 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
 void run_simulation(const SimulateOptions& options, const Workload& workload, const SimulationOptions& simulation,
                     StepPrinter& printer) {
   ExpectedRun expected;
+  CommitSeries series;
   SimulationRun run(*workload.application, simulation);
   if (options.has_faults || options.checks_promises) {
     expected = compute_expected_run(*workload.application, workload.final_step, options.run.workload.commit_interval);
     run.add_checkers(expected);
   }
   run.get_cluster().add_observer(printer);
+  run.get_cluster().add_observer(series);
   SimulationOutputs outputs(options.outputs, run.get_cluster());
   run.start();
   run.run_until_finished();
@@ -150,6 +153,7 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   report["lost_fraction_lower_bound"] = bound;
   report["simulated_events"] = run.get_cluster().get_simulator().get_event_count();
   report["traffic"] = build_traffic_report(run.get_cluster().list_traffic(), totals.step_count, totals.wall_time);
+  report["commits"] = series.build_report();
   write_text_file(options.run.workload.report_path, report.dump(2) + "\n");
 }
 

@@ -1,0 +1,38 @@
+#include "simulator/commit_series.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace nudge {
+
+void CommitSeries::Statistics::add_value(std::uint64_t value) {
+  ++count;
+  sum += value;
+  maximum = std::max(maximum, value);
+}
+
+nlohmann::ordered_json CommitSeries::Statistics::build_report() const {
+  return {{"mean", static_cast<double>(sum) / static_cast<double>(count)}, {"max", maximum}};
+}
+
+void CommitSeries::on_commit(Machine& machine, const CommitRecord& commit) {
+  if (!machine.is_running()) return;
+  Sample& sample = samples_[commit.step];
+  sample.work = commit.work;
+  sample.peer_count.add_value(machine.get_platform().network.get_peer_count());
+  sample.peak_heap_bytes.add_value(machine.get_platform().process.get_peak_rss_bytes());
+}
+
+nlohmann::ordered_json CommitSeries::build_report() const {
+  auto report = nlohmann::ordered_json::array();
+  for (const auto& [step, sample] : samples_) {
+    report.push_back({{"step", step.value},
+                      {"halo_bytes", sample.work.halo_bytes},
+                      {"remote_halo_bytes", sample.work.remote_halo_bytes},
+                      {"peer_count", sample.peer_count.build_report()},
+                      {"peak_heap_bytes", sample.peak_heap_bytes.build_report()}});
+  }
+  return report;
+}
+
+}  // namespace nudge
