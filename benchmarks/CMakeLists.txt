@@ -11,3 +11,13 @@ endif()
 
 add_executable(platform_benchmark platform_benchmark.cpp)
 target_link_libraries(platform_benchmark PRIVATE nudge_testing)
+
+# Variants of the `nudge` program for large simulations. Each replaces operator new.
+foreach(variant heap_accounting aliased_payloads)
+  add_executable(nudge_${variant} ${PROJECT_SOURCE_DIR}/apps/stencil/main.cpp stealing/${variant}.cpp)
+  target_include_directories(nudge_${variant} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(nudge_${variant} PRIVATE nudge_stencil ${NUDGE_DEPENDENCIES})
+endforeach()
+set(hash_bytes_symbol _ZN5nudge10hash_bytesESt4spanIKSt4byteLm18446744073709551615EEm)
+target_compile_definitions(nudge_aliased_payloads PRIVATE HASH_BYTES_SYMBOL="${hash_bytes_symbol}")
+target_link_options(nudge_aliased_payloads PRIVATE LINKER:--wrap=${hash_bytes_symbol})

@@ -33,8 +33,7 @@ class Machine::Incarnation final : public Process {
   [[nodiscard]] NodeId get_node_id() const override { return id; }
   [[nodiscard]] std::uint64_t generate_random() override { return random.draw_bits(); }
   [[nodiscard]] Duration get_cpu_time() const override { return cpu.get_cpu_time(); }
-  /// Memory is shared between simulated machines, so none is attributed.
-  [[nodiscard]] std::uint64_t get_peak_rss_bytes() const override { return 0; }
+  [[nodiscard]] std::uint64_t get_peak_rss_bytes() const override { return cpu.get_heap_account().get_peak_bytes(); }
   void log(LogLevel level, const std::string& message) override {
     machine.simulator_.log(level, machine.timeline_.get_time(), machine.name_, message);
   }
@@ -96,6 +95,7 @@ void Machine::restart() {
   port.network = &incarnation.network;
   port.has_power = true;
   try {
+    const HeapAccount::Scope heap_scope(incarnation.cpu.get_heap_account());
     program_ = factory_(incarnation.platform);
   } catch (const Error& error) {
     incarnation.exit(ExitCode::kFailed, error.what());

@@ -11,6 +11,7 @@
 #include "platform/executor.h"
 #include "simulator/event_queue.h"
 #include "simulator/hardware_profile.h"
+#include "simulator/heap_account.h"
 
 namespace nudge {
 
@@ -36,6 +37,8 @@ class SimulatedCpu final : public Clock, public Executor {
   /// Occupies the event loop for `cpu_time` at speed 1. Returns the virtual time at which it is free again.
   Duration charge_loop_time(Duration cpu_time);
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
+  /// Of the callbacks and jobs.
+  [[nodiscard]] HeapAccount& get_heap_account() const { return heap_account_; }
 
   /// Nothing runs after the current callback.
   void stop_execution();
@@ -73,6 +76,7 @@ class SimulatedCpu final : public Clock, public Executor {
 
   Timeline& timeline_;
   const HardwareProfile& profile_;
+  HeapAccount& heap_account_ = HeapAccount::create_account();
   double slowdown_;
   Duration clock_offset_;
   mutable TimePoint last_reading_;
