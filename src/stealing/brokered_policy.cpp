@@ -37,6 +37,22 @@ struct Pull {
   NUDGE_FIELDS(ticket_id, horizon, ticket, thief, max_size_bytes, min_victim_seconds)
 };
 
+/// Asks for memory for fragments that exceed RoundDecision::max_push_bytes.
+struct FragmentOffer {
+  static constexpr MessageTraits kTraits = make_traits(StealingMessage::kFragmentOffer);
+  std::vector<PatchId> patches;
+  std::uint64_t size_bytes = 0;
+  NUDGE_FIELDS(patches, size_bytes)
+};
+
+/// Its sender has reserved the memory until a migration with `ticket_id` arrives.
+struct FragmentGrant {
+  static constexpr MessageTraits kTraits = make_traits(StealingMessage::kFragmentGrant);
+  std::uint64_t ticket_id = 0;
+  FragmentOffer offer;
+  NUDGE_FIELDS(ticket_id, offer)
+};
+
 class BrokeredPolicy final : public PolicyBase {
  public:
   BrokeredPolicy(const PolicyContext& context, const StealingRules& rules)
@@ -47,6 +63,8 @@ class BrokeredPolicy final : public PolicyBase {
     subscribe<LoadReport>([this](NodeId, const LoadReport& report) { handle_report(report); });
     subscribe<Plan>([this](NodeId, const Plan& plan) { handle_plan(plan); });
     subscribe<Pull>([this](NodeId thief, const Pull& pull) { handle_pull(thief, pull); });
+    subscribe<FragmentOffer>([this](NodeId sender, const FragmentOffer& offer) { handle_offer(sender, offer); });
+    subscribe<FragmentGrant>([this](NodeId receiver, const FragmentGrant& grant) { handle_grant(receiver, grant); });
   }
 
   void on_step_released(Step step) override {
@@ -225,6 +243,7 @@ class BrokeredPolicy final : public PolicyBase {
                       decision_.target.min_victim_seconds,
                       get_time(),
                       decision_.local_round_count > 0};
+      free_bytes_ -= pull.max_size_bytes;
       pulls_.emplace(pull.ticket_id, pull);
       send(ticket.victim, pull);
     }
@@ -266,10 +285,35 @@ class BrokeredPolicy final : public PolicyBase {
     for (auto& [node, patches] :
          select_fragments(survey_load({released_step_}), get_host(), get_self(), released_step_.value)) {
       if (!can_receive(node)) continue;
-      pushed_bytes_[node] +=
-          limit_total_size(patches, subtract_saturating(decision_.max_push_bytes, pushed_bytes_[node]));
-      if (!patches.empty()) migrate_patches(patches, node, kNoTicket);
+      FragmentOffer offer;
+      for (const LocalPatch& patch : patches) {
+        offer.patches.push_back(patch.id);
+        offer.size_bytes += patch.size_bytes;
+      }
+      if (offer.size_bytes <= subtract_saturating(decision_.max_push_bytes, pushed_bytes_[node])) {
+        pushed_bytes_[node] += offer.size_bytes;
+        migrate_patches(patches, node, kNoTicket);
+      } else if (decision_.step_seconds > 0) {  // Before the first round, no node knows its free memory.
+        send(node, offer);
+      }
     }
+  }
+
+  void handle_offer(NodeId sender, const FragmentOffer& offer) {
+    if (offer.size_bytes > subtract_saturating(free_bytes_, decision_.push_reserve_bytes)) return;
+    free_bytes_ -= offer.size_bytes;
+    const Pull pull{.ticket_id = ++last_ticket_id_, .max_size_bytes = offer.size_bytes, .send_time = get_time()};
+    pulls_.emplace(pull.ticket_id, pull);
+    send(sender, FragmentGrant{pull.ticket_id, offer});
+  }
+
+  void handle_grant(NodeId receiver, const FragmentGrant& grant) {
+    std::vector<LocalPatch> patches = get_host().list_patches();
+    std::erase_if(patches, [&](const LocalPatch& patch) {
+      return !patch.is_movable || std::ranges::count(grant.offer.patches, patch.id) == 0;
+    });
+    limit_total_size(patches, grant.offer.size_bytes);
+    migrate_patches(patches, receiver, grant.ticket_id);
   }
 
   /// Deals the patches to the next members in rank order, in runs of close ids. The rounds then even out the load.
@@ -312,7 +356,7 @@ class BrokeredPolicy final : public PolicyBase {
   bool has_run_task_ = false;        ///< Since the last report.
   NodeLoad load_;                    ///< As last reported.
   float tail_overhead_seconds_ = 0;  ///< Part of load_.work.
-  std::uint64_t free_bytes_ = 0;     ///< The memory budget less the patches and unanswered pulls, at the last report.
+  std::uint64_t free_bytes_ = 0;     ///< The memory budget less the patches at the last report, and the pulls.
   RoundDecision decision_;
   TimePoint decision_time_;
   std::map<NodeId, std::uint64_t> pushed_bytes_;  ///< By defragmentation, since the last global round.

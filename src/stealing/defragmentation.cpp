@@ -124,14 +124,13 @@ PatchesByNode select_fragments(const LoadSurvey& survey, const PatchHost& host, 
   return selection;
 }
 
-std::uint64_t limit_total_size(std::vector<LocalPatch>& patches, std::uint64_t max_size_bytes) {
+void limit_total_size(std::vector<LocalPatch>& patches, std::uint64_t max_size_bytes) {
   std::uint64_t size_bytes = 0;
   std::erase_if(patches, [&](const LocalPatch& patch) {
     if (patch.size_bytes > max_size_bytes - size_bytes) return true;
     size_bytes += patch.size_bytes;
     return false;
   });
-  return size_bytes;
 }
 
 }  // namespace nudge

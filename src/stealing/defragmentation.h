@@ -17,7 +17,7 @@ using PatchesByNode = std::map<NodeId, std::vector<LocalPatch>>;
 [[nodiscard]] PatchesByNode select_fragments(const LoadSurvey& survey, const PatchHost& host, NodeId self,
                                              std::uint64_t pass_index);
 
-/// Removes the patches that do not fit into `max_size_bytes`. Returns the size of the others.
-std::uint64_t limit_total_size(std::vector<LocalPatch>& patches, std::uint64_t max_size_bytes);
+/// Removes the patches that do not fit into `max_size_bytes`.
+void limit_total_size(std::vector<LocalPatch>& patches, std::uint64_t max_size_bytes);
 
 }  // namespace nudge

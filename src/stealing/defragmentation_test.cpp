@@ -50,8 +50,9 @@ TEST_F(DefragmentationTest, SendsAProtrudingPatchInOneDirectionPerPass) {
 
 TEST_F(DefragmentationTest, LimitsTheSizeOfAPush) {
   std::vector<LocalPatch> patches{{.size_bytes = 40}, {.size_bytes = 70}, {.size_bytes = 50}};
-  EXPECT_EQ(limit_total_size(patches, 100), 90U);
-  EXPECT_EQ(patches.size(), 2U);
+  limit_total_size(patches, 100);
+  ASSERT_EQ(patches.size(), 2U);
+  EXPECT_EQ(patches.back().size_bytes, 50U);
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ enum class StealingMessage : std::uint8_t {
   kPull,
   kStealRequest,
   kLinkWarmUp,
+  kFragmentOffer,
+  kFragmentGrant,
 };
 
 [[nodiscard]] constexpr MessageTraits make_traits(StealingMessage message, Lane lane = Lane::kControl) {

@@ -79,6 +79,16 @@ TEST(PolicyTest, MovesNothingToNodesWithoutMemoryToSpare) {
   EXPECT_EQ(simulate(kDriftingFlare, options).usage.counters.migrations, 0U);
 }
 
+TEST(PolicyTest, DefragmentsWhenNoPatchMayBePushedUnasked) {
+  const auto simulate_remote_fraction = [](const std::string& policy) -> double {
+    SimulationOptions options = make_options(policy, 48, 30);
+    // A 192nd of this may be pushed unasked, which is less than the 512 bytes of a patch's cells.
+    options.cluster.node.memory_budget_bytes = 96'000;
+    return build_report(simulate(kDriftingFlare, options))["remote_halo_fraction"];
+  };
+  EXPECT_LT(simulate_remote_fraction("brokered"), 0.8 * simulate_remote_fraction("brokered-no-defragmentation"));
+}
+
 TEST(PolicyTest, KeepsLargePatchesInPlaceUnderAPassingImbalance) {
   const std::string workload = format_large_patch_workload(2);
   EXPECT_EQ(simulate(workload, make_options("brokered", 4, 30)).usage.counters.migrations, 0U);
