@@ -3,6 +3,7 @@
 #include <optional>
 #include <ranges>
 #include <thread>
+#include <tuple>
 
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -23,6 +24,9 @@ constexpr std::size_t kNodesPerThread = 128;
 constexpr std::size_t kMaxDefaultThreadCount = 8;
 /// Smaller clusters keep their stored bytes in memory, and so can scrub them.
 constexpr std::size_t kMinDiscardingNodeCount = 100;
+constexpr double kMaxOutageSeconds = 1e6;
+constexpr double kMinOutageRate = 0.001;
+constexpr double kMaxOutageRate = 10000;
 
 struct SimulateOptions {
   RunOptions run;
@@ -33,6 +37,9 @@ struct SimulateOptions {
   bool has_faults = false;
   std::size_t fault_count = kDefaultFaultCount;
   std::vector<std::string> fault_names;
+  std::vector<std::tuple<std::string, std::size_t, double, double>> outages;
+  std::vector<std::tuple<std::string, std::size_t, double>> outage_rates;
+  double start_skew_s = 0;
   bool checks_promises = false;
   double speed_ratio = 1;
   double link_delay_ms = 0;
@@ -55,6 +62,19 @@ class StepPrinter final : public ClusterObserver {
   Step last_step_;
 };
 
+void bind_outage_options(CLI::App& command, SimulateOptions& options) {
+  command.add_option("--outage", options.outages, "An outage of random machines, in virtual seconds; may be repeated")
+      ->type_name("KIND,MACHINES,START,DURATION")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--outage-rate", options.outage_rates, "Random outages of 2 to 60 s; may be repeated")
+      ->type_name("KIND,MACHINES,PER_MINUTE")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--start-skew", options.start_skew_s, "The nodes start within this many seconds")
+      ->check(require_number(0, 100));
+}
+
 void bind_options(CLI::App& command, SimulateOptions& options) {
   add_run_options(command, options.run);
   command.get_option("--nodes")->required();
@@ -73,6 +93,7 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
       ->allow_extra_args(false)
       ->check(CLI::IsMember(list_fault_names()))
       ->needs(faults);
+  bind_outage_options(command, options);
   command.add_flag("--check", options.checks_promises, "Check the run against the reference and the promises");
   command.add_option("--speed-ratio", options.speed_ratio, "Speed of the fastest node over the slowest")
       ->check(require_number(1, 100));
@@ -103,6 +124,33 @@ std::size_t choose_thread_count(const SimulateOptions& options) {
   return std::clamp<std::size_t>(options.run.node_count / kNodesPerThread, 1, limit);
 }
 
+void add_outages(const SimulateOptions& options, SimulationOptions& simulation) {
+  const auto check_machine_count = [&](const char* option, std::size_t machine_count) {
+    if (machine_count < 1 || machine_count > options.run.node_count)
+      throw_error("{} has MACHINES {}, but it must be 1 to {}", option, machine_count, options.run.node_count);
+  };
+  const auto is_valid_time = [](double time_s) { return time_s >= 0 && time_s <= kMaxOutageSeconds; };
+  for (const auto& [name, machine_count, start_s, duration_s] : options.outages) {
+    check_machine_count("--outage", machine_count);
+    if (!is_valid_time(start_s) || !is_valid_time(duration_s))
+      throw_error("--outage has START {} and DURATION {}, but both must be 0 to {}", start_s, duration_s,
+                  kMaxOutageSeconds);
+    simulation.outages.push_back(
+        {parse_outage_name(name), machine_count, from_seconds(start_s), from_seconds(duration_s)});
+  }
+  for (const auto& [name, machine_count, count_per_minute] : options.outage_rates) {
+    check_machine_count("--outage-rate", machine_count);
+    const bool is_valid = count_per_minute >= kMinOutageRate && count_per_minute <= kMaxOutageRate;
+    if (!is_valid)
+      throw_error("--outage-rate has PER_MINUTE {}, but it must be {} to {}", count_per_minute, kMinOutageRate,
+                  kMaxOutageRate);
+    simulation.outage_rates.push_back({parse_outage_name(name), machine_count, count_per_minute});
+  }
+  simulation.max_start_delay = from_seconds(options.start_skew_s);
+  // Recoveries read stored chunks.
+  if (!options.outages.empty() || !options.outage_rates.empty()) simulation.cluster.discards_chunk_data = false;
+}
+
 SimulationOptions build_simulation_options(const SimulateOptions& options, const Workload& workload) {
   SimulationOptions simulation{.added_node_count = options.added_node_count,
                                .added_node_step = {options.added_node_step}};
@@ -123,6 +171,7 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
   simulation.cluster.node.has_task_priorities = !options.disables_task_priorities;
   if (options.has_faults) simulation.faults.fault_count = options.fault_count;
   for (const std::string& name : options.fault_names) simulation.faults.kinds.push_back(parse_fault_name(name));
+  add_outages(options, simulation);
   return simulation;
 }
 
@@ -140,6 +189,7 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   SimulationOutputs outputs(options.outputs, run.get_cluster());
   run.start();
   run.run_until_finished();
+  fmt::print(stderr, "simulated: {}\n", format_disruptions(run.get_disruptions()));
 
   const RunTotals totals = run.collect_totals();
   const double bound = compute_lost_fraction_bound(totals, simulation.cluster.simulator.profile);

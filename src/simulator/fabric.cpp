@@ -7,10 +7,15 @@
 
 namespace nudge {
 
+Fabric::Fabric(const HardwareProfile& profile, std::uint64_t seed) : profile_(profile), seed_(seed) {
+  if (profile.tunnels) tunnels_.emplace(*profile.tunnels);
+}
+
 MachineIndex Fabric::add_port(const Address& address, Timeline& timeline) {
   const bool is_new = machines_by_address_.emplace(address, ports_.size()).second;
   NUDGE_CHECK(is_new);
   ports_.push_back({address, &timeline});
+  if (tunnels_) tunnels_->add_machine(mix_bits(seed_) + ports_.size());
   return ports_.size() - 1;
 }
 
@@ -27,6 +32,17 @@ void Fabric::partition(const std::vector<MachineIndex>& side) {
       block_direction(other, machine);
     }
   }
+}
+
+std::uint64_t Fabric::add_filter(PathFilter filter) {
+  filters_[next_filter_id_] = std::move(filter);
+  return next_filter_id_++;
+}
+
+bool Fabric::is_blocked(MachineIndex source, MachineIndex destination, bool is_connecting) const {
+  const Path path{source, destination, is_connecting};
+  return blocked_.contains({source, destination}) ||
+         std::ranges::any_of(filters_, [&](const auto& entry) { return entry.second(path); });
 }
 
 void Fabric::deliver_packet(MachineIndex destination, Duration arrival_time, Packet packet) {

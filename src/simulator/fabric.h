@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
@@ -12,6 +14,7 @@
 #include "platform/network.h"
 #include "simulator/event_queue.h"
 #include "simulator/hardware_profile.h"
+#include "simulator/tunnel_table.h"
 
 namespace nudge {
 
@@ -47,6 +50,16 @@ struct LinkConditions {
   double duplication_probability = 0;  ///< A duplicate uses bandwidth and is discarded.
 };
 
+/// One direction between two machines.
+struct Path {
+  MachineIndex source = 0;
+  MachineIndex destination = 0;
+  bool is_connecting = false;  ///< The packet opens a link.
+};
+
+/// Returns true if packets on the path are dropped. Called concurrently.
+using PathFilter = std::function<bool(const Path&)>;
+
 class Fabric {
  public:
   struct Port {
@@ -55,9 +68,10 @@ class Fabric {
     SimulatedNetwork* network = nullptr;  ///< Null while no process runs.
     bool has_power = true;
     LinkConditions conditions;
+    std::uint64_t opened_link_count = 0;
   };
 
-  explicit Fabric(const HardwareProfile& profile) : profile_(profile) {}
+  Fabric(const HardwareProfile& profile, std::uint64_t seed);
 
   MachineIndex add_port(const Address& address, Timeline& timeline);
   [[nodiscard]] Port& get_port(MachineIndex machine) { return ports_.at(machine); }
@@ -68,9 +82,13 @@ class Fabric {
   /// Blocks both directions between the machines of `side` and all others.
   void partition(const std::vector<MachineIndex>& side);
   void heal_partition() { blocked_.clear(); }
-  [[nodiscard]] bool is_blocked(MachineIndex source, MachineIndex destination) const {
-    return !blocked_.empty() && blocked_.contains({source, destination});
-  }
+  /// Blocks paths until remove_filter is called with the result. heal_partition does not affect it.
+  [[nodiscard]] std::uint64_t add_filter(PathFilter filter);
+  void remove_filter(std::uint64_t filter_id) { filters_.erase(filter_id); }
+  [[nodiscard]] bool is_blocked(MachineIndex source, MachineIndex destination, bool is_connecting = false) const;
+
+  /// Null unless the profile has tunnels.
+  [[nodiscard]] TunnelTable* find_tunnels() { return tunnels_ ? &*tunnels_ : nullptr; }
 
   [[nodiscard]] Duration get_latency(MachineIndex source) const {
     return profile_.link_latency + ports_[source].conditions.delay;
@@ -84,9 +102,13 @@ class Fabric {
   void receive_packet(MachineIndex destination, Packet packet);
 
   const HardwareProfile& profile_;
+  std::uint64_t seed_;
+  std::optional<TunnelTable> tunnels_;
   std::vector<Port> ports_;
   absl::flat_hash_map<Address, MachineIndex> machines_by_address_;
   std::set<std::pair<MachineIndex, MachineIndex>> blocked_;
+  std::map<std::uint64_t, PathFilter> filters_;
+  std::uint64_t next_filter_id_ = 0;
 };
 
 [[nodiscard]] constexpr LinkId get_other_end(LinkId link) { return {link.value ^ 1U}; }

@@ -111,7 +111,7 @@ void FaultInjector::choose_next_trigger() {
   if (remaining_count_ == 0) return;
   const bool is_first = remaining_count_ == options_.fault_count;
   const double choice = random_.draw_fraction();
-  if (choice < (is_first ? 0.05 : 0.3)) return trigger_after(draw_log_uniform(10us, 3s));
+  if (choice < (is_first ? 0.05 : 0.3)) return trigger_after(random_.draw_log_uniform(10us, 3s));
   if (choice < (is_first ? 0.1 : 0.5)) {
     triggers_on_view_ = true;
   } else {
@@ -135,7 +135,7 @@ void FaultInjector::on_view(Machine& machine, const ViewPointer& view) {
   if (view->get_epoch() <= newest_epoch_) return;
   newest_epoch_ = view->get_epoch();
   last_commit_time_ = machine.get_time();
-  if (triggers_on_view_) trigger_after(draw_log_uniform(10us, 30ms));
+  if (triggers_on_view_) trigger_after(random_.draw_log_uniform(10us, 30ms));
 }
 
 void FaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
@@ -157,7 +157,7 @@ void FaultInjector::inject_next_fault() {
                                                 : random_.draw_element(options_.kinds);
   const Duration duration = kind == FaultKind::kNodeShortage
                                 ? kShortageDuration
-                                : draw_log_uniform(random_.draw_boolean(0.5) ? 1ms : 1000ms, kMaxFaultDuration);
+                                : random_.draw_log_uniform(random_.draw_boolean(0.5) ? 1ms : 1000ms, kMaxFaultDuration);
   const char* name = kFaultNames.at(static_cast<std::size_t>(kind));
   log_fault(fmt::format("{} for {:.3f} s", name, to_seconds(duration)));
   ++active_count_;
@@ -204,7 +204,7 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
     }
     case FaultKind::kBadLink: {
       const std::vector<Machine*> machines = choose_side();
-      const LinkConditions conditions{draw_log_uniform(10us, 300ms), draw_log_uniform(10us, 100ms),
+      const LinkConditions conditions{random_.draw_log_uniform(10us, 300ms), random_.draw_log_uniform(10us, 100ms),
                                       0.3 * std::pow(random_.draw_fraction(), 3), 0.3 * random_.draw_fraction()};
       for (Machine* machine : machines) machine->get_link_conditions() = conditions;
       return [this, machines] {
@@ -212,7 +212,7 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
       };
     }
     case FaultKind::kClockJump:
-      choose_machines(1).front()->jump_clock(draw_log_uniform(10ms, 10h));
+      choose_machines(1).front()->jump_clock(random_.draw_log_uniform(10ms, 10h));
       return {};
     case FaultKind::kSlowDisk:
     case FaultKind::kFullDisk:
@@ -231,7 +231,7 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
 FaultInjector::Undo FaultInjector::stop_machines(const std::vector<Machine*>& machines, bool cuts_power) {
   for (Machine* machine : machines) cuts_power ? machine->cut_power() : machine->kill();
   return [this, machines] {
-    const Duration max_delay = draw_log_uniform(100us, 2s);
+    const Duration max_delay = random_.draw_log_uniform(100us, 2s);
     for (Machine* machine : machines) {
       ++active_count_;
       simulator_.schedule(random_.draw_duration(max_delay), [this, machine] {
@@ -352,10 +352,6 @@ std::vector<Machine*> FaultInjector::choose_machines(std::size_t count) {
   }
   if (active_count_ > 0) log_fault("machines" + names);
   return chosen;
-}
-
-Duration FaultInjector::draw_log_uniform(Duration minimum, Duration maximum) {
-  return scale_duration(minimum, std::pow(to_seconds(maximum) / to_seconds(minimum), random_.draw_fraction()));
 }
 
 void FaultInjector::log_fault(const std::string& message) {

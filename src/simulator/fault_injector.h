@@ -87,7 +87,6 @@ class FaultInjector final : public ClusterObserver {
   void corrupt_files(Volume& volume);
 
   [[nodiscard]] std::vector<Machine*> choose_machines(std::size_t count);
-  [[nodiscard]] Duration draw_log_uniform(Duration minimum, Duration maximum);
   void log_fault(const std::string& message);
 
   SimulatedCluster& cluster_;

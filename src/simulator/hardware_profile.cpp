@@ -30,8 +30,7 @@ HardwareProfile get_slow_profile(std::size_t machine_count) {
   profile.late_packet_probability = 0.05;
   profile.max_packet_delay = 20ms;
   if (machine_count > 256) {
-    profile.connect_time = 30ms;
-    profile.connect_jitter = 40ms;
+    profile.tunnels.emplace();
     profile.late_packet_probability = 0.1;
     profile.max_packet_delay = 30ms;
   }

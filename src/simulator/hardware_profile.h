@@ -3,11 +3,23 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
 
 namespace nudge {
+
+/// The time to open a tunnel, in one direction, is a Pareto variable. Its median is the sum of the first three values,
+/// the second and third times the tunnels opened in about the last half second.
+struct TunnelProfile {
+  Duration open_time = std::chrono::milliseconds(18);
+  Duration machine_load_time = std::chrono::microseconds(1000);  ///< Per tunnel from or to either machine.
+  Duration cluster_load_time = std::chrono::microseconds(5);     ///< Per tunnel in the cluster.
+  double tail_exponent = 2.5;
+  Duration max_open_time = std::chrono::seconds(8);
+  Duration idle_timeout = std::chrono::seconds(30);
+};
 
 /// The defaults are the `fast` profile: processes on one host. CPU times are those of a machine of speed 1, and include
 /// what is not charged separately: wake-ups, cold caches, hashing and the handlers. See
@@ -24,10 +36,11 @@ struct HardwareProfile {
   /// That the first large transfer in one direction of a link is lost, and stalls it for a retransmission timeout.
   double cold_link_loss_probability = 0;
   Duration connect_time = std::chrono::microseconds(200);  ///< In addition to a round trip.
-  Duration connect_jitter{};                               ///< A random extra of up to this much.
+  std::optional<TunnelProfile> tunnels;                    ///< Without it, all paths are always open.
   double late_packet_probability = 0;                      ///< That a packet is delayed by up to max_packet_delay.
   Duration max_packet_delay{};
-  Duration link_timeout = std::chrono::seconds(7);  ///< A link without progress fails after this.
+  Duration link_timeout = std::chrono::seconds(7);        ///< A link without progress fails after this.
+  Duration handshake_timeout = std::chrono::seconds(20);  ///< The same for a link that is not open yet.
 
   Duration sync_latency = std::chrono::milliseconds(1);
   Duration read_latency = std::chrono::microseconds(100);

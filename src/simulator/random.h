@@ -1,6 +1,7 @@
 // Seeded choices that are the same with every standard library.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <iterator>
 
@@ -26,6 +27,10 @@ class SeededRandom {
   bool draw_boolean(double probability) { return probability > 0 && draw_fraction() < probability; }
   /// In [0, maximum].
   Duration draw_duration(Duration maximum) { return Duration(draw_integer(0, maximum.count())); }
+  /// In [minimum, maximum]. `minimum` is positive.
+  Duration draw_log_uniform(Duration minimum, Duration maximum) {
+    return from_seconds(to_seconds(minimum) * std::pow(to_seconds(maximum) / to_seconds(minimum), draw_fraction()));
+  }
   template <typename Range>
   auto draw_element(const Range& range) {
     return *std::next(std::begin(range), draw_index(std::size(range)));

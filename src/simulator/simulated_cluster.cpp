@@ -131,6 +131,13 @@ std::vector<Machine*> SimulatedCluster::list_running_machines() {
   return machines;
 }
 
+std::optional<MachineIndex> SimulatedCluster::find_coordinator() {
+  for (const Machine* machine : list_running_machines()) {
+    if (find_node(*machine)->get_control().get_status().coordinator == machine->get_name()) return machine->get_index();
+  }
+  return std::nullopt;
+}
+
 std::vector<MachineTraffic> SimulatedCluster::list_traffic() {
   std::vector<MachineTraffic> traffic;
   for (const Machine* machine : list_running_machines()) traffic.push_back(machine->get_traffic());

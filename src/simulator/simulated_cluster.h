@@ -71,6 +71,8 @@ class SimulatedCluster {
   [[nodiscard]] static Node* find_node(const Machine& machine);
   [[nodiscard]] static Telemetry* find_telemetry(const Machine& machine);
   [[nodiscard]] std::vector<Machine*> list_running_machines();
+  /// The first machine whose node names itself as the coordinator.
+  [[nodiscard]] std::optional<MachineIndex> find_coordinator();
   /// Of each running node, since its first view.
   [[nodiscard]] std::vector<MachineTraffic> list_traffic();
   [[nodiscard]] Step get_acknowledged_step() const { return acknowledged_step_; }

@@ -19,6 +19,10 @@ constexpr std::uint64_t kMinBurstBytes = 16 * 1024;
 /// Opening a link costs each end about as much CPU time as this many packets.
 constexpr int kHandshakePacketCount = 5;
 constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
+/// An open link shows as stalled once its second retransmission is unanswered.
+constexpr Duration kMinReportedStall = 3 * kRetransmissionTimeout;
+/// The same for the keepalive probes of an unused link.
+constexpr Duration kKeepaliveStallDelay = std::chrono::seconds(12);
 constexpr Duration kIdleLinkTimeout = LinkLimits{}.idle_timeout;
 
 }  // namespace
@@ -63,8 +67,7 @@ void SimulatedNetwork::disconnect(NodeId peer) {
 
 bool SimulatedNetwork::is_connected(NodeId peer) const {
   const auto entry = links_by_peer_.find(peer);
-  return entry != links_by_peer_.end() && entry->second->is_open &&
-         timeline_.get_time() - entry->second->last_use_time < kIdleLinkTimeout;
+  return entry != links_by_peer_.end() && entry->second->is_open && !is_idle(*entry->second);
 }
 
 std::uint64_t SimulatedNetwork::get_queued_bytes(NodeId peer) const {
@@ -73,9 +76,7 @@ std::uint64_t SimulatedNetwork::get_queued_bytes(NodeId peer) const {
 }
 
 std::size_t SimulatedNetwork::get_peer_count() const {
-  return std::count_if(links_by_peer_.begin(), links_by_peer_.end(), [this](const auto& entry) {
-    return timeline_.get_time() - entry.second->last_use_time < kIdleLinkTimeout;
-  });
+  return std::ranges::count_if(links_by_peer_, [this](const auto& entry) { return !is_idle(*entry.second); });
 }
 
 LinkEstimate SimulatedNetwork::get_link_estimate() const {
@@ -87,10 +88,24 @@ LinkEstimate SimulatedNetwork::get_link_estimate() const {
 
 LinkHealth SimulatedNetwork::check_link_health() {
   LinkHealth health{.connect_time = connect_time_};
-  for (const auto& [id, link] : links_) {
-    if (link.stall_time) health.stalls.push_back({link.peer, timeline_.get_time() - *link.stall_time, !link.is_open});
+  const Duration now = timeline_.get_time();
+  for (auto& [id, link] : links_) {
+    if (!link.stall_time && now - link.last_use_time >= kKeepaliveStallDelay && !is_idle(link) &&
+        (fabric_.is_blocked(machine_, link.machine) || fabric_.is_blocked(link.machine, machine_))) {
+      begin_stall(link);
+    }
+    if (link.stall_time && (!link.is_open || now - *link.stall_time >= kMinReportedStall))
+      health.stalls.push_back({link.peer, now - *link.stall_time, !link.is_open});
   }
   return health;
+}
+
+std::vector<MachineIndex> SimulatedNetwork::list_peers() const {
+  std::vector<MachineIndex> peers;
+  for (const auto& [id, link] : links_) {
+    if (link.is_open && !is_idle(link)) peers.push_back(link.machine);
+  }
+  return peers;
 }
 
 void SimulatedNetwork::reset_traffic() {
@@ -139,20 +154,32 @@ SimulatedNetwork::Link* SimulatedNetwork::open_link(NodeId peer, const Address& 
   } else {
     links_by_peer_[peer] = &link;
   }
-  restart_slow_start(link);
-  link.stall_time = timeline_.get_time();
-  schedule_retransmission(link);
-  Packet packet{.kind = Packet::Kind::kConnect, .expected_destination = peer};
-  const Duration departure_time = charge_packet(packet) + draw_connect_time();
-  transmit_packet(link, std::move(packet), departure_time);
+  connect_link(link);
   return &link;
+}
+
+void SimulatedNetwork::connect_link(Link& link) {
+  ++fabric_.get_port(machine_).opened_link_count;
+  link.is_open = false;
+  restart_slow_start(link);
+  begin_stall(link);
+  Packet packet{.kind = Packet::Kind::kConnect, .expected_destination = link.peer};
+  const Duration departure_time = charge_packet(packet) + profile_.connect_time;
+  transmit_packet(link, std::move(packet), departure_time);
+}
+
+bool SimulatedNetwork::is_idle(const Link& link) const {
+  return link.is_open && !link.stall_time && link.queued_bytes == 0 &&
+         timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout;
 }
 
 void SimulatedNetwork::accept_link(const Packet& packet) {
   if (packet.expected_destination != NodeId{} && packet.expected_destination != self_) {
     return fabric_.abort_link(machine_, packet.source_machine, get_other_end(packet.link));
   }
-  Link& link = links_[packet.link] = {packet.link, packet.source_machine, packet.source, {}, true};
+  // The link exists if it was idle and its other end connects again.
+  Link& link =
+      links_.emplace(packet.link, Link{packet.link, packet.source_machine, packet.source, {}, true}).first->second;
   restart_slow_start(link);
   link.last_use_time = timeline_.get_time();
   links_by_peer_.emplace(link.peer, &link);
@@ -185,30 +212,20 @@ void SimulatedNetwork::fail_link(Link& link, LinkFailure failure) {
 }
 
 void SimulatedNetwork::enqueue_message(Link& link, Lane lane, MessageType type, BufferChain payload) {
+  if (is_idle(link)) connect_link(link);
+  link.last_use_time = timeline_.get_time();
   const std::uint64_t size_bytes = get_size_bytes(payload) + kMessageHeaderBytes;
   link.lanes[static_cast<std::size_t>(lane)].push_back({{type, std::move(payload)}, size_bytes});
   link.queued_bytes += size_bytes;
   ProtocolTraffic& traffic = use_protocol(link, type);
   ++traffic.sent_message_count;
   traffic.sent_bytes += size_bytes;
-  const Duration now = timeline_.get_time();
-  if (now - std::exchange(link.last_use_time, now) >= kIdleLinkTimeout && link.is_open) {
-    // The transport has closed the idle link, and opens it again.
-    restart_slow_start(link);
-    link.last_arrival_time =
-        std::max(link.last_arrival_time, now + draw_connect_time() + 3 * fabric_.get_latency(machine_));
-  }
   request_send(link);
 }
 
 void SimulatedNetwork::restart_slow_start(Link& link) const {
   link.sent_bytes = 0;
   link.burst_limiter = BurstLimiter(fabric_.get_latency(machine_) + fabric_.get_latency(link.machine));
-}
-
-Duration SimulatedNetwork::draw_connect_time() {
-  const Duration jitter = profile_.connect_jitter;
-  return profile_.connect_time + (jitter > Duration::zero() ? random_.draw_duration(jitter) : Duration());
 }
 
 std::uint64_t SimulatedNetwork::get_allowed_bytes(const Link& link) const {
@@ -292,13 +309,13 @@ void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration depar
   const bool is_first_large = was_cold && link.sent_bytes >= kColdLinkBytes;
   const double loss_probability =
       conditions.loss_probability + (is_first_large ? profile_.cold_link_loss_probability : 0);
-  const bool is_lost = !link.lost_packets.empty() || fabric_.is_blocked(machine_, link.machine) ||
+  const bool is_lost = !link.lost_packets.empty() ||
+                       fabric_.is_blocked(machine_, link.machine, packet.kind == Packet::Kind::kConnect) ||
                        random_.draw_boolean(loss_probability);
-  if (!link.stall_time && (is_lost || fabric_.is_blocked(link.machine, machine_))) {
-    link.stall_time = timeline_.get_time();
-    schedule_retransmission(link);
-  }
+  if (!link.stall_time && (is_lost || fabric_.is_blocked(link.machine, machine_))) begin_stall(link);
   if (is_lost) return link.lost_packets.push_back(std::move(packet));
+  if (TunnelTable* tunnels = fabric_.find_tunnels())
+    departure_time = std::max(departure_time, tunnels->use_tunnel(machine_, link.machine, timeline_.get_time()));
   packet.link = get_other_end(link.id);
   packet.source_machine = machine_;
   packet.source = self_;
@@ -309,20 +326,36 @@ void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration depar
   fabric_.deliver_packet(link.machine, link.last_arrival_time, std::move(packet));
 }
 
-void SimulatedNetwork::schedule_retransmission(const Link& link) {
-  timeline_.schedule_at(timeline_.get_time() + kRetransmissionTimeout,
+void SimulatedNetwork::begin_stall(Link& link) {
+  link.stall_time = timeline_.get_time();
+  schedule_retransmission(link);
+}
+
+void SimulatedNetwork::schedule_retransmission(Link& link) {
+  if (std::exchange(link.is_retransmission_scheduled, true)) return;
+  const Duration now = timeline_.get_time();
+  const Duration stall_time = link.stall_time.value_or(now);
+  // The interval doubles, as in TCP, so a link stays stalled for a while after its path is back.
+  const Duration retry_time = now + kRetransmissionTimeout + (now - stall_time);
+  timeline_.schedule_at(std::min(retry_time, stall_time + get_stall_timeout(link)),
                         [this, id = link.id] { retransmit_packets(id); });
+}
+
+Duration SimulatedNetwork::get_stall_timeout(const Link& link) const {
+  return link.is_open ? profile_.link_timeout : profile_.handshake_timeout;
 }
 
 void SimulatedNetwork::retransmit_packets(LinkId id) {
   Link* link = find_link(id);
-  if (link == nullptr || !link->stall_time) return;
+  if (link == nullptr) return;
+  link->is_retransmission_scheduled = false;
+  if (!link->stall_time) return;
   std::vector<Packet> packets = std::exchange(link->lost_packets, {});
   for (Packet& packet : packets) transmit_packet(*link, std::move(packet), timeline_.get_time());
   const bool is_acknowledged = link->is_open && !fabric_.is_blocked(link->machine, machine_);
   if (is_acknowledged && link->lost_packets.empty()) return link->stall_time.reset();
   if (is_acknowledged && link->lost_packets.size() < packets.size()) link->stall_time = timeline_.get_time();
-  if (timeline_.get_time() - *link->stall_time < profile_.link_timeout) return schedule_retransmission(*link);
+  if (timeline_.get_time() - *link->stall_time < get_stall_timeout(*link)) return schedule_retransmission(*link);
   fabric_.abort_link(machine_, link->machine, get_other_end(id));
   receive_packet({.kind = Packet::Kind::kTimeout, .link = id});
 }
@@ -348,17 +381,18 @@ void SimulatedNetwork::process_packet(Packet& packet) {
   if (packet.kind == Packet::Kind::kConnect) return accept_link(packet);
   Link* link = find_link(packet.link);
   if (packet.kind == Packet::Kind::kReset || packet.kind == Packet::Kind::kTimeout) {
-    if (link != nullptr) {
-      fail_link(*link, packet.kind == Packet::Kind::kReset ? LinkFailure::kReset : LinkFailure::kTimeout);
-    }
+    if (link == nullptr) return;
+    if (is_idle(*link)) return erase_link(link->id);
+    fail_link(*link, packet.kind == Packet::Kind::kReset ? LinkFailure::kReset : LinkFailure::kTimeout);
   } else if (link == nullptr) {
     fabric_.abort_link(machine_, packet.source_machine, get_other_end(packet.link));
   } else if (packet.kind == Packet::Kind::kAccept) {
     charge_packet(packet);
     const Duration now = timeline_.get_time();
     connect_time_ = std::max(connect_time_.value_or(Duration{}) / 2, now - link->stall_time.value_or(now));
-    link->stall_time = now;
+    link->stall_time.reset();
     link->is_open = true;
+    if (!link->lost_packets.empty()) begin_stall(*link);
     link->peer = packet.source;
     links_by_peer_.emplace(link->peer, link);
     request_send(*link);

@@ -37,6 +37,8 @@ class SimulatedNetwork final : public Network {
   [[nodiscard]] LinkHealth check_link_health() override;
 
   [[nodiscard]] const MachineTraffic& get_traffic() const { return traffic_; }
+  /// The machines at the other ends of the open links.
+  [[nodiscard]] std::vector<MachineIndex> list_peers() const;
   void reset_traffic();
   void receive_packet(Packet packet);
   /// Resets the links with `machine` at both ends. What is queued or in flight is lost.
@@ -62,7 +64,8 @@ class SimulatedNetwork final : public Network {
     std::uint64_t uncredited_bytes = 0;  ///< Received and not yet reported to the sender.
     std::vector<Packet> lost_packets;    ///< Awaiting retransmission, with all later ones.
     std::optional<Duration> stall_time;  ///< Since when nothing has been acknowledged.
-    Duration last_arrival_time{};        ///< Of sent packets, which keeps them in order.
+    bool is_retransmission_scheduled = false;
+    Duration last_arrival_time{};  ///< Of sent packets, which keeps them in order.
     Duration last_receive_time{};
     Duration last_use_time{};
     std::uint64_t sent_bytes = 0;  ///< In large packets, since the link opened.
@@ -74,6 +77,9 @@ class SimulatedNetwork final : public Network {
   [[nodiscard]] Link* find_link(LinkId id);
   /// Returns null, and reports a failure later, if no machine has `address`.
   Link* open_link(NodeId peer, const Address& address);
+  void connect_link(Link& link);
+  /// The transport would have closed it.
+  [[nodiscard]] bool is_idle(const Link& link) const;
   void accept_link(const Packet& packet);
   void erase_link(LinkId id);
   void fail_link(Link& link, LinkFailure failure);
@@ -81,14 +87,15 @@ class SimulatedNetwork final : public Network {
   void enqueue_message(Link& link, Lane lane, MessageType type, BufferChain payload);
   /// Makes `link` a new connection again.
   void restart_slow_start(Link& link) const;
-  [[nodiscard]] Duration draw_connect_time();
   [[nodiscard]] std::uint64_t get_allowed_bytes(const Link& link) const;
   void request_send(Link& link);
   void send_waiting_packets();
   [[nodiscard]] Link* take_waiting_link();
   void send_data_packet(Link& link);
   void transmit_packet(Link& link, Packet packet, Duration departure_time);
-  void schedule_retransmission(const Link& link);
+  void begin_stall(Link& link);
+  void schedule_retransmission(Link& link);
+  [[nodiscard]] Duration get_stall_timeout(const Link& link) const;
   void retransmit_packets(LinkId id);
   void process_packet(Packet& packet);
   void process_data(Link& link, Packet& packet);

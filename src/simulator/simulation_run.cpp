@@ -30,7 +30,11 @@ constexpr std::size_t kDescribedNodeCount = 12;
 SimulationRun::SimulationRun(const Application& application, const SimulationOptions& options)
     : options_(options),
       cluster_(application, options.cluster),
-      injector_(cluster_, options.faults, mix_bits(options.cluster.simulator.seed + 1)) {
+      injector_(cluster_, options.faults, mix_bits(options.cluster.simulator.seed + 1)),
+      outages_(cluster_.get_simulator(), mix_bits(options.cluster.simulator.seed + 2),
+               [this] { return cluster_.find_coordinator(); }),
+      recorder_(cluster_.get_simulator(), outages_) {
+  cluster_.add_observer(recorder_);
   if (options.faults.fault_count == 0) return;
   NUDGE_CHECK(options.cluster.simulator.thread_count == 1);
   cluster_.add_observer(injector_);
@@ -52,6 +56,8 @@ void SimulationRun::add_checkers(const ExpectedRun& expected) {
 void SimulationRun::start() {
   cluster_.start_nodes(options_.max_start_delay);
   injector_.start();
+  for (const Outage& outage : options_.outages) outages_.schedule_outage(outage);
+  for (const OutageRate& rate : options_.outage_rates) outages_.schedule_random_outages(rate);
 }
 
 void SimulationRun::run_until_finished() {
@@ -79,6 +85,7 @@ void SimulationRun::run_until_finished() {
     for (; step >= options_.added_node_step && options_.added_node_count > 0; --options_.added_node_count)
       cluster_.add_node();
   }
+  outages_.end_outages();
   if (options_.faults.fault_count > 0) recover_after_finish();
   if (options_.cluster.machine.has_archive) complete_archive();
   for (const auto& checker : checkers_) checker->check_final_state();

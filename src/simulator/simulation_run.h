@@ -6,6 +6,7 @@
 
 #include "simulator/checkers/checker.h"
 #include "simulator/checkers/expected_run.h"
+#include "simulator/disruption_recorder.h"
 #include "simulator/fault_injector.h"
 #include "simulator/simulated_cluster.h"
 
@@ -14,6 +15,8 @@ namespace nudge {
 struct SimulationOptions {
   ClusterOptions cluster;
   FaultOptions faults;
+  std::vector<Outage> outages;  ///< Their delays count from the start. All end when the final step is acknowledged.
+  std::vector<OutageRate> outage_rates;
   Duration max_start_delay{};  ///< Of the initial nodes.
   std::size_t added_node_count = 0;
   Step added_node_step;  ///< The added nodes start when this step is acknowledged.
@@ -34,6 +37,7 @@ class SimulationRun {
 
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
   [[nodiscard]] FaultInjector& get_fault_injector() { return injector_; }
+  [[nodiscard]] Disruptions get_disruptions() const { return recorder_.get_disruptions(); }
 
  private:
   /// Finished nodes whose voters are lost do not ask for `recover`, but those of the next invocation must.
@@ -50,6 +54,8 @@ class SimulationRun {
   std::vector<std::unique_ptr<Checker>> checkers_;
   SimulatedCluster cluster_;
   FaultInjector injector_;
+  OutageScheduler outages_;
+  DisruptionRecorder recorder_;
 };
 
 }  // namespace nudge

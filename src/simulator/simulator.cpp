@@ -10,8 +10,9 @@
 namespace nudge {
 
 Simulator::Simulator(const SimulatorOptions& options)
-    : options_(options), random_(options.seed), fabric_(options_.profile) {
+    : options_(options), random_(options.seed), fabric_(options_.profile, options.seed) {
   if (options.thread_count > 1) shards_ = std::make_unique<ShardPool>(options.thread_count);
+  if (TunnelTable* tunnels = fabric_.find_tunnels()) update_tunnel_loads(*tunnels);
 }
 
 Machine& Simulator::add_machine(const MachineOptions& options) {
@@ -54,6 +55,11 @@ bool Simulator::run_next_window(Duration deadline) {
   shards_->advance_time(end_time);
   events_.advance_time(end_time);
   return true;
+}
+
+void Simulator::update_tunnel_loads(TunnelTable& tunnels) {
+  tunnels.update_loads();
+  schedule(TunnelTable::kLoadUpdateInterval, [this, &tunnels] { update_tunnel_loads(tunnels); });
 }
 
 void Simulator::log(LogLevel level, Duration time, const std::string& source, const std::string& message) const {

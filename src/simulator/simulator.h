@@ -58,6 +58,7 @@ class Simulator {
  private:
   /// Returns false, at `deadline`, if no event is due by then.
   bool run_next_window(Duration deadline);
+  void update_tunnel_loads(TunnelTable& tunnels);
 
   SimulatorOptions options_;
   SeededRandom random_;

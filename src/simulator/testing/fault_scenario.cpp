@@ -44,6 +44,7 @@ HardwareProfile draw_profile(SeededRandom& random) {
   profile.max_packet_bytes = random.draw_element(std::array{4096, 256 * 1024});
   profile.sync_latency = random.draw_element(std::array<Duration, 4>{20us, 1ms, 1ms, 30ms});
   profile.link_timeout = random.draw_element(std::array{2s, 5s, 20s});
+  profile.handshake_timeout = random.draw_element(std::array{2s, 20s});
   return profile;
 }
 
