@@ -100,24 +100,25 @@ class ProbingPolicy final : public PolicyBase {
       waiting_thieves_.push_back(thief);
       return serve_lifelines();
     }
-    const std::vector<LocalPatch> patches = select_half(thief);
+    const std::vector<LocalPatch> patches = select_share(thief, 2);
     migrate_patches(patches, thief, (patches.empty() ? busy_node_ : get_self()).value);
   }
 
   void serve_lifelines() {
     for (; !waiting_thieves_.empty(); waiting_thieves_.pop_back()) {
-      const std::vector<LocalPatch> patches = select_half(waiting_thieves_.back());
+      const std::vector<LocalPatch> patches = select_share(waiting_thieves_.back(), waiting_thieves_.size() + 1);
       if (patches.empty()) return;
       migrate_patches(patches, waiting_thieves_.back(), kLifelineTicket);
     }
   }
 
-  /// A node with an idle worker has no ready task to spare.
-  [[nodiscard]] std::vector<LocalPatch> select_half(NodeId thief) {
+  /// Selects one of `share_count` equal shares of the work. A node with an idle worker has no ready task to spare.
+  [[nodiscard]] std::vector<LocalPatch> select_share(NodeId thief, std::size_t share_count) {
     if (get_host().get_idle_worker_count() > 0) return {};
     const LoadSurvey survey = survey_patches(get_host(), {horizon_}, get_time(), get_link());
     charge_patch_visits(survey.patches.size());
-    return select_patches(survey, get_host(), {.victim = get_self(), .thief = thief, .work = survey.work / 2});
+    const float work = survey.work / static_cast<float>(share_count);
+    return select_patches(survey, get_host(), {.victim = get_self(), .thief = thief, .work = work});
   }
 
   VictimChoice choice_;
