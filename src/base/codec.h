@@ -76,6 +76,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     }
   }
   void require_end() const;
+  [[nodiscard]] std::size_t get_remaining_bytes() const { return remaining_bytes_; }
 
  private:
   void read_across_pieces(std::byte* data, std::size_t size_bytes);

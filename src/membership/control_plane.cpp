@@ -55,6 +55,7 @@ class ReplicatedControlPlane final : public ControlPlane {
         route_timer_(platform.clock, [this] { follow_route(); }),
         final_save_timer_(platform.clock, [this] { show_outcome(); }) {
     messenger.set_address_resolver([this](NodeId peer) { return find_address(peer); });
+    messenger.set_member_filter([this](NodeId peer) { return is_listed_ && members_->find_member(peer) != nullptr; });
     messenger.add_link_failure_handler(
         [this](NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
           handle_link_failure(peer, address, failure, detail);
@@ -219,6 +220,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (members_)
       std::ranges::set_difference(members_->get_sorted_ids(), members->get_sorted_ids(), std::back_inserter(removed));
     members_ = members;
+    is_listed_ = members->find_member(messenger_.get_self()) != nullptr;
     for (const NodeId id : removed) {
       if (id == messenger_.get_self()) continue;
       platform_.network.disconnect(id);
@@ -300,6 +302,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   std::optional<Ledger> stored_ledger_;  ///< What the disk held at the start.
   std::optional<Ledger> ledger_;         ///< The acknowledged state.
   MemberTablePointer members_;           ///< Of the last epoch.
+  bool is_listed_ = false;               ///< This node is in members_.
   std::map<std::string, std::string> variables_;
 
   CommitHistory history_;

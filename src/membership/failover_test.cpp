@@ -109,28 +109,20 @@ TEST_F(FailoverTest, NodeThatDiesBeforeItsAdmissionIsAcknowledgedIsEvicted) {
   EXPECT_THAT(cluster.get_status(coordinator).reason, HasSubstr("2 of 3 nodes are reachable"));
 }
 
-TEST_F(FailoverTest, LinkResetStartsAnEpochWithTheSameMembers) {
+TEST_F(FailoverTest, SecondLinkResetStartsAnEpochWithTheSameMembers) {
   ControlCluster& cluster = start_cluster(5);
   const Epoch epoch = cluster.get_latest_epoch();
+  cluster.get_machine(3).reset_links(cluster.get_machine(4));
+  cluster.get_simulator().run_for(100ms);
+  EXPECT_EQ(cluster.get_latest_epoch(), epoch);
   cluster.get_machine(3).reset_links(cluster.get_machine(4));
   cluster.get_simulator().run_for(100ms);
   EXPECT_EQ(cluster.get_latest_epoch(), epoch + 1);
   EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
 }
 
-TEST_F(FailoverTest, OneEndOfABrokenLinkIsEvictedUntilTheLinkWorks) {
-  ControlCluster& cluster = start_cluster(5);
-  cluster.get_simulator().get_fabric().block_direction(3, 4);
-  cluster.get_simulator().get_fabric().block_direction(4, 3);
-  cluster.get_simulator().run_for(100s);
-  EXPECT_TRUE(cluster.wait_until_running(4, 100ms));
-  EXPECT_EQ(cluster.get_machine(3).get_incarnation_count() + cluster.get_machine(4).get_incarnation_count(), 3U);
-  cluster.get_simulator().get_fabric().heal_partition();
-  EXPECT_TRUE(cluster.wait_until_running(5, 10s));
-}
-
-TEST_F(FailoverTest, PartialPartitionCostsAsMuchAsASilentFailure) {
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+TEST_F(FailoverTest, BrokenLinkCostsNoEpoch) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
     ControlCluster& cluster = start_cluster(24, seed);
     const MachineIndex source = seed % 4 == 0 ? cluster.find_coordinator() : seed % 24;
@@ -138,9 +130,14 @@ TEST_F(FailoverTest, PartialPartitionCostsAsMuchAsASilentFailure) {
     cluster.get_simulator().get_fabric().block_direction(destination, source);
     if (seed % 3 != 0) cluster.get_simulator().get_fabric().block_direction(source, destination);
     cluster.get_node(source)->get_messenger().send(cluster.get_node(destination)->get_id(), Heartbeat{});
-    const Duration start_time = cluster.get_simulator().get_time();
-    ASSERT_TRUE(cluster.wait_until_running(23));
-    EXPECT_LT(to_seconds(cluster.get_simulator().get_time() - start_time), 3);
+    const Epoch epoch = cluster.get_latest_epoch();
+    for (int second = 0; second < 30; ++second) {
+      ASSERT_TRUE(cluster.wait_until_running(24, 1s));
+      cluster.get_simulator().run_for(1s);
+    }
+    cluster.get_simulator().get_fabric().heal_partition();
+    cluster.get_simulator().run_for(5s);
+    EXPECT_EQ(cluster.get_latest_epoch(), epoch);
   }
 }
 

@@ -38,6 +38,8 @@ class NetworkHandler {
   virtual void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) = 0;
   /// Where `peer` listens. Asked only when no link to it is open. Without an address the message is dropped.
   [[nodiscard]] virtual std::optional<Address> find_address(NodeId peer) const = 0;
+  /// Whether `peer` and this node are members of one cluster. A member has an address, and relays for the others.
+  [[nodiscard]] virtual bool is_member(NodeId /*peer*/) const { return false; }
 
  protected:
   ~NetworkHandler() = default;
@@ -87,7 +89,6 @@ class Network {
 
   /// Whether a message to `peer` would leave without waiting for a handshake.
   [[nodiscard]] virtual bool is_connected(NodeId peer) const = 0;
-  [[nodiscard]] virtual std::uint64_t get_queued_bytes(NodeId peer) const = 0;
   [[nodiscard]] virtual std::size_t get_peer_count() const = 0;
   [[nodiscard]] virtual LinkEstimate get_link_estimate() const = 0;
   /// Call on the event loop.

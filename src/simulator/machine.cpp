@@ -7,6 +7,7 @@
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_network.h"
 #include "simulator/simulator.h"
+#include "transport/rerouting_network.h"
 
 namespace nudge {
 namespace {
@@ -26,9 +27,10 @@ class Machine::Incarnation final : public Process {
         cpu(owner.timeline_, owner.simulator_.get_profile(), owner.options_.worker_count, owner.options_.speed,
             random.draw_duration(kMaxClockOffset)),
         network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
+        rerouting_network(std::in_place, cpu, *this, network),
         disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_),
         archive(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.simulator_.get_archive()),
-        platform{cpu, network, disk, cpu, *this, owner.options_.has_archive ? &archive : nullptr} {}
+        platform{cpu, *rerouting_network, disk, cpu, *this, owner.options_.has_archive ? &archive : nullptr} {}
 
   [[nodiscard]] NodeId get_node_id() const override { return id; }
   [[nodiscard]] std::uint64_t generate_random() override { return random.draw_bits(); }
@@ -59,6 +61,7 @@ class Machine::Incarnation final : public Process {
   SeededRandom random;
   SimulatedCpu cpu;
   SimulatedNetwork network;
+  std::optional<ReroutingNetwork> rerouting_network;
   SimulatedDisk disk;
   SimulatedDisk archive;
   Platform platform;
@@ -119,8 +122,9 @@ void Machine::terminate_process(Termination termination) {
   incarnation->disk.abort_operations(random_, termination == Termination::kPowerLoss);
   incarnation->archive.abort_operations(random_, termination == Termination::kPowerLoss);
   // The program may be on the call stack.
-  timeline_.schedule_at(timeline_.get_time(), [this] {
+  timeline_.schedule_at(timeline_.get_time(), [this, incarnation] {
     if (!is_running()) program_.reset();
+    incarnation->rerouting_network.reset();
   });
 }
 

@@ -30,7 +30,6 @@ class FuzzingNetwork final : public Network {
     inner_.send_to_address(address, lane, type, std::move(payload));
   }
   void disconnect(NodeId peer) override { inner_.disconnect(peer); }
-  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override { return inner_.get_queued_bytes(peer); }
   [[nodiscard]] std::size_t get_peer_count() const override { return inner_.get_peer_count(); }
   [[nodiscard]] bool is_connected(NodeId peer) const override { return inner_.is_connected(peer); }
   [[nodiscard]] LinkEstimate get_link_estimate() const override { return inner_.get_link_estimate(); }

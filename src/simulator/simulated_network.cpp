@@ -19,8 +19,8 @@ constexpr std::uint64_t kMinBurstBytes = 16 * 1024;
 /// Opening a link costs each end about as much CPU time as this many packets.
 constexpr int kHandshakePacketCount = 5;
 constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
-/// An open link shows as stalled once its second retransmission is unanswered.
-constexpr Duration kMinReportedStall = 3 * kRetransmissionTimeout;
+/// An open link shows as stalled once its first retransmission is unanswered.
+constexpr Duration kMinReportedStall = 5 * kRetransmissionTimeout / 4;
 /// The same for the keepalive probes of an unused link.
 constexpr Duration kKeepaliveStallDelay = std::chrono::seconds(12);
 constexpr Duration kIdleLinkTimeout = LinkLimits{}.idle_timeout;
@@ -68,11 +68,6 @@ void SimulatedNetwork::disconnect(NodeId peer) {
 bool SimulatedNetwork::is_connected(NodeId peer) const {
   const auto entry = links_by_peer_.find(peer);
   return entry != links_by_peer_.end() && entry->second->is_open && !is_idle(*entry->second);
-}
-
-std::uint64_t SimulatedNetwork::get_queued_bytes(NodeId peer) const {
-  const auto entry = links_by_peer_.find(peer);
-  return entry == links_by_peer_.end() ? 0 : entry->second->queued_bytes;
 }
 
 std::size_t SimulatedNetwork::get_peer_count() const {

@@ -31,7 +31,6 @@ class SimulatedNetwork final : public Network {
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
-  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override;
   [[nodiscard]] LinkEstimate get_link_estimate() const override;
   [[nodiscard]] LinkHealth check_link_health() override;

@@ -9,7 +9,7 @@
 namespace nudge {
 namespace {
 
-constexpr std::array<std::pair<Protocol, const char*>, 10> kProtocolNames{{
+constexpr std::array<std::pair<Protocol, const char*>, 11> kProtocolNames{{
     {Protocol::kConsensus, "consensus"},
     {Protocol::kMembership, "membership"},
     {Protocol::kStorage, "storage"},
@@ -20,6 +20,7 @@ constexpr std::array<std::pair<Protocol, const char*>, 10> kProtocolNames{{
     {Protocol::kStealing, "stealing"},
     {Protocol::kTelemetry, "telemetry"},
     {Protocol::kDeadlock, "deadlock"},
+    {Protocol::kTransport, "transport"},
 }};
 
 /// Of the sum of the protocols from `begin_index` up to but excluding `end_index`.

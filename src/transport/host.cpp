@@ -8,6 +8,7 @@
 #include "platform/linux_process.h"
 #include "platform/process_tuning.h"
 #include "platform/thread_executor.h"
+#include "transport/rerouting_network.h"
 #include "transport/tcp_network.h"
 
 namespace nudge {
@@ -36,6 +37,7 @@ class Host::Implementation {
         process(loop, options.log_file, options.log_level),
         network(create_tcp_network(
             loop, {process.get_node_id(), options.listen_address, options.secret, {}, options.uses_unix_sockets})),
+        rerouting_network(loop, process, *network),
         crash_reporter(loop, options.crash_report_file),
         executor(loop, crash_reporter, options.worker_count),
         signals(loop.get_io_context()) {
@@ -55,6 +57,7 @@ class Host::Implementation {
   EventLoop loop;
   LinuxProcess process;
   std::unique_ptr<TcpNetwork> network;
+  ReroutingNetwork rerouting_network;
   CrashReporter crash_reporter;
   ThreadExecutor executor;
   asio::signal_set signals;
@@ -82,7 +85,7 @@ void Host::set_task_crash_handler(TaskCrashHandler handler) {
 
 const Address& Host::get_listen_address() const { return implementation_->network->get_listen_address(); }
 EventLoop& Host::get_event_loop() { return implementation_->loop; }
-Network& Host::get_network() { return *implementation_->network; }
+Network& Host::get_network() { return implementation_->rerouting_network; }
 Executor& Host::get_executor() { return implementation_->executor; }
 Process& Host::get_process() { return implementation_->process; }
 

@@ -25,6 +25,7 @@ enum class Protocol : std::uint8_t {
   kClient,
   kTelemetry,
   kDeadlock,
+  kTransport,
 };
 
 enum class MessageScope : std::uint8_t {
@@ -87,6 +88,8 @@ class Messenger final : private NetworkHandler {
   }
 
   void set_address_resolver(AddressResolver resolver) { resolver_ = std::move(resolver); }
+  /// Without a filter, no peer is a member.
+  void set_member_filter(std::function<bool(NodeId)> filter) { member_filter_ = std::move(filter); }
   void add_link_failure_handler(LinkFailureHandler handler) { link_failure_handlers_.push_back(std::move(handler)); }
 
   /// Switches to `epoch`, calls `notify_components`, then delivers the messages that were deferred until it.
@@ -112,6 +115,7 @@ class Messenger final : private NetworkHandler {
   void on_message(NodeId source, MessageType type, BufferChain payload) override;
   void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) override;
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const override;
+  [[nodiscard]] bool is_member(NodeId peer) const override { return member_filter_ && member_filter_(peer); }
 
   void add_subscription(const MessageTraits& traits, std::function<void(NodeId, Decoder&)> handler);
   bool decode_message(NodeId source, const MessageTraits& traits, Decoder& decoder,
@@ -134,6 +138,7 @@ class Messenger final : private NetworkHandler {
   std::vector<Envelope> loopback_;
   Timer loopback_timer_;
   AddressResolver resolver_;
+  std::function<bool(NodeId)> member_filter_;
   std::vector<LinkFailureHandler> link_failure_handlers_;
 };
 

@@ -24,6 +24,8 @@ constexpr std::size_t kShortReadAheadBytes = 4096;
 constexpr std::size_t kThroughputSampleBytes = std::size_t{1} << 20U;
 constexpr std::size_t kMaxIovecCount = IOV_MAX;
 constexpr SecretProof kRefusalProof{};
+/// Linux waits at least this long before it retransmits.
+constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
 
 TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
 
@@ -79,15 +81,17 @@ void TcpConnection::update_silence(TimePoint now) {
   const TcpStatus status = get_tcp_status(socket_.native_handle());
   context_.estimator.add_round_trip_sample(status.min_round_trip);
   is_unanswered_ = status.is_unanswered;
+  has_data_in_flight_ = status.has_data_in_flight;
   if (!status.is_retrying) return silence_start_time_.reset();
-  silence_start_time_ = std::max(silence_start_time_.value_or(now), now - status.time_since_acknowledgement);
+  silence_start_time_ =
+      std::max(silence_start_time_.value_or(now - kMinRetransmissionTimeout), now - status.time_since_acknowledgement);
 }
 
 Duration TcpConnection::measure_stall(TimePoint now) {
   if (is_connecting_) return now - activity_time_;
-  if (state_ == State::kClosed || !silence_start_time_) return {};
+  if (state_ == State::kClosed || is_private_ || (!has_data_in_flight_ && !silence_start_time_)) return {};
   update_silence(now);
-  return is_unanswered_ ? now - silence_start_time_.value_or(now) : Duration{};
+  return now - silence_start_time_.value_or(now);
 }
 
 void TcpConnection::start_as_connector(const Address& address, NodeId expected_peer) {
@@ -278,6 +282,7 @@ void TcpConnection::write_socket() {
   }
   const auto size_bytes = static_cast<std::size_t>(result);
   activity_time_ = get_monotonic_time();
+  has_data_in_flight_ = true;
   writer_.consume_output(size_bytes);
   if (is_new_frame) context_.estimator.add_write_sample(size_bytes, activity_time_ - start_time);
   if (!burst_limiter_.is_active()) measure_throughput(size_bytes, start_time, activity_time_);

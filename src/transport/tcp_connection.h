@@ -53,7 +53,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void abort();
   /// Calls on_failure if the handshake or the peer's kernel has timed out.
   void check_timeouts(TimePoint now);
-  /// Returns how long the peer's kernel has not answered, or zero. Makes no system call on a healthy link.
+  /// Returns how long the peer's kernel has not answered, or zero. Makes no system call on an idle link.
   [[nodiscard]] Duration measure_stall(TimePoint now);
 
   [[nodiscard]] bool is_connecting() const { return is_connecting_; }
@@ -126,6 +126,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   TimePoint activity_time_;
   std::optional<TimePoint> silence_start_time_;
   bool is_unanswered_ = false;
+  bool has_data_in_flight_ = false;
   TimePoint backlog_start_time_;
   std::size_t backlog_bytes_ = 0;
 };

@@ -63,6 +63,7 @@ TcpStatus get_tcp_status(int descriptor) {
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size_bytes);
   return {.is_unanswered = info.tcpi_retransmits > 1 || info.tcpi_probes > 1,
           .is_retrying = info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
+          .has_data_in_flight = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
           .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
 }

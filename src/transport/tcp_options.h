@@ -10,6 +10,7 @@ struct TcpStatus {
   /// does not run, but it limits the rate of its answers, so one unanswered probe means nothing.
   bool is_unanswered = false;
   bool is_retrying = false;  ///< At least one is.
+  bool has_data_in_flight = false;
   Duration time_since_acknowledgement{};
   Duration min_round_trip{};
 };

@@ -1,0 +1,80 @@
+// Keeps messages between members flowing while their direct link is slow to open, stalled or broken.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "transport/peer_stream.h"
+#include "transport/relay_router.h"
+
+namespace nudge {
+
+/// Wraps the platform's links. A message to a member takes the direct link and is retained until it is acknowledged.
+/// If that link makes no progress, probes search for a path through other members, and the messages follow on it.
+/// So a member counts as stalled or failed only if no path reaches it. Other peers get the links' own behavior.
+/// See journal/rerouting.md.
+class ReroutingNetwork final : public Network, private NetworkHandler {
+ public:
+  ReroutingNetwork(Clock& clock, Process& process, Network& links);
+
+  void set_handler(NetworkHandler& handler) override;
+  void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override;
+  void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
+  void disconnect(NodeId peer) override;
+
+  [[nodiscard]] bool is_connected(NodeId peer) const override;
+  [[nodiscard]] std::size_t get_peer_count() const override { return links_.get_peer_count(); }
+  [[nodiscard]] LinkEstimate get_link_estimate() const override { return links_.get_link_estimate(); }
+  [[nodiscard]] LinkHealth check_link_health() override;
+
+ private:
+  /// Exists while a peer's messages do not take the direct link.
+  struct Detour {
+    bool has_path = false;  ///< False until a probe is answered, and while an answer is overdue.
+    TimePoint probe_time = TimePoint::min();
+    unsigned unanswered_probe_count = 0;
+    std::optional<TimePoint> silence_start_time;
+  };
+  struct Peer {
+    PeerStream stream;
+    bool is_used = false;  ///< Since the last check.
+    TimePoint use_time;
+    std::optional<Detour> detour;
+    bool is_connect_pending = false;  ///< From a direct send until the link is seen open or fails.
+    bool was_connecting = false;      ///< At the last check.
+    std::optional<TimePoint> reset_time;
+  };
+
+  void on_message(NodeId source, MessageType type, BufferChain payload) override;
+  void on_link_failure(NodeId id, const Address& address, LinkFailure failure, const std::string& detail) override;
+  [[nodiscard]] std::optional<Address> find_address(NodeId peer) const override { return handler_->find_address(peer); }
+  [[nodiscard]] bool is_member(NodeId peer) const override { return handler_->is_member(peer); }
+
+  Peer& get_peer(NodeId id);
+  [[nodiscard]] std::vector<NodeId> get_neighbors() const;
+  void send_directly(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained);
+  void relay_message(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained);
+  void send_signal(NodeId id, Peer& peer, MessageType type, bool is_relayed, bool is_retry = false);
+  void use_direct_link(NodeId id, Peer& peer);
+  void use_relay_path(NodeId id, Peer& peer);
+  static void drop_messages(Peer& peer);
+
+  void receive_relayed_message(NodeId source, BufferChain payload);
+  void receive_message(NodeId source, MessageType type, BufferChain payload, bool is_relayed);
+  void log_malformed_message(NodeId source, MessageType type, const Error& error);
+
+  void check_peers();
+  void choose_path(NodeId id, Peer& peer, bool is_stalled);
+  void send_probes();
+
+  Clock& clock_;
+  Process& process_;
+  Network& links_;
+  NetworkHandler* handler_ = nullptr;
+  RelayRouter router_;
+  std::map<NodeId, Peer> peers_;
+  std::uint64_t sent_message_count_ = 0;
+  Timer check_timer_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,226 @@
+#include "transport/rerouting_network.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/mutation.h"
+#include "simulator/simulator.h"
+#include "transport/link_limits.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct NumberedMessage {
+  static constexpr MessageTraits kTraits{Protocol::kRouting, 1};
+  std::size_t lane_index = 0;
+  std::size_t number = 0;
+  Buffer padding;
+  NUDGE_FIELDS(lane_index, number, padding)
+};
+
+using AddressBook = std::map<NodeId, Address>;
+
+/// Checks that each peer's messages of a lane arrive once and in order.
+struct CountingMember {
+  CountingMember(const Platform& platform, const AddressBook& addresses)
+      : network(platform.network), messenger(platform.clock, platform.network, platform.process) {
+    messenger.set_address_resolver([&addresses](NodeId id) { return addresses.at(id); });
+    messenger.set_member_filter([&addresses](NodeId id) { return addresses.contains(id); });
+    messenger.subscribe<NumberedMessage>([this](NodeId source, const NumberedMessage& message) {
+      EXPECT_EQ(message.number, received_counts[source][message.lane_index]++);
+    });
+    messenger.add_link_failure_handler(
+        [this](NodeId, const Address&, LinkFailure failure, const std::string&) { failures.push_back(failure); });
+  }
+  void send_message(const CountingMember& destination, Lane lane = Lane::kControl, std::size_t padding_bytes = 0) {
+    const auto lane_index = static_cast<std::size_t>(lane);
+    const NumberedMessage message{lane_index, sent_counts[destination.get_id()][lane_index]++,
+                                  Buffer::copy_from(std::vector<std::byte>(padding_bytes))};
+    messenger.send(destination.get_id(), message, lane);
+  }
+  [[nodiscard]] NodeId get_id() const { return messenger.get_self(); }
+
+  Network& network;
+  Messenger messenger;
+  std::map<NodeId, std::array<std::size_t, kLaneCount>> sent_counts;
+  std::map<NodeId, std::array<std::size_t, kLaneCount>> received_counts;
+  std::vector<LinkFailure> failures;
+};
+
+/// Members in the order of their ids, each with a link to the next two.
+class ReroutingTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kMemberCount = 24;
+
+  ReroutingTest() {
+    for (std::size_t index = 0; index < kMemberCount; ++index) {
+      Machine& machine = simulator.add_machine();
+      machine.start([this](const Platform& platform) { return std::make_shared<CountingMember>(platform, addresses); });
+      addresses[machine.get_program<CountingMember>()->get_id()] = machine.get_address();
+      machines.push_back(&machine);
+    }
+    std::ranges::sort(machines, {}, [](Machine* machine) { return machine->get_program<CountingMember>()->get_id(); });
+    for (std::size_t index = 0; index < kMemberCount; ++index) {
+      for (const std::size_t offset : {1U, 2U})
+        get_member(index).send_message(get_member((index + offset) % kMemberCount));
+    }
+    simulator.run_for(1s);
+  }
+  CountingMember& get_member(std::size_t index) { return *machines[index]->get_program<CountingMember>(); }
+  void block_link(std::size_t first_index, std::size_t second_index) {
+    simulator.get_fabric().block_direction(machines[first_index]->get_index(), machines[second_index]->get_index());
+  }
+  bool has_delivered(std::size_t source_index, std::size_t destination_index) {
+    CountingMember& source = get_member(source_index);
+    CountingMember& destination = get_member(destination_index);
+    return source.sent_counts[destination.get_id()] == destination.received_counts[source.get_id()];
+  }
+  void expect_no_failure() {
+    for (std::size_t index = 0; index < kMemberCount; ++index) EXPECT_THAT(get_member(index).failures, IsEmpty());
+  }
+
+  AddressBook addresses;
+  Simulator simulator;
+  std::vector<Machine*> machines;
+};
+
+TEST_F(ReroutingTest, DeliversWhileTheLinkCannotOpen) {
+  block_link(0, 12);
+  get_member(0).send_message(get_member(12), Lane::kBulk, 1 << 20);
+  EXPECT_TRUE(simulator.run_until([&] { return has_delivered(0, 12); }, 300ms));
+  EXPECT_FALSE(get_member(0).network.is_connected(get_member(12).get_id()));
+}
+
+TEST_F(ReroutingTest, HidesABrokenLinkAndUsesItAgainOnceItWorks) {
+  block_link(0, 1);
+  for (int round = 0; round < 100; ++round) {
+    get_member(0).send_message(get_member(1));
+    get_member(1).send_message(get_member(0));
+    simulator.run_for(round == 0 ? 600ms : 300ms);
+    ASSERT_TRUE(has_delivered(0, 1) && has_delivered(1, 0)) << round;
+    ASSERT_THAT(get_member(0).network.check_link_health().stalls, IsEmpty());
+  }
+  simulator.get_fabric().heal_partition();
+  get_member(0).send_message(get_member(1));
+  const auto is_connected = [&] { return get_member(0).network.is_connected(get_member(1).get_id()); };
+  EXPECT_TRUE(simulator.run_until(is_connected, LinkLimits{}.handshake_timeout));
+  expect_no_failure();
+}
+
+TEST_F(ReroutingTest, ReachesAMemberThatHasOneWorkingLink) {
+  for (std::size_t index = 2; index < kMemberCount; ++index) block_link(0, index);
+  for (std::size_t index = 1; index < kMemberCount; ++index) {
+    get_member(index).send_message(get_member(0));
+    get_member(0).send_message(get_member(index));
+  }
+  simulator.run_for(2s);
+  for (std::size_t index = 1; index < kMemberCount; ++index)
+    EXPECT_TRUE(has_delivered(index, 0) && has_delivered(0, index)) << index;
+  expect_no_failure();
+}
+
+TEST_F(ReroutingTest, FindsAnotherPathAroundAStoppedRelay) {
+  block_link(0, 12);
+  get_member(0).send_message(get_member(12));
+  simulator.run_for(1s);
+  for (const std::size_t index : {2U, 22U}) machines[index]->pause();
+  get_member(0).send_message(get_member(12));
+  EXPECT_TRUE(simulator.run_until([&] { return has_delivered(0, 12); }, 20s));
+}
+
+TEST_F(ReroutingTest, ResendsAfterOneResetAndReportsAKilledMember) {
+  get_member(0).send_message(get_member(1), Lane::kBulk, 1 << 20);
+  machines[0]->reset_links(*machines[1]);
+  simulator.run_for(3s);
+  EXPECT_TRUE(has_delivered(0, 1));
+  expect_no_failure();
+  machines[1]->kill();
+  simulator.run_for(10ms);
+  EXPECT_THAT(get_member(0).failures, ElementsAre(LinkFailure::kReset));
+}
+
+TEST_F(ReroutingTest, ReportsAMemberThatNoPathReaches) {
+  simulator.get_fabric().partition({machines[1]->get_index()});
+  get_member(0).send_message(get_member(1));
+  simulator.run_for(2s);
+  const std::vector<LinkStall> stalls = get_member(0).network.check_link_health().stalls;
+  ASSERT_EQ(stalls.size(), 1U);
+  EXPECT_EQ(stalls[0].peer, get_member(1).get_id());
+  EXPECT_GT(stalls[0].duration, 1s);
+  simulator.run_for(8s);
+  EXPECT_THAT(get_member(0).failures, ElementsAre(LinkFailure::kTimeout));
+}
+
+TEST_F(ReroutingTest, KeepsTheOrderWhileLinksBreakAndHealAtRandom) {
+  SeededRandom& random = simulator.get_random();
+  const auto draw_index = [&] { return random.draw_bits() % kMemberCount; };
+  for (int round = 0; round < 3000; ++round) {
+    const std::size_t source_index = draw_index() % 6;
+    const std::size_t destination_index = 6 + draw_index() % 12;
+    if (round % 300 == 0) simulator.get_fabric().heal_partition();
+    if (round % 10 == 0) block_link(source_index, destination_index);
+    const auto lane = static_cast<Lane>(random.draw_bits() % kLaneCount);
+    get_member(source_index).send_message(get_member(destination_index), lane, random.draw_bits() % 100'000);
+    get_member(destination_index).send_message(get_member(source_index), lane);
+    simulator.run_for(10ms);
+  }
+  simulator.run_for(3s);
+  for (std::size_t index = 0; index < kMemberCount * kMemberCount; ++index)
+    EXPECT_TRUE(has_delivered(index / kMemberCount, index % kMemberCount)) << index;
+  expect_no_failure();
+}
+
+TEST_F(ReroutingTest, ReleasesMessagesThatNoReplyAcknowledges) {
+  const Buffer padding = Buffer::copy_from(std::vector<std::byte>(4096));
+  get_member(0).messenger.send(get_member(7).get_id(), NumberedMessage{.padding = padding});
+  simulator.run_for(1s);
+  EXPECT_TRUE(padding.is_shared());
+  simulator.run_for(5s);
+  EXPECT_FALSE(padding.is_shared());
+}
+
+/// Is both the links below a ReroutingNetwork and the handler above it.
+struct ScriptedLinks final : Network, NetworkHandler {
+  void set_handler(NetworkHandler& new_handler) override { handler = &new_handler; }
+  void send(NodeId, Lane, MessageType, BufferChain) override {}
+  void send_to_address(const Address&, Lane, MessageType, BufferChain) override {}
+  void disconnect(NodeId) override {}
+  [[nodiscard]] bool is_connected(NodeId) const override { return true; }
+  [[nodiscard]] std::size_t get_peer_count() const override { return 0; }
+  [[nodiscard]] LinkEstimate get_link_estimate() const override { return {}; }
+  [[nodiscard]] LinkHealth check_link_health() override { return {}; }
+
+  void on_message(NodeId, MessageType, BufferChain) override { ++delivered_count; }
+  void on_link_failure(NodeId, const Address&, LinkFailure, const std::string&) override {}
+  [[nodiscard]] std::optional<Address> find_address(NodeId) const override { return Address{}; }
+  [[nodiscard]] bool is_member(NodeId) const override { return true; }
+
+  NetworkHandler* handler = nullptr;
+  std::size_t delivered_count = 0;
+};
+
+TEST_F(ReroutingTest, SurvivesMalformedHeaders) {
+  const Platform& platform = machines[0]->get_platform();
+  ScriptedLinks links;
+  ReroutingNetwork network(platform.clock, platform.process, links);
+  network.set_handler(links);
+  constexpr MessageType kRelayType = MessageTraits{Protocol::kTransport, 1}.get_type();
+  BufferChain chain = encode(RelayHeader{platform.process.get_node_id(), {NodeId{5}, NodeId{6}}, 0, 9});
+  chain.push_back(prepend_header({.sequence = 1, .first_retained_sequence = 1}, {}).front());
+  const Buffer relayed = flatten_chain(chain);
+  for (std::size_t size_bytes = 0; size_bytes < relayed.size(); ++size_bytes)
+    links.handler->on_message(NodeId{6}, kRelayType, {relayed.slice(0, size_bytes)});
+  EXPECT_EQ(links.delivered_count, 0U);
+  links.handler->on_message(NodeId{6}, kRelayType, {relayed});
+  EXPECT_EQ(links.delivered_count, 1U);
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 5000; ++round)
+    links.handler->on_message(NodeId{6}, kRelayType, {mutate_bytes(relayed, random)});
+}
+
+}  // namespace
+}  // namespace nudge
