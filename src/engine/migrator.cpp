@@ -5,17 +5,21 @@
 namespace nudge {
 namespace {
 
-/// A larger transfer goes in the bulk lane, where it cannot delay a halo.
+/// A larger migration goes in a lower lane, where it cannot delay a halo.
 constexpr std::uint64_t kMaxHaloLaneBytes = 2 * 1024 * 1024;
+/// A migration is split into transfers of about this size, so the thief starts before its last patch has arrived.
+constexpr std::uint64_t kTransferTargetBytes = 256 * 1024;
 
 }  // namespace
 
 struct Migrator::Transfer {
   static constexpr MessageTraits kTraits{Protocol::kMigration, 1, Lane::kHalo};
-  std::uint64_t ticket = 0;
   std::vector<BufferChain> encoded_states;
-  std::vector<PatchLocation> neighbor_locations;
-  NUDGE_FIELDS(ticket, encoded_states, neighbor_locations)
+  std::vector<PatchLocation> neighbor_locations;  ///< In the first transfer of a migration.
+  // These are set in the last one.
+  std::optional<std::uint64_t> ticket;
+  std::uint64_t total_patch_count = 0;
+  NUDGE_FIELDS(encoded_states, neighbor_locations, ticket, total_patch_count)
 };
 
 Migrator::Migrator(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher)
@@ -51,9 +55,11 @@ std::vector<NeighborLocation> Migrator::list_neighbors(const LocalPatch& patch) 
 
 void Migrator::migrate_patches(const std::vector<LocalPatch>& patches, NodeId thief, std::uint64_t ticket) {
   NUDGE_CHECK(thief != context_.messenger.get_self());
-  Transfer transfer{.ticket = ticket};
+  std::vector<Transfer> transfers(1);
   std::vector<ActivationId> neighbors;
+  std::uint64_t patch_count = 0;
   std::uint64_t size_bytes = 0;
+  std::uint64_t transfer_bytes = 0;
   for (const LocalPatch& patch : patches) {
     Activation& activation = get_activation(patch);
     if (copier_.is_copy_needed(activation)) {
@@ -61,15 +67,26 @@ void Migrator::migrate_patches(const std::vector<LocalPatch>& patches, NodeId th
       continue;
     }
     for (const PatchId neighbor : activation.neighbors) neighbors.push_back({neighbor, patch.step});
-    size_bytes += get_size_bytes(transfer.encoded_states.emplace_back(engine_.remove_activation(activation, thief)));
+    BufferChain encoded_state = engine_.remove_activation(activation, thief);
+    if (transfer_bytes >= kTransferTargetBytes) {
+      transfers.emplace_back();
+      transfer_bytes = 0;
+    }
+    ++patch_count;
+    size_bytes += get_size_bytes(encoded_state);
+    transfer_bytes += get_size_bytes(encoded_state);
+    transfers.back().encoded_states.push_back(std::move(encoded_state));
   }
   for (const ActivationId neighbor : neighbors) {
     const auto location = engine_.get_router().find_location(neighbor);
-    if (location && location->node != thief) transfer.neighbor_locations.push_back(*location);
+    if (location && location->node != thief) transfers.front().neighbor_locations.push_back(*location);
   }
-  context_.counters.migrations += transfer.encoded_states.size();
+  transfers.back().ticket = ticket;
+  transfers.back().total_patch_count = patch_count;
+  context_.counters.migrations += patch_count;
   context_.counters.migrated_bytes += size_bytes;
-  context_.messenger.send(thief, transfer, size_bytes > kMaxHaloLaneBytes ? Lane::kBulk : Lane::kHalo);
+  const Lane lane = size_bytes > kMaxHaloLaneBytes ? Lane::kMigration : Lane::kHalo;
+  for (const Transfer& transfer : transfers) context_.messenger.send(thief, transfer, lane);
 }
 
 Activation& Migrator::get_activation(const LocalPatch& patch) const {
@@ -86,8 +103,8 @@ void Migrator::receive_transfer(NodeId victim, const Transfer& transfer) {
     return engine_.fail_run(error.what());
   }
   engine_.get_router().flush();
-  if (StealingPolicy* policy = engine_.get_policy()) {
-    policy->on_patches_arrived(victim, transfer.ticket, transfer.encoded_states.size());
+  if (StealingPolicy* policy = engine_.get_policy(); policy != nullptr && transfer.ticket) {
+    policy->on_patches_arrived(victim, *transfer.ticket, transfer.total_patch_count);
   }
 }
 

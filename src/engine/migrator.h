@@ -10,8 +10,8 @@
 
 namespace nudge {
 
-/// A transfer is one message and needs no acknowledgement: if the epoch ends first, the thief discards it, and the
-/// census resumes the victim's snapshot.
+/// A migration is one or more transfers, each one message. They need no acknowledgement: if the epoch ends first, the
+/// thief discards them, and the census resumes the victim's snapshots.
 class Migrator final : public PatchHost {
  public:
   Migrator(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher);

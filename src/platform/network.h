@@ -13,11 +13,12 @@ namespace nudge {
 
 /// Priority on a link, highest first. A message of a higher lane overtakes a partly sent one of a lower lane.
 enum class Lane : std::uint8_t {
-  kControl,  ///< Heartbeats, consensus, reductions, steal tickets.
-  kHalo,     ///< Messages between patches, and small migrations.
-  kBulk,     ///< Replication, repair, exports, large migrations.
+  kControl,    ///< Heartbeats, consensus, reductions, steal tickets.
+  kHalo,       ///< Messages between patches, and small migrations.
+  kMigration,  ///< Large migrations, for which a step waits.
+  kBulk,       ///< Replication, repair, exports, background copies of patches.
 };
-inline constexpr std::size_t kLaneCount = 3;
+inline constexpr std::size_t kLaneCount = 4;
 
 using MessageType = std::uint16_t;
 

@@ -8,9 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A group is sent before its step ends once it has this much data. The burst delays this node's halos.
-constexpr std::uint64_t kGroupTargetBytes = 32 << 20;
+constexpr std::uint64_t kGroupTargetBytesPerWorker = 32 << 20;
 /// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
-constexpr std::uint64_t kMaxHeldBytes = 256 << 20;
+constexpr std::uint64_t kMaxHeldBytesPerWorker = 256 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
 
 std::vector<Chunk*> list_chunks(std::vector<PatchRecord>& records) {
@@ -71,7 +71,7 @@ void RecordWriter::add_record(PatchRecord record) {
     held_bytes_ += chunk.data.size();
   }
   group.records.push_back(std::move(record));
-  if (group.data_bytes >= kGroupTargetBytes) {
+  if (group.data_bytes >= kGroupTargetBytesPerWorker * get_worker_count()) {
     group.is_flushed = true;
     send_flushed_groups();
   }
@@ -93,7 +93,7 @@ bool RecordWriter::is_step_synced(Step step) const {
   return std::all_of(first, end, [](const auto& entry) { return entry.second.is_synced(); });
 }
 
-bool RecordWriter::is_congested() const { return held_bytes_ > kMaxHeldBytes; }
+bool RecordWriter::is_congested() const { return held_bytes_ > kMaxHeldBytesPerWorker * get_worker_count(); }
 
 std::uint64_t RecordWriter::count_unsynced_bytes() const {
   std::uint64_t size_bytes = 0;

@@ -42,6 +42,7 @@ class RecordWriter {
     [[nodiscard]] bool is_synced() const { return segment && segment->get_synced_offset() >= end_offset; }
   };
 
+  [[nodiscard]] std::uint64_t get_worker_count() const { return context_.platform.executor.get_worker_count(); }
   void send_flushed_groups();
   void append_flushed_groups();
   /// Null if too few disks are writable.

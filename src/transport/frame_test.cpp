@@ -69,7 +69,7 @@ ByteString forge_frame(Authenticator& authenticator, const std::vector<SegmentHe
 }
 
 void expect_authentic(const std::vector<WireMessage>& received, const std::vector<WireMessage>& sent) {
-  std::array<int, kLaneCount> last_types{-1, -1, -1};
+  std::array<int, kLaneCount> last_types{-1, -1, -1, -1};
   for (const WireMessage& message : received) {
     ASSERT_EQ(message.lane, sent.at(message.type).lane);
     ASSERT_EQ(message.payload.size(), 1U);

@@ -7,7 +7,8 @@
 namespace nudge {
 namespace {
 
-/// A frame is delivered when its last byte arrives, so bulk data may fill a frame of urgent messages only this far.
+/// A frame is delivered when its last byte arrives, so the lanes of large transfers fill a frame that has messages of a
+/// higher lane only this far.
 constexpr std::size_t kMaxMixedFrameDataBytes = std::size_t{16} << 10U;
 
 void append_bytes(std::vector<std::byte>& output, ConstBytes bytes) {
@@ -26,7 +27,7 @@ std::size_t FrameWriter::build_frame(Authenticator& authenticator) {
   data_ranges_.clear();
   std::size_t data_bytes = 0;
   for (LaneQueue& queue : queues_) {
-    const bool is_mixed = &queue == &get_queue(Lane::kBulk) && !segments_.empty();
+    const bool is_mixed = &queue >= &get_queue(Lane::kMigration) && !segments_.empty();
     const std::size_t limit_bytes = is_mixed ? kMaxMixedFrameDataBytes : kMaxFrameDataBytes;
     while (!queue.messages.empty() && data_bytes < limit_bytes && segments_.size() < kMaxSegmentCount) {
       data_bytes += add_segment(queue, limit_bytes - data_bytes);

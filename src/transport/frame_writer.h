@@ -1,6 +1,7 @@
 // Turns the queued messages of one connection into frames, without copying their payloads.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <vector>
@@ -15,7 +16,9 @@ class FrameWriter {
  public:
   void enqueue_message(WireMessage message);
   /// Whether a message has bytes that are in no frame yet.
-  [[nodiscard]] bool has_messages() const { return has_urgent_messages() || !get_queue(Lane::kBulk).messages.empty(); }
+  [[nodiscard]] bool has_messages() const {
+    return std::ranges::any_of(queues_, [](const LaneQueue& queue) { return !queue.messages.empty(); });
+  }
   [[nodiscard]] bool has_urgent_messages() const {
     return !get_queue(Lane::kControl).messages.empty() || !get_queue(Lane::kHalo).messages.empty();
   }

@@ -270,8 +270,12 @@ void TcpConnection::write_socket() {
     if (!writer_.has_messages()) ++sent_close_frame_count_;
     framed_bytes_.store(get_framed_bytes() + writer_.build_frame(*write_authenticator_), std::memory_order_relaxed);
   }
-  auto ranges = writer_.get_output().copy_first_ranges(allowed_bytes);
-  const msghdr header{.msg_iov = ranges.data(), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
+  const IovecQueue& output = writer_.get_output();
+  std::span<const iovec> ranges = output.get_ranges();
+  absl::InlinedVector<iovec, 32> limited_ranges;
+  if (allowed_bytes < output.get_remaining_bytes()) ranges = limited_ranges = output.copy_first_ranges(allowed_bytes);
+  const msghdr header{.msg_iov = const_cast<iovec*>(ranges.data()),
+                      .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
   const ssize_t result = sendmsg(socket_.native_handle(), &header, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (result < 0) {
     if (errno == EAGAIN) return;

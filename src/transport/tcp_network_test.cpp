@@ -96,7 +96,7 @@ void exchange_numbered_messages(EndpointPair& pair, MessageType message_count, D
   send_all(pair.second, pair.first);
   for (TestEndpoint* endpoint : {&pair.first, &pair.second}) {
     ASSERT_TRUE(endpoint->wait_for_messages(message_count));
-    std::array<std::size_t, kLaneCount> expected_types{0, 1, 2};
+    std::array<std::size_t, kLaneCount> expected_types{0, 1, 2, 3};
     for (const auto& message : endpoint->run_locked([&] { return endpoint->messages; })) {
       ASSERT_EQ(message.type, expected_types[message.type % kLaneCount]);
       ASSERT_TRUE(message.payload == create_payload(message.payload.size()));
