@@ -16,6 +16,8 @@ constexpr MessageType kPathReplyType = MessageTraits{Protocol::kTransport, 4}.ge
 
 /// A link that is still connecting at two checks in a row gets a detour.
 constexpr Duration kPeerCheckInterval = 100ms;
+/// A detour is logged once it has been in use at this many checks.
+constexpr unsigned kLoggedDetourCheckCount = 10;
 /// Outlasts one retransmission by the kernel.
 constexpr Duration kMinDetourStall = 250ms;
 /// Doubles with each unanswered probe, kMaxProbeBackoffCount times.
@@ -133,7 +135,7 @@ void ReroutingNetwork::use_direct_link(NodeId id, Peer& peer) {
 
 void ReroutingNetwork::use_relay_path(NodeId id, Peer& peer) {
   if (!peer.detour) return;
-  *peer.detour = {.has_path = true, .probe_time = clock_.get_time()};
+  *peer.detour = {.has_path = true, .probe_time = clock_.get_time(), .check_count = peer.detour->check_count};
   for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
     if (retained.loss_time <= clock_.get_time()) relay_message(id, peer, retained);
   }
@@ -201,7 +203,7 @@ void ReroutingNetwork::on_link_failure(NodeId id, const Address& address, LinkFa
     for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
       retained.is_on_direct_link = false;
     if (failure == LinkFailure::kTimeout) {
-      if (!peer.detour) peer.detour.emplace();
+      if (!peer.detour) peer.detour = Detour{};
       if (now - peer.detour->silence_start_time.value_or(now) < kMaxHiddenSilence) return;
     } else if (now - std::exchange(peer.reset_time, now).value_or(now - kResetMemory) >= kResetMemory) {
       send_signal(id, peer, kAcknowledgementType, false);
@@ -241,7 +243,12 @@ void ReroutingNetwork::choose_path(NodeId id, Peer& peer, bool is_stalled) {
     if (peer.detour) use_direct_link(id, peer);
     return;
   }
-  if (!peer.detour && (is_stalled || (was_connecting && is_needed))) peer.detour.emplace();
+  if (!peer.detour && (is_stalled || (was_connecting && is_needed))) peer.detour = Detour{};
+  if (peer.detour && is_needed && ++peer.detour->check_count == kLoggedDetourCheckCount) {
+    process_.log(LogLevel::kWarning, fmt::format("the link to {} {}: trying to relay through other members",
+                                                 find_address(id).value_or("a former member"),
+                                                 is_connecting ? "does not open" : "is stalled"));
+  }
   if (is_connecting && is_needed && !peer.is_connect_pending) send_signal(id, peer, kAcknowledgementType, false);
 }
 

@@ -34,6 +34,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
     TimePoint probe_time = TimePoint::min();
     unsigned unanswered_probe_count = 0;
     std::optional<TimePoint> silence_start_time;
+    unsigned check_count = 0;
   };
   struct Peer {
     PeerStream stream;
