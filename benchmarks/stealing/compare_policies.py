@@ -35,11 +35,17 @@ def find_workload(name: str) -> Path:
     return Path(name)
 
 
-def simulate_case(program: str, case: tuple[str, ...], extra_options: list[str]) -> list[str]:
+def choose_program(binary_directory: Path, workload: str) -> Path:
+    """The payloads of heavy_patch.toml take 512 MiB per node unless they share their pages."""
+    return binary_directory / ("nudge_aliased_payloads" if workload == "heavy_patch" else "nudge")
+
+
+def simulate_case(binary_directory: Path, case: tuple[str, ...], extra_options: list[str]) -> list[str]:
     workload, node_count, network, policy = case
     with tempfile.NamedTemporaryFile() as report_file:
-        command = [program, "simulate", str(find_workload(workload)), "--nodes", node_count, "--network", network,
-                   "--policy", policy, "--keep-last", "2", "--report", report_file.name, *extra_options]
+        command = [str(choose_program(binary_directory, workload)), "simulate", str(find_workload(workload)),
+                   "--nodes", node_count, "--network", network, "--policy", policy, "--keep-last", "2", "--report",
+                   report_file.name, *extra_options]
         result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         if result.returncode != 0:
             return [*case, f"exit code {result.returncode}: {result.stderr.strip()[-300:]}"]
@@ -56,10 +62,10 @@ def print_table(titles: list[str], rows: Iterable[list[str]]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--program", default=str(REPOSITORY / "build/bin/nudge"))
+    parser.add_argument("--binary-directory", type=Path, default=REPOSITORY / "build/bin")
     parser.add_argument("--workloads", default="campaign,drift,steal_storm,interior_backlog,uniform,heavy_patch")
     parser.add_argument("--nodes", default="24")
-    parser.add_argument("--networks", default="fast,slow")
+    parser.add_argument("--networks", default="fast,medium")
     parser.add_argument("--policies", default="brokered")
     parser.add_argument("--jobs", type=int, default=4)
     arguments, extra_options = parser.parse_known_args()
@@ -67,7 +73,8 @@ def main() -> None:
     cases = itertools.product(*(setting.split(",") for setting in settings))
     titles = ["workload", "nodes", "network", "policy", *(title for title, _, _ in COLUMNS)]
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        print_table(titles, pool.map(lambda case: simulate_case(arguments.program, case, extra_options), cases))
+        rows = pool.map(lambda case: simulate_case(arguments.binary_directory, case, extra_options), cases)
+        print_table(titles, rows)
 
 
 if __name__ == "__main__":

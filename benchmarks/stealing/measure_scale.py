@@ -1,19 +1,21 @@
 #!/usr/bin/python3
 """Runs one of the simulated experiments of docs/performance.md, and prints a Markdown table.
 
-Unknown options are passed to `nudge simulate`. A case of 2,000 nodes takes up to 25 GB, and one of 10,000 nodes 75 GB.
+Unknown options are passed to `nudge simulate`. A case of 2,000 nodes takes up to 25 GB, and one of 10,000 nodes 80 GB.
 """
 import argparse
 import json
-import os
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from statistics import mean
+from typing import Any
 
-from compare_policies import REPOSITORY, find_workload, print_table
+from compare_policies import REPOSITORY, choose_program, find_workload, print_table
+
+Report = dict[str, Any]
 
 # Column title, path in the report, and scale.
 COLUMNS = [
@@ -28,77 +30,112 @@ COLUMNS = [
     ("remote halos %", "remote_halo_fraction", 100),
     ("halo wait p99 ms", "halo_task_wait_ms_p99", 1),
     ("peers max", "peer_count_max", 1),
-    ("MB per node", "process_bytes_per_node", 1e-6),
 ]
+WINDOW_TITLES = ["steps", "lost %", "remote halos %", "peers mean", "peers max", "peak heap mean MB",
+                 "peak heap max MB"]
+# These experiments also print one table per case, with a row for each window of this many steps.
+WINDOW_STEP_COUNTS = {"locality": 100, "size": 4, "memory": 4}
+# So little patch data that what grows with the cluster stands out.
+TINY_PATCHES = {"patches_per_node = 75": "patches_per_node = 8", "patch_cells = 32": "patch_cells = 4",
+                "fields = 4": "fields = 1"}
 
 
 @dataclass(frozen=True)
 class Case:
     workload: str
-    node_count: int
     step_count: int
     options: str = ""
-    interior_task_count: int | None = None
+    replacements: dict[str, str] = field(default_factory=dict)  # In the text of the workload file.
 
 
-def list_cases(experiment: str, node_count: int) -> Iterator[Case]:
+def list_cases(experiment: str) -> Iterator[Case]:
     if experiment == "targets":
         for workload, step_count in (("campaign", 12), ("drift", 12), ("steal_storm", 12), ("interior_backlog", 2)):
             for network in ("fast", "medium"):
-                yield Case(workload, node_count, step_count, f"--network {network}")
+                yield Case(workload, step_count, f"--network {network}")
     elif experiment == "storm":
         for policy in ("targeted", "brokered"):
-            yield Case("steal_storm", node_count, 2, f"--policy {policy}")
+            yield Case("steal_storm", 2, f"--policy {policy}")
+    elif experiment == "bounce":
+        for policy in ("none", "brokered-no-pricing", "brokered"):
+            yield Case("heavy_patch", 60, f"--policy {policy}")
     elif experiment == "backlog":
         for options in ("--no-task-priorities", ""):
-            for interior_task_count in (10, 50, 200):
-                yield Case("interior_backlog", node_count, 10, options, interior_task_count)
-        yield Case("interior_backlog", node_count, 10, "--link-delay-ms 20", 50)
+            for task_count in (10, 50, 200):
+                yield Case("interior_backlog", 10, options, {"interior_tasks = 50": f"interior_tasks = {task_count}"})
+        yield Case("interior_backlog", 10, "--link-delay-ms 20")
     elif experiment == "locality":
-        for step_count in (100, 1000):
-            yield Case("campaign", node_count, step_count)
+        yield Case("campaign", 1000)
+    elif experiment == "size":
+        yield Case("campaign", 12)
     else:
-        yield Case("campaign", node_count, 4)
+        yield Case("campaign", 4, replacements=TINY_PATCHES)
 
 
-def simulate_case(program: str, case: Case, extra_options: list[str]) -> list[str]:
+def simulate_case(program: Path, case: Case, options: list[str]) -> Report:
     text = find_workload(case.workload).read_text()
-    label = case.options
-    if case.interior_task_count is not None:
-        text = text.replace("interior_tasks = 50", f"interior_tasks = {case.interior_task_count}")
-        label = f"{case.interior_task_count} interior tasks {label}"
+    for old_text, new_text in case.replacements.items():
+        text = text.replace(old_text, new_text)
     with tempfile.TemporaryDirectory() as directory:
         workload_path, report_path = Path(directory, "workload.toml"), Path(directory, "report.json")
         workload_path.write_text(text)
-        command = [program, "simulate", str(workload_path), "--nodes", str(case.node_count), "--steps",
-                   str(case.step_count), "--keep-last", "2", "--report", str(report_path), *case.options.split(),
-                   *extra_options]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            _, status, usage = os.wait4(process.pid, 0)
-        row = [case.workload, str(case.node_count), str(case.step_count), label]
-        if status != 0:
-            return [*row, f"exit code {os.waitstatus_to_exitcode(status)}"]
-        report = json.loads(report_path.read_text())
-    report["process_bytes_per_node"] = usage.ru_maxrss * 1024 / case.node_count
+        subprocess.run([str(program), "simulate", str(workload_path), "--steps", str(case.step_count), "--keep-last",
+                        "2", "--report", str(report_path), *case.options.split(), *options],
+                       stdout=subprocess.DEVNULL, check=True)
+        report: Report = json.loads(report_path.read_text())
+    return report
+
+
+def format_number(value: float) -> str:
+    return f"{value:.5g}" if value >= 100 else f"{value:.2f}"
+
+
+def format_totals(case: Case, report: Report) -> list[str]:
+    label = ", ".join([*case.replacements.values(), *filter(None, [case.options])])
+    row = [case.workload, str(report["node_count"]), str(case.step_count), label]
     for _, path, scale in COLUMNS:
-        value = report
+        value: Any = report
         for key in path.split("/"):
             value = value[key]
-        row.append(f"{value * scale:.5g}" if value * scale >= 100 else f"{value * scale:.2f}")
+        row.append(format_number(value * scale))
     return row
+
+
+def format_windows(report: Report, window_step_count: int) -> Iterator[list[str]]:
+    commits = report["commits"]
+    start_time_s = commits[-1]["time_s"] - report["wall_s"]
+    for index in range(0, len(commits), window_step_count):
+        window = commits[index:index + window_step_count]
+        core_time_s = (window[-1]["time_s"] - start_time_s) * report["worker_count"]
+        start_time_s = window[-1]["time_s"]
+        values = [100 * (1 - sum(commit["task_cpu_s"] for commit in window) / core_time_s),
+                  100 * mean(commit["remote_halo_bytes"] / commit["halo_bytes"] for commit in window),
+                  mean(commit["peer_count"]["mean"] for commit in window),
+                  max(commit["peer_count"]["max"] for commit in window),
+                  window[-1]["peak_heap_bytes"]["mean"] / 1e6,
+                  window[-1]["peak_heap_bytes"]["max"] / 1e6]
+        yield [f"{window[0]['step']} to {window[-1]['step']}", *map(format_number, values)]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("experiment", choices=["targets", "storm", "backlog", "locality", "size"])
+    parser.add_argument("experiment", choices=["targets", "storm", "bounce", "backlog", *WINDOW_STEP_COUNTS])
     parser.add_argument("--nodes", required=True, help="Comma-separated node counts")
-    parser.add_argument("--program", default=str(REPOSITORY / "build/bin/nudge"))
-    parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--binary-directory", type=Path, default=REPOSITORY / "build/bin")
     arguments, extra_options = parser.parse_known_args()
-    cases = [case for count in arguments.nodes.split(",") for case in list_cases(arguments.experiment, int(count))]
+    window_step_count = WINDOW_STEP_COUNTS.get(arguments.experiment)
+    results = []
+    for node_count in arguments.nodes.split(","):
+        for case in list_cases(arguments.experiment):
+            program = (arguments.binary_directory / "nudge_heap_accounting" if window_step_count
+                       else choose_program(arguments.binary_directory, case.workload))
+            results.append((case, simulate_case(program, case, ["--nodes", node_count, *extra_options])))
     titles = ["workload", "nodes", "steps", "options", *(title for title, _, _ in COLUMNS)]
-    with ThreadPoolExecutor(arguments.jobs) as pool:
-        print_table(titles, pool.map(lambda case: simulate_case(arguments.program, case, extra_options), cases))
+    print_table(titles, (format_totals(case, report) for case, report in results))
+    if window_step_count:
+        for _, report in results:
+            print(f"\n{report['node_count']} nodes:\n")
+            print_table(WINDOW_TITLES, format_windows(report, window_step_count))
 
 
 if __name__ == "__main__":

@@ -18,6 +18,7 @@ nlohmann::ordered_json CommitSeries::Statistics::build_report() const {
 void CommitSeries::on_commit(Machine& machine, const CommitRecord& commit) {
   if (!machine.is_running()) return;
   Sample& sample = samples_[commit.step];
+  sample.time = std::min(sample.time, machine.get_time());
   sample.work = commit.work;
   sample.peer_count.add_value(machine.get_platform().network.get_peer_count());
   sample.peak_heap_bytes.add_value(machine.get_platform().process.get_peak_rss_bytes());
@@ -27,6 +28,8 @@ nlohmann::ordered_json CommitSeries::build_report() const {
   auto report = nlohmann::ordered_json::array();
   for (const auto& [step, sample] : samples_) {
     report.push_back({{"step", step.value},
+                      {"time_s", to_seconds(sample.time)},
+                      {"task_cpu_s", to_seconds(sample.work.task_cpu_time)},
                       {"halo_bytes", sample.work.halo_bytes},
                       {"remote_halo_bytes", sample.work.remote_halo_bytes},
                       {"peer_count", sample.peer_count.build_report()},

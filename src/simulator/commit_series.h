@@ -27,6 +27,7 @@ class CommitSeries final : public ClusterObserver {
     [[nodiscard]] nlohmann::ordered_json build_report() const;
   };
   struct Sample {
+    Duration time = Duration::max();  ///< When the first node learned of the commit.
     AppliedWork work;
     Statistics peer_count;
     Statistics peak_heap_bytes;

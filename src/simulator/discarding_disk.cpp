@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "simulator/heap_account.h"
 #include "storage/segment_format.h"
 
 namespace nudge {
 namespace {
 
 void append_filler(BufferChain& chain, std::uint64_t size_bytes) {
+  const HeapAccount::Scope heap_scope(nullptr);
   static const Buffer kFiller = Buffer::allocate(kBatchTargetBytes);
   while (size_bytes > 0) {
     chain.push_back(kFiller.slice(0, std::min(size_bytes, kFiller.size())));

@@ -1,6 +1,7 @@
 #include "simulator/event_queue.h"
 
 #include "base/check.h"
+#include "simulator/heap_account.h"
 
 namespace nudge {
 
@@ -10,6 +11,7 @@ Duration EventQueue::get_next_time() const {
 
 void EventQueue::push_event(Event event) {
   NUDGE_CHECK(event.time >= time_);
+  const HeapAccount::Scope heap_scope(nullptr);
   if (free_slot_indexes_.empty()) {
     free_slot_indexes_.push_back(slots_.size());
     slots_.emplace_back();
@@ -21,6 +23,7 @@ void EventQueue::push_event(Event event) {
 }
 
 void EventQueue::post_event(Event event) {
+  const HeapAccount::Scope heap_scope(nullptr);
   const std::scoped_lock lock(posted_mutex_);
   earliest_posted_time_ = std::min(earliest_posted_time_, event.time);
   posted_events_.push_back(std::move(event));

@@ -12,7 +12,7 @@ thread_local HeapAccount* current_heap_account = nullptr;
 
 }  // namespace
 
-HeapAccount::Scope::Scope(HeapAccount& account) : outer_account_(std::exchange(current_heap_account, &account)) {}
+HeapAccount::Scope::Scope(HeapAccount* account) : outer_account_(std::exchange(current_heap_account, account)) {}
 
 HeapAccount::Scope::~Scope() { current_heap_account = outer_account_; }
 

@@ -10,10 +10,10 @@ namespace nudge {
 /// reports to it, as that of benchmarks/stealing/heap_accounting.cpp does.
 class HeapAccount {
  public:
-  /// While it exists, `account` is the current one of this thread.
+  /// While it exists, `account` is the current one of this thread. Null is for the simulator's own allocations.
   class Scope {
    public:
-    explicit Scope(HeapAccount& account);
+    explicit Scope(HeapAccount* account);
     Scope(const Scope&) = delete;
     Scope& operator=(const Scope&) = delete;
     ~Scope();

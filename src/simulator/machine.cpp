@@ -98,7 +98,7 @@ void Machine::restart() {
   port.network = &incarnation.network;
   port.has_power = true;
   try {
-    const HeapAccount::Scope heap_scope(incarnation.cpu.get_heap_account());
+    const HeapAccount::Scope heap_scope(&incarnation.cpu.get_heap_account());
     program_ = factory_(incarnation.platform);
   } catch (const Error& error) {
     incarnation.exit(ExitCode::kFailed, error.what());

@@ -88,7 +88,7 @@ void SimulatedCpu::schedule_turn() {
 void SimulatedCpu::run_turn() {
   if (pause_time_ || is_halted_) return;
   if (loop_busy_until_ > timeline_.get_time()) return schedule_turn();
-  const HeapAccount::Scope heap_scope(heap_account_);
+  const HeapAccount::Scope heap_scope(&heap_account_);
   is_executing_ = true;
   turn_callbacks_.swap(ready_callbacks_);
   for (const std::function<void()>& callback : turn_callbacks_) {
@@ -136,7 +136,7 @@ void SimulatedCpu::run_worker(std::size_t worker_index) {
   }
   if (worker.busy_until <= timeline_.get_time()) {
     worker.busy_until = timeline_.get_time();
-    const HeapAccount::Scope heap_scope(heap_account_);
+    const HeapAccount::Scope heap_scope(&heap_account_);
     is_executing_ = true;
     while (advance_worker(worker_index)) {
     }
