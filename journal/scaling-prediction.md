@@ -65,6 +65,30 @@ Next to try, first in the simulator with machines that lose some or all links fo
 peers without the margin; collect evictions into one epoch; send the census over the relay's overlay; and relay around a broken
 link, which today ends the epoch.
 
+## The cause
+
+A second reading of the same log tails corrected two statements above.
+
+- The 238 to 899 evictions were the shutdown: they are resets, stamped in the last second, after the time limit's SIGTERM.
+  The nodes that were evicted while alive restarted 19, 11, 9, 8 and 1 times in the five runs without injected faults.
+- Those 48 restarts were on only 21 machines, 5 to 9 per campaign run, and 7 of the machines recur in several runs, up to 12 minutes apart. Each learned of its
+  eviction within about 50 ms, so it was not silent. It had lost its paths to some machines, for minutes.
+
+The simulator was given [tunnels and outages](simulator-calibration.md#tunnels-and-dead-paths), and ran the code of the real run
+(e53f3b0). The 9 machines are those of the first run's log, and the tenth of their paths comes from the monitoring's "about
+100 peers". Neither was tuned. Patches were 8 x 8 cells of one field, to save memory.
+
+| 1,000 nodes | steps | lost | longest gap | epochs | evictions |
+|---|---|---|---|---|---|
+| real, first run | 19 | 85.7% | 51 s | 34 | 19 |
+| simulated, `--outage dead-paths,9,15,1000` | 14 | 86.9% | 49 s | 36 | 30, of which 13 healthy machines |
+| simulated, 100 machines cut off for 22 s, no dead paths | 10 | 70.2% | 12 s | 8 | 100 |
+
+Slow tunnels alone caused no eviction, so the suspect above, a census whose first contacts break the next link, is not needed. The
+loop is simpler. An epoch shifts the ranks, and with them the trees and homes, which opens thousands of links. One of them is dead.
+All nodes wait 14 to 20 s, one end is evicted, and it rejoins within seconds, which is another epoch. The partition alone cost
+12 s, so the real 114 s were probably dead paths too.
+
 ## An earlier prediction
 
 Made with the first model of `slow`, at commit 01b5c59, one seed:

@@ -95,6 +95,26 @@ fitted to this table. 32 steps, lost percent:
 Three other runs on 256 machines lost 23.1% (`--commit-interval 8`), 73.6% (`steal_storm`) and 23.1% (`interior_backlog`).
 The third model gives 22.1, 72.9 and 21.7%, though for `steal_storm` with 49 points idle instead of 60. No single model fits every hour: an hour and a half earlier, 32 machines lost 17.5%.
 
+## Tunnels and dead paths
+
+The run on 1,000 machines [failed in a way](scaling-prediction.md#the-cause) that the model could not show. Reading the
+transport beside the model found four differences that matter only when a path is dead. The model retransmitted every 0.2 s,
+and TCP backs off. It gave a connect 7 s, and the transport gives 20. It did not probe unused links. And its idle links never
+closed, so reopening one could not fail. All four now follow the transport.
+
+Above 256 machines, the fixed 30 to 70 ms of a first contact became a time that grows with the tunnels being opened. Only
+the unloaded time was measured. The rest was fitted to the few figures there are, with the code of the real run:
+
+| | real | Pareto exponent 2.5 | exponent 4 (chosen) |
+|---|---|---|---|
+| 1,000 nodes: forming, with starts spread over 3.6 s | 4.8 s | | 4.5 s |
+| 1,000 nodes: commit gap when the coordinator and another machine lose power | 3.6 and 4.1 s | | 4.3 s |
+| 1,000 nodes: time to the first commit | | 7.3 s, and a voter replaced as slow | 3.1 s |
+| 280 nodes, 16 steps: lost time (30.5% with the fixed times) | | 33.6% | 31.8% |
+
+The first guess of 2.5 was dropped because no real run replaced a voter at its start. The load terms are guesses: nothing
+separates them from the tail.
+
 ## The cost of a steal message
 
 `steal_cpu_fraction_max` counted a message at the link estimate, which times only `write`: 40% of the calibrated cost on

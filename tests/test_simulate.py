@@ -18,6 +18,7 @@ payload = {patch_fraction = 0.2, size_kib = 200, modified_kib = 1}
     "--network slow --speed-ratio 2",
     "--faults --seed 3",
     "--faults --fault-count 1 --fault-kinds kill",
+    "--outage silence,1,0.05,5 --outage-rate dead-link,1,600 --start-skew 0.01 --cost-scale 1000 --check",
     "--add-nodes 2 --add-at-step 2 --check",
     "--link-delay-ms 20 --link-mb-s 50 --workers 4 --pin",
 ])
@@ -43,6 +44,24 @@ def test_large_run_starts_again_when_it_needs_discarded_chunks(tmp_path: Path) -
     result = run_nudge("simulate", workload, "--nodes", 100, "--keep-last", 1, "--keep-every", 3)
     assert "starts again" in result.stderr
     assert result.stdout.splitlines() == compute_reference(workload, 100)
+
+
+def test_outage_is_summarized() -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 5, "--cost-scale", 1000, "--outage",
+                       "coordinator-loss,1,2,1000")
+    assert "2 epochs, 1 evictions (0 false)" in result.stderr
+
+
+@pytest.mark.parametrize(("options", "expected_message"), [
+    ("--outage flood,1,0,1", "the valid names are silence"),
+    ("--outage silence,6,0,1", "MACHINES 6, but it must be 1 to 5"),
+    ("--outage silence,1,0,nan", "DURATION nan"),
+    ("--outage silence,1", "--outage"),
+    ("--outage-rate silence,1,0", "PER_MINUTE 0"),
+])
+def test_bad_outage_is_refused(options: str, expected_message: str) -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 5, *options.split(), expected_code=1)
+    assert expected_message in result.stderr
 
 
 def test_two_nodes_commit_nothing_and_say_why() -> None:

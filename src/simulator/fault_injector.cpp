@@ -19,17 +19,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kFaultNames{
-    "kill",         "power-loss",        "cluster-power-loss", "node-shortage", "pause",
-    "partition",    "one-way-partition", "partial-partition",  "link-reset",    "bad-link",
-    "clock-jump",   "slow-disk",         "full-disk",          "empty-disk",    "stale-disk",
-    "corrupt-disk", "replaced-machine",  "drained-node",       "added-node"};
+constexpr std::array kFaultNames{"kill",         "power-loss",       "cluster-power-loss", "node-shortage",
+                                 "pause",        "partition",        "one-way-partition",  "partial-partition",
+                                 "silence",      "freeze",           "no-new-links",       "dead-link",
+                                 "dead-paths",   "link-reset",       "bad-link",           "clock-jump",
+                                 "slow-disk",    "full-disk",        "empty-disk",         "stale-disk",
+                                 "corrupt-disk", "replaced-machine", "drained-node",       "added-node"};
 static_assert(kFaultNames.size() == static_cast<std::size_t>(FaultKind::kAddedNode) + 1);
 
 constexpr Duration kMaxFaultDuration = 15s;
+constexpr Duration kMaxOutageDuration = 60s;
 constexpr Duration kShortageDuration = 25s;
 /// A trigger that has not fired by then fires anyway.
 constexpr Duration kTriggerTimeout = 20s;
+constexpr std::size_t kMaxFinalFaultCount = 3;
+
+const char* get_fault_name(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
+
+bool is_outage(FaultKind kind) { return kind >= FaultKind::kSilence && kind <= FaultKind::kDeadPaths; }
 
 }  // namespace
 
@@ -111,7 +118,7 @@ void FaultInjector::choose_next_trigger() {
   if (remaining_count_ == 0) return;
   const bool is_first = remaining_count_ == options_.fault_count;
   const double choice = random_.draw_fraction();
-  if (choice < (is_first ? 0.05 : 0.3)) return trigger_after(random_.draw_log_uniform(10us, 3s));
+  if (is_finished() || choice < (is_first ? 0.05 : 0.3)) return trigger_after(random_.draw_log_uniform(10us, 3s));
   if (choice < (is_first ? 0.1 : 0.5)) {
     triggers_on_view_ = true;
   } else {
@@ -122,6 +129,10 @@ void FaultInjector::choose_next_trigger() {
   simulator_.schedule(kTriggerTimeout, [this, count = trigger_count_] {
     if (count == trigger_count_) trigger_after({});
   });
+}
+
+bool FaultInjector::is_finished() const {
+  return cluster_.get_acknowledged_step() == cluster_.get_options().node.control.settings.final_step;
 }
 
 void FaultInjector::trigger_after(Duration max_delay) {
@@ -140,8 +151,9 @@ void FaultInjector::on_view(Machine& machine, const ViewPointer& view) {
 
 void FaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
   const Duration commit_gap = machine.get_time() - std::exchange(last_commit_time_, machine.get_time());
-  if (commit.step == cluster_.get_options().node.control.settings.final_step) {
-    remaining_count_ = 0;
+  if (is_finished()) {
+    remaining_count_ = random_.draw_boolean(0.3) ? random_.draw_integer(1, kMaxFinalFaultCount) : 0;
+    choose_next_trigger();
     const Volume& archive = simulator_.get_archive();
     has_failed_archive_at_end_ = archive.is_failing || archive.capacity_bytes != Volume().capacity_bytes;
   }
@@ -151,14 +163,18 @@ void FaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& com
   }
 }
 
+Duration FaultInjector::draw_fault_duration(FaultKind kind) {
+  if (kind == FaultKind::kNodeShortage) return kShortageDuration;
+  return random_.draw_log_uniform(random_.draw_boolean(0.5) ? 1ms : 1000ms,
+                                  is_outage(kind) ? kMaxOutageDuration : kMaxFaultDuration);
+}
+
 void FaultInjector::inject_next_fault() {
   if (remaining_count_ == 0) return;
   const FaultKind kind = options_.kinds.empty() ? static_cast<FaultKind>(random_.draw_index(kFaultNames.size()))
                                                 : random_.draw_element(options_.kinds);
-  const Duration duration = kind == FaultKind::kNodeShortage
-                                ? kShortageDuration
-                                : random_.draw_log_uniform(random_.draw_boolean(0.5) ? 1ms : 1000ms, kMaxFaultDuration);
-  const char* name = kFaultNames.at(static_cast<std::size_t>(kind));
+  const Duration duration = draw_fault_duration(kind);
+  const char* name = get_fault_name(kind);
   log_fault(fmt::format("{} for {:.3f} s", name, to_seconds(duration)));
   ++active_count_;
   simulator_.schedule(duration, [this, name, undo = inject_fault(kind)] {
@@ -172,6 +188,7 @@ void FaultInjector::inject_next_fault() {
 
 FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
   const auto choose_side = [this] { return choose_machines(random_.draw_integer(1, (machines_.size() + 1) / 2)); };
+  if (is_outage(kind)) return inject_outage(kind);
   switch (kind) {
     case FaultKind::kKill:
     case FaultKind::kPowerLoss:
@@ -197,11 +214,9 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
       simulator_.get_fabric().block_direction(pair[1]->get_index(), pair[0]->get_index());
       return [this] { simulator_.get_fabric().heal_partition(); };
     }
-    case FaultKind::kLinkReset: {
-      const std::vector<Machine*> machines = choose_machines(random_.draw_integer(2, 3));
-      for (std::size_t index = 1; index < machines.size(); ++index) machines[0]->reset_links(*machines[index]);
+    case FaultKind::kLinkReset:
+      reset_links();
       return {};
-    }
     case FaultKind::kBadLink: {
       const std::vector<Machine*> machines = choose_side();
       const LinkConditions conditions{random_.draw_log_uniform(10us, 300ms), random_.draw_log_uniform(10us, 100ms),
@@ -255,13 +270,35 @@ FaultInjector::Undo FaultInjector::block_directions(const std::vector<Machine*>&
   return [this] { simulator_.get_fabric().heal_partition(); };
 }
 
+FaultInjector::Undo FaultInjector::inject_outage(FaultKind kind) {
+  const std::size_t max_count = random_.draw_boolean(0.7) ? 2 : machines_.size();
+  std::vector<MachineIndex> indexes;
+  for (const Machine* machine : choose_machines(random_.draw_integer(1, max_count)))
+    indexes.push_back(machine->get_index());
+  return begin_outage(simulator_, parse_outage_name(get_fault_name(kind)), indexes, random_, random_.draw_fraction());
+}
+
+void FaultInjector::reset_links() {
+  const std::vector<Machine*> machines = choose_machines(random_.draw_integer(2, 3));
+  Duration delay{};
+  for (std::uint64_t count = random_.draw_integer(1, 6); count > 0; --count) {
+    simulator_.schedule(delay, [machines] {
+      for (std::size_t index = 1; index < machines.size(); ++index) machines[0]->reset_links(*machines[index]);
+    });
+    delay += random_.draw_log_uniform(100us, 1s);
+  }
+}
+
 FaultInjector::Undo FaultInjector::degrade_disk(FaultKind kind) {
   const std::vector<Machine*> machines =
       choose_machines(random_.draw_boolean(0.2) ? machines_.size() : random_.draw_integer(1, 2));
   std::vector<Volume*> volumes;
   volumes.reserve(machines.size() + 1);
   for (Machine* machine : machines) volumes.push_back(&machine->get_volume());
-  if (random_.draw_boolean(0.5)) volumes.push_back(&simulator_.get_archive());
+  if (random_.draw_boolean(0.5)) {
+    volumes.push_back(&simulator_.get_archive());
+    has_failed_archive_at_end_ |= kind == FaultKind::kFullDisk && is_finished();
+  }
   for (Volume* volume : volumes) {
     if (kind == FaultKind::kSlowDisk) {
       volume->slowdown = std::pow(1000, random_.draw_fraction());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "simulator/outage.h"
 #include "simulator/simulated_cluster.h"
 
 namespace nudge {
@@ -20,6 +21,11 @@ enum class FaultKind : std::uint8_t {
   kPartition,
   kOneWayPartition,
   kPartialPartition,  ///< Two nodes cannot reach each other, and both reach the rest.
+  kSilence,           ///< This and the next four are the outages of the same names.
+  kFreeze,
+  kNoNewLinks,
+  kDeadLink,
+  kDeadPaths,
   kLinkReset,
   kBadLink,  ///< Loss, duplication and delay.
   kClockJump,
@@ -42,8 +48,8 @@ struct FaultOptions {
   std::vector<FaultKind> kinds;  ///< Empty means all.
 };
 
-/// Injects faults at start-up, after commits, during recoveries and on top of other faults, and ends each after a
-/// random time. It stays within the promises: only two disks, fixed by the seed, ever lose synced data.
+/// Injects faults at start-up, after commits (also the last), during recoveries and on top of other faults, and ends
+/// each after a random time. It stays within the promises: only two disks, fixed by the seed, ever lose synced data.
 class FaultInjector final : public ClusterObserver {
  public:
   FaultInjector(SimulatedCluster& cluster, FaultOptions options, std::uint64_t seed);
@@ -58,10 +64,10 @@ class FaultInjector final : public ClusterObserver {
   /// If too many voters are gone for good for the log to restart, and all nodes ask for `recover`, runs it on one
   /// node and returns true.
   bool recover_if_voters_are_lost();
-  /// True once all faults have ended. None is injected after the last step is acknowledged.
+  /// True once all faults have ended.
   [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
 
-  /// True if the archive was full or failing when the last step was acknowledged.
+  /// True if the archive was full or failing when the last step was acknowledged, or afterwards.
   [[nodiscard]] bool has_failed_archive_at_end() const { return has_failed_archive_at_end_; }
 
   void on_view(Machine& machine, const ViewPointer& view) override;
@@ -71,12 +77,17 @@ class FaultInjector final : public ClusterObserver {
   using Undo = std::function<void()>;
 
   void choose_next_trigger();
+  [[nodiscard]] Duration draw_fault_duration(FaultKind kind);
+  [[nodiscard]] bool is_finished() const;
   void trigger_after(Duration max_delay);
   void inject_next_fault();
   /// Returns what ends the fault.
   Undo inject_fault(FaultKind kind);
   Undo stop_machines(const std::vector<Machine*>& machines, bool cuts_power);
   Undo block_directions(const std::vector<Machine*>& side, bool blocks_inbound, bool blocks_outbound);
+  Undo inject_outage(FaultKind kind);
+  /// Resets the links of one machine with one or two others, at once and up to 5 more times.
+  void reset_links();
   Undo damage_disk(FaultKind kind);
   Undo degrade_disk(FaultKind kind);
   /// Starts a node on a new machine, with a --join list that names a machine which still exists.

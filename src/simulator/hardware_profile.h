@@ -16,7 +16,7 @@ struct TunnelProfile {
   Duration open_time = std::chrono::milliseconds(18);
   Duration machine_load_time = std::chrono::microseconds(1000);  ///< Per tunnel from or to either machine.
   Duration cluster_load_time = std::chrono::microseconds(5);     ///< Per tunnel in the cluster.
-  double tail_exponent = 2.5;
+  double tail_exponent = 4;
   Duration max_open_time = std::chrono::seconds(8);
   Duration idle_timeout = std::chrono::seconds(30);
 };

@@ -20,8 +20,6 @@ static_assert(kOutageNames.size() == static_cast<std::size_t>(OutageKind::kCoord
 
 constexpr Duration kMinRandomDuration = std::chrono::seconds(2);
 constexpr Duration kMaxRandomDuration = std::chrono::seconds(60);
-/// A machine of kDeadPaths loses one path in this many.
-constexpr std::uint64_t kDeadPathDivisor = 10;
 
 PathFilter create_dead_link_filter(Fabric& fabric, const std::vector<MachineIndex>& machines, SeededRandom& random) {
   std::set<std::pair<MachineIndex, MachineIndex>> directions;
@@ -38,11 +36,11 @@ PathFilter create_dead_link_filter(Fabric& fabric, const std::vector<MachineInde
 }
 
 PathFilter create_filter(Fabric& fabric, OutageKind kind, const std::vector<MachineIndex>& machines,
-                         SeededRandom& random) {
+                         SeededRandom& random, double dead_path_fraction) {
   if (kind == OutageKind::kDeadLink) return create_dead_link_filter(fabric, machines, random);
   std::vector<bool> is_affected(std::ranges::max(machines) + 1);
   for (const MachineIndex machine : machines) is_affected[machine] = true;
-  return [kind, is_affected, salt = random.draw_bits()](const Path& path) {
+  return [kind, is_affected, dead_path_fraction, salt = random.draw_bits()](const Path& path) {
     const bool has_source = path.source < is_affected.size() && is_affected[path.source];
     const bool has_destination = path.destination < is_affected.size() && is_affected[path.destination];
     if ((!has_source && !has_destination) || path.source == path.destination) return false;
@@ -50,7 +48,7 @@ PathFilter create_filter(Fabric& fabric, OutageKind kind, const std::vector<Mach
     if (kind == OutageKind::kNoNewLinks) return path.is_connecting;
     if (kind != OutageKind::kDeadPaths) return true;
     const auto [low, high] = std::minmax(path.source, path.destination);
-    return mix_bits(salt + (low << 32U) + high) % kDeadPathDivisor == 0;
+    return SeededRandom(salt + (low << 32U) + high).draw_boolean(dead_path_fraction);
   };
 }
 
@@ -66,7 +64,7 @@ OutageKind parse_outage_name(const std::string& name) {
 }
 
 std::function<void()> begin_outage(Simulator& simulator, OutageKind kind, const std::vector<MachineIndex>& machines,
-                                   SeededRandom& random) {
+                                   SeededRandom& random, double dead_path_fraction) {
   if (kind == OutageKind::kPowerLoss || kind == OutageKind::kCoordinatorLoss) {
     for (const MachineIndex index : machines) simulator.get_machine(index).cut_power();
     return [&simulator, machines] {
@@ -79,8 +77,9 @@ std::function<void()> begin_outage(Simulator& simulator, OutageKind kind, const 
   const std::vector<MachineIndex> paused_machines = kind == OutageKind::kFreeze ? machines : decltype(machines){};
   for (const MachineIndex index : paused_machines) simulator.get_machine(index).pause();
   Fabric& fabric = simulator.get_fabric();
-  return [&simulator, paused_machines, filter = fabric.add_filter(create_filter(fabric, kind, machines, random))] {
-    simulator.get_fabric().remove_filter(filter);
+  const std::uint64_t filter_id = fabric.add_filter(create_filter(fabric, kind, machines, random, dead_path_fraction));
+  return [&simulator, paused_machines, filter_id] {
+    simulator.get_fabric().remove_filter(filter_id);
     for (const MachineIndex index : paused_machines) simulator.get_machine(index).resume();
   };
 }

@@ -18,7 +18,7 @@ enum class OutageKind : std::uint8_t {
   kFreeze,           ///< As kSilence, and their processes are paused.
   kNoNewLinks,       ///< No link to or from the machines can be opened. Open links work.
   kDeadLink,         ///< The path of one open link of each machine is dead, in one direction or both.
-  kDeadPaths,        ///< The paths between each machine and a tenth of all others are dead.
+  kDeadPaths,        ///< The paths between each machine and a fraction of all others are dead.
   kPowerLoss,        ///< The machines start again at the end.
   kCoordinatorLoss,  ///< A power loss that includes the coordinator.
 };
@@ -28,8 +28,10 @@ enum class OutageKind : std::uint8_t {
 [[nodiscard]] OutageKind parse_outage_name(const std::string& name);
 
 /// Begins an outage of `machines` now, and returns the function that ends it. Not from inside a machine's callback.
+/// `dead_path_fraction` applies to kDeadPaths.
 [[nodiscard]] std::function<void()> begin_outage(Simulator& simulator, OutageKind kind,
-                                                 const std::vector<MachineIndex>& machines, SeededRandom& random);
+                                                 const std::vector<MachineIndex>& machines, SeededRandom& random,
+                                                 double dead_path_fraction = 0.1);
 
 struct Outage {
   OutageKind kind = OutageKind::kSilence;

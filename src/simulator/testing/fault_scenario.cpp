@@ -45,6 +45,7 @@ HardwareProfile draw_profile(SeededRandom& random) {
   profile.sync_latency = random.draw_element(std::array<Duration, 4>{20us, 1ms, 1ms, 30ms});
   profile.link_timeout = random.draw_element(std::array{2s, 5s, 20s});
   profile.handshake_timeout = random.draw_element(std::array{2s, 20s});
+  if (random.draw_boolean(0.15)) profile.tunnels = {.tail_exponent = random.draw_element(std::array{1.0, 2.5})};
   return profile;
 }
 
