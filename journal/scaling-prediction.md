@@ -71,8 +71,8 @@ A second reading of the same log tails corrected two statements above.
 
 - The 238 to 899 evictions were the shutdown: they are resets, stamped in the last second, after the time limit's SIGTERM.
   The nodes that were evicted while alive restarted 19, 11, 9, 8 and 1 times in the five runs without injected faults.
-- Those 48 restarts were on only 21 machines, 5 to 9 per campaign run, and 7 of the machines recur in several runs, up to 12 minutes apart. Each learned of its
-  eviction within about 50 ms, so it was not silent. It had lost its paths to some machines, for minutes.
+- Those 48 restarts were on only 21 machines, 6 to 9 per campaign run, and 6 of the machines recur in several runs, up to 12 minutes apart. In the first run, most learned of their
+  eviction within 100 ms, so they were not silent. They had lost their paths to some machines, for minutes.
 
 The simulator was given [tunnels and outages](simulator-calibration.md#tunnels-and-dead-paths), and ran the code of the real run
 (e53f3b0). The 9 machines are those of the first run's log, and the tenth of their paths comes from the monitoring's "about

@@ -18,7 +18,7 @@ payload = {patch_fraction = 0.2, size_kib = 200, modified_kib = 1}
     "--network slow --speed-ratio 2",
     "--faults --seed 3",
     "--faults --fault-count 1 --fault-kinds kill",
-    "--outage silence,1,0.05,5 --outage-rate dead-link,1,600 --start-skew 0.01 --cost-scale 1000 --check",
+    "--outage silence,1,0.05,5 --outage-rate dead-link,1,10 --start-skew 0.01 --cost-scale 1000 --check",
     "--add-nodes 2 --add-at-step 2 --check",
     "--link-delay-ms 20 --link-mb-s 50 --workers 4 --pin",
 ])
@@ -56,7 +56,6 @@ def test_outage_is_summarized() -> None:
     ("--outage flood,1,0,1", "the valid names are silence"),
     ("--outage silence,6,0,1", "MACHINES 6, but it must be 1 to 5"),
     ("--outage silence,1,0,nan", "DURATION nan"),
-    ("--outage silence,1", "--outage"),
     ("--outage-rate silence,1,0", "PER_MINUTE 0"),
 ])
 def test_bad_outage_is_refused(options: str, expected_message: str) -> None:

@@ -79,8 +79,10 @@ void SimulationRun::run_until_finished() {
     if (task_count != previous_task_count) task_time = now;
     if (now - task_time > kTaskTimeout && injector_.recover_if_voters_are_lost()) task_time = now;
     if (now - task_time > kTaskTimeout || now - commit_time > kCommitTimeout) {
-      throw_error("progress: nothing was committed after step {} for {:.0f} s of virtual time without a fault{}", step,
-                  to_seconds(now - commit_time), cluster_.describe_nodes(kDescribedNodeCount));
+      const bool has_outages = !options_.outages.empty() || !options_.outage_rates.empty();
+      throw_error("progress: nothing was committed after step {} for {:.0f} s of virtual time {}{}", step,
+                  to_seconds(now - commit_time), has_outages ? "with outages" : "without a fault",
+                  cluster_.describe_nodes(kDescribedNodeCount));
     }
     for (; step >= options_.added_node_step && options_.added_node_count > 0; --options_.added_node_count)
       cluster_.add_node();
