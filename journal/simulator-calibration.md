@@ -109,10 +109,10 @@ the unloaded time was measured. The rest was fitted to the few figures there are
 |---|---|---|---|
 | 1,000 nodes: forming, with starts spread over 3.6 s | 4.8 s | | 4.5 s |
 | 1,000 nodes: commit gap when the coordinator and another machine lose power | 3.6 and 4.1 s | | 4.3 s |
-| 1,000 nodes: time to the first commit | | 7.3 s, and a voter replaced as slow | 3.1 s |
+| 1,000 nodes: time to the first commit | | 7.3 s, and a storage replica replaced as slow | 3.1 s |
 | 280 nodes, 16 steps: lost time (30.5% with the fixed times) | | 33.6% | 31.8% |
 
-The first guess of 2.5 was dropped because no real run replaced a voter at its start. The load terms are guesses: nothing
+The first guess of 2.5 was dropped because no real run replaced a replica at its start. The load terms are guesses: nothing
 separates them from the tail.
 
 ## The cost of a steal message

@@ -54,7 +54,7 @@ struct LinkConditions {
 struct Path {
   MachineIndex source = 0;
   MachineIndex destination = 0;
-  bool is_connecting = false;  ///< The packet opens a link.
+  bool is_connecting = false;  ///< The packet opens a link, and has no open tunnel.
 };
 
 /// Returns true if packets on the path are dropped. Called concurrently.

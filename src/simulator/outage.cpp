@@ -14,8 +14,8 @@
 namespace nudge {
 namespace {
 
-constexpr std::array kOutageNames{"silence",   "partition",  "freeze",     "no-new-links",
-                                  "dead-link", "dead-paths", "power-loss", "coordinator-loss"};
+constexpr std::array kOutageNames{"silence",    "partition", "freeze",     "no-new-links",    "dead-link",
+                                  "dead-paths", "few-paths", "power-loss", "coordinator-loss"};
 static_assert(kOutageNames.size() == static_cast<std::size_t>(OutageKind::kCoordinatorLoss) + 1);
 
 constexpr Duration kMinRandomDuration = std::chrono::seconds(2);
@@ -36,19 +36,19 @@ PathFilter create_dead_link_filter(Fabric& fabric, const std::vector<MachineInde
 }
 
 PathFilter create_filter(Fabric& fabric, OutageKind kind, const std::vector<MachineIndex>& machines,
-                         SeededRandom& random, double dead_path_fraction) {
+                         SeededRandom& random, double path_fraction) {
   if (kind == OutageKind::kDeadLink) return create_dead_link_filter(fabric, machines, random);
   std::vector<bool> is_affected(std::ranges::max(machines) + 1);
   for (const MachineIndex machine : machines) is_affected[machine] = true;
-  return [kind, is_affected, dead_path_fraction, salt = random.draw_bits()](const Path& path) {
+  return [kind, is_affected, path_fraction, salt = random.draw_bits()](const Path& path) {
     const bool has_source = path.source < is_affected.size() && is_affected[path.source];
     const bool has_destination = path.destination < is_affected.size() && is_affected[path.destination];
     if ((!has_source && !has_destination) || path.source == path.destination) return false;
     if (kind == OutageKind::kPartition) return has_source != has_destination;
     if (kind == OutageKind::kNoNewLinks) return path.is_connecting;
-    if (kind != OutageKind::kDeadPaths) return true;
+    if (kind != OutageKind::kDeadPaths && kind != OutageKind::kFewPaths) return true;
     const auto [low, high] = std::minmax(path.source, path.destination);
-    return SeededRandom(salt + (low << 32U) + high).draw_boolean(dead_path_fraction);
+    return SeededRandom(salt + (low << 32U) + high).draw_boolean(path_fraction) == (kind == OutageKind::kDeadPaths);
   };
 }
 
@@ -64,7 +64,7 @@ OutageKind parse_outage_name(const std::string& name) {
 }
 
 std::function<void()> begin_outage(Simulator& simulator, OutageKind kind, const std::vector<MachineIndex>& machines,
-                                   SeededRandom& random, double dead_path_fraction) {
+                                   SeededRandom& random, double path_fraction) {
   if (kind == OutageKind::kPowerLoss || kind == OutageKind::kCoordinatorLoss) {
     for (const MachineIndex index : machines) simulator.get_machine(index).cut_power();
     return [&simulator, machines] {
@@ -77,7 +77,7 @@ std::function<void()> begin_outage(Simulator& simulator, OutageKind kind, const 
   const std::vector<MachineIndex> paused_machines = kind == OutageKind::kFreeze ? machines : decltype(machines){};
   for (const MachineIndex index : paused_machines) simulator.get_machine(index).pause();
   Fabric& fabric = simulator.get_fabric();
-  const std::uint64_t filter_id = fabric.add_filter(create_filter(fabric, kind, machines, random, dead_path_fraction));
+  const std::uint64_t filter_id = fabric.add_filter(create_filter(fabric, kind, machines, random, path_fraction));
   return [&simulator, paused_machines, filter_id] {
     simulator.get_fabric().remove_filter(filter_id);
     for (const MachineIndex index : paused_machines) simulator.get_machine(index).resume();

@@ -16,9 +16,10 @@ enum class OutageKind : std::uint8_t {
   kSilence,          ///< The machines exchange no packets, also with each other. Their processes keep running.
   kPartition,        ///< The machines reach only each other.
   kFreeze,           ///< As kSilence, and their processes are paused.
-  kNoNewLinks,       ///< No link to or from the machines can be opened. Open links work.
+  kNoNewLinks,       ///< No link to or from the machines can be opened. Open links and open tunnels work.
   kDeadLink,         ///< The path of one open link of each machine is dead, in one direction or both.
   kDeadPaths,        ///< The paths between each machine and a fraction of all others are dead.
+  kFewPaths,         ///< Only that fraction of their paths works.
   kPowerLoss,        ///< The machines start again at the end.
   kCoordinatorLoss,  ///< A power loss that includes the coordinator.
 };
@@ -28,10 +29,10 @@ enum class OutageKind : std::uint8_t {
 [[nodiscard]] OutageKind parse_outage_name(const std::string& name);
 
 /// Begins an outage of `machines` now, and returns the function that ends it. Not from inside a machine's callback.
-/// `dead_path_fraction` applies to kDeadPaths.
+/// `path_fraction` applies to kDeadPaths and kFewPaths.
 [[nodiscard]] std::function<void()> begin_outage(Simulator& simulator, OutageKind kind,
                                                  const std::vector<MachineIndex>& machines, SeededRandom& random,
-                                                 double dead_path_fraction = 0.1);
+                                                 double path_fraction = 0.1);
 
 struct Outage {
   OutageKind kind = OutageKind::kSilence;

@@ -111,6 +111,13 @@ TEST_F(OutageTest, DeadPathsAreATenthOfAMachinesPaths) {
   EXPECT_NEAR(dead_count, 20, 10);
 }
 
+TEST_F(OutageTest, FewPathsLeavesATenthOfAMachinesPaths) {
+  std::ignore = begin(OutageKind::kFewPaths, {0});
+  int working_count = 0;
+  for (MachineIndex peer = 1; peer < kMachineCount; ++peer) working_count += try_send(0, peer) ? 1 : 0;
+  EXPECT_NEAR(working_count, 20, 10);
+}
+
 TEST(TunnelTableTest, OpeningTakesLongerUnderLoadAndAgainAfterTheIdleTimeout) {
   constexpr std::size_t kMachineCount = 200;
   const TunnelProfile profile;

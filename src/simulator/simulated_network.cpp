@@ -304,12 +304,14 @@ void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration depar
   const bool is_first_large = was_cold && link.sent_bytes >= kColdLinkBytes;
   const double loss_probability =
       conditions.loss_probability + (is_first_large ? profile_.cold_link_loss_probability : 0);
-  const bool is_lost = !link.lost_packets.empty() ||
-                       fabric_.is_blocked(machine_, link.machine, packet.kind == Packet::Kind::kConnect) ||
+  TunnelTable* tunnels = fabric_.find_tunnels();
+  const bool is_connecting = packet.kind == Packet::Kind::kConnect &&
+                             (tunnels == nullptr || !tunnels->has_tunnel(machine_, link.machine, timeline_.get_time()));
+  const bool is_lost = !link.lost_packets.empty() || fabric_.is_blocked(machine_, link.machine, is_connecting) ||
                        random_.draw_boolean(loss_probability);
   if (!link.stall_time && (is_lost || fabric_.is_blocked(link.machine, machine_))) begin_stall(link);
   if (is_lost) return link.lost_packets.push_back(std::move(packet));
-  if (TunnelTable* tunnels = fabric_.find_tunnels())
+  if (tunnels != nullptr)
     departure_time = std::max(departure_time, tunnels->use_tunnel(machine_, link.machine, timeline_.get_time()));
   packet.link = get_other_end(link.id);
   packet.source_machine = machine_;

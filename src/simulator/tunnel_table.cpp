@@ -12,14 +12,20 @@ constexpr Duration kLoadTimeConstant = std::chrono::milliseconds(500);
 
 Duration TunnelTable::use_tunnel(std::size_t source, std::size_t destination, Duration now) {
   Endpoint& endpoint = endpoints_[source];
-  const auto [entry, is_new] = endpoint.tunnels.try_emplace(destination);
-  Tunnel& tunnel = entry->second;
-  if (is_new || now - tunnel.last_use_time >= profile_.idle_timeout) {
+  const bool is_new = !has_tunnel(source, destination, now);
+  Tunnel& tunnel = endpoint.tunnels[destination];
+  if (is_new) {
     tunnel.ready_time = now + draw_open_time(endpoint, endpoints_[destination]);
     endpoint.new_destinations.push_back(destination);
   }
   tunnel.last_use_time = now;
   return std::max(now, tunnel.ready_time);
+}
+
+bool TunnelTable::has_tunnel(std::size_t source, std::size_t destination, Duration now) const {
+  const auto& tunnels = endpoints_[source].tunnels;
+  const auto entry = tunnels.find(destination);
+  return entry != tunnels.end() && now - entry->second.last_use_time < profile_.idle_timeout;
 }
 
 void TunnelTable::update_loads() {

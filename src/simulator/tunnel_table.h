@@ -22,6 +22,8 @@ class TunnelTable {
   void add_machine(std::uint64_t seed) { endpoints_.push_back({SeededRandom(seed)}); }
   /// Returns the earliest time from `now` at which a packet can leave `source`. Only on the thread of `source`.
   [[nodiscard]] Duration use_tunnel(std::size_t source, std::size_t destination, Duration now);
+  /// Only on the thread of `source`.
+  [[nodiscard]] bool has_tunnel(std::size_t source, std::size_t destination, Duration now) const;
   /// Lets all machines see the tunnels opened since the last call. Every kLoadUpdateInterval, while no machine runs.
   void update_loads();
 
