@@ -82,7 +82,12 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
 
 RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
   const TimePoint now = platform_.clock.get_time();
-  if (round_ && now > round_->deadline) round_.reset();
+  if (round_ && now > round_->deadline) {
+    for (const NodeId id : round_->participants) {
+      if (!round_->promises.contains(id)) unresponsive_ids_.insert(id);
+    }
+    round_.reset();
+  }
   if (round_ || now < earliest_round_time_) return {.reason = "starting the log"};
   const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
   for (const JoinRequest* joiner : joiners) {
@@ -118,8 +123,10 @@ std::string Bootstrapper::describe_missing_founders(std::size_t joiner_count) co
 }
 
 bool Bootstrapper::is_startup_over() const {
-  return platform_.clock.get_time() - joiners_.get_growth_time() >=
-         kStartupQuietTime + 4 * get_scale_margin(options_.expected_node_count);
+  // A few of many machines are usually late or down, and it costs only an epoch to admit them later.
+  const bool is_nearly_complete = 50 * joiners_.get_size() >= std::size_t{49} * options_.expected_node_count;
+  const Duration margin = is_nearly_complete ? Duration{} : 4 * get_scale_margin(options_.expected_node_count);
+  return platform_.clock.get_time() - joiners_.get_growth_time() >= kStartupQuietTime + margin;
 }
 
 Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founder) {
@@ -174,7 +181,9 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
                                   describe_missing_founders(joiners.size()))};
   }
   if (platform_.clock.get_time() < founding_time_) return {.reason = "listening for an existing run"};
-  return {.voters = choose_new_voters(joiners)};
+  std::vector<const JoinRequest*> candidates(joiners.begin(), joiners.end());
+  std::erase_if(candidates, [&](const JoinRequest* joiner) { return unresponsive_ids_.contains(joiner->member.id); });
+  return {.voters = choose_new_voters(candidates.size() >= kTargetVoterCount ? candidates : joiners)};
 }
 
 Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSummary& log) {
@@ -347,12 +356,14 @@ void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, Link
   }
   if (!round_ || !round_->participants.contains(peer)) return;
   joiners_.remove_joiner(peer);
+  unresponsive_ids_.insert(peer);
   round_.reset();
 }
 
 void Bootstrapper::cancel_round() {
   round_.reset();
   refusing_addresses_.clear();
+  unresponsive_ids_.clear();
 }
 
 }  // namespace nudge

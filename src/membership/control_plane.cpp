@@ -137,11 +137,12 @@ class ReplicatedControlPlane final : public ControlPlane {
     tick_timer_.start(kTickInterval);
     if (is_leaving_) return;
     detector_.handle_tick();
-    tree_.handle_tick();
+    for (const NodeId id : detector_.get_silent_peers()) tree_.handle_link_failure(id);
+    tree_.handle_tick(detector_.get_delay_margin());
     join_client_.request_admission(false);
     report_suspicions();
     requests_.handle_tick();
-    root_.handle_tick();
+    root_.handle_tick(detector_.get_delay_margin());
     history_service_.handle_tick();
     if (ledger_ && std::exchange(has_unsaved_ledger_, false)) replica_.save_ledger(*ledger_, [] {});
     notify_observer();

@@ -56,14 +56,14 @@ ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const C
   messenger.subscribe<Unsubscribe>([this](NodeId source, Unsubscribe /*message*/) { children_.erase(source); });
 }
 
-void ControlTree::handle_tick() {
+void ControlTree::handle_tick(Duration delay_margin) {
   const TimePoint now = platform_.clock.get_time();
   ++tick_count_;
   std::erase_if(children_, [&](const auto& child) {
-    return now - child.second.arrival_time > kChildTimeout + get_joiner_margin();
+    return now - child.second.arrival_time > kChildTimeout + delay_margin + get_joiner_margin();
   });
   std::erase_if(unreachable_until_, [&](const auto& entry) { return entry.second < now; });
-  if (parent_ && now > parent_->deadline) return drop_parent(true);
+  if (parent_ && now > parent_->deadline + delay_margin) return drop_parent(true);
   if (!parent_) return probe_for_parent();
 
   const bool is_renewal_due = !parent_->confirmation_time || now - *parent_->confirmation_time > kSubscriptionInterval;
@@ -117,7 +117,14 @@ void ControlTree::probe_for_parent() {
   std::set<NodeId> peers;
   for (const NodeId id : find_ring_successors(ids, self_)) peers.insert(id);
   for (const NodeId id : find_ring_predecessors(ids, self_)) peers.insert(id);
-  for (const Server& server : ledger_->configuration) peers.insert(server.id);
+  // The voters keep links to the heads. Other orphans try one voter a tick, so that the voters get no burst of first
+  // contacts when many parents fail.
+  const Configuration& voters = ledger_->configuration;
+  if (!find_unexcluded_parent()) {
+    for (const Server& voter : voters) peers.insert(voter.id);
+  } else if (!voters.empty() && get_leaderless_time() > kTickInterval / 2) {
+    peers.insert(voters[(self_.value + tick_count_) % voters.size()].id);
+  }
   if (get_leaderless_time() > kElectionGracePeriod) peers.insert(ids[platform_.process.generate_random() % ids.size()]);
   peers.erase(self_);
   messenger_.send_to_all({peers.begin(), peers.end()}, advertisement);
@@ -263,7 +270,7 @@ void ControlTree::adopt_parent(NodeId id, const Address& address) {
   if (parent_) messenger_.send(parent_->id, Unsubscribe{});
   // A member that changes parents within a tree stays current, as the new parent advertised the same root.
   const Parent former = parent_ && route_.has_coordinator() ? *parent_ : Parent{};
-  parent_ = {id, address, platform_.clock.get_time() + kFirstContactTimeout + 2 * get_joiner_margin(),
+  parent_ = {id, address, platform_.clock.get_time() + kFirstContactTimeout + get_joiner_margin() / 2,
              former.confirmation_time, former.route_position};
   send_subscription();
 }
@@ -339,10 +346,15 @@ Duration ControlTree::get_leaderless_time() const {
 
 std::optional<NodeId> ControlTree::find_preferred_parent() const {
   if (!is_member() || announcement_.generation != Generation{}) return std::nullopt;
-  const auto is_excluded = [this](NodeId id) { return unreachable_until_.contains(id); };
-  if (const auto parent = find_overlay_parent(ledger_->members->get_sorted_ids(), self_, is_excluded)) return parent;
-  if (route_.has_coordinator() && !is_excluded(route_.path.front())) return route_.path.front();
+  if (const std::optional<NodeId> parent = find_unexcluded_parent()) return parent;
+  if (route_.has_coordinator() && !unreachable_until_.contains(route_.path.front())) return route_.path.front();
   return std::nullopt;
+}
+
+/// The parent in the overlay without the unreachable members, or nothing if that is the coordinator.
+std::optional<NodeId> ControlTree::find_unexcluded_parent() const {
+  return find_overlay_parent(ledger_->members->get_sorted_ids(), self_,
+                             [this](NodeId id) { return unreachable_until_.contains(id); });
 }
 
 /// A seed may have a backlog of first contacts, which timeouts and repeated messages would only lengthen.

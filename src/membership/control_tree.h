@@ -33,8 +33,8 @@ class ControlTree {
               const std::optional<Ledger>& ledger, const std::optional<Ledger>& stored_ledger,
               ControlTreeCallbacks callbacks);
 
-  /// Sends heartbeats, expires silent peers and looks for a better parent.
-  void handle_tick();
+  /// Sends heartbeats, expires silent peers and looks for a better parent. `delay_margin` extends the timeouts.
+  void handle_tick(Duration delay_margin);
   void handle_link_failure(NodeId peer, const Address& address = {});
   /// The members changed.
   void seek_preferred_parent();
@@ -91,6 +91,7 @@ class ControlTree {
   [[nodiscard]] bool is_fallback_due() const;
   [[nodiscard]] bool is_member() const { return ledger_ && ledger_->find_member(self_) != nullptr; }
   [[nodiscard]] std::optional<NodeId> find_preferred_parent() const;
+  [[nodiscard]] std::optional<NodeId> find_unexcluded_parent() const;
   [[nodiscard]] Duration get_joiner_margin() const;
   [[nodiscard]] Authority get_authority() const;
 

@@ -38,7 +38,6 @@ bool Coordinator::is_expired() const {
 
 void Coordinator::handle_request(Request request) {
   if (get_core().is_transferring()) return;
-  if (request.linked_joiner) epochs_.add_link_proof(*request.linked_joiner);
   if (request.join) epochs_.add_joiner(std::move(*request.join));
   for (const Suspicion& suspicion : request.suspicions) epochs_.add_suspicion(request.origin, suspicion);
   if (!request.commands.empty() && request.sequence_number > sequence_numbers_[request.origin]) {
@@ -70,7 +69,8 @@ void Coordinator::handle_probe_reply(NodeId source) {
   advance_log();
 }
 
-void Coordinator::handle_tick() {
+void Coordinator::handle_tick(Duration delay_margin) {
+  epochs_.set_delay_margin(delay_margin);
   voters_.handle_tick(head_);
   probe_unwatched_members();
   advance_log();
@@ -81,9 +81,8 @@ void Coordinator::handle_tick() {
 void Coordinator::probe_unwatched_members() {
   if (head_.member_count > kTargetVoterCount) return;
   for (const NodeId id : head_.members->get_sorted_ids()) {
-    // The suspicion has no epoch, so an answer ends it without a penalty for the link.
     if (!acknowledged_ || acknowledged_->find_member(id) == nullptr)
-      epochs_.add_suspicion(platform_.process.get_node_id(), {id, Symptom::kLinkTimeout, Epoch{}});
+      epochs_.add_suspicion(platform_.process.get_node_id(), {id, Symptom::kUnwatched, head_.epoch});
   }
 }
 

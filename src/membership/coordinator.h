@@ -18,7 +18,8 @@ class Coordinator {
 
   void handle_request(Request request);
   void handle_probe_reply(NodeId source);
-  void handle_tick();
+  /// `delay_margin` is the failure detector's.
+  void handle_tick(Duration delay_margin);
   /// Does everything that is due. Call after each event of the Raft server.
   void advance_log();
 

@@ -11,9 +11,11 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Joiners are admitted together, once none has arrived for kJoinQuietTime or the first has waited kMaxJoinDelay.
+/// Both grow with the cluster.
 constexpr Duration kJoinQuietTime = 100ms;
 constexpr Duration kMaxJoinDelay = 2s;
-/// The same for the first epoch of a generation, whose nodes were all present when it was bootstrapped.
+constexpr int kSingleJoinerMarginCount = 6;
+/// The quiet time for the first epoch of a generation, whose nodes were all present when it was bootstrapped.
 constexpr Duration kFormationQuietTime = 3s;
 /// The wait before a node may join again doubles with each eviction after the second.
 constexpr Duration kMinRejoinDelay = 1s;
@@ -46,31 +48,19 @@ bool EpochPlanner::is_admissible(const JoinRequest& request) const {
   const Eviction& eviction = found->second;
   const bool is_needed = head_.member_count < kMinNodeCount;
   if (eviction.id == request.member.id && request.known_epoch < eviction.epoch && !is_needed) return false;
-  return is_needed || !head_.pause_reasons.empty() || head_.outcome != Outcome::kNone ||
-         platform_.clock.get_time() >= eviction.time + get_rejoin_delay(eviction.count);
+  return needs_joiners() || platform_.clock.get_time() >= eviction.time + get_rejoin_delay(eviction.count);
+}
+
+/// True if the run, the archive or repair may be waiting for a joiner or its disk.
+bool EpochPlanner::needs_joiners() const {
+  return head_.member_count < kMinNodeCount || !head_.pause_reasons.empty() || head_.outcome != Outcome::kNone;
 }
 
 void EpochPlanner::add_joiner(JoinRequest request) {
-  if (!is_admissible(request) || request_link_test(request.member)) return;
+  if (!is_admissible(request)) return;
   const TimePoint now = platform_.clock.get_time();
   if (joiners_.get_size() == 0) first_join_time_ = now;
   joiners_.add_joiner(std::move(request), now);
-}
-
-bool EpochPlanner::request_link_test(const Member& joiner) {
-  const auto found = evictions_.find(joiner.disk);
-  const Member* peer = found == evictions_.end() ? nullptr : head_.find_member(found->second.unreachable_peer);
-  if (peer == nullptr) return false;
-  found->second.time = platform_.clock.get_time() - get_rejoin_delay(found->second.count);
-  found->second.tested_joiner = joiner.id;
-  messenger_.send_to_address(joiner.address, LinkTest{peer->address});
-  return true;
-}
-
-void EpochPlanner::add_link_proof(NodeId joiner) {
-  for (auto& [disk, eviction] : evictions_) {
-    if (eviction.tested_joiner == joiner) eviction.unreachable_peer = {};
-  }
 }
 
 void EpochPlanner::add_suspicion(NodeId observer, const Suspicion& suspicion) {
@@ -93,7 +83,13 @@ std::optional<TimePoint> EpochPlanner::get_admission_time() const {
   if (count == 0) return std::nullopt;
   const TimePoint growth_time = joiners_.get_growth_time();
   if (head_.has_epoch_in_generation()) {
-    return std::min(growth_time + kJoinQuietTime, first_join_time_.value_or(growth_time) + kMaxJoinDelay);
+    const Duration margin = get_scale_margin(head_.member_count);
+    const TimePoint first_time = first_join_time_.value_or(growth_time);
+    const TimePoint batch_time =
+        std::min(growth_time + kJoinQuietTime + margin / 2, first_time + kMaxJoinDelay + 2 * margin);
+    if (needs_joiners()) return batch_time;
+    // An epoch interrupts every member, so the fewer nodes it would add to a large cluster, the longer they wait.
+    return std::max(batch_time, first_time + kSingleJoinerMarginCount * margin / static_cast<std::int64_t>(count));
   }
   if (count < kMinNodeCount || joiners_.find_joiner(messenger_.get_self()) == nullptr) return std::nullopt;
   if (count >= head_.member_count) return growth_time;
@@ -144,12 +140,14 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict&
   }
 }
 
-void EpochPlanner::record_eviction(const Member& member, const std::string& cause, NodeId unreachable_peer) {
+void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
   const TimePoint now = platform_.clock.get_time();
   Eviction& eviction = evictions_[member.disk];
-  eviction = {member.id, head_.epoch + 1, now, eviction.count + 1, unreachable_peer};
-  platform_.process.log(member.is_draining ? LogLevel::kInfo : LogLevel::kWarning,
-                        fmt::format("evicting {} at {}: {}", member.name, member.address, cause));
+  eviction = {member.id, head_.epoch + 1, now, eviction.count + 1};
+  const bool is_expected = member.is_draining || head_.outcome != Outcome::kNone;
+  platform_.process.log(
+      is_expected ? LogLevel::kInfo : LogLevel::kWarning,
+      fmt::format("{} {} at {}: {}", is_expected ? "removing" : "evicting", member.name, member.address, cause));
 }
 
 std::optional<ChangeMembers> EpochPlanner::plan_change() {
@@ -159,14 +157,15 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
 
   Verdict verdict = suspicions_.take_verdict(now);
   std::vector<Member> added;
-  if (head_.has_epoch_in_generation() || get_admission_time().value_or(TimePoint::max()) <= now) added = take_joiners();
+  const bool has_change = !verdict.evictions.empty() || verdict.needs_epoch || !draining_.empty();
+  if (has_change || get_admission_time().value_or(TimePoint::max()) <= now) added = take_joiners();
   evict_predecessors(added, verdict);
   ChangeMembers change{.draining = {draining_.begin(), draining_.end()}, .added = flatten_chain(encode(added))};
   draining_.clear();
   for (const auto& [id, cause] : verdict.evictions) {
     const Member* member = head_.find_member(id);
     if (member == nullptr) continue;
-    record_eviction(*member, cause, verdict.broken_links[id]);
+    record_eviction(*member, cause);
     change.removed.push_back(id);
   }
   if (added.empty() && change.removed.empty() && change.draining.empty() && !verdict.needs_epoch) return std::nullopt;

@@ -19,7 +19,7 @@ class EpochPlanner {
   void add_joiner(JoinRequest request);
   void add_suspicion(NodeId observer, const Suspicion& suspicion);
   void add_probe_reply(NodeId suspect) { suspicions_.add_probe_reply(suspect, platform_.clock.get_time()); }
-  void add_link_proof(NodeId joiner);
+  void set_delay_margin(Duration margin) { suspicions_.set_delay_margin(margin); }
   void add_drain(const std::string& name);
 
   /// When plan_change may next return a change.
@@ -32,18 +32,15 @@ class EpochPlanner {
     NodeId id;
     Epoch epoch;  ///< The first without it.
     TimePoint time;
-    unsigned count = 0;       ///< Of this disk's recent incarnations.
-    NodeId unreachable_peer;  ///< The disk's node must reach this member before it may join again.
-    NodeId tested_joiner;
+    unsigned count = 0;  ///< Of this disk's recent incarnations.
   };
 
   [[nodiscard]] bool is_admissible(const JoinRequest& request) const;
-  /// Returns true if the joiner has to prove a link first.
-  bool request_link_test(const Member& joiner);
+  [[nodiscard]] bool needs_joiners() const;
   [[nodiscard]] std::optional<TimePoint> get_admission_time() const;
   [[nodiscard]] std::vector<Member> take_joiners();
   void evict_predecessors(const std::vector<Member>& added, Verdict& verdict) const;
-  void record_eviction(const Member& member, const std::string& cause, NodeId unreachable_peer);
+  void record_eviction(const Member& member, const std::string& cause);
 
   Platform platform_;
   Messenger& messenger_;

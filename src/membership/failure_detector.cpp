@@ -10,50 +10,62 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The timeout is this plus three times the peak delay.
-constexpr Duration kMinSilenceTimeout = 1250ms;
-/// The same for a stalled link. It outlasts two lost retransmissions, or one lost SYN.
-constexpr Duration kMinStallTimeout = 1500ms;
-/// After its admission a node opens most of its links, and has not measured any delay yet.
-constexpr Duration kSettlingTime = 15s;
+constexpr Duration kSilenceTimeout = 1250ms;
+/// For messages that a peer does not acknowledge. A failed relay can cause that until it is evicted itself.
+constexpr Duration kStallTimeout = 5s;
+/// The longest run of silent predecessors that one node reports.
+constexpr std::size_t kMaxWatchDistance = 8;
 constexpr std::uint64_t kKeepAliveTickCount = 16;
 constexpr Duration kMaxObservedDelay = 2s;
-/// Per tick: a half-life of about 17 s.
-constexpr double kDelayDecay = 0.98;
+/// Per tick: a half-life of about 8 s.
+constexpr double kDelayDecay = 0.96;
 
 }  // namespace
 
 FailureDetector::FailureDetector(const Platform& platform, Messenger& messenger)
     : clock_(platform.clock), network_(platform.network), messenger_(messenger), tick_time_(clock_.get_time()) {
-  messenger.subscribe<Heartbeat>([this](NodeId source, Heartbeat /*message*/) { receive_heartbeat(source); });
+  messenger.subscribe<Heartbeat>([this](NodeId source, Heartbeat heartbeat) { receive_heartbeat(source, heartbeat); });
   messenger.subscribe<Probe>([this](NodeId source, Probe /*message*/) { messenger_.send(source, ProbeReply{}); });
 }
 
 void FailureDetector::update_peers(const Ledger& ledger) {
   if (std::exchange(epoch_, ledger.epoch) != ledger.epoch) link_failures_.clear();
+  update_failover_peers(ledger);
   const NodeId self = messenger_.get_self();
-  const bool is_member = ledger.find_member(self) != nullptr;
-  const std::vector<NodeId>& ids = ledger.members->get_sorted_ids();
-  members_ = is_member ? ledger.members : nullptr;
-  member_count_ = ids.size();
-  if (is_member && !admission_time_) admission_time_ = clock_.get_time();
-
-  const std::vector<NodeId> watched = is_member ? find_ring_predecessors(ids, self) : std::vector<NodeId>{};
-  std::erase_if(peers_, [&](const auto& peer) { return std::ranges::count(watched, peer.first) == 0; });
-  for (const NodeId id : watched) peers_.emplace(id, Peer{clock_.get_time()});
-  std::vector<NodeId> watchers = is_member ? find_ring_successors(ids, self) : std::vector<NodeId>{};
+  const MemberTablePointer former = std::exchange(members_, ledger.find_member(self) ? ledger.members : nullptr);
+  if (members_ == former) return;
+  std::erase_if(silent_peers_, [&](NodeId id) { return !members_ || members_->find_member(id) == nullptr; });
+  if (!members_) {
+    peers_.clear();
+    return watchers_.clear();
+  }
+  const std::vector<NodeId>& ids = members_->get_sorted_ids();
+  if (!former) {
+    admission_time_ = clock_.get_time();
+    // This node is about to open most of its links, and has measured no delay yet.
+    observe_delay(get_scale_margin(ids.size()) / 4);
+  }
+  for (const NodeId id : find_ring_predecessors(ids, self)) {
+    const Duration extra_timeout = !former                              ? get_first_contact_timeout(ids.size())
+                                   : former->find_member(id) == nullptr ? kFirstContactTimeout
+                                                                        : Duration{};
+    peers_.emplace(id, Peer{clock_.get_time(), extra_timeout});
+  }
+  const std::vector<NodeId> watchers = find_ring_successors(ids, self);
   if (std::exchange(watchers_, watchers) != watchers) messenger_.send_to_all(watchers, Heartbeat{});
+}
 
-  std::vector<NodeId> failover_peers;
+void FailureDetector::update_failover_peers(const Ledger& ledger) {
+  const NodeId self = messenger_.get_self();
+  std::vector<NodeId> peers;
   if (find_server(ledger.configuration, self) != nullptr) {
-    failover_peers = find_overlay_heads(ids);
+    peers = find_overlay_heads(ledger.members->get_sorted_ids());
     for (const Server& server : ledger.configuration) {
-      std::erase(failover_peers, server.id);
-      if (server.id > self && ledger.find_member(server.id) != nullptr) failover_peers.push_back(server.id);
+      std::erase(peers, server.id);
+      if (server.id > self && ledger.find_member(server.id) != nullptr) peers.push_back(server.id);
     }
   }
-  if (std::exchange(failover_peers_, failover_peers) != failover_peers)
-    messenger_.send_to_all(failover_peers, Heartbeat{});
+  if (std::exchange(failover_peers_, peers) != peers) messenger_.send_to_all(peers, Heartbeat{});
 }
 
 void FailureDetector::handle_tick() {
@@ -65,35 +77,46 @@ void FailureDetector::handle_tick() {
   for (auto& [id, peer] : peers_) peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
   messenger_.send_to_all(watchers_, Heartbeat{});
   if (++tick_count_ % kKeepAliveTickCount == 0) messenger_.send_to_all(failover_peers_, Heartbeat{});
+  silent_peers_.clear();
+  if (!members_) return;
+  find_silent_predecessors();
   find_stalled_peers(own_delay);
 }
 
-void FailureDetector::find_stalled_peers(Duration own_delay) {
-  stalled_peers_.clear();
-  if (!members_) return;
-  const LinkHealth health = network_.check_link_health();
-  const Duration scale_margin = get_scale_margin(member_count_);
-  const Duration connect_margin =
-      2 * scale_margin + std::min(2 * health.connect_time.value_or(kFirstContactTimeout), kFirstContactTimeout);
-  // While a large cluster starts, one first contact can take seconds although the others took milliseconds.
-  const bool is_large_start = scale_margin > Duration::zero() && is_settling();
-  const Duration margin = scale_margin + (is_large_start ? kFirstContactTimeout : Duration{});
-  for (const LinkStall& stall : health.stalls) {
-    const Duration timeout =
-        kMinStallTimeout + margin + 3 * peak_delay_ + (stall.is_connecting ? connect_margin : Duration{});
-    if (stall.duration - own_delay > timeout && members_->find_member(stall.peer) != nullptr)
-      stalled_peers_.insert(stall.peer);
+/// A member whose watchers are both silent would be found only in the next epoch. So each run of silent predecessors
+/// is followed up to the first member that answers.
+void FailureDetector::find_silent_predecessors() {
+  std::map<NodeId, Peer> peers;
+  for (const NodeId id : find_ring_predecessors(members_->get_sorted_ids(), messenger_.get_self(), kMaxWatchDistance)) {
+    if (peers.size() >= kWatcherCount) {
+      if (silent_peers_.size() < peers.size()) break;
+      messenger_.send(id, Heartbeat{.needs_reply = true});
+    }
+    const Peer& peer = peers[id] = peers_.emplace(id, Peer{tick_time_}).first->second;
+    if (tick_time_ - peer.arrival_time > kSilenceTimeout + peer.extra_timeout + get_delay_margin())
+      silent_peers_.push_back(id);
   }
+  peers_ = std::move(peers);
 }
 
-bool FailureDetector::is_settling() const { return tick_time_ - admission_time_.value_or(tick_time_) < kSettlingTime; }
+void FailureDetector::find_stalled_peers(Duration own_delay) {
+  if (tick_time_ - admission_time_ < get_first_contact_timeout(members_->get_sorted_ids().size())) return;
+  for (const LinkStall& stall : network_.check_link_health().stalls) {
+    if (stall.duration - own_delay > kStallTimeout + get_delay_margin() && members_->find_member(stall.peer) != nullptr)
+      silent_peers_.push_back(stall.peer);
+  }
+  std::ranges::sort(silent_peers_);
+  silent_peers_.erase(std::ranges::unique(silent_peers_).begin(), silent_peers_.end());
+}
 
-void FailureDetector::receive_heartbeat(NodeId source) {
+void FailureDetector::receive_heartbeat(NodeId source, Heartbeat heartbeat) {
+  if (heartbeat.needs_reply) messenger_.send(source, Heartbeat{});
   const auto found = peers_.find(source);
   if (found == peers_.end()) return;
   const TimePoint now = clock_.get_time();
-  if (found->second.has_arrived) observe_delay(now - found->second.arrival_time - kTickInterval);
-  found->second = {now, true};
+  observe_delay(now - found->second.arrival_time - kTickInterval);
+  found->second = {now};
+  std::erase(silent_peers_, source);
 }
 
 void FailureDetector::observe_delay(Duration delay) {
@@ -107,16 +130,9 @@ bool FailureDetector::add_link_failure(NodeId peer, LinkFailure failure) {
 
 std::vector<Suspicion> FailureDetector::get_suspicions() const {
   std::vector<Suspicion> suspicions;
-  suspicions.reserve(link_failures_.size());
+  suspicions.reserve(link_failures_.size() + silent_peers_.size());
   for (const auto& [id, symptom] : link_failures_) suspicions.push_back({id, symptom, epoch_});
-  const Duration silence_timeout =
-      kMinSilenceTimeout + (is_settling() ? get_scale_margin(member_count_) / 2 : Duration{});
-  for (const auto& [id, peer] : peers_) {
-    const Duration timeout = peer.has_arrived ? silence_timeout : get_first_contact_timeout(member_count_);
-    if (tick_time_ - peer.arrival_time > timeout + 3 * peak_delay_)
-      suspicions.push_back({id, Symptom::kSilence, epoch_});
-  }
-  for (const NodeId id : stalled_peers_) suspicions.push_back({id, Symptom::kLinkStall, epoch_});
+  for (const NodeId id : silent_peers_) suspicions.push_back({id, Symptom::kSilence, epoch_});
   return suspicions;
 }
 

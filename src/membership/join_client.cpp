@@ -30,10 +30,6 @@ JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const Con
   const std::optional<DiskLabel> label = read_disk_label(platform.disk);
   label_ = label ? *label : DiskLabel{.id = {platform.process.generate_random() | 1U}};
   is_label_saved_ = label.has_value();
-  messenger.subscribe<LinkTest>(
-      [this](NodeId /*source*/, const LinkTest& test) { messenger_.send_to_address(test.address, LinkProof{}); });
-  messenger.subscribe<LinkProof>(
-      [this](NodeId source, LinkProof /*message*/) { requests_.send_request({.linked_joiner = source}); });
   messenger.subscribe<Prepare>([this](NodeId source, Prepare prepare) { receive_prepare(source, prepare.generation); });
   messenger.subscribe<InstallGeneration>([this](NodeId source, const InstallGeneration& installation) {
     if (installation.snapshot.position.generation != replica_.get_promised_generation()) return;

@@ -136,8 +136,13 @@ struct JoinRequest {
   NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log)
 };
 
-/// By severity. After a reset or a timeout, messages may be lost.
-enum class Symptom : std::uint8_t { kSilence, kLinkReset, kLinkTimeout, kLinkStall };
+/// By severity. After a timeout or a reset, messages may be lost.
+enum class Symptom : std::uint8_t {
+  kUnwatched,  ///< Only from the coordinator: the member's admission is not acknowledged, so it has no watchers.
+  kSilence,
+  kLinkTimeout,
+  kLinkReset,
+};
 
 struct Suspicion {
   NodeId suspect;
@@ -152,8 +157,7 @@ struct Request {
   std::optional<JoinRequest> join;
   std::vector<Suspicion> suspicions;
   std::vector<Buffer> commands;
-  std::optional<NodeId> linked_joiner;  ///< Its LinkProof has reached the origin.
-  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands, linked_joiner)
+  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands)
 };
 
 struct RequestBatch {
@@ -166,8 +170,8 @@ struct RequestBatch {
 
 struct Heartbeat {
   static constexpr MessageTraits kTraits = make_membership_traits(9);
-  template <typename Archive>
-  void serialize(Archive& /*archive*/) {}
+  bool needs_reply = false;
+  NUDGE_FIELDS(needs_reply)
 };
 
 struct Probe {
@@ -178,19 +182,6 @@ struct Probe {
 
 struct ProbeReply {
   static constexpr MessageTraits kTraits = make_membership_traits(11);
-  template <typename Archive>
-  void serialize(Archive& /*archive*/) {}
-};
-
-/// From the coordinator to a joiner that was evicted because it could not reach the member at `address`.
-struct LinkTest {
-  static constexpr MessageTraits kTraits = make_membership_traits(17);
-  Address address;
-  NUDGE_FIELDS(address)
-};
-
-struct LinkProof {
-  static constexpr MessageTraits kTraits = make_membership_traits(18);
   template <typename Archive>
   void serialize(Archive& /*archive*/) {}
 };

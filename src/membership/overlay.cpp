@@ -7,7 +7,6 @@ namespace {
 
 constexpr unsigned kBitsPerLevel = 3;
 constexpr std::size_t kRadix = 1U << kBitsPerLevel;
-constexpr std::size_t kRingDistance = 2;
 
 /// Enough levels for at most kRadix ids in an average smallest interval.
 unsigned count_levels(std::size_t member_count) {
@@ -21,10 +20,10 @@ NodeId get_interval_start(NodeId id, unsigned level) {
   return NodeId{id.value >> shift << shift};
 }
 
-std::vector<NodeId> walk_ring(std::span<const NodeId> sorted_ids, NodeId self, std::size_t stride) {
+std::vector<NodeId> walk_ring(std::span<const NodeId> sorted_ids, NodeId self, std::size_t stride, std::size_t count) {
   const std::size_t index = std::lower_bound(sorted_ids.begin(), sorted_ids.end(), self) - sorted_ids.begin();
   std::vector<NodeId> ids;
-  for (std::size_t distance = 1; distance <= kRingDistance && distance < sorted_ids.size(); ++distance) {
+  for (std::size_t distance = 1; distance <= count && distance < sorted_ids.size(); ++distance) {
     ids.push_back(sorted_ids[(index + distance * stride) % sorted_ids.size()]);
   }
   return ids;
@@ -55,11 +54,11 @@ std::vector<NodeId> find_overlay_heads(std::span<const NodeId> sorted_ids) {
 }
 
 std::vector<NodeId> find_ring_successors(std::span<const NodeId> sorted_ids, NodeId self) {
-  return walk_ring(sorted_ids, self, 1);
+  return walk_ring(sorted_ids, self, 1, kWatcherCount);
 }
 
-std::vector<NodeId> find_ring_predecessors(std::span<const NodeId> sorted_ids, NodeId self) {
-  return walk_ring(sorted_ids, self, sorted_ids.size() - 1);
+std::vector<NodeId> find_ring_predecessors(std::span<const NodeId> sorted_ids, NodeId self, std::size_t count) {
+  return walk_ring(sorted_ids, self, sorted_ids.size() - 1, count);
 }
 
 }  // namespace nudge

@@ -11,6 +11,8 @@
 
 namespace nudge {
 
+inline constexpr std::size_t kWatcherCount = 2;
+
 /// The id space is split into 8 intervals, recursively. A node's parent is the lowest id in the smallest of its
 /// intervals in which that is not the node itself. Returns nothing if the parent is the coordinator.
 [[nodiscard]] std::optional<NodeId> find_overlay_parent(std::span<const NodeId> sorted_ids, NodeId self,
@@ -19,6 +21,8 @@ namespace nudge {
 [[nodiscard]] std::vector<NodeId> find_overlay_heads(std::span<const NodeId> sorted_ids);
 /// The two ids after the member `self` on the ring. They watch it.
 [[nodiscard]] std::vector<NodeId> find_ring_successors(std::span<const NodeId> sorted_ids, NodeId self);
-[[nodiscard]] std::vector<NodeId> find_ring_predecessors(std::span<const NodeId> sorted_ids, NodeId self);
+/// The nearest first.
+[[nodiscard]] std::vector<NodeId> find_ring_predecessors(std::span<const NodeId> sorted_ids, NodeId self,
+                                                         std::size_t count = kWatcherCount);
 
 }  // namespace nudge

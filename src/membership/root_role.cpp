@@ -57,13 +57,13 @@ void RootRole::handle_link_failure(NodeId peer, const Address& address, LinkFail
   if (!coordinator_ && !tree_.get_parent()) bootstrapper_.handle_link_failure(peer, address, failure);
 }
 
-void RootRole::handle_tick() {
+void RootRole::handle_tick(Duration delay_margin) {
   const std::size_t node_count =
       std::max<std::size_t>({options_.expected_node_count, ledger_ ? ledger_->member_count : 0, joiners_.get_size()});
   joiners_.expire_joiners(platform_.clock.get_time() - 4 * get_join_interval(node_count) -
                           get_scale_margin(node_count));
   if (coordinator_) {
-    coordinator_->handle_tick();
+    coordinator_->handle_tick(delay_margin);
     advertise_coordinator(false);
   }
   update_announcement();

@@ -20,7 +20,8 @@ class RootRole {
   void handle_server_change();
   void handle_request(Request request);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
-  void handle_tick();
+  /// `delay_margin` is the failure detector's.
+  void handle_tick(Duration delay_margin);
 
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const;
 

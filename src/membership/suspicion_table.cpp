@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/overlay.h"
 #include "membership/timing.h"
 
 namespace nudge {
@@ -9,63 +10,83 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Nodes that fail together leave in one epoch, and a live suspect has time to answer its probe.
+/// Nodes that fail together leave in one epoch, and the coordinator reads the replies that are already queued.
 constexpr Duration kBatchDelay = 30ms;
-/// For a suspect that one watcher has already missed for a whole timeout.
-constexpr Duration kProbeTimeout = 600ms;
+/// Less than a tick, so that an observer's second report is the one that confirms a failure.
+constexpr Duration kProbeTimeout = 400ms;
+/// Many probes at once are slow, and many suspects at once suggest that the network is at fault.
+constexpr Duration kProbeTimeoutPerSuspect = 10ms;
+/// Added while a watcher of the suspect has not reported it, and is not a suspect itself.
+constexpr Duration kDissentTimeout = 1500ms;
 /// An observer repeats its report on every tick while the symptom lasts.
 constexpr Duration kReportLifetime = 3 * kTickInterval;
-/// Reached by a stall, 4 resets, 2 timeouts or 4 s of silence, with no more than kPenaltyLifetime between them.
-constexpr unsigned kEvictionPenalty = 4;
-constexpr Duration kPenaltyLifetime = 20s;
+/// A link's penalty grows by 1 for each second of uninterrupted silence, and by 2 for each epoch that loses messages.
+constexpr unsigned kEvictionPenalty = 8;
 constexpr Duration kSilencePenaltyInterval = 900ms;
+constexpr Duration kLossPenaltyLifetime = 30s;
 
 bool may_lose_messages(Symptom symptom) { return symptom == Symptom::kLinkReset || symptom == Symptom::kLinkTimeout; }
-
-unsigned get_penalty(Symptom symptom) {
-  if (symptom == Symptom::kLinkStall) return kEvictionPenalty;
-  return symptom == Symptom::kLinkTimeout ? 2 : 1;
-}
 
 }  // namespace
 
 bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, const Ledger& head, TimePoint now) {
   epoch_ = head.epoch;
-  const auto [entry, is_new] =
-      cases_.emplace(suspicion.suspect, Case{now + get_first_contact_timeout(head.member_count)});
+  std::erase_if(cases_, [&](const auto& entry) {
+    return entry.second.cause.empty() && now - entry.second.report_time > kReportLifetime;
+  });
+  const auto [entry, is_new] = cases_.emplace(suspicion.suspect, Case{.start_time = now, .probe_time = now});
   Case& record = entry->second;
   record.report_time = now;
-  const auto [report, is_new_observer] = record.reports.emplace(observer, suspicion);
-  if (suspicion.symptom >= report->second.symptom || report->second.epoch != epoch_) report->second = suspicion;
-  if (!may_lose_messages(suspicion.symptom))
-    record.deadline = std::min(record.deadline, now + kProbeTimeout + get_scale_margin(head.member_count));
-  if (is_new_observer && record.reports.size() == 2) record.deadline = std::min(record.deadline, now + kBatchDelay);
-  if (suspicion.suspect != coordinator_) return is_new || !is_new_observer;
-  add_probe_reply(coordinator_, now);
-  return false;
+  Suspicion& report = record.reports.emplace(observer, suspicion).first->second;
+  if (suspicion.symptom >= report.symptom || report.epoch != epoch_) report = suspicion;
+  if (suspicion.suspect == coordinator_) {
+    add_probe_reply(coordinator_, now);
+    return false;
+  }
+  if (is_new) {
+    if (suspicion.symptom == Symptom::kUnwatched) record.timeout = kFirstContactTimeout;
+    const Duration timeout = std::max(kProbeTimeout, delay_margin_) + kProbeTimeoutPerSuspect * (cases_.size() - 1);
+    for (auto& [suspect, other] : cases_) other.timeout = std::max(other.timeout, timeout);
+  }
+  const auto is_reset = [](const auto& other) { return other.second.symptom == Symptom::kLinkReset; };
+  if (std::ranges::count_if(record.reports, is_reset) >= 2) {
+    record.cause = "its connections were reset";
+  } else if (now - record.start_time >=
+             record.timeout + (has_dissenting_watcher(suspicion.suspect, head) ? kDissentTimeout : Duration{})) {
+    record.cause = "it does not respond";
+  }
+  if (!record.cause.empty() && !finding_time_) finding_time_ = now;
+  if (!is_new && now - record.probe_time < kProbeTimeout) return false;
+  record.probe_time = now;
+  return true;
+}
+
+bool SuspicionTable::has_dissenting_watcher(NodeId suspect, const Ledger& head) const {
+  return std::ranges::any_of(find_ring_successors(head.members->get_sorted_ids(), suspect), [&](NodeId watcher) {
+    return !cases_.contains(watcher) && !cases_.at(suspect).reports.contains(watcher);
+  });
 }
 
 void SuspicionTable::add_probe_reply(NodeId suspect, TimePoint now) {
   const auto record = cases_.extract(suspect);
   if (!record) return;
   for (const auto& [observer, suspicion] : record.mapped().reports) {
-    const bool needs_epoch = may_lose_messages(suspicion.symptom);
-    if (needs_epoch && suspicion.epoch != epoch_) continue;
-    verdict_.needs_epoch |= needs_epoch;
+    const bool is_loss = may_lose_messages(suspicion.symptom);
+    if (suspicion.symptom == Symptom::kUnwatched || (is_loss && suspicion.epoch != epoch_)) continue;
+    needs_epoch_ |= is_loss;
     penalize_link(observer, suspicion, now);
   }
-  if (!verdict_time_ && verdict_.needs_epoch) verdict_time_ = now + kBatchDelay;
+  if (needs_epoch_ && !finding_time_) finding_time_ = now;
 }
 
 void SuspicionTable::penalize_link(NodeId observer, const Suspicion& suspicion, TimePoint now) {
-  std::erase_if(links_, [&](const auto& link) { return now - link.second.time > kPenaltyLifetime; });
+  std::erase_if(links_, [&](const auto& link) { return now > link.second.expiry_time; });
   LinkRecord& link = links_[std::minmax(observer, suspicion.suspect)];
-  const bool is_repeat = may_lose_messages(suspicion.symptom)
-                             ? link.epoch == epoch_
-                             : suspicion.symptom == Symptom::kSilence && now - link.time < kSilencePenaltyInterval;
-  if (link.penalty > 0 && is_repeat) return;
-  link = {link.penalty + get_penalty(suspicion.symptom), now, epoch_, suspicion.suspect};
-  if (!verdict_time_ && link.penalty >= kEvictionPenalty) verdict_time_ = now + kBatchDelay;
+  const bool is_loss = may_lose_messages(suspicion.symptom);
+  link.expiry_time = std::max(link.expiry_time, now + (is_loss ? kLossPenaltyLifetime : kReportLifetime));
+  if (link.penalty > 0 && (is_loss ? link.epoch == epoch_ : now - link.time < kSilencePenaltyInterval)) return;
+  link = {link.penalty + (is_loss ? 2 : 1), now, link.expiry_time, epoch_, observer};
+  if (link.penalty >= kEvictionPenalty && !finding_time_) finding_time_ = now;
 }
 
 unsigned SuspicionTable::sum_penalties(NodeId node) const {
@@ -74,54 +95,51 @@ unsigned SuspicionTable::sum_penalties(NodeId node) const {
   return sum;
 }
 
+void SuspicionTable::erase_links(NodeId node) {
+  std::erase_if(links_, [&](const auto& link) { return link.first.first == node || link.first.second == node; });
+}
+
+/// An epoch with a failed member commits nothing, so a verdict waits for the open cases, for a limited time.
 std::optional<TimePoint> SuspicionTable::get_deadline() const {
-  std::optional<TimePoint> deadline = verdict_time_;
-  for (const auto& [suspect, record] : cases_) deadline = std::min(record.deadline, deadline.value_or(record.deadline));
-  return deadline;
-}
-
-void SuspicionTable::evict_node(NodeId id, const std::string& cause) {
-  verdict_.evictions.emplace(id, cause);
-  std::erase_if(links_, [&](const auto& link) { return link.first.first == id || link.first.second == id; });
-}
-
-void SuspicionTable::evict_suspects(TimePoint now) {
-  std::erase_if(cases_, [&](const auto& entry) { return now - entry.second.report_time > kReportLifetime; });
+  if (!finding_time_) return std::nullopt;
+  Duration delay = kBatchDelay;
   for (const auto& [suspect, record] : cases_) {
-    if (record.deadline > now + kBatchDelay / 2) continue;
-    const auto& [observer, suspicion] = *record.reports.begin();
-    evict_node(suspect,
-               suspicion.symptom == Symptom::kLinkReset ? "its connections were reset" : "it does not respond");
-    if (record.reports.size() == 1 && suspicion.symptom != Symptom::kLinkReset)
-      verdict_.broken_links[suspect] = observer;
+    const bool is_unwatched = record.reports.begin()->second.symptom == Symptom::kUnwatched;
+    if (record.cause.empty() && !is_unwatched) delay = std::max(delay, 2 * record.timeout + kDissentTimeout);
   }
+  return *finding_time_ + delay;
 }
 
-/// Of the two ends, the one with more failing links leaves, so one eviction covers as many links as it can.
-void SuspicionTable::evict_link_ends() {
+/// Of the two ends, the one with more failing links leaves, and otherwise the observer. The coordinator stays.
+void SuspicionTable::evict_link_ends(Verdict& verdict) {
   const auto is_broken = [](const auto& link) { return link.second.penalty >= kEvictionPenalty; };
   for (auto link = std::ranges::find_if(links_, is_broken); link != links_.end();
        link = std::ranges::find_if(links_, is_broken)) {
-    NodeId evicted = link->second.suspect;
-    NodeId other = evicted == link->first.first ? link->first.second : link->first.first;
+    NodeId evicted = link->second.observer;
+    const NodeId other = evicted == link->first.first ? link->first.second : link->first.first;
     if (evicted == coordinator_ || (other != coordinator_ && sum_penalties(other) > sum_penalties(evicted)))
-      std::swap(evicted, other);
-    evict_node(evicted, "a link to another member keeps failing");
-    verdict_.broken_links[evicted] = other;
+      evicted = other;
+    verdict.evictions.emplace(evicted, "a link to another member keeps failing");
+    erase_links(evicted);
   }
 }
 
 Verdict SuspicionTable::take_verdict(TimePoint now) {
   if (get_deadline().value_or(TimePoint::max()) > now) return {};
-  evict_suspects(now);
-  evict_link_ends();
-  for (const auto& [id, cause] : verdict_.evictions) {
+  Verdict verdict{.needs_epoch = std::exchange(needs_epoch_, false)};
+  for (const auto& [suspect, record] : cases_) {
+    if (record.cause.empty()) continue;
+    verdict.evictions.emplace(suspect, record.cause);
+    erase_links(suspect);
+  }
+  evict_link_ends(verdict);
+  for (const auto& [id, cause] : verdict.evictions) {
     cases_.erase(id);
     for (auto& [suspect, record] : cases_) record.reports.erase(id);
   }
   std::erase_if(cases_, [](const auto& entry) { return entry.second.reports.empty(); });
-  verdict_time_.reset();
-  return std::exchange(verdict_, {});
+  finding_time_.reset();
+  return verdict;
 }
 
 }  // namespace nudge

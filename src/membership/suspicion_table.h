@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -13,16 +12,17 @@ namespace nudge {
 
 struct Verdict {
   std::map<NodeId, std::string> evictions;  ///< With the cause.
-  std::map<NodeId, NodeId> broken_links;    ///< From an evicted node to the member that it can't reach.
   bool needs_epoch = false;                 ///< A link between live members failed.
 };
 
-/// A suspect is evicted on two observers' reports, or on one if it does not answer the coordinator's probe. If it
-/// answers, the link is at fault, and a link that keeps failing costs one of its ends the membership.
+/// A suspect is probed. It is evicted if a report still arrives after the probe has timed out, which an observer that
+/// is cut off or whose report was stale does not send. If the suspect answers, only the link is at fault.
 class SuspicionTable {
  public:
   explicit SuspicionTable(NodeId coordinator) : coordinator_(coordinator) {}
 
+  /// The timeout of later probes is at least `margin`.
+  void set_delay_margin(Duration margin) { delay_margin_ = margin; }
   /// Both nodes are members in `head`. Returns true if the suspect must be probed.
   bool add_report(NodeId observer, const Suspicion& suspicion, const Ledger& head, TimePoint now);
   void add_probe_reply(NodeId suspect, TimePoint now);
@@ -32,29 +32,34 @@ class SuspicionTable {
 
  private:
   struct Case {
-    TimePoint deadline;
+    TimePoint start_time;
+    TimePoint probe_time;                 ///< Of the last one.
     TimePoint report_time;                ///< Of the last one.
+    Duration timeout{};                   ///< From `start_time`.
     std::map<NodeId, Suspicion> reports;  ///< By observer.
+    std::string cause;                    ///< Empty until the failure is confirmed.
   };
   struct LinkRecord {
     unsigned penalty = 0;
-    TimePoint time;
+    TimePoint time;  ///< Of the last penalty.
+    TimePoint expiry_time;
     Epoch epoch;
-    NodeId suspect;  ///< Of the last report.
+    NodeId observer;
   };
 
+  [[nodiscard]] bool has_dissenting_watcher(NodeId suspect, const Ledger& head) const;
   void penalize_link(NodeId observer, const Suspicion& suspicion, TimePoint now);
-  void evict_suspects(TimePoint now);
-  void evict_link_ends();
-  void evict_node(NodeId id, const std::string& cause);
+  void evict_link_ends(Verdict& verdict);
+  void erase_links(NodeId node);
   [[nodiscard]] unsigned sum_penalties(NodeId node) const;
 
   NodeId coordinator_;
   Epoch epoch_;
-  std::map<NodeId, Case> cases_;
+  Duration delay_margin_{};
+  std::map<NodeId, Case> cases_;  ///< By suspect.
   std::map<std::pair<NodeId, NodeId>, LinkRecord> links_;
-  Verdict verdict_;
-  std::optional<TimePoint> verdict_time_;
+  bool needs_epoch_ = false;
+  std::optional<TimePoint> finding_time_;  ///< When the next verdict got its first confirmed failure.
 };
 
 }  // namespace nudge

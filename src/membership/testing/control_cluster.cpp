@@ -110,7 +110,7 @@ bool ControlCluster::poll_until(const std::function<bool()>& condition, Duration
   return true;
 }
 
-bool ControlCluster::wait_until_running(std::size_t member_count, Duration timeout) {
+bool ControlCluster::wait_until_epoch(std::size_t member_count, Duration timeout) {
   const auto is_running = [&] {
     std::size_t running_count = 0;
     for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
@@ -121,7 +121,11 @@ bool ControlCluster::wait_until_running(std::size_t member_count, Duration timeo
     }
     return running_count == member_count;
   };
-  if (!poll_until(is_running, timeout)) return false;
+  return poll_until(is_running, timeout);
+}
+
+bool ControlCluster::wait_until_running(std::size_t member_count, Duration timeout) {
+  if (!wait_until_epoch(member_count, timeout)) return false;
   const Step step = get_acknowledged_step();
   return poll_until([&] { return get_acknowledged_step() > step; }, timeout);
 }

@@ -71,7 +71,9 @@ class ControlCluster {
   /// The machines that are voters, or that are not, as the coordinator's disk has it.
   [[nodiscard]] std::vector<MachineIndex> list_machines(bool is_voter);
 
-  /// Waits until exactly `member_count` nodes are running in one epoch of that size, and then for another commit.
+  /// Waits until exactly `member_count` nodes are running in one epoch of that size.
+  [[nodiscard]] bool wait_until_epoch(std::size_t member_count, Duration timeout);
+  /// The same, and then for another commit.
   [[nodiscard]] bool wait_until_running(std::size_t member_count, Duration timeout = std::chrono::seconds(60));
   /// Waits until every running process shows `state`.
   [[nodiscard]] bool wait_until_state(RunState state, Duration timeout = std::chrono::seconds(60));
