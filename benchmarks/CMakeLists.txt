@@ -21,3 +21,6 @@ endforeach()
 set(hash_bytes_symbol _ZN5nudge10hash_bytesESt4spanIKSt4byteLm18446744073709551615EEm)
 target_compile_definitions(nudge_aliased_payloads PRIVATE HASH_BYTES_SYMBOL="${hash_bytes_symbol}")
 target_link_options(nudge_aliased_payloads PRIVATE LINKER:--wrap=${hash_bytes_symbol})
+
+add_executable(membership_benchmark membership_benchmark.cpp)
+target_link_libraries(membership_benchmark PRIVATE nudge_testing nudge_stencil)

@@ -1,19 +1,25 @@
 #include "collective/tree.h"
 
-#include <algorithm>
-
 namespace nudge {
 
 TreePosition find_tree_position(const View& view, NodeId self) {
-  const Rank rank = view.find_rank(self).value();
-  TreePosition position{.rank = rank};
-  Rank stride = 1;
-  for (; stride < view.get_size() && rank % (stride * kTreeRadix) == 0; stride *= kTreeRadix) {
-    const Rank end = std::min(view.get_size(), rank + stride * kTreeRadix);
-    for (Rank child = rank + stride; child < end; child += stride) position.children.push_back(view.get_id(child));
+  const SlotMap& slots = view.get_slots();
+  TreePosition position{.rank = view.find_rank(self).value()};
+  position.subtree_end = position.rank + 1;
+  const Slot slot = slots.get_slot(position.rank);
+  for (Slot stride = 1; stride < slots.get_slot_count(); stride *= kTreeRadix) {
+    const Slot block_begin = slot - slot % (stride * kTreeRadix);
+    if (const Rank first_rank = slots.count_ranks_below(block_begin); first_rank != position.rank) {
+      position.parent = view.get_id(first_rank);
+      break;
+    }
+    for (Slot index = 1; index <= kTreeRadix; ++index) {
+      const Rank end = slots.count_ranks_below(block_begin + index * stride);
+      if (end <= position.subtree_end) continue;
+      position.children.push_back(view.get_id(position.subtree_end));
+      position.subtree_end = end;
+    }
   }
-  position.subtree_end = std::min(view.get_size(), rank + stride);
-  if (rank != 0) position.parent = view.get_id(rank - rank % (stride * kTreeRadix));
   return position;
 }
 

@@ -10,8 +10,9 @@ namespace nudge {
 
 inline constexpr Rank kTreeRadix = 16;
 
-/// Rank 0 is the root. A rank's parent is that rank with its lowest nonzero base-16 digit cleared, so every subtree is
-/// a contiguous range of ranks that starts at its own root.
+/// The slots form nested blocks of 16, 256 and so on. A member's parent is the first member of its smallest block in
+/// which that is not the member itself. So rank 0 is the root, every subtree is a contiguous range of ranks that starts
+/// at its own root, and a member that leaves or joins changes only its own edges and those of its substitute.
 struct TreePosition {
   Rank rank = 0;
   Rank subtree_end = 0;  ///< One past the last rank of the subtree.

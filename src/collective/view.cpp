@@ -2,26 +2,108 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
-namespace nudge {
+#include "base/check.h"
 
-View::View(Epoch epoch, Step base_step, std::vector<Member> members)
-    : epoch_(epoch), base_step_(base_step), members_(std::move(members)), ranks_by_id_(members_.size()) {
-  std::sort(members_.begin(), members_.end(), [](const Member& left, const Member& right) {
+namespace nudge {
+namespace {
+
+/// A growing view adds this fraction of vacant slots, because a new slot count moves the borders of the broker groups.
+constexpr Slot kSlotsPerSpareSlot = 64;
+
+std::vector<Member> sort_by_name(std::vector<Member> members) {
+  std::ranges::sort(members, [](const Member& left, const Member& right) {
     return std::forward_as_tuple(left.name.size(), left.name, left.id) <
            std::forward_as_tuple(right.name.size(), right.name, right.id);
   });
+  return members;
+}
+
+SlotMap create_slot_map(const Roster& roster) {
+  const auto slot_count = static_cast<Slot>(roster.members.size() + roster.vacancies.size());
+  if (!roster.vacancies.empty() && roster.vacancies.rbegin()->first >= slot_count) {
+    throw_error("vacant slot {} is not below the slot count {}", roster.vacancies.rbegin()->first, slot_count);
+  }
+  const auto vacant_slots = std::views::keys(roster.vacancies);
+  return SlotMap(slot_count, {vacant_slots.begin(), vacant_slots.end()});
+}
+
+/// Moves each of `joiners` into the vacancy that has its name, and returns the others.
+std::vector<Member> restore_former_slots(std::vector<Member> joiners, std::map<Slot, Member>& occupants,
+                                         std::map<Slot, std::string>& vacancies) {
+  std::multimap<std::string, Slot> slots_by_name;
+  for (const auto& [slot, name] : vacancies) slots_by_name.emplace(name, slot);
+  std::vector<Member> remaining;
+  for (Member& joiner : joiners) {
+    if (const auto former = slots_by_name.extract(joiner.name)) {
+      vacancies.erase(former.mapped());
+      occupants.emplace(former.mapped(), std::move(joiner));
+    } else {
+      remaining.push_back(std::move(joiner));
+    }
+  }
+  return remaining;
+}
+
+}  // namespace
+
+View::View(Epoch epoch, Step base_step, std::vector<Member> members)
+    : View(epoch, base_step, Roster{sort_by_name(std::move(members)), {}}) {}
+
+View::View(Epoch epoch, Step base_step, Roster roster)
+    : epoch_(epoch),
+      base_step_(base_step),
+      roster_(std::move(roster)),
+      slots_(create_slot_map(roster_)),
+      ranks_by_id_(roster_.members.size()) {
   std::iota(ranks_by_id_.begin(), ranks_by_id_.end(), 0);
-  std::sort(ranks_by_id_.begin(), ranks_by_id_.end(),
-            [this](Rank left, Rank right) { return members_[left].id < members_[right].id; });
+  std::ranges::sort(ranks_by_id_, {}, [this](Rank rank) { return get_id(rank); });
+}
+
+View View::create_successor(Epoch epoch, Step base_step, std::vector<Member> members) const {
+  std::map<Slot, Member> occupants;
+  std::vector<Member> joiners;
+  for (const Member& member : members) {
+    if (const std::optional<Rank> rank = find_rank(member.id)) {
+      occupants.emplace(slots_.get_slot(*rank), member);
+    } else {
+      joiners.push_back(member);
+    }
+  }
+  Slot slot_count = slots_.get_slot_count();
+  if (2 * occupants.size() <= std::max<std::size_t>(slot_count, members.size())) {
+    return {epoch, base_step, std::move(members)};
+  }
+
+  std::map<Slot, std::string> vacancies = roster_.vacancies;
+  for (Rank rank = 0; rank < get_size(); ++rank) {
+    const Slot slot = slots_.get_slot(rank);
+    if (!occupants.contains(slot)) vacancies.emplace(slot, roster_.members[rank].name);
+  }
+  for (Member& joiner : restore_former_slots(sort_by_name(std::move(joiners)), occupants, vacancies)) {
+    if (vacancies.empty()) {
+      for (const Slot end = slot_count + 1 + slot_count / kSlotsPerSpareSlot; slot_count < end; ++slot_count) {
+        vacancies.emplace(slot_count, "");
+      }
+    }
+    occupants.emplace(vacancies.extract(vacancies.begin()).key(), std::move(joiner));
+  }
+  const auto ranked_members = std::views::values(occupants);
+  return {epoch, base_step, Roster{{ranked_members.begin(), ranked_members.end()}, std::move(vacancies)}};
 }
 
 std::optional<Rank> View::find_rank(NodeId id) const {
+  if (ranks_by_id_.empty()) return std::nullopt;
+  const Rank rank = find_ring_successor(id);
+  return roster_.members[rank].id == id ? std::optional(rank) : std::nullopt;
+}
+
+Rank View::find_ring_successor(NodeId id) const {
   const auto found =
-      std::partition_point(ranks_by_id_.begin(), ranks_by_id_.end(), [&](Rank rank) { return members_[rank].id < id; });
-  if (found == ranks_by_id_.end() || members_[*found].id != id) return std::nullopt;
-  return *found;
+      std::ranges::lower_bound(ranks_by_id_, id, {}, [&](Rank rank) { return roster_.members[rank].id; });
+  return found == ranks_by_id_.end() ? ranks_by_id_.front() : *found;
 }
 
 }  // namespace nudge

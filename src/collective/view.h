@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,17 +10,15 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "collective/slot_map.h"
 #include "platform/network.h"
 
 namespace nudge {
 
-/// A member's index in its view.
-using Rank = std::uint32_t;
-
 struct Member {
   NodeId id;
   DiskId disk;
-  std::string name;  ///< For people, such as n03. Members are ranked by name, shorter names first.
+  std::string name;  ///< For people, such as n03.
   Address address;
   std::string failure_domain;
   std::uint32_t worker_count = 1;
@@ -27,24 +26,41 @@ struct Member {
   NUDGE_FIELDS(id, disk, name, address, failure_domain, worker_count, is_draining)
 };
 
+struct Roster {
+  std::vector<Member> members;            ///< In rank order.
+  std::map<Slot, std::string> vacancies;  ///< With the name of the last occupant.
+  NUDGE_FIELDS(members, vacancies)
+};
+
 /// Immutable.
 class View {
  public:
-  /// Sorts `members` into rank order.
+  /// Ranks `members` by name, shorter names first, without vacant slots.
   View(Epoch epoch, Step base_step, std::vector<Member> members);
+  /// Throws Error if a vacancy is out of range.
+  View(Epoch epoch, Step base_step, Roster roster);
+
+  /// Those of `members` that are in this view keep their slots. A joiner takes the slot that its name had, or else the
+  /// lowest vacant one. If at most half of the slots would keep their occupants, all are ranked by name again.
+  [[nodiscard]] View create_successor(Epoch epoch, Step base_step, std::vector<Member> members) const;
 
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   /// The last step committed before this epoch began.
   [[nodiscard]] Step get_base_step() const { return base_step_; }
-  [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
-  [[nodiscard]] Rank get_size() const { return static_cast<Rank>(members_.size()); }
-  [[nodiscard]] NodeId get_id(Rank rank) const { return members_.at(rank).id; }
+  [[nodiscard]] const Roster& get_roster() const { return roster_; }
+  [[nodiscard]] const std::vector<Member>& get_members() const { return roster_.members; }
+  [[nodiscard]] const SlotMap& get_slots() const { return slots_; }
+  [[nodiscard]] Rank get_size() const { return static_cast<Rank>(roster_.members.size()); }
+  [[nodiscard]] NodeId get_id(Rank rank) const { return roster_.members.at(rank).id; }
   [[nodiscard]] std::optional<Rank> find_rank(NodeId id) const;
+  /// The member with the lowest id from `id` on, cyclically. The view is not empty.
+  [[nodiscard]] Rank find_ring_successor(NodeId id) const;
 
  private:
   Epoch epoch_;
   Step base_step_;
-  std::vector<Member> members_;
+  Roster roster_;
+  SlotMap slots_;
   std::vector<Rank> ranks_by_id_;
 };
 

@@ -120,7 +120,7 @@ TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnEr
 TEST(LedgerTest, MutatedEntryIsAppliedOrRefusedWithoutAChange) {
   std::mt19937_64 random(2);
   Ledger original = make_ledger();
-  original.attach_members(flatten_chain(encode(std::vector<Member>{})));
+  original.attach_members(flatten_chain(encode(Roster{})));
   const std::vector<Buffer> commands{
       encode_command(ChangeMembers{.added = flatten_chain(encode(std::vector<Member>{{.id = {1}, .name = "n1"}}))}),
       make_commit_entry(2, Epoch{1}, 1).command, encode_command(SetVariable{{}, "key", "value"})};

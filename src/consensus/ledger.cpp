@@ -112,7 +112,8 @@ bool Ledger::apply_entry(const LogEntry& entry) {
   // Decoding the added members can throw, so it precedes every change to the ledger.
   if (const auto* change = command && members ? std::get_if<ChangeMembers>(&*command) : nullptr) {
     members = intern_member_table(run_id, next_position, [&] {
-      return MemberTable(epoch + 1, committed_step, change_members(members->get_view().get_members(), *change));
+      const View& view = members->get_view();
+      return MemberTable(view.create_successor(epoch + 1, committed_step, change_members(view.get_members(), *change)));
     });
   }
   position = next_position;
@@ -124,7 +125,7 @@ bool Ledger::apply_entry(const LogEntry& entry) {
 
 void Ledger::attach_members(const Buffer& encoding) {
   members = intern_member_table(run_id, epoch_position,
-                                [&] { return MemberTable(epoch, base_step, decode<std::vector<Member>>({encoding})); });
+                                [&] { return MemberTable(View(epoch, base_step, decode<Roster>({encoding}))); });
 }
 
 bool Ledger::is_redundant(const Command& command) const {

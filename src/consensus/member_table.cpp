@@ -6,8 +6,7 @@
 
 namespace nudge {
 
-MemberTable::MemberTable(Epoch epoch, Step base_step, std::vector<Member> members)
-    : view_(epoch, base_step, std::move(members)), encoding_(flatten_chain(encode(view_.get_members()))) {
+MemberTable::MemberTable(View view) : view_(std::move(view)), encoding_(flatten_chain(encode(view_.get_roster()))) {
   for (const Member& member : view_.get_members()) sorted_ids_.push_back(member.id);
   std::sort(sorted_ids_.begin(), sorted_ids_.end());
 }

@@ -14,12 +14,12 @@ namespace nudge {
 /// Immutable.
 class MemberTable {
  public:
-  MemberTable(Epoch epoch, Step base_step, std::vector<Member> members);
+  explicit MemberTable(View view);
 
   [[nodiscard]] const View& get_view() const { return view_; }
   /// Ascending. Ids are random, so the order is a ring that barely changes between epochs.
   [[nodiscard]] const std::vector<NodeId>& get_sorted_ids() const { return sorted_ids_; }
-  /// The encoded vector of members.
+  /// The encoded Roster.
   [[nodiscard]] const Buffer& get_encoding() const { return encoding_; }
   [[nodiscard]] const Member* find_member(NodeId id) const;
 

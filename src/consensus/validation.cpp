@@ -5,11 +5,6 @@
 #include "consensus/ledger.h"
 
 namespace nudge {
-namespace {
-
-void validate_members(const Buffer& encoding) { static_cast<void>(decode<std::vector<Member>>({encoding})); }
-
-}  // namespace
 
 bool is_valid_configuration(const Configuration& configuration) {
   std::set<NodeId> ids;
@@ -21,7 +16,7 @@ bool is_valid_configuration(const Configuration& configuration) {
 
 void validate_snapshot(const Snapshot& snapshot) {
   const auto [ledger, members] = decode<std::pair<Ledger, Buffer>>({snapshot.state});
-  validate_members(members);
+  static_cast<void>(View({}, {}, decode<Roster>({members})));
   if (ledger.position != snapshot.position || snapshot.position.index == 0 || snapshot.position.term == 0) {
     throw_error("the snapshot at index {} of term {} has an invalid position", snapshot.position.index,
                 snapshot.position.term);
@@ -36,7 +31,9 @@ void validate_payloads(const RaftMessage& message) {
   for (const LogEntry& entry : message.entries) {
     if (entry.command.empty()) continue;
     const Command command = decode_command(entry.command);
-    if (const auto* change = std::get_if<ChangeMembers>(&command)) validate_members(change->added);
+    if (const auto* change = std::get_if<ChangeMembers>(&command)) {
+      static_cast<void>(decode<std::vector<Member>>({change->added}));
+    }
   }
 }
 

@@ -277,7 +277,7 @@ void Bootstrapper::finish_round(const Round& round) {
   ledger.epoch_position = ledger.position;
   ledger.epoch = std::max(ledger.epoch, round.epoch);
   ledger.member_count = joiners_.get_size();
-  ledger.members = std::make_shared<const MemberTable>(ledger.epoch, ledger.base_step, std::vector<Member>{});
+  ledger.members = std::make_shared<const MemberTable>(View(ledger.epoch, ledger.base_step, Roster{}));
 
   platform_.process.log(LogLevel::kInfo, fmt::format("{} run {:016x} at step {}", previous ? "resuming" : "founding",
                                                      ledger.run_id, ledger.committed_step));

@@ -1,6 +1,5 @@
 #include "routing/batch_relay.h"
 
-#include "base/check.h"
 #include "transport/link_limits.h"
 
 namespace nudge {
@@ -27,14 +26,15 @@ double estimate_hop_cost(const RouteBatch& batch) {
 
 }  // namespace
 
-Rank find_next_overlay_hop(Rank source, Rank destination, Rank node_count) {
-  NUDGE_CHECK(source != destination && destination < node_count);
-  // Some hop is a member: lowering a digit gives less than `source`, and if none is lowered, at most `destination`.
-  for (Rank weight = 1;; weight *= kOverlayRadix) {
-    const auto get_term = [weight](Rank rank) { return rank / weight % kOverlayRadix * weight; };
-    const Rank hop = source - get_term(source) + get_term(destination);
-    if (hop != source && hop < node_count) return hop;
+Rank find_next_overlay_hop(const SlotMap& slots, Rank source, Rank destination) {
+  const Slot source_slot = slots.get_slot(source);
+  const Slot destination_slot = slots.get_slot(destination);
+  for (Slot weight = 1; weight < slots.get_slot_count(); weight *= kOverlayRadix) {
+    const auto get_term = [weight](Slot slot) { return slot / weight % kOverlayRadix * weight; };
+    const std::optional<Rank> hop = slots.find_rank(source_slot - get_term(source_slot) + get_term(destination_slot));
+    if (hop && *hop != source) return *hop;
   }
+  return destination;
 }
 
 BatchRelay::BatchRelay(const Platform& platform, Messenger& messenger) : platform_(platform), messenger_(messenger) {
@@ -67,7 +67,7 @@ NodeId BatchRelay::choose_next_hop(NodeId destination) const {
   if (platform_.network.is_connected(destination)) return destination;
   const std::optional<Rank> rank = view_ ? view_->find_rank(destination) : std::nullopt;
   if (!rank || *rank == rank_) return destination;
-  return view_->get_id(find_next_overlay_hop(rank_, *rank, view_->get_size()));
+  return view_->get_id(find_next_overlay_hop(view_->get_slots(), rank_, *rank));
 }
 
 double& BatchRelay::get_relay_cost(NodeId destination) {

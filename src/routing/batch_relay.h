@@ -8,11 +8,12 @@
 
 namespace nudge {
 
-/// The overlay links ranks that differ in one digit of this base.
+/// The overlay links slots that differ in one digit of this base.
 inline constexpr Rank kOverlayRadix = 16;
 
 /// Returns the overlay neighbor of `source` that is one digit closer to `destination`, which differs from `source`.
-[[nodiscard]] Rank find_next_overlay_hop(Rank source, Rank destination, Rank node_count);
+/// Returns `destination` if the slots of all such neighbors are vacant.
+[[nodiscard]] Rank find_next_overlay_hop(const SlotMap& slots, Rank source, Rank destination);
 
 /// Stealing makes many pairs of nodes exchange a few small halos for a few steps. Opening a link for each costs more
 /// than relaying, and first contact delays the halo. So a pair gets its own link only once relaying has cost as much,

@@ -18,7 +18,7 @@ TEST(OverlayTest, ReachesEveryRankInOneHopPerDigitOverFewNeighbors) {
       for (Rank destination = 0; destination < test_case.node_count; ++destination) {
         int hop_count = 0;
         for (Rank rank = source; rank != destination; ++hop_count) {
-          rank = find_next_overlay_hop(rank, destination, test_case.node_count);
+          rank = find_next_overlay_hop(SlotMap(test_case.node_count), rank, destination);
           ASSERT_LT(rank, test_case.node_count);
           ASSERT_LT(hop_count, test_case.digit_count);
           if (hop_count == 0) first_hops.insert(rank);

@@ -45,6 +45,7 @@ void SimulatedNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
     link = entry->second;
   } else if (const std::optional<Address> address = handler_->find_address(destination)) {
     link = open_link(destination, *address);
+    ++traffic_[get_protocol_index(type)].opened_link_count;
   }
   if (link != nullptr) enqueue_message(*link, lane, type, std::move(payload));
 }

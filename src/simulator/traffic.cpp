@@ -45,6 +45,7 @@ nlohmann::ordered_json summarize_traffic(const std::vector<MachineTraffic>& mach
           {"sent_packets_per_step", compute_statistics(steps, &ProtocolTraffic::sent_packet_count)},
           {"sent_bytes_per_step", compute_statistics(steps, &ProtocolTraffic::sent_bytes)},
           {"received_messages_per_step", compute_statistics(steps, &ProtocolTraffic::received_message_count)},
+          {"opened_links_per_step", compute_statistics(steps, &ProtocolTraffic::opened_link_count)},
           {"peer_count", compute_statistics(1, &ProtocolTraffic::peer_count)},
           {"cpu_fraction", compute_statistics(to_seconds(wall_time), get_cpu_seconds)}};
 }

@@ -20,8 +20,9 @@ struct ProtocolTraffic {
   std::uint64_t sent_packet_count = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_message_count = 0;
-  std::uint64_t peer_count = 0;  ///< Links that have carried the protocol in either direction.
-  Duration cpu_time{};           ///< Of sending and receiving, without the handlers.
+  std::uint64_t peer_count = 0;         ///< Links that have carried the protocol in either direction.
+  std::uint64_t opened_link_count = 0;  ///< By a message of the protocol, at the end that connects.
+  Duration cpu_time{};                  ///< Of sending and receiving, without the handlers.
 };
 
 /// Of one process, by get_protocol_index.

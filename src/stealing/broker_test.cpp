@@ -15,7 +15,7 @@ class Round {
  public:
   /// Assigns node ids: the rank plus 1.
   explicit Round(std::vector<NodeLoad> loads) : nodes(std::move(loads)) {
-    const BrokerGroup root = list_enclosing_groups(nodes.size(), 0).back();
+    const BrokerGroup root = list_enclosing_groups(SlotMap(nodes.size()), 0).back();
     const LoadReport report = collect_report(root);
     distribute_plan(root, {.level = root.level, .decision = RoundPacer().decide_round(report.load, {})});
   }
@@ -74,7 +74,7 @@ INSTANTIATE_TEST_SUITE_P(AroundEachFanOut, ClusterSizeTest,
 
 TEST_P(ClusterSizeTest, GroupsNestAndHaveBoundedFanOut) {
   for (Rank rank = 0; rank < GetParam(); ++rank) {
-    const std::vector<BrokerGroup> groups = list_enclosing_groups(GetParam(), rank);
+    const std::vector<BrokerGroup> groups = list_enclosing_groups(SlotMap(GetParam()), rank);
     ASSERT_EQ(groups.front().get_broker(rank), rank);
     ASSERT_EQ(groups.back().end - groups.back().begin, GetParam());
     std::size_t role_count = 0;

@@ -81,7 +81,7 @@ class BrokeredPolicy final : public PolicyBase {
 
  private:
   void begin_view() override {
-    groups_ = list_enclosing_groups(get_view().get_size(), get_rank());
+    groups_ = list_enclosing_groups(get_view().get_slots(), get_rank());
     brokers_.clear();
     for (const BrokerGroup& group : std::span(groups_).subspan(1)) brokers_.emplace(group.level, Broker(group));
     fixed_peers_ = list_fixed_peers(groups_, get_rank());

@@ -42,7 +42,7 @@ class ProbingPolicy final : public PolicyBase {
 
  private:
   void begin_view() override {
-    groups_ = list_enclosing_groups(get_view().get_size(), get_rank());
+    groups_ = list_enclosing_groups(get_view().get_slots(), get_rank());
     horizon_ = get_view().get_base_step() + 1;
     is_probing_ = false;
     failure_count_ = 0;
@@ -82,6 +82,7 @@ class ProbingPolicy final : public PolicyBase {
     if (choice_ == VictimChoice::kHierarchical) {
       group = &groups_[1 + failure_count_ / kProbesPerLevel % (groups_.size() - 1)];
     }
+    while (group->end - group->begin < 2) ++group;
     const Rank size = group->end - group->begin;
     const Rank offset = 1 + get_context().platform.process.generate_random() % (size - 1);
     return get_view().get_id(group->begin + (get_rank() - group->begin + offset) % size);

@@ -32,8 +32,7 @@ struct Inventory {
 };
 
 NodeId find_home(const View& view, const SegmentId& segment) {
-  return view.find_rank(segment.writer) ? segment.writer
-                                        : view.get_id(mix_bits(segment.writer.value) % view.get_size());
+  return view.get_id(view.find_ring_successor(segment.writer));
 }
 
 }  // namespace

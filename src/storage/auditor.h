@@ -14,8 +14,8 @@ namespace nudge {
 inline constexpr const char* kRepairProgressVariable = "storage/repair_progress";
 
 /// A round has two waves. In the first, every member describes its copies of each segment to the segment's home: its
-/// writer, or a member chosen by hash if that has left. In the second, the homes plan repairs. The root starts rounds
-/// after each new epoch or corruption, until nothing needs repair.
+/// writer, or the member with the next id if that has left. In the second, the homes plan repairs. The root starts
+/// rounds after each new epoch or corruption, until nothing needs repair.
 class Auditor {
  public:
   Auditor(StorageContext& context, const ReplicaStore& store);
