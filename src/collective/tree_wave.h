@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "collective/tree.h"
@@ -17,10 +18,13 @@ class TreeWave {
   using ResultCallback = std::function<void(Result)>;
   /// Runs on every member, and calls back once.
   using Handler = std::function<void(const Request&, ResultCallback)>;
+  /// Returns the request for `child`, before the handler runs.
+  using Splitter = std::function<Request(const Request&, NodeId child)>;
 
-  /// `tree` is this node's position in the current view, and must stay valid.
-  TreeWave(Messenger& messenger, const TreePosition& tree, Handler handler)
-      : messenger_(messenger), tree_(tree), handler_(std::move(handler)) {
+  /// `tree` is this node's position in the current view, and must stay valid. Without `splitter`, every member gets
+  /// the same request.
+  TreeWave(Messenger& messenger, const TreePosition& tree, Handler handler, Splitter splitter = {})
+      : messenger_(messenger), tree_(tree), handler_(std::move(handler)), splitter_(std::move(splitter)) {
     messenger.subscribe<RequestMessage>([this](NodeId, const RequestMessage& message) { run_request(message); });
     messenger.subscribe<ResultMessage>(
         [this](NodeId, ResultMessage message) { add_result(std::move(message.result)); });
@@ -47,7 +51,14 @@ class TreeWave {
   void run_request(const RequestMessage& message) {
     result_ = {};
     missing_count_ = tree_.children.size() + 1;
-    messenger_.send_to_all(tree_.children, message);
+    if (splitter_) {
+      // The largest subtrees are last among the children, and have the most hops to go.
+      for (const NodeId child : std::views::reverse(tree_.children)) {
+        messenger_.send(child, RequestMessage{splitter_(message.request, child)});
+      }
+    } else {
+      messenger_.send_to_all(tree_.children, message);
+    }
     handler_(message.request, [this, epoch = messenger_.get_epoch()](Result result) {
       if (messenger_.get_epoch() == epoch) add_result(std::move(result));
     });
@@ -63,6 +74,7 @@ class TreeWave {
   Messenger& messenger_;
   const TreePosition& tree_;
   Handler handler_;
+  Splitter splitter_;
   ResultCallback on_result_;
   Result result_;
   std::size_t missing_count_ = 0;

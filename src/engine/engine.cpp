@@ -1,8 +1,6 @@
 // Activations entering and leaving the node. engine_stages.cpp has their tasks and inputs.
 #include "engine/engine.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 namespace nudge {
@@ -34,16 +32,16 @@ void Engine::on_view(const ViewPointer& view) {
   reducer_.on_view(*view);
   router_.on_view(view);
   for (const Activation* live : table_.get_live()) {
-    router_.record_location({live->id.patch, {live->id.step, live->move_count}, self_}, true);
+    // The census tells the home.
+    router_.record_location({live->id.patch, {live->id.step, live->move_count}, self_}, false);
+  }
+  for (const auto& [step, ledger] : table_.get_ledgers()) {
+    for (const ActivationSummary& finished : ledger.finished) router_.discard_messages_to(finished.id);
   }
   for (const Activation* live : table_.get_live()) republish_outputs(live->outputs, live->token);
   for (auto& [step, ledger] : table_.get_ledgers()) {
     for (const auto& [contribution, token] : ledger.contributions) reducer_.add_contribution(contribution, token);
-    absl::flat_hash_set<PatchId> finished_patches;
-    for (const ActivationSummary& finished : ledger.finished) finished_patches.insert(finished.id.patch);
-    for (const PatchMessage& message : ledger.sent_messages) {
-      if (!finished_patches.contains(message.destination.patch)) router_.resend_message(message);
-    }
+    for (const PatchMessage& message : ledger.sent_messages) router_.resend_message(message);
     ledger.is_released = false;
     ledger.is_policy_notified = false;
   }

@@ -35,9 +35,8 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
       on_complete_(std::move(on_complete)),
       loader_(context, engine, dispatcher),
       claims_(context, engine),
-      order_wave_(context.messenger, tree_, [this](const CensusExtent& extent, OrderWave::ResultCallback on_tally) {
-        order_reruns(extent, std::move(on_tally));
-      }) {
+      order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
+                  std::bind_front(&Census::select_child_reports, this)) {
   subscribe_to_messages();
 }
 
@@ -48,27 +47,32 @@ void Census::on_view(const ViewPointer& view) {
   claims_.on_view();
   directory_.clear();
   early_claims_.clear();
-  missing_delivery_count_ = tree_.children.size() + 1;
+  subtree_reports_.clear();
+  outbound_ = {};
+  missing_report_count_ = tree_.children.size() + 1;
   extent_ = {};
   has_all_reports_ = false;
   has_paused_run_ = false;
 
   const Step base_step = view->get_base_step();
+  const Step final_step = engine_.get_window().get_final_step();
+  first_final_step_ = first_final_step_.value_or(final_step);
   std::vector<CensusEntry> entries = list_memory_entries();
-  if (base_step == Step{} || base_step >= engine_.get_window().get_final_step()) return send_reports(entries);
+  if (base_step == Step{} || base_step >= final_step) return add_own_entries(entries);
 
+  // A member that wrote a record has better evidence of its successor, unless that step was the final one then.
+  RecordFilter filter{.excludes_member_writers = first_final_step_ == final_step};
   const HomeMap& homes = engine_.get_router().get_homes();
-  std::optional<PatchRange> home_range;
-  if (homes.has_range()) home_range = PatchRange{homes.get_first_id(), homes.get_last_id()};
+  if (homes.has_range()) filter.archive_range = PatchRange{homes.get_first_id(), homes.get_last_id()};
   context_.storage.list_records(
-      base_step, home_range, [this, view, entries](const std::vector<RecordSummary>& records) mutable {
+      base_step, filter, [this, view, entries](const std::vector<RecordSummary>& records) mutable {
         if (view != view_) return;
         const std::uint64_t rank_offset = view->get_members()[tree_.rank].is_draining ? kDrainingRankOffset : 0;
         for (const RecordSummary& record : records) {
           const ActivationId id{record.patch, view->get_base_step() + 1};
           entries.push_back({{id, record.token, record.hash}, Evidence::kRecord, rank_offset + record.copy_index});
         }
-        send_reports(entries);
+        add_own_entries(entries);
       });
 }
 
@@ -80,21 +84,8 @@ void Census::on_commit(const CommitRecord& commit) {
 
 void Census::subscribe_to_messages() {
   Messenger& messenger = context_.messenger;
-  messenger.subscribe<CensusReport>([this](NodeId source, const CensusReport& report) {
-    try {
-      for (const CensusEntry& entry : report.entries) directory_.add_entry(source, entry);
-      context_.messenger.send(source, CensusAcknowledgement{.is_for_order = false});
-    } catch (const Error& error) {
-      engine_.fail_run(error.what());
-    }
-  });
-  messenger.subscribe<CensusAcknowledgement>([this](NodeId, const CensusAcknowledgement& acknowledgement) {
-    acknowledgement.is_for_order ? count_order() : count_delivery();
-  });
-  messenger.subscribe<ReportsDelivered>([this](NodeId, const ReportsDelivered& message) {
-    extent_.merge_extent(message.extent);
-    count_delivery();
-  });
+  messenger.subscribe<OutboundReports>([this](NodeId, OutboundReports message) { add_reports(std::move(message)); });
+  messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
   messenger.subscribe<CensusComplete>([this](NodeId, const CensusComplete&) { complete_census(); });
   messenger.subscribe<ClaimRequest>([this](NodeId claimant, ClaimRequest request) {
     if (has_all_reports_) return answer_claims(claimant, request);
@@ -105,10 +96,10 @@ void Census::subscribe_to_messages() {
 std::vector<CensusEntry> Census::list_memory_entries() const {
   std::vector<CensusEntry> entries;
   for (const Activation* live : engine_.get_table().get_live()) {
-    entries.push_back({{live->id, live->token, live->input_hash}, Evidence::kHeld});
+    entries.push_back({{live->id, live->token, live->input_hash}, Evidence::kLive, live->move_count});
   }
   for (const auto& [step, ledger] : engine_.get_table().get_ledgers()) {
-    for (const ActivationSummary& finished : ledger.finished) entries.push_back({finished, Evidence::kHeld});
+    for (const ActivationSummary& finished : ledger.finished) entries.push_back({finished, Evidence::kFinished});
     for (const auto& [patch, snapshot] : ledger.snapshots) {
       const std::uint64_t rank = std::numeric_limits<std::uint64_t>::max() - snapshot.move_count;
       entries.push_back({snapshot.summary, Evidence::kSnapshot, rank});
@@ -125,33 +116,72 @@ std::vector<CensusEntry> Census::list_memory_entries() const {
   return entries;
 }
 
-void Census::send_reports(const std::vector<CensusEntry>& entries) {
-  std::map<NodeId, CensusReport> reports;
+void Census::add_own_entries(const std::vector<CensusEntry>& entries) {
+  OutboundReports message;
+  std::map<Rank, std::vector<CensusEntry>> entries_by_home;
   for (const CensusEntry& entry : entries) {
-    extent_.merge_extent({entry.summary.id.step, entry.evidence == Evidence::kHeld});
-    reports[engine_.get_router().get_homes().get_home(entry.summary.id.patch)].entries.push_back(entry);
+    message.extent.merge_extent({entry.summary.id.step, entry.is_held()});
+    entries_by_home[engine_.get_router().get_homes().get_home_rank(entry.summary.id.patch)].push_back(entry);
   }
-  missing_delivery_count_ += reports.size();
-  for (const auto& [home, report] : reports) context_.messenger.send(home, report);
-  count_delivery();
+  for (auto& [home, home_entries] : entries_by_home) {
+    message.reports.push_back({context_.messenger.get_self(), home, std::move(home_entries)});
+  }
+  add_reports(std::move(message));
 }
 
-void Census::count_delivery() {
-  if (--missing_delivery_count_ > 0) return;
-  if (tree_.parent) return context_.messenger.send(*tree_.parent, ReportsDelivered{extent_});
-  order_wave_.start_wave(extent_, [this](const CensusTally& tally) {
+void Census::add_reports(OutboundReports message) {
+  outbound_.extent.merge_extent(message.extent);
+  for (CensusReport& report : message.reports) {
+    const bool is_for_subtree = tree_.rank <= report.home && report.home < tree_.subtree_end;
+    (is_for_subtree ? subtree_reports_ : outbound_.reports).push_back(std::move(report));
+  }
+  if (--missing_report_count_ > 0) return;
+  if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(outbound_, {}));
+  order_wave_.start_wave({outbound_.extent}, [this](const CensusTally& tally) {
     tally_ = tally;
     check_tally();
   });
 }
 
-void Census::order_reruns(const CensusExtent& extent, OrderWave::ResultCallback on_tally) {
-  extent_ = extent;
+std::vector<CensusReport> Census::select_reports(const InboundReports& inbound, Rank begin, Rank end) const {
+  std::vector<CensusReport> selected;
+  for (const std::vector<CensusReport>* reports : {&subtree_reports_, &inbound.reports}) {
+    std::ranges::copy_if(*reports, std::back_inserter(selected),
+                         [&](const CensusReport& report) { return begin <= report.home && report.home < end; });
+  }
+  return selected;
+}
+
+InboundReports Census::select_child_reports(const InboundReports& inbound, NodeId child) const {
+  const TreePosition position = find_tree_position(*view_, child);
+  return {inbound.extent, select_reports(inbound, position.rank, position.subtree_end)};
+}
+
+void Census::fill_directory(const InboundReports& inbound) {
+  Router& router = engine_.get_router();
+  for (const CensusReport& report : select_reports(inbound, tree_.rank, tree_.rank + 1)) {
+    for (const CensusEntry& entry : report.entries) {
+      directory_.add_entry(report.source, entry);
+      if (entry.evidence != Evidence::kLive || report.source == context_.messenger.get_self()) continue;
+      router.record_location({entry.summary.id.patch, {entry.summary.id.step, entry.rank}, report.source}, false);
+    }
+  }
+  subtree_reports_ = std::vector<CensusReport>();
+  router.flush_all();
+}
+
+void Census::order_reruns(const InboundReports& inbound, OrderWave::ResultCallback on_tally) {
+  try {
+    fill_directory(inbound);
+  } catch (const Error& error) {
+    return engine_.fail_run(error.what());
+  }
+  extent_ = inbound.extent;
   has_all_reports_ = true;
   missing_order_count_ = 1;
-  engine_.set_claim_horizon(extent.last_step);
+  engine_.set_claim_horizon(extent_.last_step);
   for (auto& [node, entries] : directory_.list_lost_activations()) {
-    context_.messenger.send(node, RerunOrder{std::move(entries), extent.has_survivors});
+    context_.messenger.send(node, RerunOrder{std::move(entries), extent_.has_survivors});
     ++missing_order_count_;
   }
   for (const auto& [claimant, request] : std::exchange(early_claims_, {})) answer_claims(claimant, request);

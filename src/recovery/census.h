@@ -12,9 +12,9 @@
 
 namespace nudge {
 
-/// Each member reports what it has to the homes. Once the tree confirms that all reports have arrived, each home orders
-/// a re-run of the activations that nobody holds. The root then checks the tokens and the digest. Starting a run and
-/// resuming one are the cases in which nothing is held. Survivors go on computing throughout.
+/// Each member reports what it has to the homes. The reports travel up and down the tree, so they open no links. Each
+/// home then orders a re-run of the activations that nobody holds, and the root checks the tokens and the digest.
+/// Starting a run and resuming one are the cases in which nothing is held. Survivors go on computing throughout.
 class Census {
  public:
   Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, std::function<void()> on_complete);
@@ -24,14 +24,20 @@ class Census {
   void on_commit(const CommitRecord& commit);
 
  private:
-  /// Down the tree: every home has all of its entries. Up: the subtree's orders are carried out.
-  using OrderWave = TreeWave<CensusExtent, CensusTally, MessageTraits{Protocol::kRecovery, 4}>;
+  /// Down the tree: every home gets all of its entries. Up: the subtree's orders are carried out.
+  using OrderWave = TreeWave<InboundReports, CensusTally, MessageTraits{Protocol::kRecovery, 4, Lane::kHalo}>;
 
   void subscribe_to_messages();
   [[nodiscard]] std::vector<CensusEntry> list_memory_entries() const;
-  void send_reports(const std::vector<CensusEntry>& entries);
-  void count_delivery();
-  void order_reruns(const CensusExtent& extent, OrderWave::ResultCallback on_tally);
+  void add_own_entries(const std::vector<CensusEntry>& entries);
+  /// Takes the reports of this node or of a child's subtree, and sends the outbound ones up once it has all.
+  void add_reports(OutboundReports message);
+  /// Returns the reports, of `inbound` and of those kept here, whose homes are the ranks from `begin` up to `end`.
+  [[nodiscard]] std::vector<CensusReport> select_reports(const InboundReports& inbound, Rank begin, Rank end) const;
+  [[nodiscard]] InboundReports select_child_reports(const InboundReports& inbound, NodeId child) const;
+  /// Throws Error if two nodes hold one activation.
+  void fill_directory(const InboundReports& inbound);
+  void order_reruns(const InboundReports& inbound, OrderWave::ResultCallback on_tally);
   void count_order();
   void check_tally();
   void complete_census();
@@ -43,14 +49,16 @@ class Census {
   RerunLoader loader_;
   SuccessorClaims claims_;
   CommitRecord last_commit_;
+  std::optional<Step> first_final_step_;  ///< Of this node's first view.
 
   ViewPointer view_;
   TreePosition tree_;
   OrderWave order_wave_;
   CensusDirectory directory_;
-  /// Both count the missing acknowledgements, plus one until this node has done its own part.
-  std::size_t missing_delivery_count_ = 0;  ///< Also counts the children.
-  std::size_t missing_order_count_ = 0;
+  std::vector<CensusReport> subtree_reports_;  ///< From the subtree, for its own homes.
+  OutboundReports outbound_;
+  std::size_t missing_report_count_ = 0;  ///< Of the children and this node.
+  std::size_t missing_order_count_ = 0;   ///< Acknowledgements, plus one until all orders are sent.
   std::function<void()> on_orders_done_;
   CensusExtent extent_;
   CensusTally tally_;  ///< On the root.

@@ -9,7 +9,7 @@ void CensusDirectory::add_entry(NodeId node, const CensusEntry& entry) {
   const auto [position, is_new] = candidates_.try_emplace(id, Candidate{node, entry});
   if (is_new) return;
   Candidate& best = position->second;
-  if (entry.evidence == Evidence::kHeld && best.entry.evidence == Evidence::kHeld) {
+  if (entry.is_held() && best.entry.is_held()) {
     throw_error("two patches have the id {} in step {}", id.patch, id.step);
   }
   // The hash divides a lost node's patches among the holders of its copies.
@@ -22,7 +22,7 @@ void CensusDirectory::add_entry(NodeId node, const CensusEntry& entry) {
 std::map<NodeId, std::vector<CensusEntry>> CensusDirectory::list_lost_activations() const {
   std::map<NodeId, std::vector<CensusEntry>> lost;
   for (const auto& [id, candidate] : candidates_) {
-    if (candidate.entry.evidence != Evidence::kHeld) lost[candidate.node].push_back(candidate.entry);
+    if (!candidate.entry.is_held()) lost[candidate.node].push_back(candidate.entry);
   }
   return lost;
 }

@@ -12,7 +12,8 @@ namespace nudge {
 
 /// What a node has of an activation, best first.
 enum class Evidence : std::uint8_t {
-  kHeld,      ///< It runs there, or has finished there.
+  kLive,      ///< It runs there.
+  kFinished,  ///< It has finished there.
   kSnapshot,  ///< It migrated away from there.
   kRecord,    ///< The base step's record, from which it starts.
   kInitial,   ///< It is an initial patch of the node's range, and no step is committed.
@@ -20,24 +21,20 @@ enum class Evidence : std::uint8_t {
 
 struct CensusEntry {
   ActivationSummary summary;
-  Evidence evidence = Evidence::kHeld;
-  /// Ranks equal evidence, lowest first. For kInitial it is the patch's index.
+  Evidence evidence = Evidence::kLive;
+  /// Ranks equal evidence, lowest first. For kLive it is the move count, and for kInitial the patch's index.
   std::uint64_t rank = 0;
+
+  [[nodiscard]] bool is_held() const { return evidence <= Evidence::kFinished; }
   NUDGE_FIELDS(summary, evidence, rank)
 };
 
-/// To each home: what the sender has of the patches in its range.
+/// What `source` has of the patches in the range of one home.
 struct CensusReport {
-  static constexpr MessageTraits kTraits{Protocol::kRecovery, 1};
+  NodeId source;
+  Rank home = 0;
   std::vector<CensusEntry> entries;
-  NUDGE_FIELDS(entries)
-};
-
-/// Acknowledges a CensusReport, or a RerunOrder once its activations are live.
-struct CensusAcknowledgement {
-  static constexpr MessageTraits kTraits{Protocol::kRecovery, 2};
-  bool is_for_order = false;
-  NUDGE_FIELDS(is_for_order)
+  NUDGE_FIELDS(source, home, entries)
 };
 
 struct CensusExtent {
@@ -51,11 +48,19 @@ struct CensusExtent {
   NUDGE_FIELDS(last_step, has_survivors)
 };
 
-/// Up the tree: all reports of the subtree have reached their homes.
-struct ReportsDelivered {
-  static constexpr MessageTraits kTraits{Protocol::kRecovery, 3};
+/// Up the tree, once per member: the reports of its subtree for the homes outside it.
+struct OutboundReports {
+  static constexpr MessageTraits kTraits{Protocol::kRecovery, 3, Lane::kHalo};
   CensusExtent extent;
-  NUDGE_FIELDS(extent)
+  std::vector<CensusReport> reports;
+  NUDGE_FIELDS(extent, reports)
+};
+
+/// Down the tree, once per member: the reports from outside its subtree for the homes in it.
+struct InboundReports {
+  CensusExtent extent;  ///< Of the whole cluster.
+  std::vector<CensusReport> reports;
+  NUDGE_FIELDS(extent, reports)
 };
 
 /// From a home to the node with the best evidence of activations that nobody holds.
@@ -64,6 +69,13 @@ struct RerunOrder {
   std::vector<CensusEntry> entries;
   bool has_survivors = false;
   NUDGE_FIELDS(entries, has_survivors)
+};
+
+/// Answers a RerunOrder once its activations are live.
+struct RerunAcknowledgement {
+  static constexpr MessageTraits kTraits{Protocol::kRecovery, 2};
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
 };
 
 /// Sums over the activations of the base step's successor.

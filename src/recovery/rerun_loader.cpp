@@ -96,7 +96,7 @@ void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> s
     engine_.resume_activation(std::move(*state));
   }
   if (--load.order->remaining_count == 0) {
-    context_.messenger.send(load.order->home, CensusAcknowledgement{.is_for_order = true});
+    context_.messenger.send(load.order->home, RerunAcknowledgement{});
   }
   --running_count_;
   if (!queued_loads_.empty()) {

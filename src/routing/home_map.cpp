@@ -7,25 +7,24 @@ namespace nudge {
 HomeMap::HomeMap(const Application& application, ViewPointer view, NodeId self)
     : application_(&application),
       view_(std::move(view)),
-      self_(self),
+      rank_(view_->find_rank(self).value()),
       patch_count_(application.get_initial_patch_count()) {
-  const Rank rank = view_->find_rank(self).value();
-  begin_index_ = get_begin_index(rank);
-  end_index_ = get_begin_index(rank + 1);
+  begin_index_ = get_begin_index(rank_);
+  end_index_ = get_begin_index(rank_ + 1);
   first_id_ = get_first_id(begin_index_);
   last_id_ =
       end_index_ == patch_count_ ? PatchId{std::numeric_limits<std::uint64_t>::max()} : get_first_id(end_index_) - 1;
 }
 
-NodeId HomeMap::get_home(PatchId patch) const {
-  if (is_own(patch)) return self_;
+Rank HomeMap::get_home_rank(PatchId patch) const {
+  if (is_own(patch)) return rank_;
   // A search instead of a table keeps the memory of a node independent of the cluster size.
   Rank low = 0;
   for (Rank high = view_->get_size(); high - low > 1;) {
     const Rank middle = low + (high - low) / 2;
     (get_first_id(get_begin_index(middle)) <= patch ? low : high) = middle;
   }
-  return view_->get_id(low);
+  return low;
 }
 
 PatchId HomeMap::get_first_id(std::uint64_t begin_index) const {

@@ -16,7 +16,8 @@ class HomeMap {
   HomeMap() = default;
   HomeMap(const Application& application, ViewPointer view, NodeId self);
 
-  [[nodiscard]] NodeId get_home(PatchId patch) const;
+  [[nodiscard]] NodeId get_home(PatchId patch) const { return view_->get_id(get_home_rank(patch)); }
+  [[nodiscard]] Rank get_home_rank(PatchId patch) const;
   [[nodiscard]] bool is_own(PatchId patch) const { return has_range() && first_id_ <= patch && patch <= last_id_; }
 
   /// False if there are fewer initial patches than members, and this member got none.
@@ -33,7 +34,7 @@ class HomeMap {
 
   const Application* application_ = nullptr;
   ViewPointer view_;
-  NodeId self_;
+  Rank rank_ = 0;
   std::uint64_t patch_count_ = 0;
   std::uint64_t begin_index_ = 0;
   std::uint64_t end_index_ = 0;

@@ -30,10 +30,10 @@ struct RoutedMessage {
   NodeId source_node;                ///< Where the source patch is, or zero.
   LocationVersion followed_version;  ///< The newest location that the message has followed. It prevents loops.
   std::uint32_t source_move_count = 0;
-  bool is_to_holder = false;   ///< False if it was sent to the destination's home for lack of a location.
-  bool is_deferrable = false;  ///< Probably not needed before a reduction that is still open.
-  std::uint16_t padding = 0;   ///< Keeps payloads aligned on the wire.
-  NUDGE_FIELDS(message, source_node, followed_version, source_move_count, is_to_holder, is_deferrable, padding)
+  bool is_to_holder = false;     ///< False if it was sent to the destination's home for lack of a location.
+  bool is_deferrable = false;    ///< Probably not needed before a reduction that is still open.
+  std::uint16_t hint_count = 0;  ///< How many locations of earlier epochs it has followed.
+  NUDGE_FIELDS(message, source_node, followed_version, source_move_count, is_to_holder, is_deferrable, hint_count)
 };
 
 struct RouteBatch {

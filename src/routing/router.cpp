@@ -7,6 +7,8 @@ namespace {
 
 /// A location of a remote patch is forgotten after this many commits without confirmation.
 constexpr std::uint64_t kLocationLifetimeSteps = 4;
+/// The last seen holder, and the nodes to which it would have forwarded.
+constexpr std::uint16_t kMaxHintCount = 3;
 
 }  // namespace
 
@@ -27,7 +29,10 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
 
 void Router::on_view(const ViewPointer& view) {
   homes_ = HomeMap(application_, view, self_);
-  entries_.clear();
+  view_ = view;
+  for (auto& [patch, entry] : std::exchange(entries_, {})) {
+    if (!entry.pointers.empty()) hints_[patch] = {std::move(entry.pointers), {}, entry.confirmed_step};
+  }
   relay_.on_view(view);
   batcher_.clear();
 }
@@ -35,6 +40,9 @@ void Router::on_view(const ViewPointer& view) {
 void Router::on_commit(Step step) {
   committed_step_ = step;
   absl::erase_if(entries_, [this](auto& entry) { return trim_entry(entry.first, entry.second); });
+  absl::erase_if(hints_,
+                 [step](const auto& hint) { return hint.second.confirmed_step + kLocationLifetimeSteps <= step; });
+  absl::erase_if(finished_activations_, [step](const auto& id) { return id.second <= step; });
 }
 
 bool Router::send_message(const PatchMessage& message, std::uint32_t source_move_count, bool is_deferrable) {
@@ -103,6 +111,7 @@ void Router::receive_batch(RouteBatch batch) {
 bool Router::route_message(RoutedMessage&& routed) {
   const ActivationId destination = routed.message.destination;
   if (destination.step <= committed_step_ || deliver_(routed.message)) return false;
+  if (finished_activations_.contains(std::pair(destination.patch, destination.step))) return false;
 
   if (routed.source_node != self_ && destination.step <= released_step_) routed.is_deferrable = false;
   Entry& entry = entries_[destination.patch];
@@ -116,6 +125,11 @@ bool Router::route_message(RoutedMessage&& routed) {
     batcher_.add_message(known_node, std::move(routed));
     return true;
   }
+  if (const NodeId hinted_node = pointer == nullptr ? find_hint(routed) : NodeId{}; hinted_node != NodeId{}) {
+    ++routed.hint_count;
+    batcher_.add_message(hinted_node, std::move(routed));
+    return true;
+  }
   // Only locations of committed steps are forgotten, so a newer one than is known here names a patch in transit.
   const bool is_in_transit =
       routed.is_to_holder && known_version < routed.followed_version && routed.followed_version.step > committed_step_;
@@ -125,8 +139,17 @@ bool Router::route_message(RoutedMessage&& routed) {
   }
   routed.followed_version = std::max(routed.followed_version, known_version);
   routed.is_to_holder = false;
+  routed.hint_count = kMaxHintCount;
   batcher_.add_message(homes_.get_home(destination.patch), std::move(routed));
   return true;
+}
+
+NodeId Router::find_hint(const RoutedMessage& routed) const {
+  if (routed.hint_count >= kMaxHintCount || routed.followed_version != LocationVersion{}) return {};
+  const auto found = hints_.find(routed.message.destination.patch);
+  const Pointer* pointer =
+      found == hints_.end() ? nullptr : found->second.find_pointer(routed.message.destination.step);
+  return pointer != nullptr && pointer->node != self_ && view_->find_rank(pointer->node) ? pointer->node : NodeId{};
 }
 
 void Router::reroute_waiting_messages(Entry& entry) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -16,7 +17,8 @@ namespace nudge {
 
 /// A message goes to where its destination was last seen, and former holders forward it. Without a location it goes to
 /// the destination's home, which holds it until a holder registers. Each hop follows a newer LocationVersion, so there
-/// are no loops, no polling and no timeouts. All of this state belongs to one epoch.
+/// are no loops, no polling and no timeouts. Locations are valid for one epoch. Those of earlier epochs may be wrong,
+/// but are nearly always right and lead over open links, so a message follows a few of them before it goes to the home.
 class Router {
  public:
   /// Returns false, without taking the message, unless its destination is an unfinished activation on this node.
@@ -29,6 +31,8 @@ class Router {
 
   /// From a task of a patch on this node. Returns true if the message leaves the node.
   bool send_message(const PatchMessage& message, std::uint32_t source_move_count, bool is_deferrable);
+  /// The activation finished on this node in an earlier epoch, so the messages that are sent to it again are dropped.
+  void discard_messages_to(ActivationId id) { finished_activations_.emplace(id.patch, id.step); }
   /// Sends a retained message again, in a new epoch.
   void resend_message(const PatchMessage& message);
   /// Offers the messages that arrived early, after the next activation of a local patch has been created.
@@ -73,6 +77,8 @@ class Router {
 
   void receive_batch(RouteBatch batch);
   bool route_message(RoutedMessage&& routed);
+  /// Returns the other member that had the destination in an earlier epoch, or zero.
+  [[nodiscard]] NodeId find_hint(const RoutedMessage& routed) const;
   void reroute_waiting_messages(Entry& entry);
   [[nodiscard]] bool trim_entry(PatchId patch, Entry& entry) const;
 
@@ -81,10 +87,13 @@ class Router {
   LocalDelivery deliver_;
   BatchRelay relay_;
   RouteBatcher batcher_;
+  ViewPointer view_;
   HomeMap homes_;
   Step committed_step_;
   Step released_step_;
   absl::flat_hash_map<PatchId, Entry> entries_;
+  absl::flat_hash_map<PatchId, Entry> hints_;  ///< The entries of earlier epochs, without messages.
+  absl::flat_hash_set<std::pair<PatchId, Step>> finished_activations_;
   std::vector<RoutedMessage> rerouted_messages_;
   bool is_idle_ = true;
 };

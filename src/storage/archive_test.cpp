@@ -162,11 +162,12 @@ TEST(Archive, NewClusterReadsBaseStepByHomeRange) {
   Storage& storage = second.get_storage(1);
   Volume& archive = second.get_simulator().get_archive();
   archive.slowdown = to_seconds(30s) / to_seconds(HardwareProfile{}.read_latency);
-  storage.list_records({6}, PatchRange{{15}, {30}}, [&](const std::vector<RecordSummary>& summaries) {
-    for (const RecordSummary& summary : summaries) {
-      storage.read_record({6}, summary.patch, [&](const auto& record) { hashes.push_back(record.value().hash); });
-    }
-  });
+  storage.list_records(
+      {6}, {.archive_range = PatchRange{{15}, {30}}}, [&](const std::vector<RecordSummary>& summaries) {
+        for (const RecordSummary& summary : summaries) {
+          storage.read_record({6}, summary.patch, [&](const auto& record) { hashes.push_back(record.value().hash); });
+        }
+      });
   second.get_simulator().run_for(20s);
   EXPECT_THAT(second.get_log().pause_reasons, ElementsAre(testing::Pair(testing::_, HasSubstr("has not answered"))));
   archive.slowdown = 1;

@@ -12,9 +12,9 @@ constexpr Duration kListingTimeout = std::chrono::seconds(15);
 /// A record that has not been read after this long is also requested from the other members.
 constexpr Duration kHedgeDelay = std::chrono::seconds(5);
 
-std::vector<RecordSummary> select_summaries(const StepCatalog& catalog, const PatchRange& range) {
+std::vector<RecordSummary> select_summaries(const std::vector<ListedRecord>& records, const PatchRange& range) {
   std::vector<RecordSummary> summaries;
-  for (const auto& [summary, size_bytes] : catalog.list_records()) {
+  for (const auto& [summary, size_bytes] : records) {
     if (range.first <= summary.patch && summary.patch <= range.last) summaries.push_back(summary);
   }
   return summaries;
@@ -22,12 +22,12 @@ std::vector<RecordSummary> select_summaries(const StepCatalog& catalog, const Pa
 
 }  // namespace
 
-void RecordSource::list_records(Step step, std::optional<PatchRange> home_range,
+void RecordSource::list_records(Step step, const RecordFilter& filter,
                                 std::function<void(std::vector<RecordSummary>)> callback) {
   const ListingCallback on_local_listing = add_listing_timeout(
       step, "the disk", [=, this, callback = std::move(callback)](std::vector<RecordSummary> local) {
         const RetentionState& state = context_.retention.get_logged_state();
-        if (!home_range || context_.platform.archive == nullptr || step == Step{} ||
+        if (!filter.archive_range || context_.platform.archive == nullptr || step == Step{} ||
             step > std::max(state.horizon, state.archived)) {
           return callback(std::move(local));
         }
@@ -39,11 +39,21 @@ void RecordSource::list_records(Step step, std::optional<PatchRange> home_range,
         };
         // Up to the horizon, the archive has the only copy.
         list_archived_records(
-            step, *home_range,
+            step, *filter.archive_range,
             step <= state.horizon ? merge_listings : add_listing_timeout(step, "the archive", merge_listings));
       });
-  open_local_catalog(step, [on_local_listing](const CatalogPointer& catalog) {
-    on_local_listing(select_summaries(*catalog, kAllPatches));
+  const auto is_listed = [filter, view = context_.view](NodeId writer) {
+    return !filter.excludes_member_writers || !view->find_rank(writer);
+  };
+  const bool has_records = std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
+    return is_listed(entry.first.writer) && select_step_batches(entry.second, step, {});
+  });
+  if (!has_records) {
+    context_.platform.clock.start_timer({}, [on_local_listing] { on_local_listing({}); });
+    return;
+  }
+  open_local_catalog(step, [on_local_listing, is_listed](const CatalogPointer& catalog) {
+    on_local_listing(select_summaries(catalog->list_records(is_listed), kAllPatches));
   });
 }
 
@@ -115,7 +125,7 @@ void RecordSource::list_archived_records(Step step, PatchRange range,
     StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(parts), read_part, [](const SegmentId&) {}),
                               [=, this](const CatalogPointer& catalog) {
                                 if (context_.view->get_epoch() == epoch) archive_catalog_ = {step, catalog};
-                                callback(select_summaries(*catalog, range));
+                                callback(select_summaries(catalog->list_records(), range));
                               });
   });
 }

@@ -16,8 +16,7 @@ class RecordSource {
 
   void on_view() { is_pausing_run_ = false; }
   void on_commit() { archive_catalog_ = {}; }
-  void list_records(Step step, std::optional<PatchRange> home_range,
-                    std::function<void(std::vector<RecordSummary>)> callback);
+  void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
   void read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
 
  private:

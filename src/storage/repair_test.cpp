@@ -97,8 +97,7 @@ TEST(Repair, RecoveryReadsDoNotWaitForHangingDisks) {
     cluster.get_machine(index).get_volume().slowdown = index == 7 ? 1 : 1e8;
   std::optional<std::vector<RecordSummary>> listing;
   std::optional<PatchRecord> record;
-  cluster.get_storage(0).list_records({1}, std::nullopt,
-                                      [&](std::vector<RecordSummary> result) { listing = std::move(result); });
+  cluster.get_storage(0).list_records({1}, {}, [&](std::vector<RecordSummary> result) { listing = std::move(result); });
   cluster.get_storage(0).read_record({1}, {70}, [&](std::optional<PatchRecord> result) { record = std::move(result); });
   ASSERT_TRUE(cluster.get_simulator().run_until([&] { return listing && record; }, 20s));
   EXPECT_THAT(listing, testing::Optional(testing::IsEmpty()));
@@ -112,8 +111,7 @@ TEST(Repair, LateListingRestartsTheNodeOnlyIfTheRunHasNotRecovered) {
     cluster.update_log([&](SharedLog& log) { log.state = state; });
     cluster.get_machine(1).get_volume().slowdown = to_seconds(30s) / to_seconds(HardwareProfile{}.read_latency);
     int callback_count = 0;
-    cluster.get_storage(1).list_records({1}, std::nullopt,
-                                        [&](const std::vector<RecordSummary>&) { ++callback_count; });
+    cluster.get_storage(1).list_records({1}, {}, [&](const std::vector<RecordSummary>&) { ++callback_count; });
     cluster.get_simulator().run_for(120s);
     EXPECT_EQ(callback_count, 1);
     EXPECT_EQ(cluster.get_machine(1).get_incarnation_count(), state == RunState::kRunning ? 1U : 2U);

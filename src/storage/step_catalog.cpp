@@ -97,9 +97,10 @@ void StepCatalog::add_batch(const SegmentFile& file, const BatchLocation& batch,
   for (StoredRecord& record : metadata->records) entries_.push_back({std::move(record), &file});
 }
 
-std::vector<ListedRecord> StepCatalog::list_records() const {
+std::vector<ListedRecord> StepCatalog::list_records(const std::function<bool(NodeId)>& is_listed) const {
   std::vector<ListedRecord> records;
   for (const auto& [record, file] : entries_) {
+    if (is_listed && !is_listed(file->id.writer)) continue;
     if (!records.empty() && records.back().summary.patch == record.patch) continue;
     records.push_back({{record.patch, record.token, record.hash, file->copy_index},
                        std::reduce(record.block_sizes.begin(), record.block_sizes.end())});

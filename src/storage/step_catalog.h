@@ -54,8 +54,8 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   /// Reads the metadata of the batches. Those that are corrupt are left out.
   static void load_catalog(std::shared_ptr<StepCatalog> catalog, std::function<void(CatalogPointer)> callback);
 
-  /// In patch order, each patch once.
-  [[nodiscard]] std::vector<ListedRecord> list_records() const;
+  /// In patch order, each patch once. With `is_listed`, only from the segments whose writers it accepts.
+  [[nodiscard]] std::vector<ListedRecord> list_records(const std::function<bool(NodeId)>& is_listed = {}) const;
   /// Passes the record with every chunk verified, or nothing if no listed copy is intact.
   void read_record(PatchId patch, RecordCallback callback) const;
   /// Passes those of the records that are intact, in the order of `patches`.

@@ -91,9 +91,9 @@ class NodeStorage final : public Storage {
   [[nodiscard]] std::uint64_t get_chunk_generation() const override { return writer_.get_chunk_generation(); }
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
 
-  void list_records(Step step, std::optional<PatchRange> home_range,
+  void list_records(Step step, const RecordFilter& filter,
                     std::function<void(std::vector<RecordSummary>)> callback) override {
-    source_.list_records(step, home_range, std::move(callback));
+    source_.list_records(step, filter, std::move(callback));
   }
   void read_record(Step step, PatchId patch, StepCatalog::RecordCallback callback) override {
     source_.read_record(step, patch, callback);

@@ -29,6 +29,12 @@ struct PatchRange {
   NUDGE_FIELDS(first, last)
 };
 
+struct RecordFilter {
+  /// Leaves out the records on the disk that a current member computed. If that is all, the disk is not read.
+  bool excludes_member_writers = false;
+  std::optional<PatchRange> archive_range;  ///< Nothing is listed from the archive without it.
+};
+
 /// What some activations of one commit's steps have done.
 struct FinishedWork {
   AppliedWork applied;
@@ -70,8 +76,8 @@ class Storage {
   /// True while too many bytes are unreplicated. Only the oldest uncommitted step is then computed.
   [[nodiscard]] virtual bool is_congested() const = 0;
 
-  /// Lists the records of the committed `step` on this node's disk, and those of `home_range` in the archive.
-  virtual void list_records(Step step, std::optional<PatchRange> home_range,
+  /// Lists the records of the committed `step` on this node's disk, and in the archive.
+  virtual void list_records(Step step, const RecordFilter& filter,
                             std::function<void(std::vector<RecordSummary>)> callback) = 0;
   /// Passes a listed record with all its chunks verified, from another copy if this one is corrupt, or nothing if no
   /// reachable copy is intact.
