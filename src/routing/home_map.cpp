@@ -18,11 +18,13 @@ HomeMap::HomeMap(const Application& application, ViewPointer view, NodeId self)
 
 Rank HomeMap::get_home_rank(PatchId patch) const {
   if (is_own(patch)) return rank_;
-  // A search instead of a table keeps the memory of a node independent of the cluster size.
+  // A search instead of a table visits only the ranks on the paths to the homes that this node uses.
   Rank low = 0;
   for (Rank high = view_->get_size(); high - low > 1;) {
     const Rank middle = low + (high - low) / 2;
-    (get_first_id(get_begin_index(middle)) <= patch ? low : high) = middle;
+    const auto [first_id, is_new] = first_ids_.try_emplace(middle);
+    if (is_new) first_id->second = get_first_id(get_begin_index(middle));
+    (first_id->second <= patch ? low : high) = middle;
   }
   return low;
 }

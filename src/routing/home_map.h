@@ -1,6 +1,8 @@
 // The partition of patch ids among the members of a view.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <utility>
 
@@ -40,6 +42,7 @@ class HomeMap {
   std::uint64_t end_index_ = 0;
   PatchId first_id_;
   PatchId last_id_;
+  mutable absl::flat_hash_map<Rank, PatchId> first_ids_;  ///< Cached, because the application may compute them slowly.
 };
 
 }  // namespace nudge
