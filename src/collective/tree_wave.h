@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <ranges>
 #include <utility>
 
 #include "collective/tree.h"
@@ -52,8 +51,7 @@ class TreeWave {
     result_ = {};
     missing_count_ = tree_.children.size() + 1;
     if (splitter_) {
-      // The largest subtrees are last among the children, and have the most hops to go.
-      for (const NodeId child : std::views::reverse(tree_.children)) {
+      for (const NodeId child : tree_.children) {
         messenger_.send(child, RequestMessage{splitter_(message.request, child)});
       }
     } else {
