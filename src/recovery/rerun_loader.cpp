@@ -22,6 +22,10 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
     const auto order = std::make_shared<Order>(Order{home, message.entries.size(), message.has_survivors});
     for (const CensusEntry& entry : message.entries) {
       queued_loads_.push_back({entry, order, context_.messenger.get_epoch()});
+      if (entry.evidence == Evidence::kSnapshot) continue;
+      // Otherwise the patches that are loaded first take their neighbors for remote ones, and all tasks become urgent.
+      const ActivationId id = entry.summary.id;
+      engine_.get_router().record_location({id.patch, {id.step, 0}, context_.messenger.get_self()}, false);
     }
     start_loads();
   });
