@@ -181,3 +181,19 @@ def test_whole_cluster_restarts_with_two_empty_disks(cluster: RecordedCluster) -
     check_promises(cluster, is_one_invocation=False)
     # A step that was rolled back is computed again with the same digest, which only the report reveals.
     assert cluster.history.final_step - cluster.history.report["steps_committed"] >= acknowledged_step
+
+
+def test_broken_links_evict_nobody(cluster: RecordedCluster) -> None:
+    """The coordinator keeps one working link, for longer than the timeout of the others."""
+    coordinator = find_coordinator(cluster)
+    cluster.record_fault(f"all links of {coordinator} but one")
+    cluster.network.partition([coordinator], list_others(cluster, [coordinator])[1:])
+    end_time = time.monotonic() + 10
+    while time.monotonic() < end_time:
+        cluster.wait_for_commits()
+    cluster.network.heal()
+    cluster.wait_for_commits()
+    logs = [(cluster.get_data_directory(index) / "node.log").read_text() for index in cluster.indexes]
+    assert "relay through other members" in logs[coordinator]
+    assert not any("evicting" in log for log in logs)
+    check_promises(cluster)
