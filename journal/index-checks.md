@@ -14,7 +14,7 @@ with the library's work, three runs on a busy machine. It is the worst case: any
 | checks at the corners of each box, decided per row | 0.44 to 0.53 | 2.03 to 2.13 |
 | **checks at the first and last index, as separate segments** | 0.38 to 0.43 | 1.28 to 1.78 |
 
-**Chosen.** Three checks, of which [the manual](../docs/mesh.md#index-checks) gives the coverage.
+**Chosen at first.** Three partial checks. They were [replaced](#checking-every-access).
 
 - A thread-local flag enables the check in `operator()`. `for_each_cell` inlines the loop body twice, once after clearing
   the flag, so the compiler removes the checks there. A constant offset that is valid at the lowest and the highest index
@@ -36,6 +36,45 @@ with the library's work, three runs on a busy machine. It is the worst case: any
 
 The examples' default patches are tiny, and there the checks show: blob took 3.5 to 3.8 s before and 4.2 to 4.5 s after,
 the shock tube 1.0 and 1.1 s, and heat 0.7 to 0.9 s both ways. Their digests did not change.
+
+## Checking every access
+
+**Problem.** The three checks left a gap. An index that depends on the data, first occurs after step 1 and touches no guard
+cell was found only by the 1 execution in 251. Until then wrong values were committed. Examples: an upwind read of a
+`reads_local` field, which wraps into the next row, and a scatter into another task's cells.
+
+**Method.** `reference` on one thread, g++ 12. The Laplacians are those above, and the examples have 16 patches of 64 x 64
+cells. The machine was busy, and times varied by 50%, so the cells give the fastest of 5 runs relative to the partial checks.
+
+| check of every access | 2D, `-O2` | 2D, `-O3` | 3D, `-O3` | shock tube | blob |
+|---|---|---|---|---|---|
+| A branch per axis on the view's box (cost only: it accepted too much) | 1.8 | 1.7 | 1.4 | 1.05 | 1.7 |
+| No branch: OR the signs of the distances into a flag, and test it after the task | 1.7 | 1.6 | 1.5 | 1.4 | 2.3 |
+| The same, with the row's ends in place of `i`, so that it is loop-invariant | 1.2 | 1.8 | 1.6 | 1.5 | 2.7 |
+| **Constant offsets recognized at compile time, and branches for the rest** | 1.4 | 1.7 | 1.6 | 1.05 | 1.15 |
+
+The flag was expected to win because it can vectorize. It lost, and would have found a bad write only after it had happened.
+
+**Chosen.** `for_each_cell` stores its cell in thread-local variables, and an access subtracts them from its index. If
+`__builtin_constant_p` holds for the difference, the test is whether the halo is that wide, which does not depend on the cell.
+For the cell itself, which is most accesses of a solver, nothing remains. Wherever the compiler proves nothing, the index is
+compared with the bounds, so a weaker optimizer costs time and never a check. The sampling, the segments, the second copy
+of each loop and the re-execution on `FE_INVALID` are gone, and the examples' digests did not change.
+
+The price is vectorization: g++ does not unswitch these loops. It did not vectorize them at `-O2` before either. A kernel
+that needs it uses `get_address`, as the stencil application does.
+
+What failed, in millions of instructions for the 2D Laplacian at `-O2` (partial checks: 275; final: 377) and the shock tube
+(568; 665):
+
+- The first version never took the constant path, and took 2.7 times as long. In g++'s dumps,
+  `std::array::operator[]` inside an `always_inline` function was still a call, which might change the thread-local cell.
+  That is probably also why `always_inline` and `flatten` did not work together above.
+- `view(i, j)` passes 0 for `k`, whose difference from the loop's `k` is no constant. It has its own case.
+- Without `always_inline`, the shock tube's `read_primitive` called the operator, and the run took 1.9 times as long.
+- Sending a failed constant test straight to the exact rule gave 361, but the shock tube 807: a face field is valid at
+  offset 1 without a halo. Falling back to the bounds gave 457 and 711. Marking that fallback as unlikely, and combining the
+  three axes without branches, gave the final figures.
 
 ## Halos wider than a finer neighbour
 

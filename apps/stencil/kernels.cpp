@@ -95,8 +95,9 @@ void Stencil::initialize_cells(RandomKey key, mesh::OutputView output) const {
   const mesh::Box patch{.upper = {mesh_.patch_cells, mesh_.patch_cells, mesh_.dimensions == 3 ? mesh_.patch_cells : 1}};
   std::uint64_t value_index = 0;
   for (int field = 0; field < mesh_.fields; ++field) {
-    patch.for_each_index(
-        [&](const mesh::Index& cell) { output(cell, field) = key.derive_key(value_index++).get_uniform(); });
+    patch.for_each_index([&](const mesh::Index& cell) {
+      *output.get_address(cell, field) = key.derive_key(value_index++).get_uniform();
+    });
   }
 }
 

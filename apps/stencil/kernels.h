@@ -37,7 +37,7 @@ class Stencil {
 };
 
 [[nodiscard]] inline mesh::InputView view_as_input(mesh::OutputView view) {
-  return {view.origin, view.strides, view.component_stride};
+  return {view.origin, {1, view.strides[1], view.strides[2]}, view.component_stride, view.component_count};
 }
 
 }  // namespace nudge::stencil

@@ -41,17 +41,18 @@ mesh::OutputView Layout::view_packed(double* values, const mesh::Box& box) {
   const std::ptrdiff_t row_length = box.get_extent(0);
   mesh::OutputView view{
       values, {1, row_length, row_length * box.get_extent(1)}, static_cast<std::ptrdiff_t>(box.count_indices())};
-  view.origin = &view(-box.lower[0], -box.lower[1], -box.lower[2]);
+  view.origin = view.get_address({-box.lower[0], -box.lower[1], -box.lower[2]});
   return view;
 }
 
 void Layout::copy_box(mesh::OutputView source, const mesh::Box& box, mesh::OutputView target,
                       const mesh::Index& target_corner) const {
   const mesh::Box offsets{.upper = {box.get_extent(0), box.get_extent(1), box.get_extent(2)}};
-  source.origin = &source(box.lower);
-  target.origin = &target(target_corner);
+  source.origin = source.get_address(box.lower);
+  target.origin = target.get_address(target_corner);
   for (int field = 0; field < mesh_.fields; ++field) {
-    offsets.for_each_index([&](const mesh::Index& offset) { target(offset, field) = source(offset, field); });
+    offsets.for_each_index(
+        [&](const mesh::Index& offset) { *target.get_address(offset, field) = *source.get_address(offset, field); });
   }
 }
 

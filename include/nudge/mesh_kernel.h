@@ -1,9 +1,7 @@
 // What the kernels, initializer, refinement criterion and control functions of a mesh simulation can access.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "nudge/core.h"
@@ -36,21 +34,6 @@ class Control : public GlobalState {
   ~Control() = default;
 };
 
-namespace detail {
-
-/// The indices of a loop, in order, divided into those that are checked and those that are not.
-struct SegmentList {
-  struct Segment {
-    Box box;
-    bool is_checked = false;
-  };
-  /// A region has up to 6 boxes, and each of its two checked corners adds up to 3 segments.
-  std::array<Segment, 12> segments;
-  int count = 0;
-};
-
-}  // namespace detail
-
 /// The cells of one patch that one task updates. An access that the kernel did not declare throws Error.
 class Region : public GlobalState {
  public:
@@ -78,38 +61,28 @@ class Region : public GlobalState {
 
   /// Calls function(Index) for each cell of the region.
   template <typename Function>
-  void for_each_cell(Function&& function) const {
-    visit_segments(list_segments(std::nullopt), function);
+  [[gnu::flatten]] void for_each_cell(Function&& function) const {
+    for (const Box box : get_boxes()) {
+      box.for_each_index([&](const Index& cell) {
+        detail::loop_i = detail::LoopIndex{cell[0]};
+        detail::loop_j = detail::LoopIndex{cell[1]};
+        detail::loop_k = detail::LoopIndex{cell[2]};
+        function(cell);
+      });
+    }
   }
   /// Calls function(Index) for the lower face along `axis` of each cell, and for the upper faces of the patch.
   template <typename Function>
-  void for_each_face(int axis, Function&& function) const {
-    visit_segments(list_segments(axis), function);
+  [[gnu::flatten]] void for_each_face(int axis, Function&& function) const {
+    const int patch_cells = get_geometry().patch_cells;
+    for (Box box : get_boxes()) {
+      if (box.upper.at(axis) == patch_cells) ++box.upper[axis];
+      box.for_each_index(function);
+    }
   }
 
  protected:
   ~Region() = default;
-
-  [[nodiscard]] virtual detail::SegmentList list_segments(std::optional<int> face_axis) const = 0;
-
- private:
-  /// `function` is inlined twice. In the second loop the compiler knows that is_checking_indices is false, so it
-  /// removes the checks and can vectorize.
-  template <typename Function>
-  [[gnu::flatten]] static void visit_segments(const detail::SegmentList& list, Function& function) {
-    const bool was_checking = detail::is_checking_indices;
-    for (int index = 0; index < list.count; ++index) {
-      const Box box = list.segments[index].box;
-      if (list.segments[index].is_checked) {
-        detail::is_checking_indices = true;
-        box.for_each_index(function);
-      } else {
-        detail::is_checking_indices = false;
-        box.for_each_index(function);
-      }
-    }
-    detail::is_checking_indices = was_checking;
-  }
 };
 
 }  // namespace nudge::mesh

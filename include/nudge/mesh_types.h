@@ -4,7 +4,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <type_traits>
 
+#include "nudge/mesh_index_limits.h"
 #include "nudge/types.h"
 
 namespace nudge::mesh {
@@ -60,52 +62,35 @@ struct Scalar {
   std::uint32_t index = 0;
 };
 
-class Region;
-
-namespace detail {
-
-/// True while this thread runs user code whose indices are checked.
-inline thread_local constinit bool is_checking_indices = false;
-
-/// Where a view came from. Without a region, every index is accepted.
-struct ViewSource {
-  const Region* region = nullptr;
-  Field field{};
-  bool is_output = false;
-};
-
-// The index is passed as scalars: packing it into registers stalls callers that have just stored its elements.
-[[nodiscard, gnu::pure, gnu::cold]] bool is_index_valid(ViewSource source, int i, int j, int k, int component);
-[[noreturn]] void throw_index_error(ViewSource source, int i, int j, int k, int component);
-
-}  // namespace detail
-
 /// The values of a field on one patch. Cells are indexed from 0 to patch_cells - 1, and ghost cells lie outside that
 /// range. Face i is the lower face of cell i. A view is valid until the function that obtained it returns.
 template <typename Value>
 struct ArrayView {
-  Value* origin = nullptr;                  ///< Component 0 at index {0, 0, 0}.
-  std::array<std::ptrdiff_t, 3> strides{};  ///< In values; strides[0] is 1.
+  Value* origin = nullptr;      ///< Component 0 at index {0, 0, 0}.
+  std::ptrdiff_t strides[3]{};  ///< In values; strides[0] is 1.
   std::ptrdiff_t component_stride = 0;
   int component_count = 0;
-  Box valid_box{};  ///< Indices that are valid without asking `source`.
-  detail::ViewSource source{};
+  detail::IndexLimits limits{};
 
   /// Throws Error for an index that the task must not access. See "Index checks" in docs/mesh.md.
-  [[nodiscard, gnu::always_inline]] Value& operator()(const Index& index, int component = 0) const {
-    if (detail::is_checking_indices &&
-        !(valid_box.contains_index(index) && 0 <= component && component < component_count) &&
-        !detail::is_index_valid(source, index[0], index[1], index[2], component)) {
-      detail::throw_index_error(source, index[0], index[1], index[2], component);
-    }
-    return *get_address(index, component);
-  }
   [[nodiscard, gnu::always_inline]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
-    return (*this)({i, j, k}, component);
+    if ((!limits.is_known_valid(i, j, k, !std::is_const_v<Value>) && !detail::is_index_valid(limits.rule, i, j, k)) ||
+        (component != 0 && static_cast<unsigned>(component) >= static_cast<unsigned>(component_count))) {
+      detail::throw_index_error(limits.rule, i, j, k, component);
+    }
+    return origin[get_offset(i, j, k, component)];
+  }
+  [[nodiscard, gnu::always_inline]] Value& operator()(const Index& index, int component = 0) const {
+    return (*this)(index[0], index[1], index[2], component);
   }
   /// Unchecked, for routines that take a pointer and strides.
   [[nodiscard, gnu::always_inline]] Value* get_address(const Index& index, int component = 0) const {
-    return origin + (index[0] + index[1] * strides[1] + index[2] * strides[2] + component * component_stride);
+    return origin + get_offset(index[0], index[1], index[2], component);
+  }
+
+ private:
+  [[nodiscard, gnu::always_inline]] std::ptrdiff_t get_offset(int i, int j, int k, int component) const {
+    return i + j * strides[1] + k * strides[2] + component * component_stride;
   }
 };
 using InputView = ArrayView<const double>;

@@ -32,7 +32,7 @@ void correct_face(const PatchStage& stage, TaskContext& task, const Link& link, 
   std::array<InputView, 2> fine_fluxes;
   for (int substep = 0; substep < substep_count; ++substep) {
     const ConstBytes message = task.receive(link.id, get_flux_channel(stage, substep).get_receive_tag(link));
-    fine_fluxes[substep] = make_view(view_as<double>(message).data(), faces);
+    fine_fluxes[substep] = make_view(view_as<double>(message).data(), faces, spec.component_count);
   }
   const double factor = -link.direction[axis] / topology.get_geometry(stage.id, stage.get_location()).cell_size[axis];
   for (int component = 0; component < spec.component_count; ++component) {

@@ -11,7 +11,8 @@ namespace {
 constexpr int kGuardWidth = 4;
 
 /// A thread's array for one field with its ghost cells. The guard cells and the ghost cells that are never filled hold
-/// signalling NaNs, so that arithmetic on them raises FE_INVALID, and gives the same bits on every thread.
+/// NaNs, so that a read through get_address that exceeds the halo shows in the result, with the same bits on every
+/// thread.
 class PaddedArray {
  public:
   [[nodiscard]] OutputView get_view(const FieldSpec& field) {
@@ -21,7 +22,7 @@ class PaddedArray {
       // The guard cells after one row or plane are also those before the next.
       Box period = box;
       for (int axis = 0; axis < field.dimension_count; ++axis) period.upper[axis] -= kGuardWidth;
-      values_.assign(field.count_values(box), std::numeric_limits<double>::signaling_NaN());
+      values_.assign(field.count_values(box), std::numeric_limits<double>::quiet_NaN());
       view_ = make_view(values_.data(), period, field.component_count);
       layout_ = layout;
     }

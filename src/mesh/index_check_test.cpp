@@ -1,9 +1,8 @@
 // The diagnosis of indices that a kernel must not access.
-#include "mesh/index_check.h"
-
 #include <gmock/gmock.h>
 
-#include <cmath>
+#include <limits>
+#include <utility>
 
 #include "mesh/testing/snapshot.h"
 #include "nudge/mesh.h"
@@ -15,25 +14,24 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-using CellFunction = std::function<void(const Region&, const Index&, const InputView&, const OutputView&)>;
-
 struct Scenario {
   int dimension_count = 2;
   bool reads_ghosts = true;
   bool corner_ghosts = false;
   int interior_task_count = 1;
-  /// The first step is checked at every cell, so a later one shows what the other checks find.
-  std::uint64_t first_step = 3;
 };
 
 /// Runs `function` at each cell of a field with two components and one layer of ghost cells. Returns the error.
+/// A template, so that `function` is inlined into the loop, where constant offsets have their own check.
+template <typename CellFunction>
 std::string run_scenario(const Scenario& scenario, const CellFunction& function) {
+  constexpr std::uint64_t kTestedStep = 3;
   SimulationBase simulation(scenario.dimension_count, {.root_patches = {1, 1, 1}, .patch_cells = 8});
   const Field field =
       simulation.add_field("density", {.halo_width = 1, .corner_ghosts = scenario.corner_ghosts, .component_count = 2});
   simulation.set_initializer([](Region&) {});
   KernelBuilder kernel = simulation.add_kernel("advect", [=](Region& region) {
-    if (region.get_step().value < scenario.first_step) return;
+    if (region.get_step().value < kTestedStep) return;
     const InputView input = region.read(field);
     const OutputView output = region.write(field);
     region.for_each_cell([&](const Index& cell) { function(region, cell, input, output); });
@@ -41,7 +39,7 @@ std::string run_scenario(const Scenario& scenario, const CellFunction& function)
   (scenario.reads_ghosts ? kernel.reads(field) : kernel.reads_local(field)).writes(field);
   kernel.set_interior_task_count(scenario.interior_task_count);
   try {
-    static_cast<void>(run_simulation(simulation, scenario.first_step));
+    static_cast<void>(run_simulation(simulation, kTestedStep));
   } catch (const Error& error) {
     return error.what();
   }
@@ -69,14 +67,14 @@ std::string read_from_one_cell(const Scenario& scenario, const Index& source_cel
 
 TEST(IndexCheck, AcceptsDeclaredGhostCells) {
   EXPECT_THAT(read_at_offset({}, {-1, 0, 0}, 1), IsEmpty());
-  EXPECT_THAT(read_at_offset({.first_step = 1}, {0, 1, 0}), IsEmpty());
+  EXPECT_THAT(read_at_offset({}, {0, 1, 0}), IsEmpty());
   EXPECT_THAT(read_at_offset({.dimension_count = 3}, {0, 0, -1}, 1), IsEmpty());
   EXPECT_THAT(read_at_offset({.dimension_count = 3, .corner_ghosts = true}, {1, -1, 1}), IsEmpty());
 }
 
 TEST(IndexCheck, NamesTheKernelTheFieldAndTheRemedy) {
   EXPECT_THAT(read_at_offset({.interior_task_count = 0}, {2, 0, 0}),
-              AllOf(HasSubstr("advect"), HasSubstr("field 'density' is read at index (9, 7, 0)"),
+              AllOf(HasSubstr("advect"), HasSubstr("field 'density' is read at index (9, 0, 0)"),
                     HasSubstr("halo_width of at least 2, but the field has 1")));
   EXPECT_THAT(read_at_offset({.reads_ghosts = false}, {0, -1, 0}), HasSubstr("reads instead of reads_local"));
   EXPECT_THAT(read_at_offset({}, {1, -1, 0}), HasSubstr("corner_ghosts = true"));
@@ -93,25 +91,50 @@ TEST(IndexCheck, RefusesEveryConstantOffsetBeyondTheHalo) {
   });
 }
 
-TEST(IndexCheck, SegmentsKeepTheOrderOfTheIndices) {
-  Box{{1, 1, 1}, {4, 4, 4}}.for_each_index([](const Index& extents) {
-    const Box box{{}, extents};
-    const detail::SegmentList list = limit_checks_to_extremes({.segments = {{{box, true}}}, .count = 1});
-    std::vector<Index> expected_indices;
-    box.for_each_index([&](const Index& index) { expected_indices.push_back(index); });
-    std::vector<Index> indices;
-    for (const auto& segment : std::span(list.segments).first(list.count)) {
-      segment.box.for_each_index([&](const Index& index) {
-        EXPECT_EQ(segment.is_checked, index == expected_indices.front() || index == expected_indices.back());
-        indices.push_back(index);
-      });
+/// Reads at an offset that is known at compile time, and only from a cell on the patch's edges.
+template <int OffsetI, int OffsetJ, int OffsetK>
+void check_constant_offset() {
+  const auto read_offset = [](const Region&, const Index& cell, const InputView& input, const OutputView& output) {
+    const auto [i, j, k] = cell;
+    if (i == (OffsetI > 0 ? 7 : 0) && j == (OffsetJ > 0 ? 7 : 0) && k == 0) {
+      output(cell) = input(i + OffsetI, j + OffsetJ, k + OffsetK);
     }
-    EXPECT_EQ(indices, expected_indices);
+  };
+  const Index offset{OffsetI, OffsetJ, OffsetK};
+  Box{{2, 0, 0}, {4, 2, 2}}.for_each_index([&](const Index& choice) {
+    const Scenario scenario{
+        .dimension_count = choice[0], .reads_ghosts = choice[1] == 1, .corner_ghosts = choice[2] == 1};
+    const int depth = std::max({std::abs(OffsetI), std::abs(OffsetJ), std::abs(OffsetK)});
+    const auto axis_count = 3 - std::ranges::count(offset, 0);
+    const bool is_valid = depth <= (scenario.reads_ghosts ? 1 : 0) && (axis_count <= 1 || scenario.corner_ghosts) &&
+                          (OffsetK == 0 || scenario.dimension_count == 3);
+    EXPECT_EQ(run_scenario(scenario, read_offset).empty(), is_valid)
+        << testing::PrintToString(offset) << " in scenario " << testing::PrintToString(choice);
   });
 }
 
-TEST(IndexCheck, GuardCellsRevealAWideReadAtOneCell) {
-  for (const int distance : {2, 5}) {
+TEST(IndexCheck, ChecksOffsetsThatTheCompilerKnows) {
+  check_constant_offset<0, 0, 0>();
+  check_constant_offset<1, 0, 0>();
+  check_constant_offset<0, -1, 0>();
+  check_constant_offset<0, 0, -1>();
+  check_constant_offset<-1, 1, 0>();
+  check_constant_offset<1, 0, -1>();
+  check_constant_offset<-2, 0, 0>();
+  check_constant_offset<0, 0, -2>();
+}
+
+TEST(IndexCheck, TwoIndicesMeanTheFirstLayerOfA3dPatch) {
+  const auto read_first_layer = [](const Region&, const Index& cell, const InputView& input, const OutputView& output) {
+    output(cell) = input(cell[0], cell[1]);
+  };
+  EXPECT_THAT(run_scenario({.dimension_count = 3, .interior_task_count = 0}, read_first_layer), IsEmpty());
+  EXPECT_THAT(run_scenario({.dimension_count = 3, .interior_task_count = 2}, read_first_layer),
+              HasSubstr("interior task"));
+}
+
+TEST(IndexCheck, RefusesAWideReadAtOneCell) {
+  for (const int distance : {2, 5, 13, std::numeric_limits<int>::max() - 7}) {
     EXPECT_THAT(read_from_one_cell({}, {0, 3, 0}, {-distance, 0, 0}), HasSubstr("halo_width of at least"));
     EXPECT_THAT(read_from_one_cell({}, {3, 7, 0}, {0, distance, 0}), HasSubstr("halo_width of at least"));
     EXPECT_THAT(read_from_one_cell({.dimension_count = 3}, {3, 3, 7}, {0, 0, distance}), HasSubstr("halo_width"));
@@ -119,9 +142,18 @@ TEST(IndexCheck, GuardCellsRevealAWideReadAtOneCell) {
   EXPECT_THAT(read_from_one_cell({.dimension_count = 3}, {3, 0, 0}, {0, -1, -1}), HasSubstr("corner_ghosts"));
 }
 
-TEST(IndexCheck, ChecksEveryCellInTheFirstStep) {
-  EXPECT_THAT(read_from_one_cell({.reads_ghosts = false, .first_step = 1}, {0, 3, 0}, {-1, 0, 0}),
-              HasSubstr("(-1, 3, 0)"));
+TEST(IndexCheck, RefusesAReadOfAnUndeclaredGhostAtOneCell) {
+  EXPECT_THAT(read_from_one_cell({.reads_ghosts = false}, {0, 3, 0}, {-1, 0, 0}), HasSubstr("(-1, 3, 0)"));
+}
+
+TEST(IndexCheck, RefusesAWriteAcrossTheTaskBoundaryAtOneCell) {
+  for (const auto& [source_i, target_i] : {std::pair{0, 1}, {1, 0}, {7, 8}}) {
+    const auto scatter_value = [source = Index{source_i, 3, 0}, target = Index{target_i, 3, 0}](
+                                   const Region&, const Index& cell, const InputView&, const OutputView& output) {
+      if (cell == source) output(target) = 1;
+    };
+    EXPECT_THAT(run_scenario({}, scatter_value), HasSubstr("outside this task's boxes")) << source_i;
+  }
 }
 
 TEST(IndexCheck, RefusesAWriteToAnotherTasksCells) {
@@ -150,23 +182,6 @@ TEST(IndexCheck, ChecksTheInitializerAndTheCriterion) {
     EXPECT_THAT([&] { static_cast<void>(run_simulation(simulation, 1)); },
                 testing::ThrowsMessage<Error>(HasSubstr(is_initializer_wrong ? "(4, 0, 0)" : "halo_fields")));
   }
-}
-
-TEST(IndexCheck, AnotherInvalidOperationChangesNoResult) {
-  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 4});
-  const Field field = simulation.add_field("density", {.halo_width = 1});
-  const Reduction cell_count = simulation.add_reduction("cell_count", Sum{});
-  simulation.set_initializer([](Region&) {});
-  const auto count_cells = [=](Region& region) {
-    region.for_each_cell([&](const Index& cell) {
-      region.write(field)(cell) += std::isnan(std::sqrt(region.read(field)(cell) - 1)) ? 1 : 0;
-      region.contribute(cell_count, 1);
-    });
-  };
-  simulation.add_kernel("count_cells", count_cells).reads(field).writes(field).contributes(cell_count);
-  const StepSnapshot step = run_simulation(simulation, 1).front();
-  EXPECT_THAT(step.patches[0].get_values(field), testing::Each(1.0));
-  EXPECT_EQ(step.commit.reductions.front().values, std::vector{16.0});
 }
 
 }  // namespace

@@ -180,10 +180,7 @@ void run_kernel_task(const PatchStage& stage, TaskContext& task) {
   TaskRegion region(stage, kernel, task, task_index,
                     task_index == 0 ? get_kernel_exchange(stage).receive_halos(task) : std::span<const InputView>{},
                     contributions);
-  region.call_checked([&](Region& checked_region) {
-    kernel.kernel(checked_region);
-    return true;
-  });
+  kernel.kernel(region);
   if (kernel.interior_task_count == 0) {
     submit_contributions(stage, task, contributions);
   } else if (!contributions.empty()) {

@@ -138,7 +138,7 @@ void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const dou
   level.parent_values.resize(values.size());
   const int half_patch = topology_.get_options().patch_cells / 2;
   OutputView quadrant = make_view(level.parent_values.data(), cells);
-  quadrant.origin = &quadrant(get_child_box(variables_, location, half_patch).lower);
+  quadrant.origin = quadrant.get_address(get_child_box(variables_, location, half_patch).lower);
   restrict_values(variables_, make_view(values.data(), cells), quadrant, get_child_box(variables_, {}, half_patch));
   if (++level.sibling_count < 1 << topology_.get_dimension_count()) return;
   level.sibling_count = 0;

@@ -3,11 +3,10 @@
 #include <cmath>
 #include <limits>
 
+#include "mesh/index_check.h"
+
 namespace nudge::mesh {
 namespace {
-
-/// After the first step, one kernel execution in this many has every index checked.
-constexpr std::uint64_t kFullCheckPeriod = 251;
 
 /// The `index`-th of `count` slabs of `box` along `axis`.
 Box get_slab(Box box, int axis, std::int64_t index, std::int64_t count) {
@@ -16,10 +15,6 @@ Box get_slab(Box box, int axis, std::int64_t index, std::int64_t count) {
   box.lower[axis] = lower + static_cast<int>(extent * index / count);
   box.upper[axis] = lower + static_cast<int>(extent * (index + 1) / count);
   return box;
-}
-
-AccessRule get_access_rule(const detail::ViewSource& source) {
-  return static_cast<const PatchRegion&>(*source.region).get_access_rule(source.field, source.is_output);
 }
 
 class InitialRegion final : public PatchRegion {
@@ -79,35 +74,17 @@ double PatchRegion::get_step_fraction() const {
   return get_operation().is_in_subcycle ? 1.0 / (1 << geometry_.level) : 1.0;
 }
 
-AccessRule PatchRegion::get_access_rule(Field field, bool is_output) const {
-  return {.field = get_stage().program.fields[field.index],
-          .boxes = get_boxes(),
-          .is_output = is_output,
-          .has_ghosts = contains_handle(get_operation().halo_fields, field),
-          .is_interior_task = task_index_ > 0};
-}
-
-detail::SegmentList PatchRegion::list_segments(std::optional<int> face_axis) const {
-  detail::SegmentList list;
-  for (Box box : get_boxes()) {
-    if (face_axis && box.upper.at(*face_axis) == geometry_.patch_cells) ++box.upper[*face_axis];
-    list.segments[list.count++] = {box, true};
-  }
-  return checks_every_cell() ? list : limit_checks_to_extremes(list);
-}
-
-// The choice depends only on the task, because a compiler may round the two copies of a loop body differently.
-bool PatchRegion::checks_every_cell() const {
-  const PatchStage& stage = get_stage();
-  const Cursor& cursor = stage.get_cursor();
-  if (stage.step.value <= stage.program.count_setup_steps() + 1 && get_iteration() < 2) return true;
-  return (stage.id.value + stage.step.value + cursor.branch_count) % kFullCheckPeriod == 0;
-}
-
 template <typename Value>
 ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field) const {
-  view.source = {this, field, !std::is_const_v<Value>};
-  view.valid_box = get_access_rule(field, view.source.is_output).get_valid_box();
+  // A thread has one region at a time, so a rule is unchanged for as long as its views are valid.
+  thread_local constinit std::array<AccessRule, kMaxFieldCount> rules;
+  AccessRule& rule = rules[field.index];
+  rule = {.field = &get_stage().program.fields[field.index],
+          .interior_box = task_index_ > 0 ? interior_slab_ : get_operation().interior_box,
+          .is_output = !std::is_const_v<Value>,
+          .has_ghosts = contains_handle(get_operation().halo_fields, field),
+          .is_interior_task = task_index_ > 0};
+  view.limits = rule.get_limits();
   return view;
 }
 
@@ -130,11 +107,6 @@ InputView TaskRegion::read(Field field) const {
 
 OutputView TaskRegion::write(Field field) {
   const FieldSpec& spec = check_field(get_operation().written_fields, "writes", field);
-  if (is_diagnosing_) {
-    std::vector<double>& values = discarded_outputs_[field.index];
-    values.resize(spec.count_values(spec.owned_box));
-    return attach_checks(make_view(values.data(), spec.owned_box, spec.component_count), field);
-  }
   const BlockId block = get_stage().program.get_block(field, FieldCopy::kOutput);
   return attach_checks(view_field(spec, task_.write_block(block)), field);
 }
@@ -142,7 +114,6 @@ OutputView TaskRegion::write(Field field) {
 void TaskRegion::contribute(Reduction reduction, double value, int index) {
   const std::vector<Reduction>& declared = get_operation().contributed_reductions;
   const ReductionSpec& spec = check_reduction(declared, "contributes", reduction, index);
-  if (is_diagnosing_) return;
   for (auto earlier = declared.begin(); *earlier != reduction; ++earlier) {
     index += get_stage().program.reductions[earlier->index].size;
   }
@@ -168,16 +139,7 @@ void run_initializer(PatchStage& stage, PatchEditor& patch) {
                        Lifetime::kPersistent);
   }
   InitialRegion region(stage, patch);
-  const IndexCheckScope scope(true);
   stage.program.initializer(region);
-}
-
-bool detail::is_index_valid(ViewSource source, int i, int j, int k, int component) {
-  return source.region == nullptr || get_access_rule(source).allows_index({i, j, k}, component);
-}
-
-void detail::throw_index_error(ViewSource source, int i, int j, int k, int component) {
-  throw Error(get_access_rule(source).describe_violation({i, j, k}, component));
 }
 
 double get_identity(ReductionOperator op) {

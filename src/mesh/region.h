@@ -1,11 +1,9 @@
 // The Region objects that user code receives.
 #pragma once
 
-#include <map>
 #include <span>
 #include <vector>
 
-#include "mesh/index_check.h"
 #include "mesh/patch_stage.h"
 
 namespace nudge::mesh {
@@ -20,13 +18,9 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
   [[nodiscard]] int get_task_index() const final { return task_index_; }
   [[nodiscard]] double get_step_fraction() const final;
 
-  [[nodiscard]] AccessRule get_access_rule(Field field, bool is_output) const;
-
  protected:
   ~PatchRegion() = default;
 
-  [[nodiscard]] detail::SegmentList list_segments(std::optional<int> face_axis) const final;
-  [[nodiscard]] virtual bool checks_every_cell() const;
   /// Returns `view` of `field` with its indices checked against this region's access rule.
   template <typename Value>
   [[nodiscard]] ArrayView<Value> attach_checks(ArrayView<Value> view, Field field) const;
@@ -60,26 +54,7 @@ class TaskRegion final : public PatchRegion {
   [[nodiscard]] MutableBytes write_payload(ByteRange range) override;
   MutableBytes create_payload(std::uint64_t size_bytes) override;
 
-  /// Returns function(*this). If that raised FE_INVALID, it may have read a guard cell. It is then called again with
-  /// every index checked and its effects discarded, so that it throws if it did.
-  template <typename Function>
-  auto call_checked(const Function& function) {
-    const GuardCellMonitor monitor(!padded_views_.empty());
-    const IndexCheckScope scope(checks_every_cell());
-    const auto result = function(*this);
-    if (monitor.has_invalid_operation()) {
-      is_diagnosing_ = true;
-      const IndexCheckScope diagnosis_scope(true);
-      function(*this);
-    }
-    return result;
-  }
-
  private:
-  [[nodiscard]] bool checks_every_cell() const override { return is_diagnosing_ || PatchRegion::checks_every_cell(); }
-
-  bool is_diagnosing_ = false;
-  std::map<std::uint32_t, std::vector<double>> discarded_outputs_;  ///< By field index.
   TaskContext& task_;
   std::span<const InputView> padded_views_;
   std::span<double> contributions_;

@@ -79,7 +79,7 @@ void declare_round(const PatchStage& stage, StageBuilder& builder, int round) {
 Refinement evaluate_criterion(const PatchStage& stage, TaskContext& task) {
   const Program& program = stage.program;
   TaskRegion region(stage, program.criterion_accesses, task, 0, get_criterion_exchange(stage).receive_halos(task), {});
-  const Refinement change = region.call_checked(program.criterion);
+  const Refinement change = program.criterion(region);
   const int level = stage.get_location().level;
   const bool is_possible = change == Refinement::kRefine
                                ? level < program.topology.get_options().max_level

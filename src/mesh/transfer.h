@@ -30,6 +30,13 @@ struct FieldSpec : FieldOptions {
 /// The indices that `child` covers within its parent, at a resolution of `child_cells` per side.
 [[nodiscard]] Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_cells);
 
+[[nodiscard]] inline detail::IndexRanges convert_to_ranges(const Box& box) {
+  const auto get_range = [&](int axis) {
+    return detail::IndexRange{box.lower[axis], static_cast<unsigned>(box.get_extent(axis))};
+  };
+  return {get_range(0), get_range(1), get_range(2)};
+}
+
 /// Views `values` as a dense array over `box`, one component after another.
 template <typename Value>
 [[nodiscard]] ArrayView<Value> make_view(Value* values, const Box& box, int component_count = 0) {
@@ -39,11 +46,11 @@ template <typename Value>
           {1, row_size, plane_size},
           plane_size * box.get_extent(2),
           component_count,
-          box};
+          {.included = convert_to_ranges(box)}};
 }
 
 [[nodiscard]] inline InputView make_input_view(const OutputView& view) {
-  return {view.origin, view.strides, view.component_stride, view.component_count, view.valid_box};
+  return {view.origin, {1, view.strides[1], view.strides[2]}, view.component_stride, view.component_count, view.limits};
 }
 
 /// Views a block that holds `field`. Throws Error if no kernel has written it.

@@ -82,7 +82,7 @@ PlasmaState measure_manufactured_error(int patch_cells, int max_level) {
   const Topology topology(2, {.root_patches = {4, 4}, .patch_cells = patch_cells, .max_level = max_level});
   for (const PatchSnapshot& patch : step.patches) {
     const PatchGeometry geometry = topology.get_geometry(patch.id, patch.get_location());
-    const InputView state = make_view(patch.get_values({0}).data(), topology.get_cell_box());
+    const InputView state = make_view(patch.get_values({0}).data(), topology.get_cell_box(), kComponentCount);
     topology.get_cell_box().for_each_index([&](const Index& cell) {
       const Point center = geometry.get_cell_center(cell);
       const PlasmaState exact = ManufacturedSolution::get_state(center[0], center[1], kEndTime);

@@ -58,7 +58,7 @@ void visit_cells(const Settings& settings, const StepSnapshot& step, const Funct
                               .max_level = settings.max_level});
   for (const PatchSnapshot& patch : step.patches) {
     const PatchGeometry geometry = topology.get_geometry(patch.id, patch.get_location());
-    const InputView state = make_view(patch.get_values({0}).data(), topology.get_cell_box());
+    const InputView state = make_view(patch.get_values({0}).data(), topology.get_cell_box(), kComponentCount);
     topology.get_cell_box().for_each_index([&](const Index& cell) {
       function(geometry.get_cell_center(cell)[0],
                GasState{state(cell, 0), state(cell, 1), state(cell, 2), state(cell, 3)}, geometry.get_cell_volume());
