@@ -28,6 +28,10 @@ constexpr float kMinInferredChangeShare = 0.7F;
 /// A scaled estimate stays below this multiple of the node's longest task, as one slow measurement can give any ratio.
 constexpr float kMaxScaledTaskFactor = 2;
 
+/// Of one patch in the recent share of increases. A missed increase costs more than a false one.
+constexpr float kIncreaseWeight = 0.2F;
+constexpr float kNoIncreaseWeight = 0.1F;
+
 /// An overrun is a task that is this long, and this many times longer than its estimate.
 constexpr float kMinOverrunSeconds = 2e-3F;
 constexpr float kOverrunFactor = 2.5F;
@@ -165,6 +169,11 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   }
   const float change = is_first_task ? find_cost_change(cost).value_or(1) : 1;
   if (is_large_change(change)) ++large_change_count_;
+  if (is_first_task) {
+    recent_increase_share_ = change > 1 && is_large_change(change)
+                                 ? std::lerp(recent_increase_share_, 1.0F, kIncreaseWeight)
+                                 : std::lerp(recent_increase_share_, 0.0F, kNoIncreaseWeight);
+  }
   return change != 1;
 }
 
@@ -221,6 +230,9 @@ WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) cons
     if (stage_task.is_finished) continue;
     const TaskHistory& task = cost.history.at(stage_task.history_index);
     const float seconds = estimate_seconds(task);
+    // A pause of the process also lengthens the elapsed time.
+    work.overrun_seconds =
+        std::max(work.overrun_seconds, std::min(get_elapsed_seconds(stage_task, now) - seconds, longest_task_seconds_));
     work.has_unmeasured_task |= task.sample_count == 0;
     const float counted_runs = std::clamp(task.runs_per_step - static_cast<float>(task.run_count), 0.0F, 1.0F);
     work.remaining_seconds += seconds * (1 - counted_runs) - std::min(get_elapsed_seconds(stage_task, now), seconds);

@@ -66,6 +66,7 @@ struct PatchCost {
 struct WorkEstimate {
   double remaining_seconds = 0;      ///< The unfinished part of the current step.
   double step_seconds = 0;           ///< A whole step.
+  float overrun_seconds = 0;         ///< How long a running task has exceeded its estimate.
   bool has_unmeasured_task = false;  ///< A pending task has never run.
 };
 
@@ -135,6 +136,11 @@ class CostModel {
   void fix_predictions(PatchCost& cost) const;
   /// By how much the first run of a task has recently exceeded its estimate, at most.
   [[nodiscard]] float get_first_run_error_seconds() const { return first_run_error_seconds_; }
+  /// The share of the last few patches whose first task of a step showed a large increase. Those tasks run in random
+  /// order, so they are a sample of the patches that are not measured yet.
+  [[nodiscard]] float get_recent_increase_share() const { return recent_increase_share_; }
+  /// False until a task has finished on this node. All estimates are guesses before that.
+  [[nodiscard]] bool has_measurements() const { return longest_task_seconds_ > 0; }
   /// The patches whose first task of a step has shown a large change so far.
   [[nodiscard]] std::uint64_t get_large_change_count() const { return large_change_count_; }
   /// The migrations to this node whose price the patch has since amortized in work.
@@ -149,6 +155,7 @@ class CostModel {
   std::map<std::uint32_t, InheritedCostPredictor> predictors_by_kernel_;
   ChangeCalibrator own_changes_;  ///< From a patch's first tasks to its others.
   ChangeCalibrator inferred_changes_;
+  float recent_increase_share_ = 0;
   float longest_task_seconds_ = 0;
   float first_run_error_seconds_ = 0;
   float median_error_ = 0.1F;                ///< Of the relative prediction errors.

@@ -30,7 +30,4 @@ struct BrokerGroup {
 /// The groups that contain `rank`, indexed by level. The last one is the whole cluster, and is above level 0.
 [[nodiscard]] std::vector<BrokerGroup> list_enclosing_groups(const SlotMap& slots, Rank rank);
 
-/// The other members of the smallest of the enclosing `groups`, and the brokers to which `rank` reports in any round.
-[[nodiscard]] std::vector<Rank> list_fixed_peers(const std::vector<BrokerGroup>& groups, Rank rank);
-
 }  // namespace nudge

@@ -5,7 +5,7 @@
 
 #include "stealing/broker.h"
 #include "stealing/defragmentation.h"
-#include "stealing/link_warmer.h"
+#include "stealing/dormancy.h"
 #include "stealing/patch_selection.h"
 #include "stealing/policies.h"
 #include "stealing/policy_base.h"
@@ -18,6 +18,9 @@ namespace {
 constexpr float kOverloadFactor = 1.1F;
 /// The first steps of an epoch, in which re-runs may block the other nodes.
 constexpr std::uint64_t kRecoveryStepCount = 3;
+/// Between two checks of the load while the rounds are dormant.
+constexpr Duration kMinCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxCheckInterval = std::chrono::seconds(1);
 /// The ticket of a migration that nobody pulled.
 constexpr std::uint64_t kNoTicket = 0;
 
@@ -34,6 +37,8 @@ struct Pull {
   // These stay on the thief.
   TimePoint send_time;
   bool is_local = false;
+  /// In the second half of a step. Earlier pulls queue behind storage and at overloaded victims, so they are not timed.
+  bool is_late = false;
   NUDGE_FIELDS(ticket_id, horizon, ticket, thief, max_size_bytes, min_victim_seconds)
 };
 
@@ -56,13 +61,15 @@ struct FragmentGrant {
 class BrokeredPolicy final : public PolicyBase {
  public:
   BrokeredPolicy(const PolicyContext& context, const StealingRules& rules)
-      : PolicyBase(context),
-        rules_(rules),
-        link_warmer_(context.messenger),
-        report_timer_(context.platform.clock, [this] { send_report(); }) {
+      : PolicyBase(context), rules_(rules), report_timer_(context.platform.clock, [this] {
+          const CpuTimeScope scope(*this);
+          decision_.is_dormant ? check_load() : send_report();
+        }) {
     subscribe<LoadReport>([this](NodeId, const LoadReport& report) { handle_report(report); });
     subscribe<Plan>([this](NodeId, const Plan& plan) { handle_plan(plan); });
     subscribe<Pull>([this](NodeId thief, const Pull& pull) { handle_pull(thief, pull); });
+    subscribe<RoundRequest>(
+        [this](NodeId source, const RoundRequest& request) { handle_round_request(source, request); });
     subscribe<FragmentOffer>([this](NodeId sender, const FragmentOffer& offer) { handle_offer(sender, offer); });
     subscribe<FragmentGrant>([this](NodeId receiver, const FragmentGrant& grant) { handle_grant(receiver, grant); });
   }
@@ -72,6 +79,9 @@ class BrokeredPolicy final : public PolicyBase {
     if (step <= released_step_) return;
     released_step_ = step;
     step_start_change_count_ = get_host().get_cost_model().get_large_change_count();
+    const CpuTimeScope scope(*this);
+    charge_overload();
+    if (decision_.is_dormant) return start_load_checks();
     if (decision_.is_last_of_step && step == decision_.horizon.step + 1 && report_timer_.is_pending()) {
       report_timer_.start(get_first_round_delay(decision_));
     }
@@ -84,10 +94,10 @@ class BrokeredPolicy final : public PolicyBase {
     groups_ = list_enclosing_groups(get_view().get_slots(), get_rank());
     brokers_.clear();
     for (const BrokerGroup& group : std::span(groups_).subspan(1)) brokers_.emplace(group.level, Broker(group));
-    fixed_peers_ = list_fixed_peers(groups_, get_rank());
     pulls_.clear();
     pacer_ = {};
     decision_ = {};
+    requested_round_index_ = 0;
     released_step_ = get_view().get_base_step() + 1;
     horizon_ = {.step = released_step_};
     has_run_task_ = false;
@@ -95,9 +105,11 @@ class BrokeredPolicy final : public PolicyBase {
   }
   void end_view() override { report_timer_.cancel(); }
   void handle_finished_step(Step /*step*/) override { tail_overhead_.finish_step(get_overhead_time()); }
-  void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t /*patch_count*/) override {
+  void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t patch_count) override {
     const auto pull = pulls_.extract(ticket);
     if (!pull) return;
+    has_pulled_patches_ |= patch_count > 0 && pull.mapped().ticket.work > 0;
+    if (!pull.mapped().is_late) return;
     const Duration pull_time = get_time() - pull.mapped().send_time;
     max_pull_time_ = std::max(max_pull_time_, pull_time);
     if (pull.mapped().is_local) max_local_pull_time_ = std::max(max_local_pull_time_, pull_time);
@@ -122,8 +134,37 @@ class BrokeredPolicy final : public PolicyBase {
     infer_cost_changes(get_host().list_patches(), model, get_time());
   }
 
+  /// While the rounds are dormant. The interval doubles until the next step.
+  void check_load() {
+    infer_changes();
+    const LoadSurvey local = survey_load({released_step_});
+    update_surplus(local.step_work);
+    if (load_monitor_.is_round_needed(local, released_step_, decision_.step_seconds * load_.capacity)) {
+      return handle_round_request(get_self(), {pacer_.get_round_count()});
+    }
+    check_interval_ = std::clamp(2 * check_interval_, kMinCheckInterval, kMaxCheckInterval);
+    report_timer_.start(check_interval_);
+  }
+
+  void start_load_checks() {
+    check_interval_ = get_first_round_delay(decision_);
+    report_timer_.start(check_interval_);
+  }
+
+  /// A request can overtake the plan of the round before it.
+  void handle_round_request(NodeId source, const RoundRequest& request) {
+    if (request.round_index <= requested_round_index_) return;
+    requested_round_index_ = request.round_index;
+    for (const Rank rank : list_round_neighbors(groups_, get_rank(), request.round_index)) {
+      if (get_view().get_id(rank) != source) send(get_view().get_id(rank), request);
+    }
+    if (decision_.is_dormant && pacer_.get_round_count() == request.round_index) {
+      decision_.is_dormant = false;
+      report_timer_.start(Duration::zero());
+    }
+  }
+
   void send_report() {
-    const CpuTimeScope scope(*this);
     LoadReport report{
         .first_rank = get_rank(),
         .load = {.horizon = horizon_},
@@ -131,10 +172,14 @@ class BrokeredPolicy final : public PolicyBase {
         .round_index = pacer_.get_round_count() + (decision_.is_next_local ? decision_.local_round_count : 0)};
     if (get_member().is_draining) {
       drain_patches();
+      report.load.has_movable_patches = report.load.has_pulled_patches = true;  // Only rounds drain a node.
     } else {
       report.load = measure_load();
     }
-    if (!report.is_local) max_pull_time_ = max_local_pull_time_ = {};
+    if (!report.is_local) {
+      max_pull_time_ = max_local_pull_time_ = {};
+      has_pulled_patches_ = false;
+    }
     forward_report(report);
   }
 
@@ -164,10 +209,12 @@ class BrokeredPolicy final : public PolicyBase {
   [[nodiscard]] GroupLoad measure_load() {
     infer_changes();
     const LoadSurvey local = survey_load(horizon_);
+    load_monitor_.set_baseline(local, released_step_);
     load_ = summarize_survey(local);
     load_.node = get_self();
     load_.capacity = static_cast<float>(get_member().worker_count);
     if (is_blocked_by_recovery()) load_.work = load_.coarse_work = load_.fine_work = 0;
+    if (!get_host().get_cost_model().has_measurements()) load_.coarse_work = load_.fine_work = 0;
     has_run_task_ = false;
     load_.work += get_inbound_work(horizon_);
     tail_overhead_seconds_ = estimate_tail_overhead();
@@ -182,6 +229,8 @@ class BrokeredPolicy final : public PolicyBase {
             .work = load_.work,
             .step_work = load_.step_work,
             .patch_count = static_cast<std::uint32_t>(local.patches.size()),
+            .has_movable_patches = local.movable_step_work > 0 || !get_host().get_cost_model().has_measurements(),
+            .has_pulled_patches = has_pulled_patches_,
             .stage_count = local.stage_count,
             .max_pull_seconds = static_cast<float>(to_seconds(max_pull_time_)),
             .max_local_pull_seconds = static_cast<float>(to_seconds(max_local_pull_time_)),
@@ -216,18 +265,23 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void apply_plan(const Plan& plan) {
-    if (plan.decision.horizon.step > decision_.horizon.step) charge_overload();
     decision_ = plan.decision;
     pacer_ = plan.pacer;
-    surplus_step_work_ = load_.step_work - kOverloadFactor * decision_.step_seconds * load_.capacity;
+    if (decision_.is_dormant && requested_round_index_ == pacer_.get_round_count()) {
+      decision_.is_dormant = false;
+      decision_.report_delay = {};
+    }
+    update_surplus(load_.step_work);
     horizon_ = {std::max(horizon_.step, decision_.horizon.step), decision_.counts_whole_step_next};
     decision_time_ = get_time();
     const bool has_next_step_begun = decision_.is_last_of_step && released_step_ > decision_.horizon.step;
-    report_timer_.start(has_next_step_begun ? get_first_round_delay(decision_) : decision_.report_delay);
+    if (decision_.is_dormant) {
+      start_load_checks();
+    } else {
+      report_timer_.start(has_next_step_begun ? get_first_round_delay(decision_) : decision_.report_delay);
+    }
     if (decision_.local_round_count == 0) pushed_bytes_.clear();
     send_pulls(plan.transfers.imports);
-    const bool is_early_in_step = decision_.target.finish_seconds >= decision_.step_seconds / 2;
-    if (is_early_in_step) link_warmer_.warm_links(get_view(), fixed_peers_, get_time());
   }
 
   void send_pulls(const std::vector<Ticket>& tickets) {
@@ -242,7 +296,8 @@ class BrokeredPolicy final : public PolicyBase {
                       available_bytes / (tickets.size() + 1),
                       decision_.target.min_victim_seconds,
                       get_time(),
-                      decision_.local_round_count > 0};
+                      decision_.local_round_count > 0,
+                      decision_.target.finish_seconds < decision_.step_seconds / 2};
       free_bytes_ -= pull.max_size_bytes;
       pulls_.emplace(pull.ticket_id, pull);
       send(ticket.victim, pull);
@@ -269,6 +324,10 @@ class BrokeredPolicy final : public PolicyBase {
     migrate_patches(select_patches(local, get_host(), request), thief, pull.ticket_id);
   }
 
+  void update_surplus(float step_work) {
+    surplus_step_work_ = step_work - kOverloadFactor * decision_.step_seconds * load_.capacity;
+  }
+
   /// Once per step: if the node ended the step overloaded, charges the loss to the patches that were too expensive to
   /// move.
   void charge_overload() {
@@ -281,7 +340,6 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void defragment_patches() {
-    const CpuTimeScope scope(*this);
     for (auto& [node, patches] :
          select_fragments(survey_load({released_step_}), get_host(), get_self(), released_step_.value)) {
       if (!can_receive(node)) continue;
@@ -343,11 +401,13 @@ class BrokeredPolicy final : public PolicyBase {
   StealingRules rules_;
   std::vector<BrokerGroup> groups_;          ///< By level.
   std::map<std::uint32_t, Broker> brokers_;  ///< By level.
-  std::vector<Rank> fixed_peers_;
   RoundPacer pacer_;
-  LinkWarmer link_warmer_;
   TailOverheadEstimator tail_overhead_;
+  LoadMonitor load_monitor_;
   Timer report_timer_;
+  Duration check_interval_{};
+  std::uint64_t requested_round_index_ = 0;
+  bool has_pulled_patches_ = false;  ///< Since the last global round.
 
   Horizon horizon_;  ///< Its step is the newest that is known to be released on any node.
   Step released_step_;

@@ -9,10 +9,8 @@
 namespace nudge {
 namespace {
 
-/// After this many large increases on a node, each unmeasured patch is charged a share of the increase. The node's own
-/// measurements have become slow, and the charge spreads those patches over thieves that measure them in parallel.
-constexpr int kMinIncreaseCount = 2;
-constexpr float kSuspectedIncreaseShare = 0.2F;
+/// A task that has exceeded its estimate, and the rest of its patch, are expected to take this multiple of the excess.
+constexpr float kOverrunWorkFactor = 2;
 /// A patch is large from this share of the largest movable patch's work.
 constexpr float kCoarseFraction = 1.0F / 3;
 /// The small patches that should follow the large ones, as a share of a large one.
@@ -65,14 +63,14 @@ void infer_cost_changes(std::vector<LocalPatch> patches, const CostModel& model,
   if (!has_change) return;
   std::ranges::sort(samples, {}, &CostSample::id);
   const CostSample largest = std::ranges::max(samples, {}, &CostSample::factor);
-  const bool is_increase_confirmed =
-      std::ranges::count_if(samples, [](const CostSample& sample) { return sample.factor > 1; }) >= kMinIncreaseCount;
   for (const LocalPatch& patch : patches) {
     const float victims_factor = std::exchange(patch.cost->inferred_factor, 1.0F);
     const double step_seconds = model.estimate_work(*patch.cost, now).step_seconds;
     float factor = interpolate_factor(samples, patch.id, step_seconds);
-    const float suspected_factor = is_increase_confirmed ? get_applicable_factor(largest, step_seconds) : 1;
-    if (suspected_factor > 1) factor = std::max(factor, std::lerp(1.0F, suspected_factor, kSuspectedIncreaseShare));
+    // The node's own measurements have become slow, so the charge spreads the patches over thieves that measure them.
+    const float suspected_factor = get_applicable_factor(largest, step_seconds);
+    if (suspected_factor > 1)
+      factor = std::max(factor, std::lerp(1.0F, suspected_factor, model.get_recent_increase_share()));
     patch.cost->inferred_factor = patch.cost->has_progressed ? factor : std::max(factor, victims_factor);
   }
 }
@@ -85,6 +83,7 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
   LoadSurvey survey;
   survey.patches.reserve(patches.size());
   float unmeasured_work = 0;
+  float overrun_seconds = 0;  // The maximum, since one overrun delays all tasks of its batch.
   for (const LocalPatch& patch : patches) {
     const WorkEstimate estimate = model.estimate_work(*patch.cost, now);
     SurveyedPatch entry{.patch = patch, .step_work = static_cast<float>(estimate.step_seconds)};
@@ -99,12 +98,17 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
       entry.price_seconds = static_cast<float>(price.transfer_seconds + price.cpu_seconds);
     }
     survey.work += entry.work;
+    overrun_seconds = std::max(overrun_seconds, estimate.overrun_seconds);
     unmeasured_work += estimate.has_unmeasured_task ? entry.work : 0;
     survey.step_work += entry.step_work;
+    if (std::max(entry.step_work, patch.cost->overload_seconds) > entry.price_seconds) {
+      survey.movable_step_work += entry.step_work;
+    }
     survey.stage_count += static_cast<float>(std::max(patch.cost->stage_count, patch.cost->previous_stage_count));
     survey.size_bytes += patch.size_bytes;
     survey.patches.push_back(entry);
   }
+  if (!horizon.counts_whole_step) survey.work += kOverrunWorkFactor * overrun_seconds;
   if (unmeasured_work > 0) {
     survey.first_run_risk = std::max(model.get_first_run_error_seconds() - (survey.work - unmeasured_work), 0.0F);
   }

@@ -26,6 +26,7 @@ struct LoadSurvey {
   std::vector<SurveyedPatch> patches;
   float work = 0;
   float step_work = 0;
+  float movable_step_work = 0;  ///< Of the patches that are worth moving at the start of a step.
   float stage_count = 0;
   /// How far the tasks that have never run may overrun their estimates, less the known work that follows them.
   float first_run_risk = 0;

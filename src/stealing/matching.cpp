@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 namespace nudge {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr float kStarvationFraction = 0.6F;
 /// A ticket between groups makes new peers, so it must be this many times larger than one within a group.
 constexpr float kGroupTicketFactor = 4;
+/// A victim's surplus is split into about this many pulls at most, however many nodes are idle. A thief that gets more
+/// than its deficit passes work on.
+constexpr float kMaxTicketPartCount = 14;
 
 float get_finish_seconds(const auto& load) { return load.work / load.capacity; }
 
@@ -26,6 +30,9 @@ class Matcher {
         tolerance_seconds_(target.tolerance_seconds),
         group_tolerance_seconds_(target.group_tolerance_seconds),
         min_victim_seconds_(target.min_victim_seconds) {
+    for (const GroupLoad& child : children) {
+      for (const NodeLoad& node : child.busiest_nodes) reported_work_.emplace(node.node, node.work);
+    }
     for (const Ticket& ticket : transfers.exports) forward_export(ticket);
     float work = 0;
     float capacity = 0;
@@ -123,14 +130,15 @@ class Matcher {
   }
 
   void assign_import(Ticket ticket) {
-    const float min_work = std::max({ticket.grain, min_ticket_work_, tolerance_seconds_ / 2, ticket.work / 64});
+    const float min_work = std::max({ticket.grain, ticket.min_work, min_ticket_work_, tolerance_seconds_ / 2});
     while (ticket.work > 0) {
       const std::size_t thief_index = find_thief(ticket.grain);
       if (thief_index == children_.size()) return;
       float work = std::max(get_deficit(thief_index), min_work);
-      if (ticket.grain > 0) work = std::floor(work / ticket.grain) * ticket.grain;
+      if (ticket.grain > 0)
+        work = std::max(std::floor(work / ticket.grain), std::round(ticket.min_work / ticket.grain)) * ticket.grain;
       if (ticket.work - work < min_work / 2) work = ticket.work;
-      add_import(thief_index, {ticket.victim, work, ticket.grain});
+      add_import(thief_index, {ticket.victim, work, ticket.grain, ticket.min_work});
       ticket.work -= work;
     }
   }
@@ -174,13 +182,15 @@ class Matcher {
     }
   }
 
-  void add_transfer(std::size_t child_index, NodeLoad& victim, std::size_t thief_index, const Ticket& ticket) {
+  void add_transfer(std::size_t child_index, NodeLoad& victim, std::size_t thief_index, Ticket ticket) {
+    ticket.min_work = (reported_work_.at(victim.node) - mean_seconds_ * victim.capacity) / kMaxTicketPartCount;
     add_export(child_index, victim, ticket);
     add_import(thief_index, ticket);
   }
 
   std::vector<GroupLoad> children_;
   std::vector<Transfers> result_;
+  std::map<NodeId, float> reported_work_;
   float tolerance_seconds_;
   float group_tolerance_seconds_;
   float min_victim_seconds_;
@@ -215,6 +225,8 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     total.step_work += child.step_work;
     total.stage_count += child.stage_count;
     total.patch_count += child.patch_count;
+    total.has_movable_patches |= child.has_movable_patches;
+    total.has_pulled_patches |= child.has_pulled_patches;
     total.max_pull_seconds = std::max(total.max_pull_seconds, child.max_pull_seconds);
     total.max_local_pull_seconds = std::max(total.max_local_pull_seconds, child.max_local_pull_seconds);
     total.min_free_bytes = std::min(total.min_free_bytes, child.min_free_bytes);

@@ -44,22 +44,25 @@ struct GroupLoad {
   float work = 0;
   float step_work = 0;
   std::uint32_t patch_count = 0;
+  bool has_movable_patches = false;  ///< See LoadSurvey::movable_step_work. Also true before the first measurement.
+  bool has_pulled_patches = false;   ///< Since the last global round.
   float stage_count = 0;             ///< Per step, summed over the patches.
   float finish_variance = 0;         ///< Of the nodes' finish times, weighted by capacity.
-  float max_pull_seconds = 0;        ///< Of the pulls that were answered since the last global round.
+  float max_pull_seconds = 0;        ///< Of the late pulls that were answered since the last global round.
   float max_local_pull_seconds = 0;  ///< Of those that local rounds ordered.
   std::uint64_t min_free_bytes = std::numeric_limits<std::uint64_t>::max();  ///< Of any memory budget.
   std::vector<NodeLoad> busiest_nodes;                                       ///< Latest finish time first.
-  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, stage_count, finish_variance,
-               max_pull_seconds, max_local_pull_seconds, min_free_bytes, busiest_nodes)
+  NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, has_movable_patches, has_pulled_patches,
+               stage_count, finish_variance, max_pull_seconds, max_local_pull_seconds, min_free_bytes, busiest_nodes)
 };
 
 /// The right to pull `work` from `victim`.
 struct Ticket {
   NodeId victim;
   float work = 0;
-  float grain = 0;  ///< The ticket is split only into multiples of this. Zero means freely.
-  NUDGE_FIELDS(victim, work, grain)
+  float grain = 0;     ///< The ticket is split only into multiples of this. Zero means freely.
+  float min_work = 0;  ///< Of each part, if the ticket is split.
+  NUDGE_FIELDS(victim, work, grain, min_work)
 };
 
 /// The work that crosses a group's boundary in one round.

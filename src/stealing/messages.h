@@ -12,7 +12,7 @@ enum class StealingMessage : std::uint8_t {
   kPlan,
   kPull,
   kStealRequest,
-  kLinkWarmUp,
+  kRoundRequest,
   kFragmentOffer,
   kFragmentGrant,
 };

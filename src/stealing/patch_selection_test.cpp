@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "stealing/testing/fake_patch_host.h"
 
 namespace nudge {
@@ -82,7 +84,9 @@ TEST_F(PatchSelectionTest, InfersACostJumpBetweenTwoPatchesThatMeasuredIt) {
   infer_cost_changes(host.list_patches(), host.get_cost_model(), {});
   const LoadSurvey result = survey_load();
   EXPECT_NEAR(result.patches[1].work, 20e-3, 1e-5);
-  EXPECT_LT(result.patches[4].work, 5e-3);
+  const float share = host.get_cost_model().get_recent_increase_share();
+  EXPECT_LT(share, 0.3F);
+  EXPECT_NEAR(result.patches[4].work, std::lerp(1e-3, 20e-3, share), 1e-5);
 }
 
 }  // namespace

@@ -95,6 +95,24 @@ TEST(PolicyTest, KeepsLargePatchesInPlaceUnderAPassingImbalance) {
   EXPECT_GT(simulate(workload, make_options("brokered-no-pricing", 4, 8)).usage.counters.unprofitable_migrations, 0U);
 }
 
+TEST(PolicyTest, SpendsNoTimeOnRoundsWhileNoMovePays) {
+  SimulationOptions options = make_options("brokered", 4, 40);
+  options.cluster.simulator.profile.link_bytes_per_second = 20e6;
+  const RunTotals totals = simulate(format_large_patch_workload(0), options);
+  EXPECT_EQ(totals.usage.counters.migrations, 0U);
+  EXPECT_LT(totals.usage.steal_cpu_time_max, totals.wall_time / 2000);
+}
+
+TEST(PolicyTest, RestartsDormantRoundsWhenTheLoadChanges) {
+  const std::string workload = R"(
+mesh = {patches_per_node = 64, patch_cells = 8, fields = 1}
+cost = {min_ms = 1.0, max_ms = 1.0, jitter = 0.0}
+flares = [{area_fraction = 0.05, count = 1, cost_factor = 10.0, start_step = 12}]
+)";
+  EXPECT_LT(simulate_lost_fraction(workload, make_options("brokered", 16, 16)), 0.1);
+  EXPECT_GT(simulate_lost_fraction(workload, make_options("none", 16, 16)), 0.3);
+}
+
 TEST(PolicyTest, MovesLargePatchesOnceUnderALastingImbalance) {
   const NodeCounters counters =
       simulate(format_large_patch_workload(0), make_options("brokered", 4, 150)).usage.counters;

@@ -20,14 +20,16 @@ constexpr double kWholeStepPeriodMessages = 4000;
 
 /// The next round comes when the mean remaining time has fallen to this many standard deviations, within the limits.
 constexpr double kDeviationMargin = 6;
-constexpr double kMinRoundFraction = 0.3;
+constexpr double kMinRoundFraction = 0.4;
 constexpr double kMaxRoundFraction = 0.8;
 /// With fewer round trips than this remaining, a round's own cost matters, and the lower limit rises.
 constexpr double kCostlyRoundTrips = 200;
 constexpr double kMinCostlyRoundFraction = 0.5;
-/// A deviation above this share of the mean shows a jump in costs, of which each round uncovers only a part.
-constexpr double kCostJumpDeviationShare = 0.4;
+/// A node that is behind by a whole step shows a jump in costs, of which each round uncovers only a part. The next
+/// round then follows after this share of a step, if that is sooner.
 constexpr double kCostJumpRoundFraction = 0.12;
+/// Once the mean is nearly finished, the next round waits for this share of the last node's remaining time.
+constexpr double kLastNodeRoundFraction = 0.3;
 /// A step's first round comes this far into it, when the first tasks have been measured.
 constexpr double kFirstRoundFraction = 0.15;
 constexpr double kUnmeasuredFraction = 0.08;
@@ -122,16 +124,15 @@ RoundDecision decide_local_round(const GroupLoad& group, const LinkEstimate& lin
   }
   const double min_period_seconds = get_min_period_seconds(link);
   decision.report_delay = choose_local_delay(mean_seconds, previous.local_pull_seconds, link);
-  if (mean_seconds < min_period_seconds || get_latest_seconds(group) < previous.local_pull_seconds ||
-      decision.local_round_count == kMaxLocalRoundCount) {
+  if (mean_seconds < to_seconds(decision.report_delay) + min_period_seconds ||
+      get_latest_seconds(group) < previous.local_pull_seconds || decision.local_round_count == kMaxLocalRoundCount) {
     end_rounds_of_step(group, decision);
   }
   return decision;
 }
 
 RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstimate& link) {
-  if (first_step_ == Step{}) first_step_ = cluster.horizon.step;
-  ++round_count_;
+  if (round_count_++ == 0 && cluster.horizon.step > Step{1}) recovery_step_ = cluster.horizon.step;
   step_seconds_ = std::max(cluster.horizon.step == previous_step_ ? step_seconds_ : 0,
                            divide_by_capacity(cluster.step_work, cluster));
   slowest_pull_seconds_ =
@@ -158,14 +159,30 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
                          .max_push_bytes = push_reserve_bytes / 2 / std::max(cluster.node_count, 1U),
                          .push_reserve_bytes = push_reserve_bytes,
                          .report_delay = from_seconds(delay_seconds)};
-  if (cluster.horizon.counts_whole_step || decision.counts_whole_step_next) return decision;
-  if (cluster.horizon.step > first_step_ && decision.target.finish_seconds < get_min_period_seconds(link) &&
-      get_latest_seconds(cluster) < kFirstRoundFraction * step_seconds_) {
+  decision.is_dormant = update_dormancy(cluster);
+  if (decision.is_dormant || cluster.horizon.counts_whole_step || decision.counts_whole_step_next) return decision;
+  if (cluster.horizon.step > recovery_step_ && is_last_round(cluster, link, delay_seconds)) {
     end_rounds_of_step(cluster, decision);
   } else if (cluster.node_count > kMaxBrokerFanOut) {
     plan_local_rounds(cluster, link, decision);
   }
   return decision;
+}
+
+bool RoundPacer::is_last_round(const GroupLoad& cluster, const LinkEstimate& link, double delay_seconds) const {
+  const auto needs_next_round = [&](const NodeLoad& node) {
+    return node.work > kFirstRoundFraction * step_seconds_ * node.capacity &&
+           node.coarse_work + node.fine_work > delay_seconds * node.capacity;
+  };
+  return divide_by_capacity(cluster.work, cluster) < delay_seconds + get_min_period_seconds(link) &&
+         std::ranges::none_of(cluster.busiest_nodes, needs_next_round);
+}
+
+bool RoundPacer::update_dormancy(const GroupLoad& cluster) {
+  if (was_dormant_ || cluster.has_pulled_patches) active_step_ = cluster.horizon.step;
+  const bool has_step_without_pulls = cluster.horizon.step > active_step_ + 1;
+  was_dormant_ = cluster.horizon.step > recovery_step_ && (has_step_without_pulls || !cluster.has_movable_patches);
+  return was_dormant_;
 }
 
 void RoundPacer::plan_local_rounds(const GroupLoad& cluster, const LinkEstimate& link, RoundDecision& decision) const {
@@ -189,18 +206,20 @@ double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEsti
                     kWholeStepPeriodMessages * to_seconds(link.message_cpu_time));
   }
   const double mean_seconds = divide_by_capacity(cluster.work, cluster);
-  if (cluster.horizon.step == first_step_) return kMinRoundFraction * mean_seconds;
   // At the very start of a step nothing is measured yet, so equal estimates mean nothing.
   if (std::abs(mean_seconds - step_seconds) < kUnmeasuredFraction * step_seconds &&
       cluster.horizon.step > previous_step_)
     return kFirstRoundFraction * step_seconds;
   const bool is_costly = mean_seconds < kCostlyRoundTrips * get_round_trip_seconds(link);
-  const double deviation_seconds = std::sqrt(cluster.finish_variance);
-  if (!is_costly && deviation_seconds > kCostJumpDeviationShare * mean_seconds)
-    return kCostJumpRoundFraction * mean_seconds;
-  return std::clamp(mean_seconds - kDeviationMargin * deviation_seconds,
-                    (is_costly ? kMinCostlyRoundFraction : kMinRoundFraction) * mean_seconds,
-                    kMaxRoundFraction * mean_seconds);
+  const double latest_seconds = get_latest_seconds(cluster);
+  double delay_seconds = std::clamp(mean_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance),
+                                    (is_costly ? kMinCostlyRoundFraction : kMinRoundFraction) * mean_seconds,
+                                    kMaxRoundFraction * mean_seconds);
+  if (!is_costly && latest_seconds > mean_seconds + step_seconds_) {
+    delay_seconds = std::min<double>(delay_seconds, kCostJumpRoundFraction * step_seconds_);
+  }
+  return std::max(delay_seconds,
+                  kLastNodeRoundFraction * std::min(latest_seconds, kFirstRoundFraction * step_seconds_));
 }
 
 }  // namespace nudge
