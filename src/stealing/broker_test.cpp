@@ -230,7 +230,8 @@ TEST_P(ClusterSizeTest, ARoundRequestReachesEveryNode) {
     for (std::vector<Rank> pending_ranks{GetParam() / 2}; !pending_ranks.empty();) {
       const Rank rank = pending_ranks.back();
       pending_ranks.pop_back();
-      for (const Rank neighbor : list_round_neighbors(list_enclosing_groups(GetParam(), rank), rank, round_index)) {
+      for (const Rank neighbor :
+           list_round_neighbors(list_enclosing_groups(SlotMap(GetParam()), rank), rank, round_index)) {
         if (reached_ranks.insert(neighbor).second) pending_ranks.push_back(neighbor);
       }
     }
