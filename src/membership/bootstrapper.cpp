@@ -83,9 +83,7 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
 RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
   const TimePoint now = platform_.clock.get_time();
   if (round_ && now > round_->deadline) {
-    for (const NodeId id : round_->participants) {
-      if (!round_->promises.contains(id)) unresponsive_ids_.insert(id);
-    }
+    has_round_timed_out_ = true;
     round_.reset();
   }
   if (round_ || now < earliest_round_time_) return {.reason = "starting the log"};
@@ -182,8 +180,11 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
   }
   if (platform_.clock.get_time() < founding_time_) return {.reason = "listening for an existing run"};
   std::vector<const JoinRequest*> candidates(joiners.begin(), joiners.end());
-  std::erase_if(candidates, [&](const JoinRequest* joiner) { return unresponsive_ids_.contains(joiner->member.id); });
-  return {.voters = choose_new_voters(candidates.size() >= kTargetVoterCount ? candidates : joiners)};
+  // Links are not rerouted before the first epoch, so a second attempt relies only on those that are open.
+  std::erase_if(candidates, [&](const JoinRequest* joiner) {
+    return has_round_timed_out_ && !platform_.network.is_connected(joiner->member.id);
+  });
+  return {.voters = choose_new_voters(candidates.size() >= kMinNodeCount ? candidates : joiners)};
 }
 
 Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSummary& log) {
@@ -208,7 +209,7 @@ Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSumma
 }
 
 void Bootstrapper::begin_round(const Plan& plan, Joiners joiners) {
-  Round round{.deadline = platform_.clock.get_time() + get_first_contact_timeout(joiners.size()),
+  Round round{.deadline = platform_.clock.get_time() + kFirstContactTimeout,
               .participants = plan.participants,
               .is_forced = is_abandoned(joiners),
               .member_epoch = find_member_epoch(joiners)};
@@ -356,14 +357,12 @@ void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, Link
   }
   if (!round_ || !round_->participants.contains(peer)) return;
   joiners_.remove_joiner(peer);
-  unresponsive_ids_.insert(peer);
   round_.reset();
 }
 
 void Bootstrapper::cancel_round() {
   round_.reset();
   refusing_addresses_.clear();
-  unresponsive_ids_.clear();
 }
 
 }  // namespace nudge

@@ -75,8 +75,7 @@ class Bootstrapper {
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
   std::set<Address> refusing_addresses_;
-  /// Joiners that did not answer a Prepare, perhaps over a broken link. They do not become the first voters.
-  std::set<NodeId> unresponsive_ids_;
+  bool has_round_timed_out_ = false;
   /// The last joiner that had commits. It prevents a founding even after its join request has expired.
   std::optional<std::string> run_holder_name_;
 };

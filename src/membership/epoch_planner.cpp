@@ -14,17 +14,23 @@ using namespace std::chrono_literals;
 /// Both grow with the cluster.
 constexpr Duration kJoinQuietTime = 100ms;
 constexpr Duration kMaxJoinDelay = 2s;
+/// A single joiner waits for this many scale margins.
 constexpr int kSingleJoinerMarginCount = 6;
 /// The quiet time for the first epoch of a generation, whose nodes were all present when it was bootstrapped.
 constexpr Duration kFormationQuietTime = 3s;
 /// The wait before a node may join again doubles with each eviction after the second.
 constexpr Duration kMinRejoinDelay = 1s;
 constexpr Duration kMaxRejoinDelay = 30s;
+/// Each eviction after the first also adds this many scale margins.
+constexpr unsigned kRejoinMarginCount = 8;
+/// From the end of that wait.
 constexpr Duration kEvictionMemory = 60s;
 
-Duration get_rejoin_delay(unsigned eviction_count) {
-  if (eviction_count <= 2) return Duration::zero();
-  return std::min(kMinRejoinDelay * (1U << std::min(eviction_count - 3, 8U)), kMaxRejoinDelay);
+Duration get_rejoin_delay(unsigned eviction_count, std::size_t member_count) {
+  // In a large cluster, a machine that keeps failing costs far more than it contributes.
+  const Duration scale_delay = kRejoinMarginCount * (eviction_count - 1) * get_scale_margin(member_count);
+  if (eviction_count <= 2) return scale_delay;
+  return scale_delay + std::min(kMinRejoinDelay * (1U << std::min(eviction_count - 3, 8U)), kMaxRejoinDelay);
 }
 
 }  // namespace
@@ -48,7 +54,7 @@ bool EpochPlanner::is_admissible(const JoinRequest& request) const {
   const Eviction& eviction = found->second;
   const bool is_needed = head_.member_count < kMinNodeCount;
   if (eviction.id == request.member.id && request.known_epoch < eviction.epoch && !is_needed) return false;
-  return needs_joiners() || platform_.clock.get_time() >= eviction.time + get_rejoin_delay(eviction.count);
+  return needs_joiners() || platform_.clock.get_time() >= eviction.rejoin_time;
 }
 
 /// True if the run, the archive or repair may be waiting for a joiner or its disk.
@@ -143,7 +149,7 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict&
 void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
   const TimePoint now = platform_.clock.get_time();
   Eviction& eviction = evictions_[member.disk];
-  eviction = {member.id, head_.epoch + 1, now, eviction.count + 1};
+  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1, head_.member_count), eviction.count + 1};
   const bool is_expected = member.is_draining || head_.outcome != Outcome::kNone;
   platform_.process.log(
       is_expected ? LogLevel::kInfo : LogLevel::kWarning,
@@ -153,7 +159,7 @@ void EpochPlanner::record_eviction(const Member& member, const std::string& caus
 std::optional<ChangeMembers> EpochPlanner::plan_change() {
   const TimePoint now = platform_.clock.get_time();
   if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
-  std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.time > kEvictionMemory; });
+  std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.rejoin_time > kEvictionMemory; });
 
   Verdict verdict = suspicions_.take_verdict(now);
   std::vector<Member> added;

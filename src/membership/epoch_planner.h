@@ -31,7 +31,7 @@ class EpochPlanner {
   struct Eviction {
     NodeId id;
     Epoch epoch;  ///< The first without it.
-    TimePoint time;
+    TimePoint rejoin_time;
     unsigned count = 0;  ///< Of this disk's recent incarnations.
   };
 

@@ -220,5 +220,18 @@ TEST_F(LargeClusterTest, MachinesWithManyBrokenLinksJoinAndStayMembers) {
   EXPECT_EQ(count_restarts(), 0U);
 }
 
+TEST_F(LargeClusterTest, FounderWithMostlyBrokenLinksFoundsTheRun) {
+  create_cluster(get_hardware_profile("slow", node_count_));
+  for (MachineIndex index = 1; index < node_count_; ++index) {
+    if (get_simulator().get_random().draw_boolean(0.8)) get_simulator().get_fabric().block_direction(0, index);
+  }
+  cluster_->start_all_nodes();
+  const double time_s = measure_time_until_running(node_count_);
+  get_simulator().run_for(20s);
+  fmt::print("formed in {:.1f} s, {} epochs, {} restarts\n", time_s, cluster_->get_latest_epoch().value, count_restarts());
+  EXPECT_LT(time_s, 60);
+  EXPECT_EQ(count_restarts(), 0U);
+}
+
 }  // namespace
 }  // namespace nudge
