@@ -149,7 +149,8 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict&
 void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
   const TimePoint now = platform_.clock.get_time();
   Eviction& eviction = evictions_[member.disk];
-  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1, head_.member_count), eviction.count + 1};
+  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1, head_.member_count),
+              eviction.count + 1};
   const bool is_expected = member.is_draining || head_.outcome != Outcome::kNone;
   platform_.process.log(
       is_expected ? LogLevel::kInfo : LogLevel::kWarning,

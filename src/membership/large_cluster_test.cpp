@@ -228,7 +228,8 @@ TEST_F(LargeClusterTest, FounderWithMostlyBrokenLinksFoundsTheRun) {
   cluster_->start_all_nodes();
   const double time_s = measure_time_until_running(node_count_);
   get_simulator().run_for(20s);
-  fmt::print("formed in {:.1f} s, {} epochs, {} restarts\n", time_s, cluster_->get_latest_epoch().value, count_restarts());
+  fmt::print("formed in {:.1f} s, {} epochs, {} restarts\n", time_s, cluster_->get_latest_epoch().value,
+             count_restarts());
   EXPECT_LT(time_s, 60);
   EXPECT_EQ(count_restarts(), 0U);
 }

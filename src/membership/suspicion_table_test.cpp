@@ -18,7 +18,7 @@ class SuspicionTableTest : public testing::Test {
     std::vector<Member> members;
     for (std::uint64_t id = 1; id <= kMemberCount; ++id) members.push_back({.id = NodeId{id}});
     head_.epoch = Epoch{1};
-    head_.members = std::make_shared<const MemberTable>(head_.epoch, Step{}, std::move(members));
+    head_.members = std::make_shared<const MemberTable>(View(head_.epoch, Step{}, std::move(members)));
   }
 
   void report(std::uint64_t observer, std::uint64_t suspect, Symptom symptom = Symptom::kSilence) {
