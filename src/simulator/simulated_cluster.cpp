@@ -158,9 +158,10 @@ std::string SimulatedCluster::find_failure_reason() {
   return {};
 }
 
-std::string SimulatedCluster::describe_nodes(std::size_t max_node_count) {
+std::string SimulatedCluster::describe_nodes() {
+  constexpr std::size_t kMaxNodeCount = 12;
   std::string description;
-  for (MachineIndex index = 0; index < std::min(simulator_.get_machine_count(), max_node_count); ++index) {
+  for (MachineIndex index = 0; index < std::min(simulator_.get_machine_count(), kMaxNodeCount); ++index) {
     const Machine& machine = simulator_.get_machine(index);
     Node* node = find_node(machine);
     if (node == nullptr) {

@@ -80,8 +80,8 @@ class SimulatedCluster {
   [[nodiscard]] const ViewPointer& get_newest_view() const { return newest_view_; }
   /// Empty unless a node has reported the run as failed, or has exited with a failure.
   [[nodiscard]] std::string find_failure_reason();
-  /// One line per machine, with its status and the tasks that wait.
-  [[nodiscard]] std::string describe_nodes(std::size_t max_node_count);
+  /// One line for each of the first 12 machines, with its status and the tasks that wait.
+  [[nodiscard]] std::string describe_nodes();
 
  private:
   class NodeProgram;

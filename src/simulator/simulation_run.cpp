@@ -23,7 +23,6 @@ constexpr Duration kTaskTimeout = 120s;
 constexpr Duration kCommitTimeout = 1h;
 constexpr Duration kVoterLossTime = 20s;
 constexpr Duration kTelemetryTimeout = 10s;
-constexpr std::size_t kDescribedNodeCount = 12;
 
 }  // namespace
 
@@ -82,7 +81,7 @@ void SimulationRun::run_until_finished() {
       const bool has_outages = !options_.outages.empty() || !options_.outage_rates.empty();
       throw_error("progress: nothing was committed after step {} for {:.0f} s of virtual time {}{}", step,
                   to_seconds(now - commit_time), has_outages ? "with outages" : "without a fault",
-                  cluster_.describe_nodes(kDescribedNodeCount));
+                  cluster_.describe_nodes());
     }
     for (; step >= options_.added_node_step && options_.added_node_count > 0; --options_.added_node_count)
       cluster_.add_node();
@@ -104,7 +103,7 @@ void SimulationRun::recover_after_finish() {
   for (Machine* machine : cluster_.list_running_machines()) machine->restart();
   cluster_.get_simulator().run_for(kVoterLossTime);
   if (!injector_.recover_if_voters_are_lost())
-    throw_error("pause: not all nodes ask for `recover`{}", cluster_.describe_nodes(kDescribedNodeCount));
+    throw_error("pause: not all nodes ask for `recover`{}", cluster_.describe_nodes());
 }
 
 void SimulationRun::complete_archive() {
@@ -120,7 +119,7 @@ void SimulationRun::complete_archive() {
       return;
     }
     if (simulator.get_time() > deadline) {
-      throw_error("progress: the last step is not archived{}", cluster_.describe_nodes(kDescribedNodeCount));
+      throw_error("progress: the last step is not archived{}", cluster_.describe_nodes());
     }
     simulator.run_for(delay);
   }

@@ -105,7 +105,8 @@ void DurabilityChecker::check_repair() {
     set.add_volume(kArchiveOwner, simulator.get_archive());
     const std::string shortage = find_missing_copies(set, expected_, list_saved_steps());
     if (shortage.empty()) return;
-    if (simulator.get_time() > deadline) return report_violation("repair does not finish: {}", shortage);
+    if (simulator.get_time() > deadline)
+      return report_violation("repair does not finish: {}{}", shortage, cluster_.describe_nodes());
     simulator.run_for(delay);
   }
 }
