@@ -35,7 +35,7 @@ a longest gap of 49 s and 36 epochs, against 85.7%, 51 s and 34.
 
 Simulated, 1,000 nodes, the case above: 1 epoch, no eviction, and a longest gap of 3.5 s.
 
-24 real 1-core machines at 382c287, `campaign.toml`, one run each. The coordinator and 2 other machines could not reach 8 others,
+24 real 1-core machines at 382c287, `campaign.toml`, one run each. Three machines could not reach 8 others,
 which is 24 dead paths:
 
 | dead paths | steps | lost, % | longest commit gap, s | epochs |
