@@ -1,6 +1,7 @@
 #include "stealing/broker_tree.h"
 
 #include <algorithm>
+#include <set>
 
 namespace nudge {
 namespace {
@@ -46,6 +47,18 @@ std::vector<BrokerGroup> list_enclosing_groups(const SlotMap& slots, Rank rank) 
   }
   std::ranges::reverse(groups);
   return groups;
+}
+
+std::vector<Rank> list_fixed_peers(const std::vector<BrokerGroup>& groups, Rank rank) {
+  std::set<Rank> peers;
+  for (Rank member = rank + 1; member < groups[1].end; ++member) peers.insert(member);
+  for (std::size_t level = 1; level + 1 < groups.size(); ++level) {
+    for (Rank round_index = 0; round_index < kBrokerRotationCount; ++round_index) {
+      if (groups[level].get_broker(round_index) == rank) peers.insert(groups[level + 1].get_broker(round_index));
+    }
+  }
+  peers.erase(rank);
+  return {peers.begin(), peers.end()};
 }
 
 }  // namespace nudge

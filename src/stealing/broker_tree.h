@@ -30,4 +30,8 @@ struct BrokerGroup {
 /// The groups that contain `rank`, indexed by level. The last one is the whole cluster, and is above level 0.
 [[nodiscard]] std::vector<BrokerGroup> list_enclosing_groups(const SlotMap& slots, Rank rank);
 
+/// The later members of the smallest of the enclosing `groups`, and the brokers to which `rank` reports in any round.
+/// Over all ranks, these are the links that the rounds use.
+[[nodiscard]] std::vector<Rank> list_fixed_peers(const std::vector<BrokerGroup>& groups, Rank rank);
+
 }  // namespace nudge

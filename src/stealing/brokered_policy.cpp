@@ -102,6 +102,9 @@ class BrokeredPolicy final : public PolicyBase {
     horizon_ = {.step = released_step_};
     has_run_task_ = false;
     if (get_view().get_size() > 1) report_timer_.start(Duration::zero());
+    // A request for round 0 is ignored. It opens the link, for which one of the first 8 rounds would otherwise wait.
+    if (groups_.size() <= 2) return;
+    for (const Rank rank : list_fixed_peers(groups_, get_rank())) send(get_view().get_id(rank), RoundRequest{});
   }
   void end_view() override { report_timer_.cancel(); }
   void handle_finished_step(Step /*step*/) override { tail_overhead_.finish_step(get_overhead_time()); }
