@@ -20,6 +20,7 @@ struct BenchmarkOptions {
   std::uint64_t phase_step_count = 4;
   std::vector<std::string> phases{"none",    "none", "kill-one",   "restart", "kill-coordinator",
                                   "restart", "none", "kill-tenth", "restart", "churn"};
+  bool cuts_power = false;
   bool is_verbose = false;
 };
 
@@ -42,13 +43,20 @@ class MembershipBenchmark final : public ClusterObserver {
     cluster.add_observer(*this);
   }
 
+  void on_view(Machine& machine, const ViewPointer& view) override {
+    if (view->get_epoch() <= epoch_) return;
+    epoch_ = view->get_epoch();
+    epoch_time_ = machine.get_time();
+  }
+
   void on_acknowledgement(Machine& machine, const CommitRecord& /*commit*/) override {
+    if (epoch_time_ > commit_time_) recovery_seconds_ = to_seconds(machine.get_time() - epoch_time_);
     commit_gaps_.push_back(to_seconds(machine.get_time() - std::exchange(commit_time_, machine.get_time())));
   }
 
   void run_phase(const std::string& phase) {
     const Step last_step = cluster_.get_acknowledged_step() + options_.phase_step_count;
-    const Epoch first_epoch = get_epoch();
+    const Epoch first_epoch = epoch_;
     commit_gaps_.clear();
     for (Machine* machine : cluster_.list_running_machines()) machine->reset_traffic();
     simulator_.run_for(kChangeDelay);
@@ -59,18 +67,16 @@ class MembershipBenchmark final : public ClusterObserver {
                                    phase == "churn" ? kChurnInterval : 10min) &&
              simulator_.get_time() - commit_time_ < 10min);
     fmt::print("{}: {} epochs, {:.2f} s, commit gaps {:.2f}, {} tasks re-executed\n", phase,
-               get_epoch().value - first_epoch.value, std::reduce(commit_gaps_.begin(), commit_gaps_.end()),
+               epoch_.value - first_epoch.value, std::reduce(commit_gaps_.begin(), commit_gaps_.end()),
                fmt::join(commit_gaps_, " "), reexecuted_count_ + count_reexecuted_tasks());
+    if (recovery_seconds_) fmt::print("  from the last epoch to its first commit: {:.2f} s\n", *recovery_seconds_);
+    recovery_seconds_.reset();
     print_traffic("links opened", &ProtocolTraffic::opened_link_count);
     print_traffic("packets sent", &ProtocolTraffic::sent_packet_count);
     std::fflush(stdout);
   }
 
  private:
-  [[nodiscard]] Epoch get_epoch() const {
-    return cluster_.get_newest_view() ? cluster_.get_newest_view()->get_epoch() : Epoch{};
-  }
-
   [[nodiscard]] std::int64_t count_reexecuted_tasks() const {
     std::int64_t task_count = 0;
     for (const Machine* machine : cluster_.list_running_machines()) {
@@ -82,7 +88,7 @@ class MembershipBenchmark final : public ClusterObserver {
   void kill_node(Machine& machine) {
     reexecuted_count_ +=
         static_cast<std::int64_t>(SimulatedCluster::find_node(machine)->get_counters().tasks_reexecuted);
-    machine.kill();
+    options_.cuts_power ? machine.cut_power() : machine.kill();
   }
 
   void kill_random_node() {
@@ -98,7 +104,7 @@ class MembershipBenchmark final : public ClusterObserver {
 
   void restart_nodes() {
     for (MachineIndex index = 0; index < options_.node_count; ++index) {
-      if (!simulator_.get_machine(index).is_running()) cluster_.start_node(simulator_.get_machine(index));
+      if (!simulator_.get_machine(index).is_running()) simulator_.get_machine(index).restart();
     }
   }
 
@@ -134,7 +140,10 @@ class MembershipBenchmark final : public ClusterObserver {
   const BenchmarkOptions& options_;
   SimulatedCluster& cluster_;
   Simulator& simulator_;
+  Epoch epoch_;
+  Duration epoch_time_{};
   Duration commit_time_{};
+  std::optional<double> recovery_seconds_;
   std::vector<double> commit_gaps_;
   std::int64_t reexecuted_count_ = 0;  ///< Added to the running nodes' counters, it gives the count of this phase.
 };
@@ -173,6 +182,7 @@ int main(int argc, char** argv) try {
   command.add_option("--phases", options.phases, "Comma-separated. `churn` alternates a kill and a restart every 3 s")
       ->delimiter(',')
       ->check(CLI::IsMember({"none", "kill-one", "kill-coordinator", "kill-tenth", "restart", "churn"}));
+  command.add_flag("--power-loss", options.cuts_power, "Nodes fall silent instead of resetting their links");
   command.add_flag("--verbose", options.is_verbose, "Print the nodes' logs, with virtual time");
   CLI11_PARSE(command, argc, argv);
   nudge::run_benchmark(options);

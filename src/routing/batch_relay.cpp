@@ -1,5 +1,7 @@
 #include "routing/batch_relay.h"
 
+#include <algorithm>
+
 #include "transport/link_limits.h"
 
 namespace nudge {
@@ -26,13 +28,11 @@ double estimate_hop_cost(const RouteBatch& batch) {
 
 }  // namespace
 
-Rank find_next_overlay_hop(const SlotMap& slots, Rank source, Rank destination) {
-  const Slot source_slot = slots.get_slot(source);
-  const Slot destination_slot = slots.get_slot(destination);
-  for (Slot weight = 1; weight < slots.get_slot_count(); weight *= kOverlayRadix) {
-    const auto get_term = [weight](Slot slot) { return slot / weight % kOverlayRadix * weight; };
-    const std::optional<Rank> hop = slots.find_rank(source_slot - get_term(source_slot) + get_term(destination_slot));
-    if (hop && *hop != source) return *hop;
+Rank find_next_hop(Rank source, Rank destination, Rank node_count, const std::function<bool(Rank)>& is_connected) {
+  const Rank distance = std::max(source, destination) - std::min(source, destination);
+  for (Rank offset = 0; offset <= distance / 2; ++offset) {
+    if (offset <= destination && is_connected(destination - offset)) return destination - offset;
+    if (destination + offset < node_count && is_connected(destination + offset)) return destination + offset;
   }
   return destination;
 }
@@ -67,7 +67,8 @@ NodeId BatchRelay::choose_next_hop(NodeId destination) const {
   if (platform_.network.is_connected(destination)) return destination;
   const std::optional<Rank> rank = view_ ? view_->find_rank(destination) : std::nullopt;
   if (!rank || *rank == rank_) return destination;
-  return view_->get_id(find_next_overlay_hop(view_->get_slots(), rank_, *rank));
+  const auto is_connected = [this](Rank hop) { return platform_.network.is_connected(view_->get_id(hop)); };
+  return view_->get_id(find_next_hop(rank_, *rank, view_->get_size(), is_connected));
 }
 
 double& BatchRelay::get_relay_cost(NodeId destination) {

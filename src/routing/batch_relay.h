@@ -1,19 +1,19 @@
-// Carries batches to nodes without an open link, over a fixed overlay.
+// Carries batches to nodes without an open link, over the links that are open.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+
+#include <functional>
 
 #include "collective/view.h"
 #include "routing/route_batch.h"
 
 namespace nudge {
 
-/// The overlay links slots that differ in one digit of this base.
-inline constexpr Rank kOverlayRadix = 16;
-
-/// Returns the overlay neighbor of `source` that is one digit closer to `destination`, which differs from `source`.
-/// Returns `destination` if the slots of all such neighbors are vacant.
-[[nodiscard]] Rank find_next_overlay_hop(const SlotMap& slots, Rank source, Rank destination);
+/// Returns the connected rank that is nearest to `destination`, provided that it is at most half as far from it as
+/// `source` is. Otherwise returns `destination`, whose link then serves later batches for that region too.
+[[nodiscard]] Rank find_next_hop(Rank source, Rank destination, Rank node_count,
+                                 const std::function<bool(Rank)>& is_connected);
 
 /// Stealing makes many pairs of nodes exchange a few small halos for a few steps. Opening a link for each costs more
 /// than relaying, and first contact delays the halo. So a pair gets its own link only once relaying has cost as much,
@@ -27,7 +27,6 @@ class BatchRelay {
   void send_batch(NodeId destination, const RouteBatch& batch);
 
  private:
-  /// Returns `destination` if it is connected or an overlay neighbor.
   [[nodiscard]] NodeId choose_next_hop(NodeId destination) const;
   /// Returns the cost of the recent relaying to `destination`, in messages.
   double& get_relay_cost(NodeId destination);
