@@ -70,7 +70,9 @@ void Census::on_view(const ViewPointer& view) {
         const std::uint64_t rank_offset = view->get_members()[tree_.rank].is_draining ? kDrainingRankOffset : 0;
         for (const RecordSummary& record : records) {
           const ActivationId id{record.patch, view->get_base_step() + 1};
-          entries.push_back({{id, record.token, record.hash}, Evidence::kRecord, rank_offset + record.copy_index});
+          // The writer's replicas rank equally, so that they share its patches.
+          const std::uint64_t rank = rank_offset + (record.copy_index == 0 ? 0 : 1);
+          entries.push_back({{id, record.token, record.hash}, Evidence::kRecord, rank});
         }
         add_own_entries(entries);
       });

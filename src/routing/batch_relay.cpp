@@ -7,8 +7,8 @@
 namespace nudge {
 namespace {
 
-/// A handshake and the later close, in messages.
-constexpr double kLinkCost = 8;
+/// A handshake and the later close, and the risk of a slow first contact, in messages.
+constexpr double kLinkCost = 16;
 /// These bytes cost as much CPU time as a message.
 constexpr double kBytesPerMessage = 32 << 10;
 constexpr Duration kCostLifetime = LinkLimits{}.idle_timeout;
