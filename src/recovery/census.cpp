@@ -50,6 +50,7 @@ void Census::on_view(const ViewPointer& view) {
   subtree_reports_.clear();
   outbound_ = {};
   missing_report_count_ = tree_.children.size() + 1;
+  missing_order_count_ = 1;
   extent_ = {};
   has_all_reports_ = false;
   has_paused_run_ = false;
@@ -58,6 +59,7 @@ void Census::on_view(const ViewPointer& view) {
   const Step final_step = engine_.get_window().get_final_step();
   first_final_step_ = first_final_step_.value_or(final_step);
   std::vector<CensusEntry> entries = list_memory_entries();
+  if (starts_new_run() && !entries.empty()) send_order(context_.messenger.get_self(), {entries});
   if (base_step == Step{} || base_step >= final_step) return add_own_entries(entries);
 
   // A member that wrote a record has better evidence of its successor, unless that step was the final one then.
@@ -180,11 +182,9 @@ void Census::order_reruns(const InboundReports& inbound, OrderWave::ResultCallba
   }
   extent_ = inbound.extent;
   has_all_reports_ = true;
-  missing_order_count_ = 1;
   engine_.set_claim_horizon(extent_.last_step);
   for (auto& [node, entries] : directory_.list_lost_activations()) {
-    context_.messenger.send(node, RerunOrder{std::move(entries), extent_.has_survivors});
-    ++missing_order_count_;
+    if (!starts_new_run()) send_order(node, {std::move(entries), extent_.has_survivors});
   }
   for (const auto& [claimant, request] : std::exchange(early_claims_, {})) answer_claims(claimant, request);
   const HomeMap& homes = engine_.get_router().get_homes();
@@ -192,6 +192,13 @@ void Census::order_reruns(const InboundReports& inbound, OrderWave::ResultCallba
       std::move(on_tally),
       directory_.compute_tally(view_->get_base_step() + 1, homes.get_begin_index(), homes.get_end_index()));
   count_order();
+}
+
+bool Census::starts_new_run() const { return view_->get_epoch() == Epoch{1} && view_->get_base_step() == Step{}; }
+
+void Census::send_order(NodeId node, const RerunOrder& order) {
+  context_.messenger.send(node, order);
+  ++missing_order_count_;
 }
 
 void Census::count_order() {

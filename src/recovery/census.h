@@ -38,6 +38,9 @@ class Census {
   /// Throws Error if two nodes hold one activation.
   void fill_directory(const InboundReports& inbound);
   void order_reruns(const InboundReports& inbound, OrderWave::ResultCallback on_tally);
+  /// Nothing can be held then, so each home orders its initial patches without waiting for the reports.
+  [[nodiscard]] bool starts_new_run() const;
+  void send_order(NodeId node, const RerunOrder& order);
   void count_order();
   void check_tally();
   void complete_census();
