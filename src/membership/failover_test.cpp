@@ -78,6 +78,17 @@ TEST_F(FailoverTest, SurvivorsKeepTheirIncarnationsWhenALostQuorumReturns) {
   for (const MachineIndex index : survivors) EXPECT_EQ(cluster.get_machine(index).get_incarnation_count(), 1U);
 }
 
+TEST_F(FailoverTest, ThreeOfFourVoterDisksSufficeIfTheFourthFailsUnnoticed) {
+  ControlCluster& cluster = start_cluster(4);
+  std::vector<MachineIndex> followers = cluster.list_machines(true);
+  std::erase(followers, cluster.find_coordinator());
+  cluster.get_node_options().join_addresses.push_back(cluster.get_machine(cluster.find_coordinator()).get_address());
+  cluster.get_machine(followers[2]).cut_power();
+  cluster.start_node(followers[0]);
+  cluster.start_node(followers[1]);
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
 TEST_F(FailoverTest, EvictedNodeReturnsToAClusterThatCannotAcknowledgeItsEviction) {
   ControlCluster& cluster = start_cluster(4);
   std::vector<MachineIndex> followers = cluster.list_machines(true);

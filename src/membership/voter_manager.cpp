@@ -90,11 +90,20 @@ void VoterManager::improve_configuration(const Ledger& head, const std::optional
                                }};
   std::optional<Configuration> next = plan_voter_change(current, *head.members, health);
   needs_review_ = next || count_voters(current) < current.size();
-  if (!next) return;
+  // A change takes effect when it is appended. If most of its voters have died unnoticed, it is never committed, and a
+  // restart of the log would need their disks although those of the former voters suffice.
+  if (!next || !has_synced_majority(*next, head.epoch_position.index)) return;
   platform_.process.log(LogLevel::kDebug, fmt::format("voters: {}", format_configuration(*next)));
   // The new server replaces its log file with the snapshot, which must not drop an acknowledged commit from its disk.
   if (next->size() > current.size() && acknowledged) replica_.compact_log(*acknowledged, true);
   replica_.operate_server([&](RaftCore& leader, TimePoint now) { leader.submit_configuration(std::move(*next), now); });
+}
+
+bool VoterManager::has_synced_majority(const Configuration& configuration, LogIndex index) const {
+  const std::size_t synced_count = std::ranges::count_if(configuration, [&](const Server& server) {
+    return server.is_voter && get_core().get_match_index(server.id) >= index;
+  });
+  return 2 * synced_count > count_voters(configuration);
 }
 
 std::vector<std::string> VoterManager::get_stalled_voter_names() const {
