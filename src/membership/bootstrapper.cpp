@@ -15,6 +15,8 @@ using Joiners = std::span<const JoinRequest* const>;
 
 /// With fewer nodes than expected, a generation starts once none has arrived for this long.
 constexpr Duration kStartupQuietTime = 10s;
+/// The same if at most 2% are missing. A few of many machines are usually late, and can join in a later epoch.
+constexpr Duration kStragglerQuietTime = 4s;
 constexpr Duration kContinuationQuietTime = 2s;
 /// Missing voters may hold a later log than stale disks do. If they don't refuse connections, they may also be
 /// running behind a partition.
@@ -121,10 +123,10 @@ std::string Bootstrapper::describe_missing_founders(std::size_t joiner_count) co
 }
 
 bool Bootstrapper::is_startup_over() const {
-  // A few of many machines are usually late or down, and it costs only an epoch to admit them later.
-  const bool is_nearly_complete = 50 * joiners_.get_size() >= std::size_t{49} * options_.expected_node_count;
-  const Duration margin = is_nearly_complete ? Duration{} : 4 * get_scale_margin(options_.expected_node_count);
-  return platform_.clock.get_time() - joiners_.get_growth_time() >= kStartupQuietTime + margin;
+  const std::size_t expected_count = options_.expected_node_count;
+  const bool is_nearly_complete = joiners_.get_size() < expected_count && 50 * joiners_.get_size() >= 49 * expected_count;
+  return platform_.clock.get_time() - joiners_.get_growth_time() >=
+         (is_nearly_complete ? kStragglerQuietTime : kStartupQuietTime + 4 * get_scale_margin(expected_count));
 }
 
 Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founder) {
