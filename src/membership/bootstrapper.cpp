@@ -124,7 +124,8 @@ std::string Bootstrapper::describe_missing_founders(std::size_t joiner_count) co
 
 bool Bootstrapper::is_startup_over() const {
   const std::size_t expected_count = options_.expected_node_count;
-  const bool is_nearly_complete = joiners_.get_size() < expected_count && 50 * joiners_.get_size() >= 49 * expected_count;
+  const bool is_nearly_complete =
+      joiners_.get_size() < expected_count && 50 * joiners_.get_size() >= 49 * expected_count;
   return platform_.clock.get_time() - joiners_.get_growth_time() >=
          (is_nearly_complete ? kStragglerQuietTime : kStartupQuietTime + 4 * get_scale_margin(expected_count));
 }

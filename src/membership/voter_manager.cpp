@@ -20,6 +20,12 @@ std::string format_configuration(const Configuration& configuration) {
   return text;
 }
 
+bool has_synced_majority(const Configuration& configuration, const VoterHealth& health) {
+  const std::size_t synced_count = std::ranges::count_if(
+      configuration, [&](const Server& server) { return server.is_voter && health.has_synced_epoch(server.id); });
+  return 2 * synced_count > count_voters(configuration);
+}
+
 }  // namespace
 
 LogIndex VoterManager::find_acknowledged_index() const {
@@ -80,30 +86,24 @@ void VoterManager::improve_configuration(const Ledger& head, const std::optional
   // it.
   const LogIndex required_index =
       std::max(is_same_generation ? acknowledged->position.index : 0, core.get_configuration_index());
-  const VoterHealth health{.leader = platform_.process.get_node_id(),
-                           .is_stalled = [this](NodeId id) { return stalled_until_.contains(id); },
-                           .is_caught_up =
-                               [&](NodeId id) {
-                                 const LogIndex match_index = core.get_match_index(id);
-                                 return match_index >= required_index &&
-                                        match_index > core.get_snapshot().position.index;
-                               }};
+  const VoterHealth health{
+      .leader = platform_.process.get_node_id(),
+      .is_stalled = [this](NodeId id) { return stalled_until_.contains(id); },
+      .is_caught_up =
+          [&](NodeId id) {
+            const LogIndex match_index = core.get_match_index(id);
+            return match_index >= required_index && match_index > core.get_snapshot().position.index;
+          },
+      .has_synced_epoch = [&](NodeId id) { return core.get_match_index(id) >= head.epoch_position.index; }};
   std::optional<Configuration> next = plan_voter_change(current, *head.members, health);
   needs_review_ = next || count_voters(current) < current.size();
   // A change takes effect when it is appended. If most of its voters have died unnoticed, it is never committed, and a
   // restart of the log would need their disks although those of the former voters suffice.
-  if (!next || !has_synced_majority(*next, head.epoch_position.index)) return;
+  if (!next || !has_synced_majority(*next, health)) return;
   platform_.process.log(LogLevel::kDebug, fmt::format("voters: {}", format_configuration(*next)));
   // The new server replaces its log file with the snapshot, which must not drop an acknowledged commit from its disk.
   if (next->size() > current.size() && acknowledged) replica_.compact_log(*acknowledged, true);
   replica_.operate_server([&](RaftCore& leader, TimePoint now) { leader.submit_configuration(std::move(*next), now); });
-}
-
-bool VoterManager::has_synced_majority(const Configuration& configuration, LogIndex index) const {
-  const std::size_t synced_count = std::ranges::count_if(configuration, [&](const Server& server) {
-    return server.is_voter && get_core().get_match_index(server.id) >= index;
-  });
-  return 2 * synced_count > count_voters(configuration);
 }
 
 std::vector<std::string> VoterManager::get_stalled_voter_names() const {

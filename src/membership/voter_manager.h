@@ -33,7 +33,6 @@ class VoterManager {
   };
 
   void hand_over_leadership(const Ledger& head);
-  [[nodiscard]] bool has_synced_majority(const Configuration& configuration, LogIndex index) const;
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
   Platform platform_;

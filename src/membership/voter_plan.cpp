@@ -94,16 +94,18 @@ class VoterPlanner {
 
  private:
   /// Dead voters hold up acknowledgements. One whose successor is a voter goes first, so that 3 distinct disks remain.
-  enum class Urgency : std::uint8_t { kNone, kIneligible, kDead, kSuperseded };
+  /// One that still syncs goes last, because the quorum may depend on it.
+  enum class Urgency : std::uint8_t { kNone, kSyncing, kIneligible, kDead, kSuperseded };
 
   [[nodiscard]] Urgency get_removal_urgency(const Server& server) const {
-    if (const Member* member = members_.find_member(server.id))
-      return is_replaceable(server, *member) ? Urgency::kIneligible : Urgency::kNone;
+    const Member* member = members_.find_member(server.id);
+    if (member != nullptr && !is_replaceable(server, *member)) return Urgency::kNone;
     const auto is_successor = [&](const Server& other) {
       return other.is_voter && other.id != server.id && is_same_machine(other, server);
     };
-    return std::any_of(configuration_.begin(), configuration_.end(), is_successor) ? Urgency::kSuperseded
-                                                                                   : Urgency::kDead;
+    if (member == nullptr && std::ranges::any_of(configuration_, is_successor)) return Urgency::kSuperseded;
+    if (health_.has_synced_epoch(server.id)) return Urgency::kSyncing;
+    return member == nullptr ? Urgency::kDead : Urgency::kIneligible;
   }
 
   [[nodiscard]] bool is_fit(const Member& member) const {

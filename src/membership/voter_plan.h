@@ -18,8 +18,9 @@ inline constexpr std::size_t kTargetVoterCount = 5;
 
 struct VoterHealth {
   NodeId leader;
-  std::function<bool(NodeId)> is_stalled;    ///< Has recently failed to keep up with the log.
-  std::function<bool(NodeId)> is_caught_up;  ///< Asked about servers only.
+  std::function<bool(NodeId)> is_stalled;        ///< Has recently failed to keep up with the log.
+  std::function<bool(NodeId)> is_caught_up;      ///< Asked about servers only.
+  std::function<bool(NodeId)> has_synced_epoch;  ///< Whether it has the entry of the newest epoch.
 };
 
 /// Returns the next configuration, which differs in one server, or nothing if there is no improvement to make now.
