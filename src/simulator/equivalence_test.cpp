@@ -1,7 +1,9 @@
 // Simulated clusters of production nodes against the reference, with every checker.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "simulator/testing/fault_scenario.h"
 #include "stencil/application.h"
@@ -51,6 +53,39 @@ TEST_P(EquivalenceTest, PublicWorkloadsMatchTheReference) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, EquivalenceTest, testing::Combine(testing::Values(3, 5, 24), testing::Values(1, 4)));
+
+/// Counts the epochs that keep all members, and those that lose one.
+struct EpochCounter final : ClusterObserver {
+  void on_view(Machine& /*machine*/, const ViewPointer& view) override {
+    if (last_view && view->get_epoch() <= last_view->get_epoch()) return;
+    if (const ViewPointer previous = std::exchange(last_view, view)) {
+      const auto is_kept = [&](const Member& member) { return view->find_rank(member.id).has_value(); };
+      if (!std::ranges::all_of(previous->get_members(), is_kept)) {
+        ++eviction_count;
+      } else if (view->get_size() == previous->get_size()) {
+        ++unchanged_count;
+      }
+    }
+  }
+
+  ViewPointer last_view;
+  int unchanged_count = 0;
+  int eviction_count = 0;
+};
+
+// Rerouting hides most link faults from the protocols, so the campaign must have some that it cannot hide.
+TEST(CampaignCoverageTest, LinkResetsAloneCauseEpochsAndEvictions) {
+  EpochCounter counter;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    FaultScenario scenario = generate_fault_scenario(seed);
+    scenario.simulation.faults = {.fault_count = 8, .kinds = {FaultKind::kLinkReset}};
+    scenario.resumed_step_count = 0;
+    counter.last_view.reset();
+    EXPECT_NO_THROW(run_fault_scenario(scenario, &counter)) << "seed " << seed;
+  }
+  EXPECT_GT(counter.unchanged_count, 0);
+  EXPECT_GT(counter.eviction_count, 0);
+}
 
 TEST(ReplayTest, SeedReplaysARunWithFaults) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {

@@ -214,9 +214,12 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
       simulator_.get_fabric().block_direction(pair[1]->get_index(), pair[0]->get_index());
       return [this] { simulator_.get_fabric().heal_partition(); };
     }
-    case FaultKind::kLinkReset:
-      reset_links();
-      return {};
+    case FaultKind::kLinkReset: {
+      const auto is_active = std::make_shared<bool>(true);
+      const std::vector<Machine*> machines = choose_machines(random_.draw_integer(2, 3));
+      reset_links(machines, random_.draw_log_uniform(3ms, 10s), is_active);
+      return [is_active] { *is_active = false; };
+    }
     case FaultKind::kBadLink: {
       const std::vector<Machine*> machines = choose_side();
       const LinkConditions conditions{random_.draw_log_uniform(10us, 300ms), random_.draw_log_uniform(10us, 100ms),
@@ -278,15 +281,11 @@ FaultInjector::Undo FaultInjector::inject_outage(FaultKind kind) {
   return begin_outage(simulator_, parse_outage_name(get_fault_name(kind)), indexes, random_, random_.draw_fraction());
 }
 
-void FaultInjector::reset_links() {
-  const std::vector<Machine*> machines = choose_machines(random_.draw_integer(2, 3));
-  Duration delay{};
-  for (std::uint64_t count = random_.draw_integer(1, 6); count > 0; --count) {
-    simulator_.schedule(delay, [machines] {
-      for (std::size_t index = 1; index < machines.size(); ++index) machines[0]->reset_links(*machines[index]);
-    });
-    delay += random_.draw_log_uniform(100us, 1s);
-  }
+void FaultInjector::reset_links(const std::vector<Machine*>& machines, Duration interval,
+                                const std::shared_ptr<bool>& is_active) {
+  if (!*is_active) return;
+  for (std::size_t index = 1; index < machines.size(); ++index) machines[0]->reset_links(*machines[index]);
+  simulator_.schedule(random_.draw_duration(2 * interval), [=, this] { reset_links(machines, interval, is_active); });
 }
 
 FaultInjector::Undo FaultInjector::degrade_disk(FaultKind kind) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -86,8 +87,8 @@ class FaultInjector final : public ClusterObserver {
   Undo stop_machines(const std::vector<Machine*>& machines, bool cuts_power);
   Undo block_directions(const std::vector<Machine*>& side, bool blocks_inbound, bool blocks_outbound);
   Undo inject_outage(FaultKind kind);
-  /// Resets the links of one machine with one or two others, at once and up to 5 more times.
-  void reset_links();
+  /// Resets the links of the first machine with the others, now and at a mean `interval` while `is_active` is true.
+  void reset_links(const std::vector<Machine*>& machines, Duration interval, const std::shared_ptr<bool>& is_active);
   Undo damage_disk(FaultKind kind);
   Undo degrade_disk(FaultKind kind);
   /// Starts a node on a new machine, with a --join list that names a machine which still exists.
