@@ -7,7 +7,6 @@
 #include "cli/progress.h"
 #include "observability/timeline_file.h"
 #include "storage/retention.h"
-#include "telemetry/report.h"
 
 namespace nudge {
 namespace {
@@ -158,7 +157,7 @@ void NodeSupervisor::write_report() {
   state_.end_totals = totals;
   totals.startup_time += setup_time_;
   try {
-    write_text_file(config_.run.workload.report_path, build_report(totals).dump(2) + "\n");
+    write_report_file(config_.run.workload.report_path, totals);
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     is_report_failed_ = true;

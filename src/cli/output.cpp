@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "platform/directory.h"
+#include "telemetry/report.h"
 
 namespace nudge {
 namespace {
@@ -56,11 +57,21 @@ void OutputFile::write(const BufferChain& chain) {
 void OutputFile::commit() {
   stream_.close();
   check_stream();
-  if (!partial_path_.empty()) std::filesystem::rename(partial_path_, path_);
+  if (!partial_path_.empty()) commit_output(partial_path_, path_);
 }
 
 void OutputFile::check_stream() const {
   if (!stream_) throw_error("cannot write {}: {}", path_.string(), std::generic_category().message(errno));
+}
+
+void commit_output(const std::filesystem::path& partial_path, const std::filesystem::path& path) {
+  if (const std::error_code error = capture_error([&] { publish_output(partial_path, path); })) {
+    throw_error("cannot write {}: {}", path.string(), error.message());
+  }
+}
+
+void write_report_file(const std::filesystem::path& path, const RunTotals& totals) {
+  write_text_file(path, build_report(totals).dump(2) + "\n");
 }
 
 void write_text_file(const std::filesystem::path& path, std::string_view text) {

@@ -10,10 +10,12 @@
 
 namespace nudge {
 
+struct RunTotals;
+
 /// Prints and flushes `step STEP DIGEST` on stdout. Throws Error if stdout cannot be written.
 void print_step_line(Step step, std::string_view digest);
 
-/// A file that appears under its name only when it is complete. Open it before the work, to fail early.
+/// A file that appears under its name only when it is complete and synced. Open it before the work, to fail early.
 /// A symbolic link is followed. A pipe or a device is written directly.
 class OutputFile {
  public:
@@ -36,6 +38,9 @@ class OutputFile {
   std::ofstream stream_;
 };
 
+/// As publish_output, but throws Error.
+void commit_output(const std::filesystem::path& partial_path, const std::filesystem::path& path);
+void write_report_file(const std::filesystem::path& path, const RunTotals& totals);
 /// Replaces the file atomically.
 void write_text_file(const std::filesystem::path& path, std::string_view text);
 /// Throws Error if `path` is not empty and cannot be written. Leaves no file.

@@ -5,7 +5,7 @@
 #include "cli/output.h"
 #include "cli/step_export.h"
 #include "reference/reference.h"
-#include "telemetry/report.h"
+#include "telemetry/run_totals.h"
 
 namespace nudge {
 namespace {
@@ -34,7 +34,7 @@ void write_report(const ReferenceCommandOptions& options, RunTotals totals) {
   getrusage(RUSAGE_SELF, &usage);
   totals.usage.peak_rss_bytes_max = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
   totals.usage.process_cpu_time = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-  write_text_file(options.workload.report_path, build_report(totals).dump(2) + "\n");
+  write_report_file(options.workload.report_path, totals);
 }
 
 ExitCode execute_reference(const ReferenceCommandOptions& options, const ApplicationFactory& create_application) {

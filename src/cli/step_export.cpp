@@ -28,7 +28,7 @@ void export_plotfile(const std::filesystem::path& directory, Step step, const Ru
   read_records(
       [&](const PatchRecord& record) { writer.add_patch(record.descriptor.get_bytes(), join_blocks(record)); });
   writer.write_headers();
-  std::filesystem::rename(partial_directory, directory);
+  commit_output(partial_directory, directory);
 }
 
 }  // namespace

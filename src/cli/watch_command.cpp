@@ -5,7 +5,6 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "client/operations.h"
-#include "telemetry/report.h"
 
 namespace nudge {
 namespace {
@@ -47,7 +46,7 @@ ExitCode execute_watch(const WatchCommandOptions& options, const ApplicationFact
   const PollResult result =
       watch_commits(cluster, watch, print_commit, [&](const PollResult& poll) { display.show_status(poll.status); });
   if (result.totals && !options.report_path.empty()) {
-    write_text_file(options.report_path, build_report(*result.totals).dump(2) + "\n");
+    write_report_file(options.report_path, *result.totals);
   }
   throw_if_failed(result.status);
   if (!result.totals && !options.report_path.empty()) {

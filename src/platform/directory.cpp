@@ -17,13 +17,13 @@ constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kHugePageBytes = 2 << 20;
 constexpr std::size_t kStagingBytes = 3 * kHugePageBytes;
 
-void sync_directory(const std::filesystem::path& path) {
-  check_system_call(::fsync(FileHandle(path, O_RDONLY | O_DIRECTORY).get_descriptor()));
+void sync_path(const std::filesystem::path& path) {
+  check_system_call(::fsync(FileHandle(path, O_RDONLY).get_descriptor()));
 }
 
 void create_subdirectory(const std::filesystem::path& path) {
   if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) check_system_call(-1);
-  sync_directory(path.parent_path());
+  sync_path(path.parent_path());
 }
 
 /// Creates one missing subdirectory, but never `directory` itself: its file system may be unmounted.
@@ -101,8 +101,18 @@ void create_private_directory(const std::filesystem::path& path) {
   create_private_directory(path.parent_path());
   if (!std::filesystem::is_directory(path)) return create_subdirectory(path);
   // `mkdir -p` syncs nothing. A parent that this user cannot write has no entry that this user has just created.
-  if (::access(path.parent_path().c_str(), R_OK | W_OK) == 0)
-    capture_error([&] { sync_directory(path.parent_path()); });
+  if (::access(path.parent_path().c_str(), R_OK | W_OK) == 0) capture_error([&] { sync_path(path.parent_path()); });
+}
+
+void publish_output(const std::filesystem::path& partial_path, const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(partial_path)) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(partial_path)) sync_path(entry);
+  }
+  sync_path(partial_path);
+  std::filesystem::rename(partial_path, path);
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  // A directory without read permission cannot be opened.
+  if (::access(directory.c_str(), R_OK) == 0) sync_path(directory);
 }
 
 void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
@@ -116,7 +126,7 @@ void DirectoryWriter::sync_file(const std::string& name) {
   struct stat status {};
   check_system_call(::fstat(file.handle.get_descriptor(), &status));
   if (status.st_nlink == 0) report_deleted_file(name);
-  if (!file.is_entry_synced) sync_directory((directory_ / name).parent_path());
+  if (!file.is_entry_synced) sync_path((directory_ / name).parent_path());
   file.is_entry_synced = true;
 }
 
@@ -135,13 +145,13 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
     ::unlink(temporary_path.c_str());
     throw;
   }
-  sync_directory(path.parent_path());
+  sync_path(path.parent_path());
 }
 
 void DirectoryWriter::remove_file(const std::string& name) {
   files_.erase(name);
   written_names_.erase(name);
-  if (std::filesystem::remove(directory_ / name)) sync_directory((directory_ / name).parent_path());
+  if (std::filesystem::remove(directory_ / name)) sync_path((directory_ / name).parent_path());
 }
 
 void DirectoryWriter::report_deleted_file(const std::string& name) {

@@ -46,6 +46,8 @@ std::error_code capture_error(const Function& function) {
 [[nodiscard]] Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes);
 /// Creates it and its missing parents with mode 0700. It is durable then, also if it existed. Throws std::system_error.
 void create_private_directory(const std::filesystem::path& path);
+/// Syncs the file or the directory tree `partial_path`, and renames it durably. Throws std::system_error.
+void publish_output(const std::filesystem::path& partial_path, const std::filesystem::path& path);
 
 /// For one thread. Every method throws std::system_error. A name may lie in a subdirectory, which is created.
 class DirectoryWriter {
