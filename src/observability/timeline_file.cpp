@@ -3,6 +3,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "base/hash.h"
 #include "client/endpoint_file.h"
 
 namespace nudge {
@@ -17,15 +18,20 @@ SavedTimeline decode_timeline_file(const std::string& content) {
   std::uint32_t version = 0;
   decoder(version);
   if (version != kFormatVersion) throw_error("it has version {}, expected {}", version, kFormatVersion);
-  SavedTimeline saved;
-  decoder(saved);
+  Hash128 checksum;
+  Buffer payload;
+  decoder(checksum, payload);
   decoder.require_end();
-  return saved;
+  if (checksum != hash_bytes(payload.get_bytes())) throw_error("its checksum is wrong");
+  return decode<SavedTimeline>({payload});
 }
 
 }  // namespace
 
-BufferChain encode_timeline_file(const SavedTimeline& saved) { return encode(kFormatVersion, saved); }
+BufferChain encode_timeline_file(const SavedTimeline& saved) {
+  const Buffer payload = flatten_chain(encode(saved));
+  return encode(kFormatVersion, hash_bytes(payload.get_bytes()), payload);
+}
 
 std::vector<SavedTimeline> read_timeline_files(const std::vector<std::filesystem::path>& directories) {
   std::vector<SavedTimeline> timelines;
