@@ -105,6 +105,7 @@ std::string ClientService::execute_command(const CommandRequest& request) {
       control.request_drain(request.name);
       return {};
     case CommandKind::kSetConsumer:
+      if (!is_consumer_name(request.name)) return "the consumer name is invalid";
       control.set_variable(kConsumerVariablePrefix + request.name, std::to_string(request.last_read_step.value));
       return {};
     case CommandKind::kRemoveConsumer:

@@ -8,6 +8,11 @@
 #include "storage/retention.h"
 
 namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxConsumerNameLength = 64;
+
+}  // namespace
 
 std::map<std::string, std::uint64_t> list_consumers(const std::map<std::string, std::string>& variables) {
   const std::string_view prefix = kConsumerVariablePrefix;
@@ -21,13 +26,17 @@ std::map<std::string, std::uint64_t> list_consumers(const std::map<std::string, 
   return consumers;
 }
 
-void check_consumer_name(const std::string& name) {
-  constexpr std::size_t kMaxLength = 64;
+bool is_consumer_name(const std::string& name) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("._-").find(character) != std::string_view::npos;
   };
-  if (name.empty() || name.size() > kMaxLength || !std::ranges::all_of(name, is_allowed)) {
-    throw_error("the consumer name '{}' must have 1 to {} letters, digits, '.', '_' or '-'", name, kMaxLength);
+  return !name.empty() && name.size() <= kMaxConsumerNameLength && std::ranges::all_of(name, is_allowed);
+}
+
+void check_consumer_name(const std::string& name) {
+  if (!is_consumer_name(name)) {
+    throw_error("the consumer name '{}' must have 1 to {} letters, digits, '.', '_' or '-'", name,
+                kMaxConsumerNameLength);
   }
 }
 

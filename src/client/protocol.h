@@ -132,7 +132,9 @@ struct TraceRequest {
   NUDGE_FIELDS(request_id, action, session_id, steps)
 };
 
-/// Throws Error unless `name` has 1 to 64 letters, digits, '.', '_' or '-'.
+/// True if `name` has 1 to 64 letters, digits, '.', '_' or '-'.
+[[nodiscard]] bool is_consumer_name(const std::string& name);
+/// Throws Error otherwise.
 void check_consumer_name(const std::string& name);
 
 /// The last step that each registered consumer has read, by name.

@@ -126,7 +126,7 @@ Telemetry* SimulatedCluster::find_telemetry(const Machine& machine) {
 std::vector<Machine*> SimulatedCluster::list_running_machines() {
   std::vector<Machine*> machines;
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
-    if (simulator_.get_machine(index).is_running()) machines.push_back(&simulator_.get_machine(index));
+    if (find_node(simulator_.get_machine(index)) != nullptr) machines.push_back(&simulator_.get_machine(index));
   }
   return machines;
 }
