@@ -47,6 +47,35 @@ def test_empty_value_is_usage_error(option: str, data_directory: Path) -> None:
                                expected_code=2)
 
 
+def test_misspelled_subcommand_is_named() -> None:
+    assert "rnu" in get_error("rnu", expected_code=2)
+    assert "remove-consumer" in get_error(expected_code=2)
+
+
+def test_wall_time_error_shows_the_units(data_directory: Path) -> None:
+    assert "90m" in get_error("run", SMALL_WORKLOAD, "--data-dir", data_directory, "--wall-time", "01:30:00",
+                              expected_code=2)
+
+
+def test_empty_input_file(tmp_path: Path) -> None:
+    (tmp_path / "empty.toml").touch()
+    assert "empty.toml is empty" in get_error("reference", tmp_path / "empty.toml")
+
+
+def test_report_does_not_replace_the_input_file(tmp_path: Path) -> None:
+    workload = tmp_path / "workload.toml"
+    workload.write_text(SMALL_WORKLOAD.read_text())
+    assert "overwrite" in get_error("reference", workload, "--report", workload)
+    assert workload.read_text() == SMALL_WORKLOAD.read_text()
+
+
+def test_archive_is_not_a_data_directory(secret_file: Path, data_directory: Path, processes: ProcessGroup) -> None:
+    address = processes.reserve_address()
+    assert "--archive must not be" in get_error("node", SMALL_WORKLOAD, "--listen", address, "--join", address,
+                                                "--data-dir", data_directory, "--archive", data_directory,
+                                                "--secret-file", secret_file)
+
+
 def test_failed_export_keeps_the_target_of_a_link(data_directory: Path, tmp_path: Path) -> None:
     run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 1, "--data-dir", data_directory)
     target, link = tmp_path / "target", tmp_path / "link"

@@ -20,6 +20,10 @@ def test_version_is_that_of_the_project() -> None:
     assert f"project(nudge VERSION {version} " in (REPOSITORY / "CMakeLists.txt").read_text()
 
 
+def test_integers_with_leading_zeros_are_decimal() -> None:
+    assert compute_reference(SMALL_WORKLOAD, 1, None, "--steps", "0010") == compute_reference(SMALL_WORKLOAD, 1, 10)
+
+
 def test_unacknowledged_step_is_not_read(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3, "--keep-last", 1, "--consumer", "analysis")
     cluster.run.wait_for_lines(20)

@@ -1,5 +1,7 @@
 #include "cli/commands.h"
 
+#include <absl/strings/ascii.h>
+
 #include <charconv>
 #include <cstdio>
 #include <exception>
@@ -26,6 +28,23 @@ CLI::Validator require_range(Number minimum, Number maximum, const char* noun) {
           ""};
 }
 
+/// CLI11 would read the step 00100 as octal.
+std::string remove_leading_zeros(std::string text) {
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+  return text;
+}
+
+std::string convert_to_seconds(const std::string& text) {
+  try {
+    const std::map<std::string, double> seconds_by_unit{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+    std::string seconds = text;
+    CLI::AsNumberWithUnit{seconds_by_unit}(seconds);
+    return seconds;
+  } catch (const CLI::ValidationError&) {
+    throw CLI::ValidationError(text + " is not a duration such as 5400, 90m, 1.5h or 2d");
+  }
+}
+
 /// Only committed steps are stored, so otherwise some of the steps that the user asked to keep would be missing.
 void check_period_is_committed(std::uint64_t keep_every, std::uint64_t commit_interval) {
   if (keep_every % commit_interval == 0 || commit_interval % keep_every == 0) return;
@@ -38,20 +57,26 @@ void check_period_is_committed(std::uint64_t keep_every, std::uint64_t commit_in
 CommandLine::CommandLine(const ApplicationFactory& create_application)
     : create_application_(create_application),
       parser_("Runs a simulation as a task graph on a cluster, and commits every step on 3 nodes.") {
-  parser_.require_subcommand(1);
+  // With a minimum of 1, the error for a misspelled subcommand would not name it.
+  parser_.require_subcommand(0, 1);
   parser_.set_version_flag("--version", "Nudge " NUDGE_VERSION);
 }
 
-void CommandLine::refuse_empty_values(CLI::App& command) {
+void CommandLine::add_common_checks(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
+    // An unset shell variable must not turn an option such as --archive off.
     option->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(remove_leading_zeros);
   }
 }
 
 int CommandLine::execute(int argc, char** argv) {
   try {
     parser_.parse(argc, argv);
-    return static_cast<int>(exit_code_);
+    if (!parser_.get_subcommands().empty()) return static_cast<int>(exit_code_);
+    fmt::print(stderr, "{}", parser_.help());
+    return kUsageExitCode;
   } catch (const CLI::ParseError& error) {
     return parser_.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::bad_alloc&) {
@@ -120,9 +145,8 @@ void add_process_options(CLI::App& command, ProcessOptions& options) {
       ->allow_extra_args(false)
       ->each(check_consumer_name);
   command.add_flag("--verbose", options.is_verbose, "Write debug entries to the node log");
-  const std::map<std::string, double> seconds_by_unit{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   command.add_option("--wall-time", options.wall_time_s, "Stop in time to exit within this many s, m, h or d")
-      ->transform(CLI::AsNumberWithUnit(seconds_by_unit))
+      ->transform(convert_to_seconds)
       ->check(require_number(0.1, 1e9));
 }
 

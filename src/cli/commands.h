@@ -24,7 +24,7 @@ class CommandLine {
     const auto options = std::make_shared<Options>();
     CLI::App& command = *parser_.add_subcommand(name, description);
     bind(command, *options);
-    refuse_empty_values(command);
+    add_common_checks(command);
     command.callback([this, options, execute] { exit_code_ = execute(*options, create_application_); });
   }
 
@@ -32,8 +32,8 @@ class CommandLine {
   [[nodiscard]] int execute(int argc, char** argv);
 
  private:
-  /// An unset shell variable must not turn an option such as --archive off.
-  static void refuse_empty_values(CLI::App& command);
+  /// Refuses empty values, and makes integers decimal.
+  static void add_common_checks(CLI::App& command);
 
   const ApplicationFactory& create_application_;
   CLI::App parser_;

@@ -171,6 +171,9 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   endpoint_file.publish({{config.advertised_address}, config.secret_file});
   check_output_path(config.run.workload.report_path);
   prepare_archive_directory(config.run.archive_directory);
+  if (std::error_code error; std::filesystem::equivalent(config.run.archive_directory, config.data_directory, error)) {
+    throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
+  }
 
   WorkloadOptions& workload_options = config.run.workload;
   // A bad workload is reported before any wait for other nodes.

@@ -18,6 +18,16 @@ void serialize_shared_options(Archive& archive, RunOptions& options) {
   options.archive_directory = archive_directory;
 }
 
+void check_input_file(const WorkloadOptions& options) {
+  std::error_code error;
+  if (std::filesystem::equivalent(options.path, options.report_path, error)) {
+    throw_error("--report would overwrite the input file {}", options.path.string());
+  }
+  // All keys of an input file may have defaults, so a failed copy would start another campaign.
+  if (std::filesystem::file_size(options.path, error) == 0)
+    throw_error("the input file {} is empty", options.path.string());
+}
+
 }  // namespace
 
 void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count) {
@@ -42,6 +52,7 @@ void decode_shared_options(const Buffer& encoded, RunOptions& options) {
 
 Workload load_workload(const WorkloadOptions& options, std::uint64_t default_scale,
                        const ApplicationFactory& create_application) {
+  check_input_file(options);
   Workload workload{.scale = options.scale.value_or(default_scale)};
   workload.application = create_application({options.path, workload.scale, options.cost_scale});
   workload.final_step = {options.step_count.value_or(workload.application->get_step_count())};

@@ -37,7 +37,10 @@ void ProgressDisplay::show_progress(Step committed_step, Step final_step, const 
   const std::string line = fmt::format("at step {} of {}, {:.0f} steps per hour, {:.1f}% lost time, {} left",
                                        committed_step, final_step, steps_per_hour, 100 * compute_lost_fraction(totals),
                                        format_duration(3600 * remaining_count / steps_per_hour));
-  if (!is_terminal_) return show_message(line);
+  if (!is_terminal_) {
+    if (std::exchange(printed_line_, line) != line) show_message(line);
+    return;
+  }
   erase_line();
   line_ = line;
   draw_line();

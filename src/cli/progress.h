@@ -31,6 +31,7 @@ class ProgressDisplay {
  private:
   bool is_terminal_;
   bool is_line_drawn_ = false;
+  std::string printed_line_;  ///< The last progress line, if stderr is no terminal.
   std::string line_;
   std::optional<TimePoint> update_time_;
   std::optional<TimePoint> pause_time_;

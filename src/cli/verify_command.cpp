@@ -3,11 +3,10 @@
 
 #include "cli/commands.h"
 #include "client/stored_cluster.h"
+#include "storage/segment_format.h"
 
 namespace nudge {
 namespace {
-
-constexpr std::uint32_t kRequiredCopyCount = 3;
 
 struct VerifyOptions {
   std::vector<std::filesystem::path> directories;
@@ -37,7 +36,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
   const auto verify_commit = [&](const CommitRecord& commit) {
     const std::optional<StepVerification> on_nodes = stored.verify_on_nodes(commit);
     const std::optional<StepVerification> in_archive = stored.verify_in_archive(commit);
-    bool is_intact = !on_nodes || print_verification(commit.step, "on nodes", *on_nodes, kRequiredCopyCount);
+    bool is_intact = !on_nodes || print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount);
     is_intact &= !in_archive || print_verification(commit.step, "in the archive", *in_archive, 1);
     saved_count += on_nodes || in_archive ? 1 : 0;
     damaged_count += is_intact ? 0 : 1;
