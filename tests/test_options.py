@@ -24,6 +24,13 @@ def test_integers_with_leading_zeros_are_decimal() -> None:
     assert compute_reference(SMALL_WORKLOAD, 1, None, "--steps", "0010") == compute_reference(SMALL_WORKLOAD, 1, 10)
 
 
+def test_list_may_have_spaces(start_cluster: StartCluster, processes: ProcessGroup) -> None:
+    cluster = start_cluster(3, "--keep-last", 2)
+    cluster.run.wait_for_lines(1)
+    addresses = f"{processes.reserve_address()}, {cluster.nodes[0]['address']} "
+    run_nudge("status", "--connect", addresses, "--secret-file", cluster.directory / "secret")
+
+
 def test_unacknowledged_step_is_not_read(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3, "--keep-last", 1, "--consumer", "analysis")
     cluster.run.wait_for_lines(20)

@@ -34,6 +34,9 @@ std::string remove_leading_zeros(std::string text) {
   return text;
 }
 
+/// In the list "a:1, b:1", the second host would otherwise look like one that is down.
+std::string remove_white_space(const std::string& text) { return std::string(absl::StripAsciiWhitespace(text)); }
+
 std::string convert_to_seconds(const std::string& text) {
   try {
     const std::map<std::string, double> seconds_by_unit{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
@@ -68,6 +71,7 @@ void CommandLine::add_common_checks(CLI::App& command) {
     option->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
     const std::string type_name = option->get_type_name();
     if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(remove_leading_zeros);
+    if (option->get_delimiter() == ',') option->transform(remove_white_space);
   }
 }
 

@@ -32,7 +32,7 @@ class CommandLine {
   [[nodiscard]] int execute(int argc, char** argv);
 
  private:
-  /// Refuses empty values, and makes integers decimal.
+  /// Refuses empty values, makes integers decimal, and trims the elements of lists.
   static void add_common_checks(CLI::App& command);
 
   const ApplicationFactory& create_application_;
