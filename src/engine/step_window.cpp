@@ -47,7 +47,7 @@ void StepWindow::report_finished_steps(StealingPolicy* policy) {
   bool is_withholding = false;  // Storage takes a finished step to mean that the earlier ones are finished too.
   for (auto& [step, ledger] : table_.get_ledgers()) {
     if (ledger.live_count > 0) break;
-    // Storage starts only when the step's reductions show that every node has finished it. Earlier, the copies would
+    // Storage reports only when the step's reductions show that every node has finished it. Earlier, the copies could
     // take CPU time from the nodes that everybody waits for. See journal/replication-timing.md.
     if (!is_withholding && step > committed_step_ && is_stored(step) && !ledger.is_storage_notified) {
       auto reductions = find_commit_reductions(ledger);
@@ -55,6 +55,8 @@ void StepWindow::report_finished_steps(StealingPolicy* policy) {
       is_withholding = !ledger.is_storage_notified;
       if (ledger.is_storage_notified) {
         context_.storage.finish_step(step, std::exchange(ledger.unreported_work, {}), std::move(reductions));
+      } else {
+        context_.storage.await_reductions(step);
       }
     }
     if (policy != nullptr && !std::exchange(ledger.is_policy_notified, true)) policy->on_step_finished(step);

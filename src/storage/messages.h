@@ -31,6 +31,8 @@ enum class StorageMessage : std::uint8_t {
   kEvaluationWaveReply,
   kArchiveWave,
   kArchiveWaveReply,
+  kIdleSubscription,
+  kIdleNotice,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,

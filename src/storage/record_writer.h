@@ -26,6 +26,10 @@ class RecordWriter {
   /// True if all added records of `step` are synced on 3 members.
   [[nodiscard]] bool is_step_synced(Step step) const;
   [[nodiscard]] bool is_congested() const;
+  /// Of the open segment for ordinary steps, or of the next one.
+  [[nodiscard]] std::optional<ReplicaNodes> find_replicas() {
+    return rolling_segment_ ? rolling_segment_->get_replicas() : selector_.select_replicas();
+  }
   [[nodiscard]] std::uint64_t get_chunk_generation() const { return chunk_generation_; }
 
  private:
