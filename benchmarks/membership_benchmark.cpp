@@ -35,6 +35,7 @@ constexpr std::array<std::pair<Protocol, const char*>, 7> kPrintedProtocols{{{Pr
 /// From a commit to the change that starts the next phase.
 constexpr Duration kChangeDelay = 300ms;
 constexpr Duration kChurnInterval = 3s;
+constexpr Duration kCommitTimeout = 1h;
 
 class MembershipBenchmark final : public ClusterObserver {
  public:
@@ -55,17 +56,17 @@ class MembershipBenchmark final : public ClusterObserver {
   }
 
   void run_phase(const std::string& phase) {
-    const Step last_step = cluster_.get_acknowledged_step() + options_.phase_step_count;
     const Epoch first_epoch = epoch_;
-    commit_gaps_.clear();
-    for (Machine* machine : cluster_.list_running_machines()) machine->reset_traffic();
+    Step last_step = begin_measurement();
     simulator_.run_for(kChangeDelay);
     reexecuted_count_ = -count_reexecuted_tasks();
-    do {
-      apply_change(phase);
-    } while (!simulator_.run_until([&] { return cluster_.get_acknowledged_step() >= last_step; },
-                                   phase == "churn" ? kChurnInterval : 10min) &&
-             simulator_.get_time() - commit_time_ < 10min);
+    apply_change(phase);
+    // The coordinator may delay an admission for many steps, which are left out.
+    while (phase == "restart" && run_until_step(cluster_.get_acknowledged_step() + 1) &&
+           cluster_.get_newest_view()->get_size() < options_.node_count) {
+      last_step = begin_measurement();
+    }
+    while (!run_until_step(last_step, phase == "churn" ? kChurnInterval : kCommitTimeout)) apply_change(phase);
     fmt::print("{}: {} epochs, {:.2f} s, commit gaps {:.2f}, {} tasks re-executed\n", phase,
                epoch_.value - first_epoch.value, std::reduce(commit_gaps_.begin(), commit_gaps_.end()),
                fmt::join(commit_gaps_, " "), reexecuted_count_ + count_reexecuted_tasks());
@@ -77,6 +78,20 @@ class MembershipBenchmark final : public ClusterObserver {
   }
 
  private:
+  /// Returns the last step of the phase.
+  Step begin_measurement() {
+    commit_gaps_.clear();
+    for (Machine* machine : cluster_.list_running_machines()) machine->reset_traffic();
+    return cluster_.get_acknowledged_step() + options_.phase_step_count;
+  }
+
+  /// Returns false after `timeout`. Throws Error if nothing commits for kCommitTimeout.
+  bool run_until_step(Step step, Duration timeout = kCommitTimeout) {
+    if (simulator_.run_until([&] { return cluster_.get_acknowledged_step() >= step; }, timeout)) return true;
+    if (simulator_.get_time() - commit_time_ < kCommitTimeout) return false;
+    throw_error("nothing was committed after step {}", cluster_.get_acknowledged_step());
+  }
+
   [[nodiscard]] std::int64_t count_reexecuted_tasks() const {
     std::int64_t task_count = 0;
     for (const Machine* machine : cluster_.list_running_machines()) {
@@ -109,10 +124,9 @@ class MembershipBenchmark final : public ClusterObserver {
   }
 
   void apply_change(const std::string& phase) {
-    const bool has_all_nodes = cluster_.list_running_machines().size() == options_.node_count;
+    if (phase == "restart" || phase == "churn") restart_nodes();
     if (phase == "kill-coordinator") kill_coordinator();
-    if (phase == "kill-one" || phase == "kill-coordinator" || (phase == "churn" && has_all_nodes)) kill_random_node();
-    if (phase == "restart" || (phase == "churn" && !has_all_nodes)) restart_nodes();
+    if (phase == "kill-one" || phase == "kill-coordinator" || phase == "churn") kill_random_node();
     if (phase != "kill-tenth") return;
     for (MachineIndex index = options_.node_count * 6 / 10; index < options_.node_count * 7 / 10; ++index) {
       if (simulator_.get_machine(index).is_running()) kill_node(simulator_.get_machine(index));
@@ -179,7 +193,8 @@ int main(int argc, char** argv) try {
   command.add_option("--patch-cells", options.patch_cells,
                      "Replaces the workload's, because all copies stay in memory");
   command.add_option("--phase-steps", options.phase_step_count, "The commits of each phase");
-  command.add_option("--phases", options.phases, "Comma-separated. `churn` alternates a kill and a restart every 3 s")
+  command
+      .add_option("--phases", options.phases, "Comma-separated. `churn` restarts one node and kills another every 3 s")
       ->delimiter(',')
       ->check(CLI::IsMember({"none", "kill-one", "kill-coordinator", "kill-tenth", "restart", "churn"}));
   command.add_flag("--power-loss", options.cuts_power, "Nodes fall silent instead of resetting their links");

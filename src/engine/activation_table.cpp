@@ -56,10 +56,10 @@ void ActivationTable::move_to_finished(Activation& activation) {
   activation.inbox.clear();
 }
 
-void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain encoded_state) {
+void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain encoded_state, NodeId recipient) {
   auto& snapshot = ledgers_[state.id.step].snapshots[state.id.patch];
   if (state.move_count < snapshot.move_count) return;
-  snapshot = {{state.id, state.token, state.input_hash}, state.move_count, std::move(encoded_state)};
+  snapshot = {{state.id, state.token, state.input_hash}, state.move_count, std::move(encoded_state), recipient};
 }
 
 void ActivationTable::drop_steps_through(Step step) {

@@ -24,6 +24,7 @@ struct ActivationSnapshot {
   ActivationSummary summary;
   std::uint32_t move_count = 0;
   BufferChain encoded_state;
+  NodeId recipient;  ///< Zero if unknown.
 };
 
 /// This node's part in one uncommitted step.
@@ -57,7 +58,7 @@ class ActivationTable {
   void remove_live(Activation& activation);
   /// Removes a live activation, and moves what recovery may need into its step's ledger.
   void move_to_finished(Activation& activation);
-  void retain_snapshot(const ActivationState& state, BufferChain encoded_state);
+  void retain_snapshot(const ActivationState& state, BufferChain encoded_state, NodeId recipient = {});
   void count_contribution(ReductionKey key) { ++get_ledger(key.step).contributor_counts[key.round]; }
   void drop_steps_through(Step step);
 

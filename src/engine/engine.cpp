@@ -113,7 +113,7 @@ BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder)
   table_.remove_live(activation);
   ++activation.move_count;
   BufferChain encoded_state = encode(static_cast<const ActivationState&>(activation));
-  table_.retain_snapshot(activation, encoded_state);
+  table_.retain_snapshot(activation, encoded_state, new_holder);
   if (context_.trace.is_recording()) {
     const Duration time = context_.platform.clock.get_time().time_since_epoch();
     context_.trace.add_migration({activation.id, time, new_holder, get_size_bytes(encoded_state)});

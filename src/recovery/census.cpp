@@ -43,7 +43,7 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
 void Census::on_view(const ViewPointer& view) {
   view_ = view;
   tree_ = find_tree_position(*view, context_.messenger.get_self());
-  loader_.on_view(*view);
+  loader_.on_view(view);
   claims_.on_view();
   directory_.clear();
   early_claims_.clear();

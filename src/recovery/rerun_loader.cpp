@@ -31,8 +31,9 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
   });
 }
 
-void RerunLoader::on_view(const View& view) {
-  last_begun_step_ = std::max(engine_.get_router().get_released_step(), view.get_base_step() + 1);
+void RerunLoader::on_view(const ViewPointer& view) {
+  view_ = view;
+  last_begun_step_ = std::max(engine_.get_router().get_released_step(), view->get_base_step() + 1);
   queued_loads_.clear();
   unreadable_loads_.clear();
   running_count_ = 0;
@@ -95,7 +96,7 @@ void RerunLoader::submit_creation(const Load& load, std::function<PatchState()> 
 
 void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> state) {
   if (state) {
-    state->last_repeated_step = load.order->has_survivors ? last_begun_step_ : Step{};
+    if (repeats_lost_work(load)) state->last_repeated_step = last_begun_step_;
     state->may_have_successors = true;
     engine_.resume_activation(std::move(*state));
   }
@@ -108,6 +109,12 @@ void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> s
   } else if (has_paused_run_ && running_count_ == 0 && unreadable_loads_.empty()) {
     set_pause_reason({});
   }
+}
+
+bool RerunLoader::repeats_lost_work(const Load& load) const {
+  if (load.entry.evidence != Evidence::kSnapshot) return load.order->has_survivors;
+  const ActivationId id = load.entry.summary.id;
+  return !view_->find_rank(engine_.get_table().get_ledger(id.step).snapshots.at(id.patch).recipient);
 }
 
 void RerunLoader::set_pause_reason(const std::string& reason) {

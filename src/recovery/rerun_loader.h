@@ -14,7 +14,7 @@ class RerunLoader {
   RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher);
 
   /// Abandons the previous epoch's orders.
-  void on_view(const View& view);
+  void on_view(const ViewPointer& view);
 
  private:
   struct Order {
@@ -34,12 +34,15 @@ class RerunLoader {
   /// Runs `create_patch` on a worker.
   void submit_creation(const Load& load, std::function<PatchState()> create_patch);
   void finish_load(const Load& load, std::optional<ActivationState> state);
+  /// False for a migration that the epoch change has discarded in transit: no other node has run it.
+  [[nodiscard]] bool repeats_lost_work(const Load& load) const;
   void set_pause_reason(const std::string& reason);
   [[nodiscard]] bool is_current(const Load& load) const { return load.epoch == context_.messenger.get_epoch(); }
 
   const EngineContext& context_;
   Engine& engine_;
   Dispatcher& dispatcher_;
+  ViewPointer view_;
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;
   std::size_t running_count_ = 0;

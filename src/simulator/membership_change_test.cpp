@@ -83,6 +83,18 @@ TEST_F(MembershipChangeTest, CommitsContinueWhileANodeRestartsEverySecond) {
   EXPECT_GE(cluster_->get_newest_view()->get_epoch(), first_epoch + 8);
 }
 
+TEST_F(MembershipChangeTest, JoinsRepeatNoTasks) {
+  start_cluster(24);
+  for (Rank member_count = 25; member_count <= 36; ++member_count) {
+    cluster_->add_node();
+    run_until_member_count(member_count);
+  }
+  run_steps(2);
+  for (const Machine* machine : cluster_->list_running_machines()) {
+    EXPECT_EQ(SimulatedCluster::find_node(*machine)->get_counters().tasks_reexecuted, 0U) << machine->get_name();
+  }
+}
+
 TEST_F(MembershipChangeTest, ASilentReplicaDelaysCommitsOnlyUntilItsEviction) {
   constexpr Rank kNodeCount = 40;
   start_cluster(kNodeCount);
