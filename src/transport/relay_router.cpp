@@ -11,6 +11,8 @@ constexpr std::ptrdiff_t kMaxHopsWithoutProgress = 4;
 constexpr Duration kReturnRouteLifetime = std::chrono::seconds(20);
 /// On a retry, each hop skips its best choice once in this many times.
 constexpr std::uint64_t kRetrySkipPeriod = 3;
+/// The same for a return route, which may be long and the only path to its destination.
+constexpr std::uint64_t kReturnRouteSkipPeriod = 16;
 
 std::uint64_t get_ring_distance(NodeId left, NodeId right) {
   return std::min(left.value - right.value, right.value - left.value);
@@ -58,7 +60,9 @@ std::optional<NodeId> RelayRouter::choose_next_hop(const RelayHeader& header) {
   const NodeId return_hop = route == return_routes_.end() ? NodeId{} : route->second.next_hop;
   const auto get_distance = [&](NodeId id) { return get_ring_distance(id, header.destination); };
   const auto get_cost = [&](NodeId id) { return id == return_hop ? 0 : get_distance(id); };
-  if (header.is_retry && candidates.size() > 1 && process_.generate_random() % kRetrySkipPeriod == 0)
+  const bool has_return_hop = std::ranges::binary_search(candidates, return_hop);
+  const std::uint64_t skip_period = has_return_hop ? kReturnRouteSkipPeriod : kRetrySkipPeriod;
+  if (header.is_retry && candidates.size() > 1 && process_.generate_random() % skip_period == 0)
     candidates.erase(std::ranges::min_element(candidates, {}, get_cost));
   const NodeId next_hop = std::ranges::min(candidates, {}, get_cost);
   if (next_hop == return_hop) return next_hop;
