@@ -9,6 +9,7 @@
 
 #include "membership/messages.h"
 #include "membership/testing/control_cluster.h"
+#include "simulator/outage.h"
 
 namespace nudge {
 namespace {
@@ -218,6 +219,21 @@ TEST_F(LargeClusterTest, MachinesWithManyBrokenLinksJoinAndStayMembers) {
              count_restarts());
   EXPECT_LT(time_s, 60);
   EXPECT_EQ(count_restarts(), 0U);
+}
+
+TEST_F(LargeClusterTest, NodesThatLoseMostLinksGetNoOtherNodeEvicted) {
+  start_cluster();
+  const std::vector<MachineIndex> faulty{cluster_->find_coordinator(), node_count_ / 7, node_count_ / 3};
+  const auto end_outage = begin_outage(get_simulator(), OutageKind::kFewPaths, faulty, get_simulator().get_random());
+  get_simulator().run_for(60s);
+  end_outage();
+  fmt::print("{} epochs, {} restarts\n", cluster_->get_latest_epoch().value, count_restarts());
+  EXPECT_LE(cluster_->get_latest_epoch(), Epoch{7});
+  EXPECT_TRUE(cluster_->wait_until_running(node_count_, 120s));
+  for (MachineIndex index = 0; index < node_count_; ++index) {
+    if (std::ranges::count(faulty, index) > 0) continue;
+    EXPECT_EQ(cluster_->get_machine(index).get_incarnation_count(), 1U) << index;
+  }
 }
 
 TEST_F(LargeClusterTest, FounderWithMostlyBrokenLinksFoundsTheRun) {

@@ -61,10 +61,18 @@ bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, con
   return true;
 }
 
+/// A watcher that is a suspect is excused only if its own watchers agree: a node that receives nothing reports both of
+/// its predecessors, one of which watches the other.
 bool SuspicionTable::has_dissenting_watcher(NodeId suspect, const Ledger& head) const {
-  return std::ranges::any_of(find_ring_successors(head.members->get_sorted_ids(), suspect), [&](NodeId watcher) {
-    return !cases_.contains(watcher) && !cases_.at(suspect).reports.contains(watcher);
-  });
+  std::vector<NodeId> suspects{suspect};
+  for (std::size_t index = 0; index < suspects.size(); ++index) {
+    for (const NodeId watcher : find_ring_successors(head.members->get_sorted_ids(), suspects[index])) {
+      if (cases_.at(suspects[index]).reports.contains(watcher)) continue;
+      if (!cases_.contains(watcher)) return true;
+      if (std::ranges::count(suspects, watcher) == 0) suspects.push_back(watcher);
+    }
+  }
+  return false;
 }
 
 void SuspicionTable::add_probe_reply(NodeId suspect, TimePoint now) {

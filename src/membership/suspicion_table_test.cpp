@@ -67,9 +67,13 @@ TEST_F(SuspicionTableTest, BurstOfStaleReportsEvictsNobody) {
   EXPECT_THAT(run_ticks(1, [&] { report_from_watchers(10); }), IsEmpty());
 }
 
-TEST_F(SuspicionTableTest, SuspectOfOneWatcherHasLongerToAnswer) {
-  EXPECT_THAT(run_ticks(4, [&] { report(11, 10); }), IsEmpty());
-  EXPECT_THAT(run_ticks(1, [&] { report(11, 10); }), ElementsAre(10));
+TEST_F(SuspicionTableTest, SuspectsOfOneWatcherHaveLongerToAnswer) {
+  const auto send_reports = [&] {
+    report(12, 10);
+    report(12, 11);
+  };
+  EXPECT_THAT(run_ticks(4, send_reports), IsEmpty());
+  EXPECT_THAT(run_ticks(1, send_reports), ElementsAre(10, 11));
 }
 
 TEST_F(SuspicionTableTest, ManySuspectsHaveLongerToAnswerAndLeaveTogether) {
