@@ -34,10 +34,16 @@ def wait_until(get_value: Callable[[], Value | None], description: str, timeout_
     return value
 
 
-def run_nudge(*arguments: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
-    result = subprocess.run([NUDGE, *map(str, arguments)], capture_output=True, text=True, timeout=TIMEOUT_S)
+def run_program(program: str | Path, *arguments: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
+    """`program` is the name of a built program, or an absolute path."""
+    result = subprocess.run([BINARY_DIRECTORY / program, *map(str, arguments)], capture_output=True, text=True,
+                            timeout=TIMEOUT_S)
     assert result.returncode == expected_code, f"{arguments} exited with {result.returncode}:\n{result.stderr}"
     return result
+
+
+def run_nudge(*arguments: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
+    return run_program(NUDGE, *arguments, expected_code=expected_code)
 
 
 @functools.cache

@@ -11,7 +11,7 @@ import pytest
 
 from cluster_harness import (NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster,
                              ProcessGroup, compute_reference, export_reference, export_step,
-                             is_process_alive, run_nudge, wait_until)
+                             is_process_alive, run_nudge, run_program, wait_until)
 from test_resume import check_resume
 
 StartCluster = Callable[..., LocalCluster]
@@ -98,9 +98,8 @@ def test_directories_of_another_build_or_workload_are_refused(data_directory: Pa
     for program, workload, difference in [(other_program, SMALL_WORKLOAD, "build id"), (NUDGE, other_workload, "seed")]:
         for location in (["--data-dir", str(data_directory)],
                          ["--data-dir", str(tmp_path / "empty"), "--archive", str(archive)]):
-            result = subprocess.run([program, "run", workload, "--nodes", "3", *location], capture_output=True,
-                                    text=True, timeout=TIMEOUT_S)
-            assert result.returncode == 1 and difference in result.stderr and not result.stdout
+            result = run_program(program, "run", workload, "--nodes", 3, *location, expected_code=1)
+            assert difference in result.stderr and not result.stdout
     check_archive(archive, 5)
 
 

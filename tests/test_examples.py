@@ -3,14 +3,13 @@
 import json
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
 import yt  # type: ignore
 
-from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, TIMEOUT_S, ProcessGroup
+from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, ProcessGroup, run_program
 
 SMALL_INPUTS = {
     "heat": None,
@@ -33,17 +32,10 @@ def input_arguments(example: str, tmp_path: Path) -> list[Path]:
     return [tmp_path / "input.toml"]
 
 
-def run_example(example: str, *arguments: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
-    result = subprocess.run([BINARY_DIRECTORY / example, *map(str, arguments)], capture_output=True, text=True,
-                            timeout=TIMEOUT_S)
-    assert result.returncode == expected_code, result.stderr
-    return result
-
-
 @pytest.mark.parametrize("options", [["--policy", "shuffle"], ["--faults", "--fault-kinds", "kill,power-loss"]])
 def test_simulate_matches_the_reference(example: str, input_arguments: list[Path], options: list[str]) -> None:
-    expected = run_example(example, "reference", *input_arguments, "--steps", 12, "--check").stdout
-    actual = run_example(example, "simulate", *input_arguments, "--steps", 12, "--nodes", 5, "--workers", 2, *options)
+    expected = run_program(example, "reference", *input_arguments, "--steps", 12, "--check").stdout
+    actual = run_program(example, "simulate", *input_arguments, "--steps", 12, "--nodes", 5, "--workers", 2, *options)
     assert actual.stdout == expected
 
 
@@ -56,12 +48,12 @@ def test_run_matches_the_reference_while_nodes_are_killed(example: str, input_ar
         os.kill(json.loads((data_directory / "cluster.json").read_text())["nodes"][index]["pid"], signal.SIGKILL)
     run.wait_for_more_lines(20)
     lines = run.read_lines()
-    assert run_example(example, "reference", *input_arguments, "--steps", len(lines)).stdout.splitlines() == lines
+    assert run_program(example, "reference", *input_arguments, "--steps", len(lines)).stdout.splitlines() == lines
 
 
 def test_heat_matches_the_spreading_gaussian(tmp_path: Path) -> None:
     step_count, setup_step_count = 1002, 2
-    run_example("heat", "reference", "--steps", step_count, "--export-step", step_count, "--format", "plotfile",
+    run_program("heat", "reference", "--steps", step_count, "--export-step", step_count, "--format", "plotfile",
                 "--output", tmp_path / "plt")
     cells = yt.load(str(tmp_path / "plt")).all_data()
     x, y = (np.asarray(cells["index", axis]) - 0.5 for axis in "xy")
@@ -73,11 +65,11 @@ def test_heat_matches_the_spreading_gaussian(tmp_path: Path) -> None:
 @pytest.mark.parametrize("name", ["blob", "shock_tube"])
 def test_the_shipped_input_file_holds_the_defaults(name: str) -> None:
     input_path = REPOSITORY / "examples" / name / f"{name}.toml"
-    assert run_example(name, "reference", input_path, "--steps", 3).stdout == run_example(
+    assert run_program(name, "reference", input_path, "--steps", 3).stdout == run_program(
         name, "reference", "--steps", 3).stdout
 
 
 def test_an_unknown_key_is_refused(tmp_path: Path) -> None:
     (tmp_path / "input.toml").write_text("[blob]\nradus = 2\n")
-    stderr = run_example("blob", "reference", tmp_path / "input.toml", expected_code=1).stderr
+    stderr = run_program("blob", "reference", tmp_path / "input.toml", expected_code=1).stderr
     assert "line 2: unknown key blob.radus" in stderr

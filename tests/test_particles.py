@@ -4,13 +4,12 @@ import json
 import os
 import signal
 import struct
-import subprocess
 from pathlib import Path
 
 import numpy
 import pytest
 
-from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, EXIT_RESUMABLE, REPOSITORY, TIMEOUT_S, ProcessGroup
+from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, EXIT_RESUMABLE, REPOSITORY, ProcessGroup, run_program
 
 PROGRAM = BINARY_DIRECTORY / "particles"
 WORKLOAD = REPOSITORY / "examples/particles/particles.toml"
@@ -19,10 +18,7 @@ PATCH_CELLS = 16
 
 
 def run_particles(subcommand: str, *arguments: object) -> list[str]:
-    result = subprocess.run([PROGRAM, subcommand, WORKLOAD, *map(str, arguments)], capture_output=True, text=True,
-                            timeout=TIMEOUT_S)
-    assert result.returncode == 0, result.stderr
-    return result.stdout.splitlines()
+    return run_program(PROGRAM, subcommand, WORKLOAD, *arguments).stdout.splitlines()
 
 
 def read_patches(path: Path) -> list[tuple[numpy.ndarray, numpy.ndarray]]:

@@ -12,7 +12,7 @@ from vtkmodules.util.numpy_support import vtk_to_numpy  # type: ignore
 from vtkmodules.vtkIOAMR import vtkAMReXGridReader  # type: ignore
 
 import nudge
-from cluster_harness import BINARY_DIRECTORY, TIMEOUT_S, get_status
+from cluster_harness import BINARY_DIRECTORY, TIMEOUT_S, get_status, run_program
 
 STEP = 5
 PATCH_CELLS = 6
@@ -132,8 +132,6 @@ def test_vtk_reads_the_exact_values(export: Export) -> None:
 
 def test_an_existing_directory_is_not_replaced(tmp_path: Path) -> None:
     (tmp_path / "notes").write_text("keep")
-    arguments = ["reference", "--steps", "1", "--export-step", "1", "--format", "plotfile", "--output", str(tmp_path)]
-    result = subprocess.run([BINARY_DIRECTORY / "heat", *arguments], capture_output=True, text=True,
-                            timeout=TIMEOUT_S)
-    assert result.returncode != 0 and "already exists" in result.stderr
+    assert "already exists" in run_program("heat", "reference", "--steps", 1, "--export-step", 1, "--format",
+                                           "plotfile", "--output", tmp_path, expected_code=1).stderr
     assert (tmp_path / "notes").read_text() == "keep"

@@ -3,7 +3,6 @@
 import io
 import itertools
 import struct
-import subprocess
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -11,8 +10,8 @@ import numpy as np
 import pytest
 
 import nudge
-from cluster_harness import (BINARY_DIRECTORY, NUDGE, REPOSITORY, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster,
-                             compute_reference, export_reference, run_nudge)
+from cluster_harness import (NUDGE, REPOSITORY, SMALL_WORKLOAD, LocalCluster, compute_reference, export_reference,
+                             run_nudge, run_program)
 
 
 def encode_patches(patches: Iterable[nudge.Patch]) -> bytes:
@@ -23,8 +22,7 @@ def encode_patches(patches: Iterable[nudge.Patch]) -> bytes:
 
 
 def run_example(name: str, data_directory: Path, *arguments: object) -> nudge.Client:
-    command = [BINARY_DIRECTORY / name, "run", "--nodes", 3, "--data-dir", data_directory, *arguments]
-    subprocess.run(list(map(str, command)), check=True, timeout=TIMEOUT_S)
+    run_program(name, "run", "--nodes", 3, "--data-dir", data_directory, *arguments)
     return nudge.Client(data_directory, program=NUDGE)
 
 

@@ -55,10 +55,20 @@ def test_type_names_in_headers_are_unique_per_namespace() -> None:
     assert {name: headers for name, headers in headers_by_type.items() if len(headers) > 1} == {}
 
 
+def read_prose(document: Path) -> str:
+    return re.sub(r"```.*?```", "", document.read_text(), flags=re.DOTALL)
+
+
+def list_anchors(document: Path) -> list[str]:
+    headings = re.findall(r"^#+ (.*)", read_prose(document), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
 def test_links_between_documents_resolve() -> None:
     broken_links = []
     for document in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]:
-        prose = re.sub(r"```.*?```|`[^`]*`", "", document.read_text(), flags=re.DOTALL)
-        broken_links += [f"{document.name}: {target}" for target in re.findall(r"\]\(([^)#:]+)[)#]", prose)
-                         if not (document.parent / target).exists()]
+        for name, anchor in re.findall(r"\]\(([^)#:]*)#?([^):]*)\)", re.sub(r"`[^`]*`", "", read_prose(document))):
+            target = document.parent / name if name else document
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{document.name}: {name}#{anchor}")
     assert broken_links == []
