@@ -147,8 +147,13 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
     simulation.outage_rates.push_back({parse_outage_name(name), machine_count, count_per_minute});
   }
   simulation.max_start_delay = from_seconds(options.start_skew_s);
-  // Recoveries read stored chunks.
-  if (!options.outages.empty() || !options.outage_rates.empty()) simulation.cluster.discards_chunk_data = false;
+  // A recovery reads stored chunks, and only rerouted outages need none.
+  const auto needs_recovery = [](const auto& outage) {
+    return outage.kind != OutageKind::kDeadLink && outage.kind != OutageKind::kDeadPaths;
+  };
+  if (std::ranges::any_of(simulation.outages, needs_recovery) ||
+      std::ranges::any_of(simulation.outage_rates, needs_recovery))
+    simulation.cluster.discards_chunk_data = false;
 }
 
 SimulationOptions build_simulation_options(const SimulateOptions& options, const Workload& workload) {
