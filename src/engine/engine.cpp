@@ -127,10 +127,9 @@ BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder)
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   const Step step = activation.id.step;
   PatchState& state = activation.execution.get_state();
-  // A reduction every few stages keeps the nodes in step, and ends with a flush of its own.
-  const auto round_count =
-      std::ranges::count(activation.outputs.contributions, Lifetime::kStep, &Contribution::lifetime);
-  router_.set_stage_count(activation.cost.stage_count > 3 * round_count ? activation.cost.stage_count : 1);
+  // Each reduction ends with a flush of its own.
+  const PatchCost& cost = activation.cost;
+  router_.set_stage_count(are_reductions_frequent(cost.stage_count, cost.reduction_count) ? 1 : cost.stage_count);
   cost_model_.finish_step(activation.cost);
   table_.move_to_finished(activation);
   Token output_token = finished.end.continues ? state.get_token() : Token{};

@@ -82,6 +82,7 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
   for (Contribution& contribution : outputs.contributions) {
     reducer_.add_contribution(contribution, activation.token);
     table_.count_contribution(contribution.key);
+    activation.cost.reduction_count += contribution.lifetime == Lifetime::kStep ? 1 : 0;
     activation.outputs.contributions.push_back(std::move(contribution));
     request_settle();
   }

@@ -111,6 +111,7 @@ PatchCost CostModel::create_cost(const PatchCost* parent) {
 void CostModel::begin_step(PatchId /*patch*/, Step /*step*/, PatchCost& cost) {
   cost.is_measured = false;
   cost.previous_stage_count = std::exchange(cost.stage_count, 0);
+  cost.previous_reduction_count = std::exchange(cost.reduction_count, 0);
   cost.measured_seconds = cost.predicted_seconds = 0;
   cost.inferred_factor = 1;
 }

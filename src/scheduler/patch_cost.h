@@ -45,6 +45,8 @@ struct PatchCost {
   SmallVector<StageTask, 2> stage_tasks;
   std::uint32_t stage_count = 0;  ///< The stages with compute tasks that have begun in this step.
   std::uint32_t previous_stage_count = 0;
+  std::uint32_t reduction_count = 0;  ///< The contributions in this step to reductions that end with it.
+  std::uint32_t previous_reduction_count = 0;
   float stage_seconds = 0;        ///< Estimate of the whole current stage, made when it began.
   std::uint32_t probe_index = 0;  ///< The stage's cheapest task, which measures the patch early.
   /// Sums over the tasks with history that ran for the first time in this step.
@@ -56,9 +58,15 @@ struct PatchCost {
   bool has_progressed = true;      ///< A task finished or a stage began since the last migration.
   float unpaid_price_seconds = 0;  ///< The last migration's price, less the work run since.
   float overload_seconds = 0;      ///< Work run in consecutive steps on a node that could not shed its surplus.
-  NUDGE_FIELDS(history, stage_tasks, stage_count, previous_stage_count, stage_seconds, probe_index, measured_seconds,
-               predicted_seconds, inferred_factor, is_measured, has_progressed, unpaid_price_seconds, overload_seconds)
+  NUDGE_FIELDS(history, stage_tasks, stage_count, previous_stage_count, reduction_count, previous_reduction_count,
+               stage_seconds, probe_index, measured_seconds, predicted_seconds, inferred_factor, is_measured,
+               has_progressed, unpaid_price_seconds, overload_seconds)
 };
+
+/// A reduction every few stages keeps all nodes in the same stage.
+[[nodiscard]] inline bool are_reductions_frequent(double stage_count, double reduction_count) {
+  return stage_count <= 3 * reduction_count;
+}
 
 /// A smaller change may be the speed difference between two nodes.
 [[nodiscard]] inline bool is_large_change(float factor) { return factor > 2.5F || factor < 1 / 2.5F; }

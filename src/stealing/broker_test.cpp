@@ -209,6 +209,18 @@ TEST(RoundPacerTest, ChecksAgainSoonIfARoundMeetsTheStartOfAStep) {
   EXPECT_GT(to_seconds(pacer.decide_round(cluster, {}).report_delay), 0.5);
 }
 
+TEST(RoundPacerTest, BalancesWholeStepsOnlyIfNoNodeCanWorkFarAhead) {
+  const auto counts_whole_step = [](float stage_count, float reduction_count) {
+    const GroupLoad cluster{
+        .capacity = 1, .patch_count = 1, .stage_count = stage_count, .reduction_count = reduction_count};
+    return RoundPacer().decide_round(cluster, {}).counts_whole_step_next;
+  };
+  EXPECT_FALSE(counts_whole_step(2, 1));
+  EXPECT_TRUE(counts_whole_step(12, 11));
+  EXPECT_FALSE(counts_whole_step(12, 1));
+  EXPECT_TRUE(counts_whole_step(100, 0));
+}
+
 TEST(RoundPacerTest, BecomesDormantAfterAWholeStepWithoutPulls) {
   RoundPacer pacer;
   const auto is_dormant_at = [&](std::uint64_t step, bool has_pulled_patches) {

@@ -235,6 +235,7 @@ class BrokeredPolicy final : public PolicyBase {
             .has_movable_patches = local.movable_step_work > 0 || !get_host().get_cost_model().has_measurements(),
             .has_pulled_patches = has_pulled_patches_,
             .stage_count = local.stage_count,
+            .reduction_count = local.reduction_count,
             .max_pull_seconds = static_cast<float>(to_seconds(max_pull_time_)),
             .max_local_pull_seconds = static_cast<float>(to_seconds(max_local_pull_time_)),
             .min_free_bytes = free_bytes_,

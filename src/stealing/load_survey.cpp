@@ -105,6 +105,8 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
       survey.movable_step_work += entry.step_work;
     }
     survey.stage_count += static_cast<float>(std::max(patch.cost->stage_count, patch.cost->previous_stage_count));
+    survey.reduction_count +=
+        static_cast<float>(std::max(patch.cost->reduction_count, patch.cost->previous_reduction_count));
     survey.size_bytes += patch.size_bytes;
     survey.patches.push_back(entry);
   }

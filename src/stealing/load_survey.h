@@ -28,6 +28,7 @@ struct LoadSurvey {
   float step_work = 0;
   float movable_step_work = 0;  ///< Of the patches that are worth moving at the start of a step.
   float stage_count = 0;
+  float reduction_count = 0;
   /// How far the tasks that have never run may overrun their estimates, less the known work that follows them.
   float first_run_risk = 0;
   std::uint64_t size_bytes = 0;

@@ -224,6 +224,7 @@ GroupLoad merge_loads(std::span<const GroupLoad> children) {
     total.work += child.work;
     total.step_work += child.step_work;
     total.stage_count += child.stage_count;
+    total.reduction_count += child.reduction_count;
     total.patch_count += child.patch_count;
     total.has_movable_patches |= child.has_movable_patches;
     total.has_pulled_patches |= child.has_pulled_patches;

@@ -47,13 +47,15 @@ struct GroupLoad {
   bool has_movable_patches = false;  ///< See LoadSurvey::movable_step_work. Also true before the first measurement.
   bool has_pulled_patches = false;   ///< Since the last global round.
   float stage_count = 0;             ///< Per step, summed over the patches.
+  float reduction_count = 0;         ///< Likewise. See PatchCost::reduction_count.
   float finish_variance = 0;         ///< Of the nodes' finish times, weighted by capacity.
   float max_pull_seconds = 0;        ///< Of the late pulls that were answered since the last global round.
   float max_local_pull_seconds = 0;  ///< Of those that local rounds ordered.
   std::uint64_t min_free_bytes = std::numeric_limits<std::uint64_t>::max();  ///< Of any memory budget.
   std::vector<NodeLoad> busiest_nodes;                                       ///< Latest finish time first.
   NUDGE_FIELDS(horizon, node_count, capacity, work, step_work, patch_count, has_movable_patches, has_pulled_patches,
-               stage_count, finish_variance, max_pull_seconds, max_local_pull_seconds, min_free_bytes, busiest_nodes)
+               stage_count, reduction_count, finish_variance, max_pull_seconds, max_local_pull_seconds, min_free_bytes,
+               busiest_nodes)
 };
 
 /// The right to pull `work` from `victim`.

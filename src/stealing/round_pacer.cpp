@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduler/patch_cost.h"
 #include "stealing/broker_tree.h"
 
 namespace nudge {
@@ -14,6 +15,9 @@ constexpr float kRelativeTolerance = 0.1F;
 constexpr float kGroupToleranceShare = 0.2F;
 /// With this many stages per step, whole steps are balanced. Any excess is then lost, so the tolerance is tighter.
 constexpr float kMinWholeStepStageCount = 6;
+/// Without frequent reductions a node can work many stages ahead, and balancing the remaining work is better up to
+/// here.
+constexpr float kMinUnsynchronizedStageCount = 48;
 constexpr float kWholeStepTolerance = 0.02F;
 /// Whole steps are balanced once per stage, but at most once in this multiple of a message's CPU time.
 constexpr double kWholeStepPeriodMessages = 4000;
@@ -71,6 +75,11 @@ float divide_by_capacity(float work, const GroupLoad& cluster) { return work / s
 
 float get_mean_stage_count(const GroupLoad& cluster) {
   return cluster.stage_count / static_cast<float>(std::max(cluster.patch_count, 1U));
+}
+
+bool should_balance_whole_steps(const GroupLoad& cluster) {
+  const bool is_synchronized = are_reductions_frequent(cluster.stage_count, cluster.reduction_count);
+  return get_mean_stage_count(cluster) >= (is_synchronized ? kMinWholeStepStageCount : kMinUnsynchronizedStageCount);
 }
 
 float get_latest_seconds(const GroupLoad& load) {
@@ -152,7 +161,7 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
   }
   const std::uint64_t push_reserve_bytes = cluster.min_free_bytes / 2;
   RoundDecision decision{.horizon = cluster.horizon,
-                         .counts_whole_step_next = get_mean_stage_count(cluster) >= kMinWholeStepStageCount,
+                         .counts_whole_step_next = should_balance_whole_steps(cluster),
                          .target = make_target(divide_by_capacity(cluster.work, cluster), cluster.horizon, link),
                          .step_seconds = divide_by_capacity(cluster.step_work, cluster),
                          // The pushes of two rounds, from every node, can be in transit at once.
