@@ -275,7 +275,9 @@ void CostModel::update_history(TaskHistory& task, float seconds) {
     predictors_by_kernel_[task.identity.kernel].add_sample(std::exchange(task.is_predicted, false) ? 0 : task.seconds,
                                                            seconds);
   } else {
-    if (max_sample_count == kMaxSampleCount && is_outlier(seconds, task.seconds)) task.sample_count = 0;
+    // A long average starts again only at the first run of a step, where costs change.
+    const bool may_restart = max_sample_count == kMaxSampleCount || task.run_count == 1;
+    if (may_restart && is_outlier(seconds, task.seconds)) task.sample_count = 0;
     constexpr float kMedianStep = 1.001F;
     median_error_ *= get_relative_error(seconds, task.seconds) > median_error_ ? kMedianStep : 1 / kMedianStep;
     median_error_ = std::max(median_error_, 0.01F);

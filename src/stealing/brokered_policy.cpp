@@ -21,6 +21,8 @@ constexpr std::uint64_t kRecoveryStepCount = 3;
 /// Between two checks of the load while the rounds are dormant.
 constexpr Duration kMinCheckInterval = std::chrono::milliseconds(10);
 constexpr Duration kMaxCheckInterval = std::chrono::seconds(1);
+/// With a shorter round trip, a link opens too quickly to delay a round.
+constexpr Duration kMinSlowRoundTrip = std::chrono::microseconds(300);
 /// The ticket of a migration that nobody pulled.
 constexpr std::uint64_t kNoTicket = 0;
 
@@ -61,10 +63,14 @@ struct FragmentGrant {
 class BrokeredPolicy final : public PolicyBase {
  public:
   BrokeredPolicy(const PolicyContext& context, const StealingRules& rules)
-      : PolicyBase(context), rules_(rules), report_timer_(context.platform.clock, [this] {
-          const CpuTimeScope scope(*this);
-          decision_.is_dormant ? check_load() : send_report();
-        }) {
+      : PolicyBase(context),
+        rules_(rules),
+        report_timer_(context.platform.clock,
+                      [this] {
+                        const CpuTimeScope scope(*this);
+                        decision_.is_dormant ? check_load() : send_report();
+                      }),
+        deadline_timer_(context.platform.clock, [this] { check_deadline(); }) {
     subscribe<LoadReport>([this](NodeId, const LoadReport& report) { handle_report(report); });
     subscribe<Plan>([this](NodeId, const Plan& plan) { handle_plan(plan); });
     subscribe<Pull>([this](NodeId thief, const Pull& pull) { handle_pull(thief, pull); });
@@ -78,6 +84,7 @@ class BrokeredPolicy final : public PolicyBase {
     horizon_.step = std::max(horizon_.step, step);
     if (step <= released_step_) return;
     released_step_ = step;
+    deadline_timer_.cancel();
     step_start_change_count_ = get_host().get_cost_model().get_large_change_count();
     const CpuTimeScope scope(*this);
     charge_overload();
@@ -103,10 +110,13 @@ class BrokeredPolicy final : public PolicyBase {
     has_run_task_ = false;
     if (get_view().get_size() > 1) report_timer_.start(Duration::zero());
     // A request for round 0 is ignored. It opens the link, for which one of the first 8 rounds would otherwise wait.
-    if (groups_.size() <= 2) return;
+    if (groups_.size() <= 2 || get_link().round_trip < kMinSlowRoundTrip) return;
     for (const Rank rank : list_fixed_peers(groups_, get_rank())) send(get_view().get_id(rank), RoundRequest{});
   }
-  void end_view() override { report_timer_.cancel(); }
+  void end_view() override {
+    report_timer_.cancel();
+    deadline_timer_.cancel();
+  }
   void handle_finished_step(Step /*step*/) override { tail_overhead_.finish_step(get_overhead_time()); }
   void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t patch_count) override {
     const auto pull = pulls_.extract(ticket);
@@ -143,7 +153,7 @@ class BrokeredPolicy final : public PolicyBase {
     const LoadSurvey local = survey_load({released_step_});
     update_surplus(local.step_work);
     if (load_monitor_.is_round_needed(local, released_step_, decision_.step_seconds * load_.capacity)) {
-      return handle_round_request(get_self(), {pacer_.get_round_count()});
+      return request_round();
     }
     check_interval_ = std::clamp(2 * check_interval_, kMinCheckInterval, kMaxCheckInterval);
     report_timer_.start(check_interval_);
@@ -154,6 +164,15 @@ class BrokeredPolicy final : public PolicyBase {
     report_timer_.start(check_interval_);
   }
 
+  /// After the last round of a step. A node that is late has found costs that no estimate showed.
+  void check_deadline() {
+    const CpuTimeScope scope(*this);
+    const LoadSurvey local = survey_load(decision_.horizon);
+    if (std::ranges::any_of(local.patches, &SurveyedPatch::is_worth_moving)) request_round();
+  }
+
+  void request_round() { handle_round_request(get_self(), {pacer_.get_round_count()}); }
+
   /// A request can overtake the plan of the round before it.
   void handle_round_request(NodeId source, const RoundRequest& request) {
     if (request.round_index <= requested_round_index_) return;
@@ -161,10 +180,14 @@ class BrokeredPolicy final : public PolicyBase {
     for (const Rank rank : list_round_neighbors(groups_, get_rank(), request.round_index)) {
       if (get_view().get_id(rank) != source) send(get_view().get_id(rank), request);
     }
-    if (decision_.is_dormant && pacer_.get_round_count() == request.round_index) {
-      decision_.is_dormant = false;
-      report_timer_.start(Duration::zero());
-    }
+    report_if_requested();
+  }
+
+  void report_if_requested() {
+    const bool has_reported = !decision_.is_dormant && !report_timer_.is_pending();
+    if (requested_round_index_ != pacer_.get_round_count() || decision_.is_next_local || has_reported) return;
+    decision_.is_dormant = decision_.is_last_of_step = false;
+    report_timer_.start(Duration::zero());
   }
 
   void send_report() {
@@ -271,10 +294,6 @@ class BrokeredPolicy final : public PolicyBase {
   void apply_plan(const Plan& plan) {
     decision_ = plan.decision;
     pacer_ = plan.pacer;
-    if (decision_.is_dormant && requested_round_index_ == pacer_.get_round_count()) {
-      decision_.is_dormant = false;
-      decision_.report_delay = {};
-    }
     update_surplus(load_.step_work);
     horizon_ = {std::max(horizon_.step, decision_.horizon.step), decision_.counts_whole_step_next};
     decision_time_ = get_time();
@@ -284,6 +303,10 @@ class BrokeredPolicy final : public PolicyBase {
     } else {
       report_timer_.start(has_next_step_begun ? get_first_round_delay(decision_) : decision_.report_delay);
     }
+    deadline_timer_.cancel();
+    if (decision_.is_last_of_step && !has_next_step_begun)
+      deadline_timer_.start(get_step_deadline(decision_, get_link()));
+    report_if_requested();
     if (decision_.local_round_count == 0) pushed_bytes_.clear();
     send_pulls(plan.transfers.imports);
   }
@@ -409,6 +432,7 @@ class BrokeredPolicy final : public PolicyBase {
   TailOverheadEstimator tail_overhead_;
   LoadMonitor load_monitor_;
   Timer report_timer_;
+  Timer deadline_timer_;
   Duration check_interval_{};
   std::uint64_t requested_round_index_ = 0;
   bool has_pulled_patches_ = false;  ///< Since the last global round.

@@ -1,4 +1,4 @@
-// While no move can pay, the rounds stop. Each node then monitors its own load, and any node can restart them.
+// While no move can pay, the rounds stop. Each node then monitors its own load, and any node can request a round.
 #pragma once
 
 #include <vector>

@@ -34,6 +34,10 @@ constexpr double kMinCostlyRoundFraction = 0.5;
 constexpr double kCostJumpRoundFraction = 0.12;
 /// Once the mean is nearly finished, the next round waits for this share of the last node's remaining time.
 constexpr double kLastNodeRoundFraction = 0.3;
+/// Then only a node with this share of a step remaining causes another round.
+constexpr double kLateNodeFraction = 0.3;
+/// After the last round, a node that is late by this share of a step requests another.
+constexpr double kDeadlineFraction = 0.08;
 /// A step's first round comes this far into it, when the first tasks have been measured.
 constexpr double kFirstRoundFraction = 0.15;
 constexpr double kUnmeasuredFraction = 0.08;
@@ -117,6 +121,11 @@ Duration get_first_round_delay(const RoundDecision& previous) {
   return from_seconds(std::min(kFirstRoundFraction * previous.step_seconds, kMaxPeriodSeconds));
 }
 
+Duration get_step_deadline(const RoundDecision& last, const LinkEstimate& link) {
+  return from_seconds(last.target.finish_seconds + last.local_pull_seconds + 2 * get_min_period_seconds(link) +
+                      kDeadlineFraction * last.step_seconds);
+}
+
 RoundDecision decide_local_round(const GroupLoad& group, const LinkEstimate& link, const RoundDecision& previous,
                                  Duration elapsed) {
   const float mean_seconds = divide_by_capacity(group.work, group);
@@ -168,9 +177,12 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
                          .max_push_bytes = push_reserve_bytes / 2 / std::max(cluster.node_count, 1U),
                          .push_reserve_bytes = push_reserve_bytes,
                          .report_delay = from_seconds(delay_seconds)};
+  // In the first round of a run, most nodes are still creating their patches.
+  if (round_count_ == 1 && cluster.horizon.step == Step{1}) decision.target.min_victim_seconds = INFINITY;
   decision.is_dormant = update_dormancy(cluster);
   if (decision.is_dormant || cluster.horizon.counts_whole_step || decision.counts_whole_step_next) return decision;
   if (cluster.horizon.step > recovery_step_ && is_last_round(cluster, link, delay_seconds)) {
+    decision.step_seconds = step_seconds_;
     end_rounds_of_step(cluster, decision);
   } else if (cluster.node_count > kMaxBrokerFanOut) {
     plan_local_rounds(cluster, link, decision);
@@ -180,7 +192,7 @@ RoundDecision RoundPacer::decide_round(const GroupLoad& cluster, const LinkEstim
 
 bool RoundPacer::is_last_round(const GroupLoad& cluster, const LinkEstimate& link, double delay_seconds) const {
   const auto needs_next_round = [&](const NodeLoad& node) {
-    return node.work > kFirstRoundFraction * step_seconds_ * node.capacity &&
+    return node.work > kLateNodeFraction * step_seconds_ * node.capacity &&
            node.coarse_work + node.fine_work > delay_seconds * node.capacity;
   };
   return divide_by_capacity(cluster.work, cluster) < delay_seconds + get_min_period_seconds(link) &&

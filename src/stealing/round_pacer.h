@@ -29,6 +29,9 @@ struct RoundDecision {
 /// From a step's release to its first round.
 [[nodiscard]] Duration get_first_round_delay(const RoundDecision& previous);
 
+/// From the last round of a step until a node that still has movable work requests another one.
+[[nodiscard]] Duration get_step_deadline(const RoundDecision& last, const LinkEstimate& link);
+
 /// `elapsed` is the time since the `previous` decision. A bounded number of local rounds leads to a global one.
 [[nodiscard]] RoundDecision decide_local_round(const GroupLoad& group, const LinkEstimate& link,
                                                const RoundDecision& previous, Duration elapsed);
