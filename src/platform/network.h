@@ -65,13 +65,10 @@ struct LinkEstimate {
 struct LinkStall {
   NodeId peer;
   Duration duration{};
-  bool is_connecting = false;
 };
 
 struct LinkHealth {
   std::vector<LinkStall> stalls;
-  /// The longest of the recent connects: each further one halves it. Empty until this node has completed one.
-  std::optional<Duration> connect_time;
 };
 
 /// Messages from one sender to one receiver in one lane arrive once and in order, or the sender gets on_link_failure.

@@ -83,7 +83,7 @@ LinkEstimate SimulatedNetwork::get_link_estimate() const {
 }
 
 LinkHealth SimulatedNetwork::check_link_health() {
-  LinkHealth health{.connect_time = connect_time_};
+  LinkHealth health;
   const Duration now = timeline_.get_time();
   for (auto& [id, link] : links_) {
     if (!link.stall_time && now - link.last_use_time >= kKeepaliveStallDelay && !is_idle(link) &&
@@ -91,7 +91,7 @@ LinkHealth SimulatedNetwork::check_link_health() {
       begin_stall(link);
     }
     if (link.stall_time && (!link.is_open || now - *link.stall_time >= kMinReportedStall))
-      health.stalls.push_back({link.peer, now - *link.stall_time, !link.is_open});
+      health.stalls.push_back({link.peer, now - *link.stall_time});
   }
   return health;
 }
@@ -386,8 +386,6 @@ void SimulatedNetwork::process_packet(Packet& packet) {
     fabric_.abort_link(machine_, packet.source_machine, get_other_end(packet.link));
   } else if (packet.kind == Packet::Kind::kAccept) {
     charge_packet(packet);
-    const Duration now = timeline_.get_time();
-    connect_time_ = std::max(connect_time_.value_or(Duration{}) / 2, now - link->stall_time.value_or(now));
     link->stall_time.reset();
     link->is_open = true;
     if (!link->lost_packets.empty()) begin_stall(*link);

@@ -119,7 +119,6 @@ class SimulatedNetwork final : public Network {
   Duration egress_busy_until_{};
   Duration ingress_busy_until_{};
   MachineTraffic traffic_;
-  std::optional<Duration> connect_time_;
 };
 
 }  // namespace nudge

@@ -126,10 +126,7 @@ void TcpConnection::start_as_acceptor(StreamSocket socket) {
 }
 
 void TcpConnection::send_hello() {
-  if (std::exchange(is_connecting_, false)) {
-    context_.connect_time =
-        std::max(context_.connect_time.value_or(Duration{}) / 2, get_monotonic_time() - activity_time_);
-  }
+  is_connecting_ = false;
   is_private_ = is_private_socket(socket_);
   is_private_ ? configure_unix_socket(socket_.native_handle()) : configure_tcp_socket(socket_.native_handle());
   own_hello_ = create_hello(context_.self);

@@ -27,7 +27,6 @@ struct ConnectionContext {
   LinkLimits limits;
   bool uses_unix_sockets = false;
   LinkEstimator estimator;
-  std::optional<Duration> connect_time;  ///< As in LinkHealth.
   std::vector<std::byte> read_buffer = std::vector<std::byte>(std::size_t{64} << 10U);
 };
 
@@ -56,7 +55,6 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   /// Returns how long the peer's kernel has not answered, or zero. Makes no system call on an idle link.
   [[nodiscard]] Duration measure_stall(TimePoint now);
 
-  [[nodiscard]] bool is_connecting() const { return is_connecting_; }
   [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
   [[nodiscard]] bool is_closing() const { return state_ == State::kClosing; }
   [[nodiscard]] bool has_output() const { return writer_.has_messages() || get_unsent_bytes() > 0; }

@@ -92,11 +92,11 @@ class LinkTable final : public TcpNetwork {
   [[nodiscard]] std::size_t get_peer_count() const override { return links_by_peer_.size(); }
   [[nodiscard]] LinkEstimate get_link_estimate() const override { return estimate_; }
   [[nodiscard]] LinkHealth check_link_health() override {
-    LinkHealth health{.connect_time = context_.connect_time};
+    LinkHealth health;
     const TimePoint now = loop_.get_time();
     for (const LinkPointer& link : links_) {
       const Duration duration = link->measure_stall(now);
-      if (duration > Duration::zero()) health.stalls.push_back({link->peer, duration, link->is_connecting()});
+      if (duration > Duration::zero()) health.stalls.push_back({link->peer, duration});
     }
     return health;
   }
