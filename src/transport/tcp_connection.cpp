@@ -1,6 +1,7 @@
 #include "transport/tcp_connection.h"
 
 #include <absl/container/inlined_vector.h>
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <asio/connect.hpp>
@@ -34,6 +35,7 @@ TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
 TcpConnection::TcpConnection(ConnectionContext& context)
     : context_(context),
       socket_(context.io_context),
+      output_descriptor_(context.io_context),
       burst_timer_(context.io_context),
       activity_time_(get_monotonic_time()) {}
 
@@ -48,6 +50,7 @@ auto TcpConnection::continue_with(Continuation continuation) {
 void TcpConnection::abort() {
   state_ = State::kClosed;
   std::error_code ignored;
+  output_descriptor_.close(ignored);
   socket_.close(ignored);
 }
 
@@ -246,6 +249,14 @@ void TcpConnection::flush() {
 
 void TcpConnection::wait_until_writable() {
   is_write_blocked_ = true;
+  if (is_private_ && !output_descriptor_.is_open()) {
+    std::error_code ignored;  // Without a free descriptor, the socket itself waits.
+    output_descriptor_.assign(fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), ignored);
+  }
+  if (output_descriptor_.is_open()) {
+    return output_descriptor_.async_wait(asio::posix::descriptor_base::wait_write,
+                                         continue_with(&TcpConnection::resume_writing));
+  }
   if (burst_limiter_.get_allowed_bytes(get_monotonic_time()) > 0) {
     return socket_.async_wait(tcp::socket::wait_write, continue_with(&TcpConnection::resume_writing));
   }
@@ -256,6 +267,7 @@ void TcpConnection::wait_until_writable() {
 void TcpConnection::resume_writing() {
   is_write_blocked_ = false;
   flush();
+  if (!is_write_blocked_) output_descriptor_.close();
 }
 
 void TcpConnection::write_socket() {

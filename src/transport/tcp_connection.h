@@ -2,6 +2,7 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 #include <atomic>
 #include <memory>
@@ -102,6 +103,9 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
 
   ConnectionContext& context_;
   StreamSocket socket_;
+  /// A duplicate of a Unix socket, open while a write is blocked. Asio never unregisters a descriptor for output, and a
+  /// Unix socket would then wake this process each time that the peer reads.
+  asio::posix::stream_descriptor output_descriptor_;
   State state_ = State::kHandshake;
   bool is_connector_ = false;
   bool is_connecting_ = false;  ///< Until the TCP connection is established.
