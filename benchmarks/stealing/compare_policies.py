@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# Smaller simulated clusters scrub their disks, and would find aliased payloads corrupt.
+MIN_ALIASING_NODE_COUNT = 100
 # Column title, report key and scale.
 COLUMNS = [
     ("lost %", "lost_fraction", 100),
@@ -35,17 +37,18 @@ def find_workload(name: str) -> Path:
     return Path(name)
 
 
-def choose_program(binary_directory: Path, workload: str) -> Path:
+def choose_program(binary_directory: Path, workload: str, node_count: int) -> Path:
     """The payloads of heavy_patch.toml take 512 MiB per node unless they share their pages."""
-    return binary_directory / ("nudge_aliased_payloads" if workload == "heavy_patch" else "nudge")
+    aliases_payloads = workload == "heavy_patch" and node_count >= MIN_ALIASING_NODE_COUNT
+    return binary_directory / ("nudge_aliased_payloads" if aliases_payloads else "nudge")
 
 
 def simulate_case(binary_directory: Path, case: tuple[str, ...], extra_options: list[str]) -> list[str]:
     workload, node_count, network, policy = case
     with tempfile.NamedTemporaryFile() as report_file:
-        command = [str(choose_program(binary_directory, workload)), "simulate", str(find_workload(workload)),
-                   "--nodes", node_count, "--network", network, "--policy", policy, "--keep-last", "2", "--report",
-                   report_file.name, *extra_options]
+        program = choose_program(binary_directory, workload, int(node_count))
+        command = [str(program), "simulate", str(find_workload(workload)), "--nodes", node_count, "--network", network,
+                   "--policy", policy, "--keep-last", "2", "--report", report_file.name, *extra_options]
         result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         if result.returncode != 0:
             return [*case, f"exit code {result.returncode}: {result.stderr.strip()[-300:]}"]

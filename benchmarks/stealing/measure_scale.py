@@ -8,7 +8,7 @@ import json
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from statistics import mean
 from typing import Any
@@ -33,8 +33,9 @@ COLUMNS = [
 ]
 WINDOW_TITLES = ["steps", "lost %", "remote halos %", "peers mean", "peers max", "peak heap mean MB",
                  "peak heap max MB"]
-# These experiments also print one table per case, with a row for each window of this many steps.
-WINDOW_STEP_COUNTS = {"locality": 100, "size": 4, "memory": 4}
+# These experiments also print one table per case, with a row for each tenth of the steps.
+WINDOWED_EXPERIMENTS = ["locality", "size", "memory"]
+MIN_WINDOW_STEP_COUNT = 4
 # So little patch data that what grows with the cluster stands out.
 TINY_PATCHES = {"patches_per_node = 75": "patches_per_node = 8", "patch_cells = 32": "patch_cells = 4",
                 "fields = 4": "fields = 1"}
@@ -101,8 +102,9 @@ def format_totals(case: Case, report: Report) -> list[str]:
     return row
 
 
-def format_windows(report: Report, window_step_count: int) -> Iterator[list[str]]:
+def format_windows(report: Report) -> Iterator[list[str]]:
     commits = report["commits"]
+    window_step_count = max(MIN_WINDOW_STEP_COUNT, len(commits) // 10)
     start_time_s = commits[-1]["time_s"] - report["wall_s"]
     for index in range(0, len(commits), window_step_count):
         window = commits[index:index + window_step_count]
@@ -119,23 +121,25 @@ def format_windows(report: Report, window_step_count: int) -> Iterator[list[str]
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("experiment", choices=["targets", "storm", "bounce", "backlog", *WINDOW_STEP_COUNTS])
+    parser.add_argument("experiment", choices=["targets", "storm", "bounce", "backlog", *WINDOWED_EXPERIMENTS])
     parser.add_argument("--nodes", required=True, help="Comma-separated node counts")
+    parser.add_argument("--steps", type=int, help="Replaces the step count of each case")
     parser.add_argument("--binary-directory", type=Path, default=REPOSITORY / "build/bin")
     arguments, extra_options = parser.parse_known_args()
-    window_step_count = WINDOW_STEP_COUNTS.get(arguments.experiment)
+    is_windowed = arguments.experiment in WINDOWED_EXPERIMENTS
     results = []
     for node_count in arguments.nodes.split(","):
         for case in list_cases(arguments.experiment):
-            program = (arguments.binary_directory / "nudge_heap_accounting" if window_step_count
-                       else choose_program(arguments.binary_directory, case.workload))
+            case = replace(case, step_count=arguments.steps or case.step_count)
+            program = (arguments.binary_directory / "nudge_heap_accounting" if is_windowed
+                       else choose_program(arguments.binary_directory, case.workload, int(node_count)))
             results.append((case, simulate_case(program, case, ["--nodes", node_count, *extra_options])))
     titles = ["workload", "nodes", "steps", "options", *(title for title, _, _ in COLUMNS)]
     print_table(titles, (format_totals(case, report) for case, report in results))
-    if window_step_count:
+    if is_windowed:
         for _, report in results:
             print(f"\n{report['node_count']} nodes:\n")
-            print_table(WINDOW_TITLES, format_windows(report, window_step_count))
+            print_table(WINDOW_TITLES, format_windows(report))
 
 
 if __name__ == "__main__":
