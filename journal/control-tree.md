@@ -45,6 +45,8 @@ worst case. Fewer heartbeats would exceed the 3 s target.
 
 ## One broken link
 
+[Rerouting](rerouting.md) and [a simpler detector](failure-detection.md) later replaced what this section describes.
+
 At first an evicted end rejoined with the ordinary backoff. On real processes with one link cut, it was back after
 0.14 s three times, and each time stalled the run until the connect timeout: 4 steps in 44 s. A much longer backoff was
 considered, but keeps a healthy node out after the link is repaired. Now the coordinator admits the node once a message
