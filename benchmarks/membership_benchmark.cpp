@@ -124,7 +124,10 @@ class MembershipBenchmark final : public ClusterObserver {
   }
 
   void apply_change(const std::string& phase) {
-    if (phase == "restart" || phase == "churn") restart_nodes();
+    if (phase == "resume") {
+      for (Machine* machine : cluster_.list_running_machines()) kill_node(*machine);
+    }
+    if (phase == "restart" || phase == "churn" || phase == "resume") restart_nodes();
     if (phase == "kill-coordinator") kill_coordinator();
     if (phase == "kill-one" || phase == "kill-coordinator" || phase == "churn") kill_random_node();
     if (phase != "kill-tenth") return;
@@ -196,7 +199,7 @@ int main(int argc, char** argv) try {
   command
       .add_option("--phases", options.phases, "Comma-separated. `churn` restarts one node and kills another every 3 s")
       ->delimiter(',')
-      ->check(CLI::IsMember({"none", "kill-one", "kill-coordinator", "kill-tenth", "restart", "churn"}));
+      ->check(CLI::IsMember({"none", "kill-one", "kill-coordinator", "kill-tenth", "restart", "churn", "resume"}));
   command.add_flag("--power-loss", options.cuts_power, "Nodes fall silent instead of resetting their links");
   command.add_flag("--verbose", options.is_verbose, "Print the nodes' logs, with virtual time");
   CLI11_PARSE(command, argc, argv);
