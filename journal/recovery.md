@@ -44,7 +44,8 @@ The claim carries the hash of the state, so a re-run that differs from the first
 
 Cancelling expected against held activations on the way up the tree needs no new connections, but after a restart
 nothing cancels and the root gets every patch of the run. Homes by id range keep each node's share constant, and the
-router needs the same homes anyway.
+router needs the same homes anyway. The reports were later [moved onto the tree](stable-topology.md#the-census), because
+the connections cost more than the bytes.
 
 ## Counting re-executions
 

@@ -78,4 +78,4 @@ has cost as much as a handshake. Simulated, 400 nodes, `--network slow`, 16 step
 On 280 real machines, alternating, 20 steps: 26.0 and 27.8% lost with the relay, 27.7 and 27.2% without. The busiest node had
 144 peers against 235 and 224, and the 99th percentile of a halo batch's delay per hop fell from 58 to 24 and 34 ms. I expected a gain in lost time, and there is
 none at this size: the extra hops cost what the handshakes did. The relay is kept because it stops the peer count from
-growing with the cluster.
+growing with the cluster. The digits were later [replaced by the open links](stable-topology.md#the-relay).

@@ -104,6 +104,26 @@ TEST(Repair, RecoveryReadsDoNotWaitForHangingDisks) {
   EXPECT_EQ(record.value_or(PatchRecord{}).hash, cluster.create_record({1}, 7).hash);
 }
 
+TEST(Repair, ListingCanLeaveOutTheRecordsOfMembers) {
+  StorageCluster cluster(4, {.patch_count = 4});
+  ASSERT_TRUE(cluster.commit_steps(1));
+  const auto list_patches = [&] {
+    std::set<PatchId> patches;
+    for (std::size_t index = 0; index < 3; ++index) {
+      cluster.get_storage(index).list_records({1}, {.excludes_member_writers = true}, [&](const auto& records) {
+        for (const RecordSummary& record : records) patches.insert(record.patch);
+      });
+    }
+    cluster.get_simulator().run_for(1s);
+    return patches;
+  };
+  EXPECT_THAT(list_patches(), testing::IsEmpty());
+  cluster.get_machine(3).kill();
+  cluster.start_epoch();
+  cluster.get_simulator().run_for(10ms);
+  EXPECT_THAT(list_patches(), testing::ElementsAre(PatchId{30}));
+}
+
 TEST(Repair, LateListingRestartsTheNodeOnlyIfTheRunHasNotRecovered) {
   for (const RunState state : {RunState::kRunning, RunState::kPaused}) {
     StorageCluster cluster(3, kRepairLayout);
