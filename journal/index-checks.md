@@ -61,7 +61,12 @@ For the cell itself, which is most accesses of a solver, nothing remains. Wherev
 compared with the bounds, so a weaker optimizer costs time and never a check. The sampling, the segments, the second copy
 of each loop and the re-execution on `FE_INVALID` are gone, and the examples' digests did not change.
 
-The price is vectorization: g++ does not unswitch these loops. It did not vectorize them at `-O2` before either. A kernel
+Five runs were too few. The medians of 31 alternating runs give 1.33, 1.48, 1.32, 1.04 and 1.32 for the columns above, so the blob
+pays twice what the table says. Its solver reads 4 fields at 4 offsets, and g++ keeps all 16 loop-invariant branches, because
+each may continue after the slow path. That is too much to impose on a tested code, so `NUDGE_UNCHECKED_INDICES` removes the
+checks. It is off by default, since the user who needs the checks is the one who does not suspect the mistake.
+
+Another price is vectorization: g++ does not unswitch these loops. It did not vectorize them at `-O2` before either. A kernel
 that needs it uses `get_address`, as the stencil application does.
 
 What failed, in millions of instructions for the 2D Laplacian at `-O2` (partial checks: 275; final: 377) and the shock tube

@@ -69,6 +69,11 @@ def test_the_shipped_input_file_holds_the_defaults(name: str) -> None:
         name, "reference", "--steps", 3).stdout
 
 
+def test_index_checks_change_no_result() -> None:
+    arguments = ("reference", "--steps", 12)
+    assert run_program("heat_unchecked", *arguments).stdout == run_program("heat", *arguments).stdout
+
+
 def test_an_unknown_key_is_refused(tmp_path: Path) -> None:
     (tmp_path / "input.toml").write_text("[blob]\nradus = 2\n")
     stderr = run_program("blob", "reference", tmp_path / "input.toml", expected_code=1).stderr

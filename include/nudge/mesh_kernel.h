@@ -64,9 +64,11 @@ class Region : public GlobalState {
   [[gnu::flatten]] void for_each_cell(Function&& function) const {
     for (const Box box : get_boxes()) {
       box.for_each_index([&](const Index& cell) {
+#ifndef NUDGE_UNCHECKED_INDICES
         detail::loop_i = detail::LoopIndex{cell[0]};
         detail::loop_j = detail::LoopIndex{cell[1]};
         detail::loop_k = detail::LoopIndex{cell[2]};
+#endif
         function(cell);
       });
     }

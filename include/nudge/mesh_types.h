@@ -74,10 +74,14 @@ struct ArrayView {
 
   /// Throws Error for an index that the task must not access. See "Index checks" in docs/mesh.md.
   [[nodiscard, gnu::always_inline]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
+// Without the checks a mesh code takes 15 to 35% less time, but a bad index gives wrong values and no error. So define
+// this only for kernels whose indices cannot depend on the data, after a checked run. See journal/index-checks.md.
+#ifndef NUDGE_UNCHECKED_INDICES
     if ((!limits.is_known_valid(i, j, k, !std::is_const_v<Value>) && !detail::is_index_valid(limits.rule, i, j, k)) ||
         (component != 0 && static_cast<unsigned>(component) >= static_cast<unsigned>(component_count))) {
       detail::throw_index_error(limits.rule, i, j, k, component);
     }
+#endif
     return origin[get_offset(i, j, k, component)];
   }
   [[nodiscard, gnu::always_inline]] Value& operator()(const Index& index, int component = 0) const {

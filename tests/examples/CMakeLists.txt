@@ -8,3 +8,7 @@ foreach(example blob shock_tube)
   add_test(NAME ${example} COMMAND ${example}_test)
   set_tests_properties(${example} PROPERTIES LABELS physics)
 endforeach()
+
+add_executable(heat_unchecked ${PROJECT_SOURCE_DIR}/examples/heat/heat.cpp)
+target_compile_definitions(heat_unchecked PRIVATE NUDGE_UNCHECKED_INDICES)
+target_link_libraries(heat_unchecked PRIVATE nudge::nudge)
