@@ -231,9 +231,6 @@ WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) cons
     if (stage_task.is_finished) continue;
     const TaskHistory& task = cost.history.at(stage_task.history_index);
     const float seconds = estimate_seconds(task);
-    // A pause of the process also lengthens the elapsed time.
-    work.overrun_seconds =
-        std::max(work.overrun_seconds, std::min(get_elapsed_seconds(stage_task, now) - seconds, longest_task_seconds_));
     work.has_unmeasured_task |= task.sample_count == 0;
     const float counted_runs = std::clamp(task.runs_per_step - static_cast<float>(task.run_count), 0.0F, 1.0F);
     work.remaining_seconds += seconds * (1 - counted_runs) - std::min(get_elapsed_seconds(stage_task, now), seconds);

@@ -74,7 +74,6 @@ struct PatchCost {
 struct WorkEstimate {
   double remaining_seconds = 0;      ///< The unfinished part of the current step.
   double step_seconds = 0;           ///< A whole step.
-  float overrun_seconds = 0;         ///< How long a running task has exceeded its estimate.
   bool has_unmeasured_task = false;  ///< A pending task has never run.
 };
 

@@ -9,8 +9,6 @@
 namespace nudge {
 namespace {
 
-/// A task that has exceeded its estimate, and the rest of its patch, are expected to take this multiple of the excess.
-constexpr float kOverrunWorkFactor = 2;
 /// A patch is large from this share of the largest movable patch's work.
 constexpr float kCoarseFraction = 1.0F / 3;
 /// The small patches that should follow the large ones, as a share of a large one.
@@ -83,7 +81,6 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
   LoadSurvey survey;
   survey.patches.reserve(patches.size());
   float unmeasured_work = 0;
-  float overrun_seconds = 0;  // The maximum, since one overrun delays all tasks of its batch.
   for (const LocalPatch& patch : patches) {
     const WorkEstimate estimate = model.estimate_work(*patch.cost, now);
     SurveyedPatch entry{.patch = patch, .step_work = static_cast<float>(estimate.step_seconds)};
@@ -98,7 +95,6 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
       entry.price_seconds = static_cast<float>(price.transfer_seconds + price.cpu_seconds);
     }
     survey.work += entry.work;
-    overrun_seconds = std::max(overrun_seconds, estimate.overrun_seconds);
     unmeasured_work += estimate.has_unmeasured_task ? entry.work : 0;
     survey.step_work += entry.step_work;
     if (std::max(entry.step_work, patch.cost->overload_seconds) > entry.price_seconds) {
@@ -110,7 +106,6 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
     survey.size_bytes += patch.size_bytes;
     survey.patches.push_back(entry);
   }
-  if (!horizon.counts_whole_step) survey.work += kOverrunWorkFactor * overrun_seconds;
   if (unmeasured_work > 0) {
     survey.first_run_risk = std::max(model.get_first_run_error_seconds() - (survey.work - unmeasured_work), 0.0F);
   }

@@ -32,9 +32,7 @@ constexpr double kMinCostlyRoundFraction = 0.5;
 /// A node that is behind by a whole step shows a jump in costs, of which each round uncovers only a part. The next
 /// round then follows after this share of a step, if that is sooner.
 constexpr double kCostJumpRoundFraction = 0.12;
-/// Once the mean is nearly finished, the next round waits for this share of the last node's remaining time.
-constexpr double kLastNodeRoundFraction = 0.3;
-/// Then only a node with this share of a step remaining causes another round.
+/// Once the mean is nearly finished, only a node with this share of a step remaining causes another round.
 constexpr double kLateNodeFraction = 0.3;
 /// After the last round, a node that is late by this share of a step requests another.
 constexpr double kDeadlineFraction = 0.08;
@@ -239,8 +237,7 @@ double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEsti
   if (!is_costly && latest_seconds > mean_seconds + step_seconds_) {
     delay_seconds = std::min<double>(delay_seconds, kCostJumpRoundFraction * step_seconds_);
   }
-  return std::max(delay_seconds,
-                  kLastNodeRoundFraction * std::min(latest_seconds, kFirstRoundFraction * step_seconds_));
+  return delay_seconds;
 }
 
 }  // namespace nudge
