@@ -58,6 +58,7 @@ TEST(StealStormTest, VictimsAreFloodedOnlyWithoutBrokers) {
     return simulate_report(workload, options)["steal_cpu_fraction_max"];
   };
   const double brokered_fraction = simulate_steal_fraction("brokered", 128);
+  EXPECT_LT(brokered_fraction, 0.02);
   EXPECT_GT(simulate_steal_fraction("targeted", 128), 2 * brokered_fraction);
   EXPECT_LT(brokered_fraction, 1.5 * simulate_steal_fraction("brokered", 32));
 }

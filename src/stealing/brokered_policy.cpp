@@ -9,6 +9,7 @@
 #include "stealing/patch_selection.h"
 #include "stealing/policies.h"
 #include "stealing/policy_base.h"
+#include "stealing/pull_table.h"
 #include "stealing/tail_overhead.h"
 
 namespace nudge {
@@ -23,26 +24,6 @@ constexpr Duration kMinCheckInterval = std::chrono::milliseconds(10);
 constexpr Duration kMaxCheckInterval = std::chrono::seconds(1);
 /// With a shorter round trip, a link opens too quickly to delay a round.
 constexpr Duration kMinSlowRoundTrip = std::chrono::microseconds(300);
-/// The ticket of a migration that nobody pulled.
-constexpr std::uint64_t kNoTicket = 0;
-
-std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
-
-struct Pull {
-  static constexpr MessageTraits kTraits = make_traits(StealingMessage::kPull);
-  std::uint64_t ticket_id = 0;
-  Horizon horizon;
-  Ticket ticket;
-  NodeLoad thief;
-  std::uint64_t max_size_bytes = 0;
-  float min_victim_seconds = 0;  ///< See BalanceTarget.
-  // These stay on the thief.
-  TimePoint send_time;
-  bool is_local = false;
-  /// In the second half of a step. Earlier pulls queue behind storage and at overloaded victims, so they are not timed.
-  bool is_late = false;
-  NUDGE_FIELDS(ticket_id, horizon, ticket, thief, max_size_bytes, min_victim_seconds)
-};
 
 /// Asks for memory for fragments that exceed RoundDecision::max_push_bytes.
 struct FragmentOffer {
@@ -88,7 +69,11 @@ class BrokeredPolicy final : public PolicyBase {
     step_start_change_count_ = get_host().get_cost_model().get_large_change_count();
     const CpuTimeScope scope(*this);
     charge_overload();
-    if (decision_.is_dormant) return start_load_checks();
+    if (decision_.is_dormant) {
+      // A first check that is still pending stays, since steps may have become shorter than its delay.
+      if (check_interval_ != get_first_round_delay(decision_)) start_load_checks();
+      return;
+    }
     if (decision_.is_last_of_step && step == decision_.horizon.step + 1 && report_timer_.is_pending()) {
       report_timer_.start(get_first_round_delay(decision_));
     }
@@ -119,25 +104,13 @@ class BrokeredPolicy final : public PolicyBase {
   }
   void handle_finished_step(Step /*step*/) override { tail_overhead_.finish_step(get_overhead_time()); }
   void handle_arrival(NodeId /*victim*/, std::uint64_t ticket, std::size_t patch_count) override {
-    const auto pull = pulls_.extract(ticket);
-    if (!pull) return;
-    has_pulled_patches_ |= patch_count > 0 && pull.mapped().ticket.work > 0;
-    if (!pull.mapped().is_late) return;
-    const Duration pull_time = get_time() - pull.mapped().send_time;
-    max_pull_time_ = std::max(max_pull_time_, pull_time);
-    if (pull.mapped().is_local) max_local_pull_time_ = std::max(max_local_pull_time_, pull_time);
+    pulls_.finish_pull(ticket, patch_count, get_time());
   }
 
   [[nodiscard]] LoadSurvey survey_load(Horizon horizon) {
     LoadSurvey result = survey_patches(get_host(), horizon, get_time(), get_link(), rules_.prices_moves);
     charge_patch_visits(result.patches.size());
     return result;
-  }
-
-  [[nodiscard]] float get_inbound_work(Horizon horizon) const {
-    float work = 0;
-    for (const auto& [id, pull] : pulls_) work += pull.horizon == horizon ? pull.ticket.work : 0;
-    return work;
   }
 
   /// Skips the steps in which no patch has shown a large change.
@@ -202,10 +175,7 @@ class BrokeredPolicy final : public PolicyBase {
     } else {
       report.load = measure_load();
     }
-    if (!report.is_local) {
-      max_pull_time_ = max_local_pull_time_ = {};
-      has_pulled_patches_ = false;
-    }
+    if (!report.is_local) pulls_.reset_statistics();
     forward_report(report);
   }
 
@@ -242,13 +212,12 @@ class BrokeredPolicy final : public PolicyBase {
     if (is_blocked_by_recovery()) load_.work = load_.coarse_work = load_.fine_work = 0;
     if (!get_host().get_cost_model().has_measurements()) load_.coarse_work = load_.fine_work = 0;
     has_run_task_ = false;
-    load_.work += get_inbound_work(horizon_);
+    load_.work += pulls_.get_inbound_work(horizon_);
     tail_overhead_seconds_ = estimate_tail_overhead();
     load_.work += tail_overhead_seconds_;
 
-    free_bytes_ =
-        subtract_saturating(get_context().memory_budget_bytes, local.size_bytes + get_host().count_staged_bytes());
-    for (const auto& [id, pull] : pulls_) free_bytes_ = subtract_saturating(free_bytes_, pull.max_size_bytes);
+    pulls_.update_free_bytes(get_context().memory_budget_bytes, local.size_bytes + get_host().count_staged_bytes());
+    const PullStatistics& statistics = pulls_.get_statistics();
     return {.horizon = horizon_,
             .node_count = 1,
             .capacity = load_.capacity,
@@ -256,12 +225,12 @@ class BrokeredPolicy final : public PolicyBase {
             .step_work = load_.step_work,
             .patch_count = static_cast<std::uint32_t>(local.patches.size()),
             .has_movable_patches = local.movable_step_work > 0 || !get_host().get_cost_model().has_measurements(),
-            .has_pulled_patches = has_pulled_patches_,
+            .has_pulled_patches = statistics.has_pulled_patches,
             .stage_count = local.stage_count,
             .reduction_count = local.reduction_count,
-            .max_pull_seconds = static_cast<float>(to_seconds(max_pull_time_)),
-            .max_local_pull_seconds = static_cast<float>(to_seconds(max_local_pull_time_)),
-            .min_free_bytes = free_bytes_,
+            .max_pull_seconds = static_cast<float>(to_seconds(statistics.max_time)),
+            .max_local_pull_seconds = static_cast<float>(to_seconds(statistics.max_local_time)),
+            .min_free_bytes = pulls_.get_free_bytes(),
             .busiest_nodes = {load_}};
   }
 
@@ -312,22 +281,18 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void send_pulls(const std::vector<Ticket>& tickets) {
-    const std::uint64_t available_bytes = subtract_saturating(free_bytes_, decision_.push_reserve_bytes);
+    const std::uint64_t available_bytes = pulls_.get_free_bytes(decision_.push_reserve_bytes);
     if (available_bytes == 0) return;
     for (const Ticket& ticket : tickets) {
       if (ticket.victim == get_self() || !get_view().find_rank(ticket.victim)) continue;
-      const Pull pull{++last_ticket_id_,
-                      decision_.horizon,
-                      ticket,
-                      load_,
-                      available_bytes / (tickets.size() + 1),
-                      decision_.target.min_victim_seconds,
-                      get_time(),
-                      decision_.local_round_count > 0,
-                      decision_.target.finish_seconds < decision_.step_seconds / 2};
-      free_bytes_ -= pull.max_size_bytes;
-      pulls_.emplace(pull.ticket_id, pull);
-      send(ticket.victim, pull);
+      send(ticket.victim, pulls_.add_pull({.horizon = decision_.horizon,
+                                           .ticket = ticket,
+                                           .thief = load_,
+                                           .max_size_bytes = available_bytes / (tickets.size() + 1),
+                                           .min_victim_seconds = decision_.target.min_victim_seconds,
+                                           .send_time = get_time(),
+                                           .is_local = decision_.local_round_count > 0,
+                                           .is_late = decision_.target.finish_seconds < decision_.step_seconds / 2}));
     }
   }
 
@@ -336,7 +301,7 @@ class BrokeredPolicy final : public PolicyBase {
     const auto capacity = static_cast<float>(get_member().worker_count);
     // The ticket may be stale. The victim does not fall below the thief by more than a patch.
     const float lead_work = local.work + local.first_run_risk + tail_overhead_seconds_ +
-                            get_inbound_work(pull.horizon) - pull.thief.work * capacity / pull.thief.capacity;
+                            pulls_.get_inbound_work(pull.horizon) - pull.thief.work * capacity / pull.thief.capacity;
     // It keeps what it can run before the patches may have arrived.
     const float spare_work = local.work - pull.min_victim_seconds * capacity;
     const SelectionRequest request{
@@ -375,7 +340,7 @@ class BrokeredPolicy final : public PolicyBase {
         offer.patches.push_back(patch.id);
         offer.size_bytes += patch.size_bytes;
       }
-      if (offer.size_bytes <= subtract_saturating(decision_.max_push_bytes, pushed_bytes_[node])) {
+      if (pushed_bytes_[node] + offer.size_bytes <= decision_.max_push_bytes) {
         pushed_bytes_[node] += offer.size_bytes;
         migrate_patches(patches, node, kNoTicket);
       } else if (decision_.step_seconds > 0) {  // Before the first round, no node knows its free memory.
@@ -385,10 +350,8 @@ class BrokeredPolicy final : public PolicyBase {
   }
 
   void handle_offer(NodeId sender, const FragmentOffer& offer) {
-    if (offer.size_bytes > subtract_saturating(free_bytes_, decision_.push_reserve_bytes)) return;
-    free_bytes_ -= offer.size_bytes;
-    const Pull pull{.ticket_id = ++last_ticket_id_, .max_size_bytes = offer.size_bytes, .send_time = get_time()};
-    pulls_.emplace(pull.ticket_id, pull);
+    if (offer.size_bytes > pulls_.get_free_bytes(decision_.push_reserve_bytes)) return;
+    const Pull& pull = pulls_.add_pull({.max_size_bytes = offer.size_bytes});
     send(sender, FragmentGrant{pull.ticket_id, offer});
   }
 
@@ -435,7 +398,6 @@ class BrokeredPolicy final : public PolicyBase {
   Timer deadline_timer_;
   Duration check_interval_{};
   std::uint64_t requested_round_index_ = 0;
-  bool has_pulled_patches_ = false;  ///< Since the last global round.
 
   Horizon horizon_;  ///< Its step is the newest that is known to be released on any node.
   Step released_step_;
@@ -444,16 +406,12 @@ class BrokeredPolicy final : public PolicyBase {
   bool has_run_task_ = false;        ///< Since the last report.
   NodeLoad load_;                    ///< As last reported.
   float tail_overhead_seconds_ = 0;  ///< Part of load_.work.
-  std::uint64_t free_bytes_ = 0;     ///< The memory budget less the patches at the last report, and the pulls.
   RoundDecision decision_;
   TimePoint decision_time_;
   std::map<NodeId, std::uint64_t> pushed_bytes_;  ///< By defragmentation, since the last global round.
   float surplus_step_work_ = 0;
   bool was_overloaded_ = false;
-  std::map<std::uint64_t, Pull> pulls_;  ///< Unanswered, by ticket id.
-  Duration max_pull_time_{};             ///< Since the last global round.
-  Duration max_local_pull_time_{};
-  std::uint64_t last_ticket_id_ = kNoTicket;
+  PullTable pulls_;
 };
 
 }  // namespace

@@ -230,14 +230,11 @@ double RoundPacer::choose_delay_seconds(const GroupLoad& cluster, const LinkEsti
       cluster.horizon.step > previous_step_)
     return kFirstRoundFraction * step_seconds;
   const bool is_costly = mean_seconds < kCostlyRoundTrips * get_round_trip_seconds(link);
-  const double latest_seconds = get_latest_seconds(cluster);
-  double delay_seconds = std::clamp(mean_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance),
-                                    (is_costly ? kMinCostlyRoundFraction : kMinRoundFraction) * mean_seconds,
-                                    kMaxRoundFraction * mean_seconds);
-  if (!is_costly && latest_seconds > mean_seconds + step_seconds_) {
-    delay_seconds = std::min<double>(delay_seconds, kCostJumpRoundFraction * step_seconds_);
-  }
-  return delay_seconds;
+  const double delay_seconds = std::clamp(mean_seconds - kDeviationMargin * std::sqrt(cluster.finish_variance),
+                                          (is_costly ? kMinCostlyRoundFraction : kMinRoundFraction) * mean_seconds,
+                                          kMaxRoundFraction * mean_seconds);
+  const bool has_cost_jump = !is_costly && get_latest_seconds(cluster) > mean_seconds + step_seconds_;
+  return has_cost_jump ? std::min(delay_seconds, kCostJumpRoundFraction * step_seconds_) : delay_seconds;
 }
 
 }  // namespace nudge
