@@ -89,6 +89,55 @@ loop is simpler. An epoch shifts the ranks, and with them the trees and homes, w
 All nodes wait 14 to 20 s, one end is evicted, and it rejoins within seconds, which is another epoch. The partition alone cost
 12 s, so the real 114 s were probably dead paths too.
 
+## Rehearsals after the fixes
+
+With rerouting, the new failure detector and stable slots, each incident was simulated at 1,000 nodes, with the small patches, one
+seed each, at commits between f5f1ff0 and c75a512. All but the first three have 9 machines with dead paths as well.
+
+| incident | longest commit gap, s | epochs | false evictions |
+|---|---|---|---|
+| 9 machines lose a tenth of their paths (49 s and 36 epochs before) | 3.5 | 1 | 0 |
+| 9 machines open no new links, and another one loses power | 4.0 | 2 | 0 |
+| 9 machines keep only a tenth of their paths | 5.9 | 3 | 0 |
+| the coordinator and another machine restart; stay silent | 4.5; 6.7 | 3; 2 | 0 |
+| a machine freezes for 10 s | 6.9 | 3 | 0 |
+| 100 machines are cut off for 22 s | 8.4 | 3 | 0 |
+| the starts are spread over 30 s | 3.4, the first step | 1 | 0 |
+| per minute: 5 silent or frozen machines, 10 without new links, 60 dead links | 11.5, with three outages in it | 9 | 0 |
+
+They showed three more things.
+
+- Machines that kept a tenth of their paths from the start delayed step 1 by 4 to 21 s. A log of the dropped probes showed why.
+  Such a machine has one link, and is reached only along the path of its own messages, about 10 hops. A retry left the best path at each hop
+  once in 3 times, so it almost never arrived. With once in 16 on return routes, four seeds took 2.1 to 3.4 s. Step 1
+  stopped waiting for the census in between, so that gain is not separated. My first guess, that the machine had lost its parent
+  in the control tree, was wrong.
+- A random tenth of the machines can hold all 3 copies of some records. One of three partitions did, and the run waited for its
+  end, as it must.
+- Forming takes 13 to 29 s if some machines can reach few seeds, or one goes silent while it joins. Commits are not affected.
+
+## The third prediction
+
+Written before the second run on 1,000 real machines. Simulated at c75a512, one seed. The second figure of each pair adds
+`--outage dead-paths,9,15,1000`, which is what the first run suggests.
+
+```sh
+nudge simulate workloads/campaign.toml --nodes 1000 --steps 32 --keep-last 2 --network slow --speed-ratio 1.3 --start-skew 4
+```
+
+| variant | lost time | idle | overhead | steps per hour | longest commit gap, s | most peers |
+|---|---|---|---|---|---|---|
+| default | 29.5; 31.1% | 14.8; 16.8% | 14.7; 14.3% | 2,590; 2,531 | 2.2; 2.6 | 127; 129 |
+| `--commit-interval 8` | 26.9; 28.5% | 13.9; 15.7% | 13.1; 12.8% | 2,684; 2,626 | 10.9; 11.9 | 149; 146 |
+| `--policy barrier` | 55.9; 55.9% | 47.8; 47.8% | 8.1; 8.1% | 1,612; 1,611 | 2.5; 3.4 | 59; 59 |
+
+So every run should finish in one epoch, without an eviction. The default should give 1.6 times the steps per hour of `barrier`,
+with a median commit gap of 1.40 s, and miss the targets of 10% and 6% lost.
+
+Two checks bound the error. The same code on 256 real machines, less than an hour earlier, lost 21.0 and 21.3% where the model gives 25.6%, as
+the hosts were less busy than when it was fitted. And the first run's median commit gap was 1.58 s, where the model gives 1.38 s
+for its code. I therefore expect the default to lose between 25 and 40%.
+
 ## An earlier prediction
 
 Made with the first model of `slow`, at commit 01b5c59, one seed:

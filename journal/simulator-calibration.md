@@ -115,6 +115,20 @@ the unloaded time was measured. The rest was fitted to the few figures there are
 The first guess of 2.5 was dropped because no real run replaced a replica at its start. The load terms are guesses: nothing
 separates them from the tail.
 
+## Fitting `slow` to another run
+
+Simulate the run's own command for 12 steps, compare the reports in this order, and change `hardware_profile.{h,cpp}`.
+
+| figure of the real run | value to change |
+|---|---|
+| machines named in `trying to relay` warnings, and the time of the first | `--outage dead-paths,MACHINES,START,1000`; `few-paths` if a machine names most of its peers |
+| spread of the start times | `--start-skew` |
+| `overhead_fraction` of `barrier`, which sends few messages | `background_cpu_fraction` |
+| `overhead_fraction` of the default policy | `packet_cpu_time` |
+| `idle_fraction` of `barrier` | `--speed-ratio` |
+| time to the first commit | `TunnelProfile::tail_exponent` |
+| `commit_gap_s_median` of the default policy | `late_packet_probability` and `max_packet_delay` |
+
 ## The cost of a steal message
 
 `steal_cpu_fraction_max` counted a message at the link estimate, which times only `write`: 40% of the calibrated cost on
