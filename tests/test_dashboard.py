@@ -15,6 +15,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.utils import is_connectable
 from selenium.webdriver.support.select import Select
 
 from cluster_harness import SMALL_WORKLOAD, LocalCluster, ProcessGroup, run_nudge, wait_until
@@ -26,6 +27,17 @@ COUNT_COLORS_SCRIPT = """
     return new Set(new Uint32Array(data.buffer)).size;"""
 
 
+class LoopbackService(Service):
+    """Selenium connects to "localhost", which a minimal root without /etc/hosts cannot resolve."""
+
+    @property
+    def service_url(self) -> str:
+        return f"http://127.0.0.1:{self.port}"
+
+    def is_connectable(self) -> bool:
+        return is_connectable(self.port, "127.0.0.1")
+
+
 @pytest.fixture
 def browser(tmp_path: Path) -> Iterator[webdriver.Chrome]:
     options = webdriver.ChromeOptions()
@@ -35,7 +47,7 @@ def browser(tmp_path: Path) -> Iterator[webdriver.Chrome]:
                  f"user-data-dir={tmp_path / 'profile'}", *(["no-sandbox"] if os.geteuid() == 0 else [])):
         options.add_argument(f"--{flag}")
     options.add_experimental_option("prefs", {"download.default_directory": str(tmp_path)})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with webdriver.Chrome(service=LoopbackService(shutil.which("chromedriver")), options=options) as driver:
         yield driver
         assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
 
