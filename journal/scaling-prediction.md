@@ -138,6 +138,10 @@ Two checks bound the error. The same code on 256 real machines, less than an hou
 the hosts were less busy than when it was fitted. And the first run's median commit gap was 1.58 s, where the model gives 1.38 s
 for its code. I therefore expect the default to lose between 25 and 40%.
 
+For hosts as quiet as in that run on 256 machines, the background load was lowered from 10 to 5% and a packet from 420 to 350 us, in one
+attempt, at dbbccb3. That gives 21.3% on 256 nodes, and 50.7% for `barrier` (real: 49.9%), though with 7 points idle instead of 11. **On 1,000
+nodes it gives 26.0% lost**, 12.8 points of them idle, 2,718 steps per hour and a median commit gap of 1.34 s. `slow` keeps the values for busy hosts.
+
 ## An earlier prediction
 
 Made with the first model of `slow`, at commit 01b5c59, one seed:
