@@ -9,6 +9,10 @@
 namespace nudge {
 namespace {
 
+/// A node is link-bound from this ratio of its replication time to its work.
+constexpr double kMinLinkBoundShare = 0.85;
+/// Its patches then need this much more work than replication time.
+constexpr double kMinLinkBoundWorkFactor = 3;
 /// A patch is large from this share of the largest movable patch's work.
 constexpr float kCoarseFraction = 1.0F / 3;
 /// The small patches that should follow the large ones, as a share of a large one.
@@ -33,6 +37,18 @@ float interpolate_factor(const std::vector<CostSample>& samples, PatchId id, dou
   const float right_weight =
       static_cast<float>(id.value - left.id.value) / static_cast<float>(right.id.value - left.id.value);
   return std::lerp(get_applicable_factor(left, step_seconds), get_applicable_factor(right, step_seconds), right_weight);
+}
+
+/// If sending a node's copies takes about as long as its tasks, the link determines the length of a step. Only a patch
+/// with much work for its size may then move, since the thief gets more to send.
+void pin_link_bound_patches(LoadSurvey& survey, const LinkEstimate& link) {
+  double link_seconds = 0;
+  for (const SurveyedPatch& entry : survey.patches) link_seconds += estimate_replication_seconds(entry.patch, link);
+  if (link_seconds <= kMinLinkBoundShare * survey.step_work) return;
+  for (SurveyedPatch& entry : survey.patches) {
+    if (entry.step_work < kMinLinkBoundWorkFactor * estimate_replication_seconds(entry.patch, link))
+      entry.price_seconds = INFINITY;
+  }
 }
 
 }  // namespace
@@ -97,14 +113,16 @@ LoadSurvey survey_patches(PatchHost& host, Horizon horizon, TimePoint now, const
     survey.work += entry.work;
     unmeasured_work += estimate.has_unmeasured_task ? entry.work : 0;
     survey.step_work += entry.step_work;
-    if (std::max(entry.step_work, patch.cost->overload_seconds) > entry.price_seconds) {
-      survey.movable_step_work += entry.step_work;
-    }
     survey.stage_count += static_cast<float>(std::max(patch.cost->stage_count, patch.cost->previous_stage_count));
     survey.reduction_count +=
         static_cast<float>(std::max(patch.cost->reduction_count, patch.cost->previous_reduction_count));
     survey.size_bytes += patch.size_bytes;
     survey.patches.push_back(entry);
+  }
+  if (prices_moves) pin_link_bound_patches(survey, link);
+  for (const SurveyedPatch& entry : survey.patches) {
+    const bool is_movable = std::max(entry.step_work, entry.patch.cost->overload_seconds) > entry.price_seconds;
+    survey.movable_step_work += is_movable ? entry.step_work : 0;
   }
   if (unmeasured_work > 0) {
     survey.first_run_risk = std::max(model.get_first_run_error_seconds() - (survey.work - unmeasured_work), 0.0F);

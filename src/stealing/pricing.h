@@ -14,4 +14,7 @@ struct MigrationPrice {
 /// Excludes the fixed cost of a message, which the patches of one migration share.
 [[nodiscard]] MigrationPrice estimate_migration_price(const LocalPatch& patch, const LinkEstimate& link);
 
+/// The link time of sending the patch's copies in each step. Zero for a large patch, which may be mostly unchanged.
+[[nodiscard]] double estimate_replication_seconds(const LocalPatch& patch, const LinkEstimate& link);
+
 }  // namespace nudge
