@@ -68,3 +68,39 @@ The time between idle periods was the wrong signal: with 4 stages, it was about 
   `campaign.toml` on 64 `slow` nodes lost 22.6% instead of 21.7% (one run each). It was not adopted. A second tree for
   the sums within a step should get the gain without the loss.
 - A move late in a step still carries the step's messages.
+
+## Which steps are balanced whole
+
+Steps of 6 or more stages were balanced whole. Among eight more untuned workloads, one with 12 stages and no sums lost 9.6%,
+and a similar one with 4 stages 2.7%. Without sums a node can work several stages ahead. A lag from early in the step then stays
+until its end, where a balance of whole steps does not see it. Simulated lost time in %, 24 nodes, `fast`, equal cores:
+
+| stages | whole steps | remaining work |
+|---|---|---|
+| 6, no sums | 11.2 | **3.3** |
+| 12, no sums | 9.6 | **3.2** |
+| 24, no sums | 11.0 | **5.6** |
+| 24, no sums, 12 patches per node | 17.1 | **15.4** |
+| 48, no sums | **11.8** | 12.6 |
+| 100, no sums | **10.8** | 15.7 |
+| 1, 2 and 3 solver rounds | 9.2, 8.7, 7.7 | **5.4, 7.2, 7.9** |
+| 2 to 10 solver rounds | **7.2** | 11.1 |
+| 10 to 30 solver rounds | **12.0** | 17.7 |
+
+Bold is what the policy now does: without frequent sums, the threshold is 48 stages.
+
+## Attempts on the blob's neighbours
+
+The blob with 16 x 16 patches, simulated on 24 nodes for 5 steps, one run each. None was adopted.
+
+| | lost, % | idle, % | remote halos, % |
+|---|---|---|---|
+| `barrier` | 30.9 | 17.2 | 26 |
+| `brokered` | 33.7 | 10.3 | 50 |
+| defragmentation after every round | 34.1 | 13.3 | 32 |
+| after every third and every eighth | 35.2, 33.5 | 14.0, 11.2 | 35, 39 |
+| patches selected by their halo cut alone | 34.7 | 12.0 | 49 |
+| a tolerance of 1% and 5% instead of 2% | 34.5, 34.8 | 11.1, 12.3 | 50 |
+
+Defragmentation does remove the remote halos, but each pass upsets the balance by as much as the messages had cost. It
+would take moves that exchange equal work.
