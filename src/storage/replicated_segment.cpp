@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace nudge {
 namespace {
 
@@ -26,6 +28,12 @@ ReplicaDisks find_replica_disks(const StorageContext& context, const ReplicaNode
   ReplicaDisks disks;
   std::ranges::transform(replicas, disks.begin(), [&](NodeId id) { return context.find_member(id)->disk; });
   return disks;
+}
+
+/// A writer's first segment is shorter by a random share, so that nodes delete their segments at different steps. On a
+/// shared disk, simultaneous deletions delay a commit. See journal/storage-write-path.md.
+std::uint64_t choose_target_bytes(const SegmentId& id) {
+  return kSegmentTargetBytes - (id.sequence == 1 ? mix_bits(id.writer.value) % kSegmentTargetBytes : 0);
 }
 
 }  // namespace
@@ -114,8 +122,8 @@ std::uint64_t ReplicatedSegment::estimate_unchanged_bytes() const {
 
 bool ReplicatedSegment::is_full() const {
   const std::uint64_t size_bytes = encoder_.get_end_offset();
-  const std::uint64_t target_bytes =
-      std::min(kSegmentTargetBytes, context_.platform.disk.get_free_bytes() / kMinSegmentsPerFreeSpace);
+  const std::uint64_t target_bytes = std::min(choose_target_bytes(encoder_.get_id()),
+                                              context_.platform.disk.get_free_bytes() / kMinSegmentsPerFreeSpace);
   const RunSettings& settings = context_.control.get_settings();
   const bool drops_steps = settings.keep_last != 0 || settings.keep_every != 0;
   return (size_bytes >= target_bytes || (drops_steps && bytes_by_step_.size() >= kSegmentTargetStepCount)) &&
