@@ -117,3 +117,20 @@ burst: in turn on one machine, 4 GB of `dd` ran at 1.75, 1.25 and 1.34 GB/s, the
 
 On separate machines, a node that passed 8 MiB near the end of a step sent its copies at once, and delayed its halos by
 130 ms. The limit is now 32 MiB. Its own effect was not measured.
+
+## Deleting at the same step
+
+`uniform.toml` on 24 nodes with one disk waited for storage 5% of the time. We had put that down to the disk's bandwidth,
+since a step writes 75 MB in 0.1 s. But the times of the commits showed a single gap of 1.1 s instead of 0.4 s, before step
+45 and about every 36 steps after it, and none without `--keep-last`. All writers fill their segments together, so 72 files
+of 34 MB were deleted at once. The file system is mounted with `discard`, which we presume to be the slow part.
+
+Delaying each deletion would hold more disk space, and reusing files leaves stale bytes. Instead each writer's first
+segment ends at a random size. Lost time in %, 24 pinned nodes, three alternating runs:
+
+| | `uniform`, 200 steps | its wait for storage | `drift`, 40 steps |
+|---|---|---|---|
+| before | 11.1, 15.1, 15.3 | 2.4, 6.8, 8.2 | 7.2, 7.9, 7.6 |
+| staggered | 9.4, 10.0, 8.6 | 0.0, 0.9, 0.0 | 7.7, 7.8, 7.2 |
+
+Segments whose size follows from a large state, as in `heavy_patch.toml`, still end together.

@@ -104,3 +104,46 @@ Most of the gain is the tags. None of it applies between machines.
 Not built: passing batches through shared memory would also save 4 copies, about 0.9% of `uniform`, but needs reference
 counts that survive the death of either process. One tag for both partners would save a quarter of the authentication on
 TCP, and needs a second key schedule.
+
+## Wake-ups of the sender
+
+Asio registers a socket for output at its first blocked write, and never unregisters it. TCP signals free space only after
+a write has failed, but a Unix socket does so whenever the peer reads. So on a link that had carried replicas, each message
+also woke its sender. A blocked write now waits on a duplicate of the descriptor, which is closed afterwards.
+
+Four pinned nodes made 18,400 context switches instead of 22,600 in 20 steps of `drift.toml`, and 13,400 instead of 15,500 on
+`steal_storm.toml` (one run each). In lost time the gain is within the noise. Overhead in points, 24 pinned nodes, alternating:
+
+| | `drift`, 25 steps | `steal_storm`, 40 steps | `uniform`, 80 steps |
+|---|---|---|---|
+| before | 6.6, 5.7, 5.6 | 6.9, 5.6, 5.5 | 8.3, 7.0, 6.4 |
+| a duplicate descriptor | 5.8, 5.5, 5.4 | 6.0, 6.0, 5.1 | 7.3, 7.1, 6.5 |
+| that, and glibc with huge pages everywhere, no fast bins and a larger thread cache (not adopted: 15 MB more per node) | 5.8, 5.5, 5.2 | 5.6, 5.7, 5.2 | 6.6, 6.6, 6.8 |
+
+## The cost of sequence numbers
+
+The rerouting layer numbers and retains every message between members. The same measurement, before and after the two
+commits that added it and the fourth lane:
+
+| | `campaign`, 12 steps | `drift`, 25 steps | `steal_storm`, 40 steps | `uniform`, 80 steps |
+|---|---|---|---|---|
+| before | 2.3, 2.5, 2.4 | 6.3, 6.6, 6.4 | 6.7, 6.8, 6.3 | 8.6, 8.3, 7.8 |
+| after | 2.6, 2.4, 2.5 | 6.7, 6.6, 6.6 | 7.4, 7.1, 7.1 | 7.8, 8.3, 8.0 |
+
+None of its functions reaches 0.02% of core time in a profile of `steal_storm`, so nothing in it was changed.
+
+## Packets per step
+
+Simulated, `campaign.toml` on 64 `slow` nodes, per node and step of 1.33 s, at e53f3b0:
+
+| protocol | messages | packets | KB | share of the core, % |
+|---|---|---|---|---|
+| storage | 7.6 | 36.1 | 6,586 | 6.5 |
+| routing | 36.8 | 35.3 | 291 | 2.4 |
+| migration | 5.3 | 26.6 | 1,002 | 2.3 |
+| stealing | 16.5 | 19.5 | 131 | 1.3 |
+| membership | 9.5 | 9.6 | 1 | 0.6 |
+| reductions, telemetry, consensus | 3.7 | 3.7 | 1 | 0.2 |
+
+Half of the cost is the two copies. Migrations take 5 packets each because the burst limiter splits them, which is its
+purpose. No protocol has messages whose removal would save a point.
