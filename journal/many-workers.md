@@ -28,7 +28,10 @@ The changes were made together. Simulated lost time in %, 16 steps:
 | four other seeds, `--speed-ratio 2` | 23.3 to 24.2 | 23.1 to 23.9 |
 | 4 nodes of 48 workers, `fast`, 12 steps | 9.9 | 9.0 |
 
-So the stall is rare in the simulator, and the mean hardly changes. On 4 real machines, two runs of 40 steps then lost 14.6
+So the stall is rare on `campaign.toml`, and the mean hardly changes. The lane alone matters more under a flare that jumps in
+every step: 3 nodes of 8 workers on `medium` then lose 19.0 to 21.5% with it, and 23.0 to 23.9% without (3 seeds).
+
+On 4 real machines, two runs of 40 steps then lost 14.6
 and 13.0%, with 4.4 and 3.2 points idle, and `barrier` lost 23.3 and 23.7%. Those were other machines and more steps than the
 first run, and `barrier` gained 9 points too, so they do not separate the gain of these changes.
 

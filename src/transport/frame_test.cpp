@@ -100,14 +100,14 @@ TEST(Frame, PreservesMessagesAndLaneOrderUnderAnySplitOfTheStream) {
   }
 }
 
-TEST(Frame, HaloOvertakesAPartlySentBulkMessageInTheNextFrame) {
+void expect_overtaking_in_next_frame(Lane higher_lane, Lane lower_lane) {
   std::mt19937_64 random(2);
   FrameWriter writer;
   Authenticator authenticator(kKey);
   ByteString stream;
-  writer.enqueue_message({Lane::kBulk, 1, {generate_buffer(random, 4 * kMaxFrameDataBytes)}});
+  writer.enqueue_message({lower_lane, 1, {generate_buffer(random, 4 * kMaxFrameDataBytes)}});
   append_frame(writer, authenticator, stream);
-  writer.enqueue_message({Lane::kHalo, 2, {generate_buffer(random, 1000)}});
+  writer.enqueue_message({higher_lane, 2, {generate_buffer(random, 1000)}});
   append_frame(writer, authenticator, stream);
 
   EXPECT_LT(stream.size(), kMaxFrameDataBytes + 20'000);
@@ -115,6 +115,12 @@ TEST(Frame, HaloOvertakesAPartlySentBulkMessageInTheNextFrame) {
   reader.copy_input(stream);
   ASSERT_EQ(reader.get_messages().size(), 1U);
   EXPECT_EQ(reader.get_messages().front().type, 2);
+}
+
+TEST(Frame, HigherLaneOvertakesAPartlySentMessageInTheNextFrame) {
+  expect_overtaking_in_next_frame(Lane::kHalo, Lane::kBulk);
+  expect_overtaking_in_next_frame(Lane::kHalo, Lane::kMigration);
+  expect_overtaking_in_next_frame(Lane::kMigration, Lane::kBulk);
 }
 
 TEST(Frame, WriterRefersToThePayloadInsteadOfCopyingIt) {
