@@ -105,7 +105,8 @@ seed each, at commits between f5f1ff0 and c75a512. All but the first three have 
 | the starts are spread over 30 s | 3.4, the first step | 1 | 0 |
 | per minute: 5 silent or frozen machines, 10 without new links, 60 dead links | 11.5, with three outages in it | 9 | 0 |
 
-They showed three more things.
+Four were repeated with another seed at dbbccb3: 1.7 s for the power loss, 4.2 s with a tenth of the paths, 2.2 s for the
+coordinator's restart and 4.5 s for the freeze. All rehearsals had the same digests. They showed three more things.
 
 - Machines that kept a tenth of their paths from the start delayed step 1 by 4 to 21 s. A log of the dropped probes showed why.
   Such a machine has one link, and is reached only along the path of its own messages, about 10 hops. A retry left the best path at each hop

@@ -115,6 +115,10 @@ the unloaded time was measured. The rest was fitted to the few figures there are
 The first guess of 2.5 was dropped because no real run replaced a replica at its start. The load terms are guesses: nothing
 separates them from the tail.
 
+Rerouting then hid most link faults from the campaign. In 600 seeds, none evicted a node for a failing link. With resets that
+repeat for a fault's whole duration, 11 did, and `CampaignCoverageTest` keeps it so. A third of the seeds now also have a fault after
+the last commit. One of those, in the first 4,000 seeds, found a removal of a voter that could never commit.
+
 ## Fitting `slow` to another run
 
 Simulate the run's own command for 12 steps, compare the reports in this order, and change `hardware_profile.{h,cpp}`.
