@@ -51,3 +51,33 @@ The cost is that idle time at the end of a step no longer does the copying. Simu
 
 The cause of the stalls, and a remedy, were found later: see [slow links](slow-links.md). The alternative would take running a migrated patch on both nodes and keeping the first
 result, which the one-holder rule for tokens does not allow today.
+
+## Copies in the idle time
+
+The rule above left the wait for the reduction unused: 65 to 95 ms a step on `slow`, where the copies take 90 ms of CPU
+time. The harm had come from copies that landed on a busy node. So a replica now tells its writers when it has finished
+the step, and a writer sends as soon as it and both replicas have (`IdleFlusher`). That costs two small messages per node and step.
+
+A prototype in which the simulated nodes read each other's state came first, to see whether the messages were worth
+writing. Simulated, 200 nodes, one seed, lost time in percent:
+
+| | without | with |
+|---|---|---|
+| Prototype: `campaign`, `slow`, 8 steps | 32.9 | 30.4 |
+| `campaign`, `medium` | 10.9 | 10.3 |
+| `drift`, `fast` | 12.1 | 12.1 |
+| `steal_storm`, `fast`, 10 steps | 15.2 | 14.5 |
+| With messages, at a later commit: `campaign`, `slow` | 31.2 | 28.8 |
+| The same on 260 nodes, which open links slowly, 12 steps | 31.1 | 30.9 |
+
+From step 4 on, the last two rows' steps went from 1,307 to 1,264 ms and from 1,380 to 1,346 ms.
+
+The real gain is smaller. Four clusters of 64 machines ran `campaign.toml` both ways, two in each order:
+
+| | first run | second run |
+|---|---|---|
+| without | 22.0, 21.7 | 20.6, 19.7 |
+| with | 21.9, 21.3 | 19.8, 19.2 |
+
+That is about 0.4 points. Reported idle time rose from 5.1 to 7.2%: a worker counts as idle while the event loop copies.
+Why the real gain is a sixth of the simulated one was not examined. The copies may delay the reduction's messages.

@@ -86,7 +86,8 @@ new tasks gains 0.15 and 0.0.
 ## What remains
 
 On slow B the last node still ends 55 to 95 ms after the mean: speeds vary, a group of 8 cannot average that out, and a
-local round takes up to 50 ms. Sending a step's copies as soon as both ends have finished could use that time. It was not
-tried.
+local round takes up to 50 ms. Sending a step's copies as soon as both ends have finished uses that time; see
+[replication-timing.md](replication-timing.md#copies-in-the-idle-time). [stealing-rounds.md](stealing-rounds.md) removes the
+padding and repairs the cut-off.
 
 On `steal_storm` a task of 17 ms is an eighth of a step, and a jump in costs is found one such task at a time.

@@ -168,3 +168,4 @@ wait for each other.
 
 [stealing-end-of-step.md](stealing-end-of-step.md) and [stealing-fragmentation.md](stealing-fragmentation.md) continue
 this entry. They replace its rule for stalls, its fixed brokers and its defragmentation.
+[stealing-rounds.md](stealing-rounds.md) replaces its pacing in a jump and its charge for unmeasured patches.

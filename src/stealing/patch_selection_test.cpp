@@ -67,6 +67,15 @@ TEST_F(PatchSelectionTest, MovesALargePatchOnlyAfterKeepingItCostItsPrice) {
   EXPECT_THAT(select_ids(request), IsEmpty());
 }
 
+TEST_F(PatchSelectionTest, MovesOnlyPatchesWithMuchWorkFromALinkBoundNode) {
+  link.bytes_per_second = 10e6;  // A patch takes 1 ms to move, and 2 ms to replicate.
+  host.add_patch({1}, 4e-3).size_bytes = 10'000;
+  host.add_patch({2}, 10e-3).size_bytes = 10'000;
+  EXPECT_THAT(select_ids({.work = 1}), ElementsAre(2, 1));
+  for (std::uint64_t id = 3; id <= 10; ++id) host.add_patch({id}, 0.2e-3).size_bytes = 10'000;
+  EXPECT_THAT(select_ids({.work = 1}), ElementsAre(2));
+}
+
 TEST_F(PatchSelectionTest, CountsWholeStepsUpToTheHorizon) {
   host.add_patch({1}, 4e-3);
   host.finish_task({1}, 0, 2e-3);
