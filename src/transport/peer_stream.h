@@ -34,6 +34,8 @@ class PeerStream {
     std::uint64_t sequence = 0;
     Message message;
     bool is_on_direct_link = false;
+    bool has_outlasted_reset = false;
+    std::uint8_t relay_count = 0;
     TimePoint loss_time = TimePoint::min();  ///< From then on, a relayed copy counts as lost.
   };
 

@@ -26,6 +26,8 @@ constexpr unsigned kMaxProbeBackoffCount = 2;
 /// Relaying costs many hops, so it must not add much load when all links are slow.
 constexpr std::size_t kMaxProbesPerCheck = 4;
 constexpr double kMinRelayBytesPerSecond = 10e6;
+/// A message's timeout doubles with each relayed copy, or the copies would congest a path that is slower than that.
+constexpr unsigned kMaxRelayBackoffCount = 10;
 /// A second reset within this time, as of a refused reconnect, is reported.
 constexpr Duration kResetMemory = 2s;
 /// A link's timeout is reported if no other path has answered for this long.
@@ -114,7 +116,9 @@ void ReroutingNetwork::send_directly(NodeId id, Peer& peer, PeerStream::Retained
 
 void ReroutingNetwork::relay_message(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
   const auto queued_bytes = static_cast<double>(peer.stream.get_retained_bytes());
-  retained.loss_time = clock_.get_time() + kRelayTimeout + from_seconds(queued_bytes / kMinRelayBytesPerSecond);
+  const Duration timeout = kRelayTimeout + from_seconds(queued_bytes / kMinRelayBytesPerSecond);
+  retained.loss_time = clock_.get_time() + timeout * (1U << retained.relay_count);
+  if (retained.relay_count < kMaxRelayBackoffCount) ++retained.relay_count;
   router_.forward_message({id, {}, static_cast<std::uint8_t>(retained.lane), retained.message.type},
                           peer.stream.encode_message(&retained));
 }
@@ -145,6 +149,13 @@ void ReroutingNetwork::drop_messages(Peer& peer) {
   peer.stream.drop_retained_messages();
   peer.detour.reset();
   peer.is_connect_pending = false;
+}
+
+bool ReroutingNetwork::record_reset(Peer& peer, TimePoint now) {
+  bool is_repeated = now - std::exchange(peer.reset_time, now).value_or(now - kResetMemory) < kResetMemory;
+  for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
+    is_repeated |= std::exchange(retained.has_outlasted_reset, true);
+  return is_repeated;
 }
 
 void ReroutingNetwork::on_message(NodeId source, MessageType type, BufferChain payload) {
@@ -205,7 +216,7 @@ void ReroutingNetwork::on_link_failure(NodeId id, const Address& address, LinkFa
     if (failure == LinkFailure::kTimeout) {
       if (!peer.detour) peer.detour = Detour{};
       if (now - peer.detour->silence_start_time.value_or(now) < kMaxHiddenSilence) return;
-    } else if (now - std::exchange(peer.reset_time, now).value_or(now - kResetMemory) >= kResetMemory) {
+    } else if (!record_reset(peer, now)) {
       send_signal(id, peer, kAcknowledgementType, false);
       if (!peer.detour) use_direct_link(id, peer);
       return;

@@ -59,6 +59,8 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void use_direct_link(NodeId id, Peer& peer);
   void use_relay_path(NodeId id, Peer& peer);
   static void drop_messages(Peer& peer);
+  /// Returns true if the previous reset was recent, or preceded by a message that is still unacknowledged.
+  static bool record_reset(Peer& peer, TimePoint now);
 
   void receive_relayed_message(NodeId source, BufferChain payload);
   void receive_message(NodeId source, MessageType type, BufferChain payload, bool is_relayed);

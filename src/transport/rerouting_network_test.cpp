@@ -56,7 +56,7 @@ class ReroutingTest : public testing::Test {
  protected:
   static constexpr std::size_t kMemberCount = 24;
 
-  ReroutingTest() {
+  explicit ReroutingTest(const HardwareProfile& profile = {}) : simulator({.profile = profile}) {
     for (std::size_t index = 0; index < kMemberCount; ++index) {
       Machine& machine = simulator.add_machine();
       machine.start([this](const Platform& platform) { return std::make_shared<CountingMember>(platform, addresses); });
@@ -181,6 +181,31 @@ TEST_F(ReroutingTest, ReleasesMessagesThatNoReplyAcknowledges) {
   EXPECT_TRUE(padding.is_shared());
   simulator.run_for(5s);
   EXPECT_FALSE(padding.is_shared());
+}
+
+class SlowReroutingTest : public ReroutingTest {
+ protected:
+  SlowReroutingTest() : ReroutingTest({.link_bytes_per_second = 2e6}) {}
+};
+
+TEST_F(SlowReroutingTest, ResentCopiesDoNotCongestASlowPath) {
+  block_link(0, 1);
+  for (int round = 0; round < 8; ++round) {
+    get_member(0).send_message(get_member(1), Lane::kBulk, 4'000'000);
+    ASSERT_TRUE(simulator.run_until([&] { return has_delivered(0, 1); }, 20s)) << round;
+  }
+  expect_no_failure();
+}
+
+TEST_F(SlowReroutingTest, ReportsALinkWhoseResetsInterruptEveryTransfer) {
+  get_member(0).send_message(get_member(1), Lane::kBulk, 10'000'000);
+  simulator.run_for(1s);
+  for (int round = 0; round < 2; ++round) {
+    machines[0]->reset_links(*machines[1]);
+    simulator.run_for(3s);
+  }
+  EXPECT_FALSE(has_delivered(0, 1));
+  EXPECT_THAT(get_member(0).failures, ElementsAre(LinkFailure::kReset));
 }
 
 /// Is both the links below a ReroutingNetwork and the handler above it.
