@@ -85,18 +85,49 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
 RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
   const TimePoint now = platform_.clock.get_time();
   if (round_ && now > round_->deadline) {
-    has_round_timed_out_ = true;
+    for (const NodeId id : round_->participants) {
+      if (!round_->promises.contains(id)) unanswering_ids_.insert(id);
+    }
     round_.reset();
   }
-  if (round_ || now < earliest_round_time_) return {.reason = "starting the log"};
+  if (round_ || now < earliest_round_time_) return describe_round();
   const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
   for (const JoinRequest* joiner : joiners) {
     if (joiner->log && joiner->log->committed_step > Step{}) run_holder_name_ = joiner->member.name;
   }
   if (joiners.size() < kMinNodeCount) return {.is_paused = true, .reason = describe_shortage(joiners, former)};
   const Plan plan = plan_generation(joiners, is_founder);
-  if (!plan.voters.empty()) begin_round(plan, joiners);
-  return {.is_paused = plan.is_paused, .reason = plan.reason};
+  if (plan.voters.empty()) return {.is_paused = plan.is_paused, .reason = plan.reason};
+  begin_round(plan, joiners);
+  return describe_round();
+}
+
+bool Bootstrapper::has_open_link(NodeId id) const {
+  return id == messenger_.get_self() || platform_.network.is_connected(id);
+}
+
+bool Bootstrapper::is_unreachable(NodeId id) const { return unanswering_ids_.contains(id) && !has_open_link(id); }
+
+std::vector<const JoinRequest*> Bootstrapper::select_candidates(Joiners joiners) const {
+  std::vector<const JoinRequest*> reachable(joiners.begin(), joiners.end());
+  std::erase_if(reachable, [this](const JoinRequest* joiner) { return is_unreachable(joiner->member.id); });
+  const JoinRequest* latest = is_abandoned(joiners) ? nullptr : find_latest_log(reachable, false);
+  if (latest != nullptr && latest->log && match_voters(latest->log->configuration, reachable).is_sufficient)
+    return reachable;
+  return {joiners.begin(), joiners.end()};
+}
+
+RootAnnouncement Bootstrapper::describe_round() const {
+  std::vector<std::string> names;
+  for (const NodeId id : unanswering_ids_) {
+    const JoinRequest* joiner = joiners_.find_joiner(id);
+    if (joiner != nullptr && round_ && round_->participants.contains(id) && is_unreachable(id))
+      names.push_back(joiner->member.name);
+  }
+  if (names.empty()) return {.reason = "starting the log"};
+  return {.is_paused = true,
+          .reason = fmt::format("{} can't start the log without a link to {}. The run continues when the links work.",
+                                options_.name, format_names(names))};
 }
 
 std::string Bootstrapper::describe_shortage(Joiners joiners, std::span<const Member> former) const {
@@ -132,11 +163,12 @@ bool Bootstrapper::is_startup_over() const {
 
 Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founder) {
   const bool is_forced = is_abandoned(joiners);
-  const JoinRequest* latest = find_latest_log(joiners, is_forced);
+  const std::vector<const JoinRequest*> candidates = select_candidates(joiners);
+  const JoinRequest* latest = find_latest_log(candidates, is_forced);
   const LogSummary* log = latest != nullptr && latest->log ? &*latest->log : nullptr;
   Plan plan = log == nullptr ? plan_founding(joiners, is_founder)
               : is_forced    ? Plan{.voters = choose_new_voters(joiners)}
-                             : plan_resumption(joiners, *log);
+                             : plan_resumption(candidates, *log);
   if (plan.voters.empty()) return plan;
 
   const bool is_continuation = log != nullptr && find_member_epoch(joiners) != Epoch{};
@@ -146,10 +178,9 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
     return {.reason = describe_formation(joiners.size(), expected_count)};
   }
   for (const Server& voter : plan.voters) {
-    if (joiners_.find_joiner(voter.id) != nullptr) plan.participants.insert(voter.id);
+    if (std::ranges::count(candidates, joiners_.find_joiner(voter.id)) > 0) plan.participants.insert(voter.id);
   }
   if (latest != nullptr) plan.participants.insert(latest->member.id);
-  plan.reason = "starting the log";
   return plan;
 }
 
@@ -185,7 +216,7 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
   std::vector<const JoinRequest*> candidates(joiners.begin(), joiners.end());
   // Links are not rerouted before the first epoch, so a second attempt relies only on those that are open.
   std::erase_if(candidates, [&](const JoinRequest* joiner) {
-    return has_round_timed_out_ && !platform_.network.is_connected(joiner->member.id);
+    return !unanswering_ids_.empty() && !has_open_link(joiner->member.id);
   });
   return {.voters = choose_new_voters(candidates.size() >= kMinNodeCount ? candidates : joiners)};
 }
@@ -366,6 +397,7 @@ void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, Link
 void Bootstrapper::cancel_round() {
   round_.reset();
   refusing_addresses_.clear();
+  unanswering_ids_.clear();
 }
 
 }  // namespace nudge

@@ -49,6 +49,12 @@ class Bootstrapper {
     Step acknowledged_step;
   };
 
+  [[nodiscard]] bool has_open_link(NodeId id) const;
+  /// True if a round has timed out on `id` and its link is not open. Before the first epoch, nobody relays.
+  [[nodiscard]] bool is_unreachable(NodeId id) const;
+  /// Leaves out the unreachable joiners, as if they were silent, if the others have a quorum of the voters' disks.
+  [[nodiscard]] std::vector<const JoinRequest*> select_candidates(std::span<const JoinRequest* const> joiners) const;
+  [[nodiscard]] RootAnnouncement describe_round() const;
   [[nodiscard]] Plan plan_generation(std::span<const JoinRequest* const> joiners, bool is_founder);
   [[nodiscard]] Plan plan_founding(std::span<const JoinRequest* const> joiners, bool is_founder);
   [[nodiscard]] std::string describe_shortage(std::span<const JoinRequest* const> joiners,
@@ -75,7 +81,7 @@ class Bootstrapper {
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
   std::set<Address> refusing_addresses_;
-  bool has_round_timed_out_ = false;
+  std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out.
   /// The last joiner that had commits. It prevents a founding even after its join request has expired.
   std::optional<std::string> run_holder_name_;
 };

@@ -1,0 +1,56 @@
+// Nodes start while a link between two of them is broken. Before the first epoch no member can relay their messages.
+#include <gmock/gmock.h>
+
+#include "membership/testing/control_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+void break_link(ControlCluster& cluster, MachineIndex first_index, MachineIndex second_index) {
+  cluster.get_simulator().get_fabric().block_direction(first_index, second_index);
+  cluster.get_simulator().get_fabric().block_direction(second_index, first_index);
+}
+
+void check_start_without_each_link(std::size_t node_count, bool is_resume) {
+  for (MachineIndex first_index = 0; first_index < node_count; ++first_index) {
+    for (MachineIndex second_index = first_index + 1; second_index < node_count; ++second_index) {
+      SCOPED_TRACE(fmt::format("the link between {} and {}", first_index, second_index));
+      ControlCluster cluster({.node_count = node_count, .seed = first_index + second_index, .seed_count = 3});
+      if (is_resume) {
+        cluster.start_all_nodes();
+        ASSERT_TRUE(cluster.wait_until_running(node_count));
+        cluster.cut_all_power();
+      }
+      break_link(cluster, first_index, second_index);
+      cluster.start_all_nodes();
+      EXPECT_TRUE(cluster.wait_until_running(node_count));
+    }
+  }
+}
+
+TEST(BrokenLinkTest, RunIsFoundedWithoutAnyOneLink) {
+  for (const std::size_t node_count : {4, 7}) check_start_without_each_link(node_count, false);
+}
+
+TEST(BrokenLinkTest, RunResumesWithoutAnyOneLink) {
+  for (const std::size_t node_count : {4, 7}) check_start_without_each_link(node_count, true);
+}
+
+TEST(BrokenLinkTest, ResumeThatNeedsTheLinkPausesAndNamesIt) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.cut_all_power();
+  break_link(cluster, 0, 2);
+  cluster.start_all_nodes();
+  cluster.get_simulator().run_for(60s);
+  EXPECT_EQ(cluster.get_status(1).state, RunState::kPaused);
+  EXPECT_THAT(cluster.get_status(1).reason, testing::HasSubstr("n00 can't start the log without a link to n02"));
+  cluster.get_simulator().get_fabric().heal_partition();
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
+}  // namespace
+}  // namespace nudge
