@@ -85,7 +85,7 @@ class ReplicatedControlPlane final : public ControlPlane {
       status.reason = ledger_->outcome_reason;
     } else if (!root.reason.empty()) {
       if (root.is_paused) status.state = RunState::kPaused;
-    } else if (!pause_reason_.empty() && !tree_.get_route().has_coordinator()) {
+    } else if (!pause_reason_.empty() && !can_end_pause()) {
       status.state = RunState::kPaused;
       status.reason = pause_reason_;
     } else if (!ledger_ || !tree_.is_current()) {
@@ -143,6 +143,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     report_suspicions();
     requests_.handle_tick();
     root_.handle_tick(detector_.get_delay_margin());
+    update_pause_reason();
     history_service_.handle_tick();
     if (ledger_ && std::exchange(has_unsaved_ledger_, false)) replica_.save_ledger(*ledger_, [] {});
     notify_observer();
@@ -173,14 +174,26 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!suspicions.empty()) requests_.send_request({.suspicions = std::move(suspicions)});
   }
 
+  /// Two nodes can elect a coordinator, which knows of the shortage only once it has evicted the silent members.
+  [[nodiscard]] bool can_end_pause() const {
+    const std::size_t silent_count = detector_.get_silent_peers().size();
+    return tree_.get_route().has_coordinator() &&
+           (silent_count == 0 || !ledger_ || ledger_->member_count >= kMinNodeCount + silent_count);
+  }
+
+  void update_pause_reason() {
+    const RootAnnouncement& root = tree_.get_route().root;
+    if (root.is_paused) {
+      pause_reason_ = root.reason;
+    } else if (can_end_pause()) {
+      pause_reason_.clear();
+    }
+  }
+
   /// Requests that were on the old path may be lost.
   void follow_route() {
     const Route& route = tree_.get_route();
-    if (route.root.is_paused) {
-      pause_reason_ = route.root.reason;
-    } else if (route.has_coordinator()) {
-      pause_reason_.clear();
-    }
+    update_pause_reason();
     if (std::exchange(followed_path_, route.path) != route.path ||
         std::exchange(followed_term_, route.root.term) != route.root.term) {
       join_client_.request_admission(true);

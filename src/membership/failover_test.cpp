@@ -120,6 +120,20 @@ TEST_F(FailoverTest, NodeThatDiesBeforeItsAdmissionIsAcknowledgedIsEvicted) {
   EXPECT_THAT(cluster.get_status(coordinator).reason, HasSubstr("2 of 3 nodes are reachable"));
 }
 
+TEST_F(FailoverTest, PauseOutlastsAnElectionByTwoOfThreeNodes) {
+  ControlCluster& cluster = start_cluster(3);
+  cluster.get_machine(2).cut_power();
+  cluster.get_simulator().get_fabric().partition({0});
+  cluster.get_simulator().run_for(15s);
+  cluster.get_simulator().get_fabric().heal_partition();
+  const auto is_pause_over = [&] {
+    return cluster.get_status(0).state != RunState::kPaused || cluster.get_status(1).state != RunState::kPaused;
+  };
+  EXPECT_FALSE(cluster.get_simulator().run_until(is_pause_over, 30s));
+  cluster.start_node(2);
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
 TEST_F(FailoverTest, SecondLinkResetStartsAnEpochWithTheSameMembers) {
   ControlCluster& cluster = start_cluster(5);
   const Epoch epoch = cluster.get_latest_epoch();
@@ -132,8 +146,21 @@ TEST_F(FailoverTest, SecondLinkResetStartsAnEpochWithTheSameMembers) {
   EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
 }
 
+TEST_F(FailoverTest, LinkBetweenTwoVotersCanStayBroken) {
+  ControlCluster& cluster = start_cluster(5);
+  const Epoch epoch = cluster.get_latest_epoch();
+  cluster.get_simulator().get_fabric().block_direction(3, 4);
+  cluster.get_simulator().get_fabric().block_direction(4, 3);
+  cluster.get_simulator().run_for(100s);
+  EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
+  cluster.get_simulator().get_fabric().heal_partition();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
+  EXPECT_EQ(cluster.get_latest_epoch(), epoch);
+}
+
 TEST_F(FailoverTest, BrokenLinkCostsNoEpoch) {
-  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     ControlCluster& cluster = start_cluster(24, seed);
     const MachineIndex source = seed % 4 == 0 ? cluster.find_coordinator() : seed % 24;
