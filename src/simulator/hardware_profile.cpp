@@ -23,7 +23,7 @@ HardwareProfile get_medium_profile() {
 
 HardwareProfile get_slow_profile(std::size_t machine_count) {
   HardwareProfile profile = get_medium_profile();
-  profile.packet_cpu_time = 420us;
+  profile.packet_cpu_time = 350us;
   profile.link_cpu_seconds_per_byte = 4.3e-9;
   profile.measurable_link_cpu_fraction = 0.3;
   profile.cold_link_loss_probability = 0.004;
@@ -37,7 +37,7 @@ HardwareProfile get_slow_profile(std::size_t machine_count) {
   profile.speed_variation = 0.12;
   profile.sync_cpu_time = 800us;
   profile.disk_cpu_seconds_per_byte = 1.2e-9;
-  profile.background_cpu_fraction = 0.1;
+  profile.background_cpu_fraction = 0.05;
   return profile;
 }
 
