@@ -17,6 +17,8 @@ constexpr Duration kFinalSaveTimeout = std::chrono::seconds(2);
 /// A node that arrives after the finish shows it once it is a member, or after this long.
 constexpr Duration kFinalAdmissionTimeout = std::chrono::seconds(6);
 constexpr Duration kQuorumLifetime = 3 * kElectionTimeout / 2;
+/// By then a new coordinator has found its dead members, and announces the pause itself.
+constexpr Duration kShortageDetectionTimeout = std::chrono::seconds(10);
 
 std::optional<Ledger> read_matching_ledger(Disk& disk, const RunIdentity& identity) {
   std::optional<Ledger> ledger = read_stored_ledger(disk);
@@ -174,17 +176,19 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!suspicions.empty()) requests_.send_request({.suspicions = std::move(suspicions)});
   }
 
-  /// Two nodes can elect a coordinator, which knows of the shortage only once it has evicted the silent members.
+  /// Two nodes can elect a coordinator, but an acknowledged entry of its term takes three.
   [[nodiscard]] bool can_end_pause() const {
-    const std::size_t silent_count = detector_.get_silent_peers().size();
-    return tree_.get_route().has_coordinator() &&
-           (silent_count == 0 || !ledger_ || ledger_->member_count >= kMinNodeCount + silent_count);
+    const Route& route = tree_.get_route();
+    if (!route.has_coordinator() || !ledger_) return route.has_coordinator();
+    return (ledger_->position.generation == route.root.generation && ledger_->position.term == route.root.term) ||
+           platform_.clock.get_time() - last_leaderless_time_ > kShortageDetectionTimeout;
   }
 
   void update_pause_reason() {
-    const RootAnnouncement& root = tree_.get_route().root;
-    if (root.is_paused) {
-      pause_reason_ = root.reason;
+    const Route& route = tree_.get_route();
+    if (!route.has_coordinator()) last_leaderless_time_ = platform_.clock.get_time();
+    if (route.root.is_paused) {
+      pause_reason_ = route.root.reason;
     } else if (can_end_pause()) {
       pause_reason_.clear();
     }
@@ -207,6 +211,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!ledger_) return;
     const Ledger& ledger = *ledger_;
     history_service_.follow_ledger();
+    update_pause_reason();
     requests_.retire_commands(ledger);
     replica_.compact_log(ledger, false);
     if (is_significant) {
@@ -337,6 +342,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   Term followed_term_ = 0;
   /// A pause lasts until a coordinator ends it, also if the root that announced it is lost.
   std::string pause_reason_ = "this node has not found a running cluster yet.";
+  TimePoint last_leaderless_time_;
   RunStatus notified_status_;
   RunSettings notified_settings_;
   bool has_new_variables_ = false;
