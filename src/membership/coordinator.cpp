@@ -6,6 +6,9 @@
 namespace nudge {
 namespace {
 
+/// Of a generation's first election. Its winner has not received the join requests yet, although the nodes are there.
+constexpr Term kFirstElectedTerm = 2;
+
 std::string describe_shortage_remedy(const Ledger& head) {
   std::vector<std::string> missing_names;
   for (const Server& server : head.configuration) {
@@ -131,7 +134,8 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
   RootAnnouncement announcement{head_.position.generation, term_, head_.run_id, head_.inherited_epoch, options.name};
   const std::vector<std::string> stalled_names = voters_.get_stalled_voter_names();
   if (!head_.has_epoch_in_generation()) {
-    announcement.is_paused = !stalled_names.empty() && joiners_.get_size() < kMinNodeCount;
+    const bool has_lost_nodes = !stalled_names.empty() || term_ > kFirstElectedTerm;
+    announcement.is_paused = has_lost_nodes && joiners_.get_size() < kMinNodeCount;
     announcement.reason = describe_formation(joiners_.get_size(), head_.member_count);
   } else if (head_.member_count < kMinNodeCount) {
     announcement.is_paused = true;
