@@ -36,7 +36,18 @@ That is 1.62 times the steps per hour of `barrier`.
 
 ## The result
 
-The real runs, at 22d52fd, lost 80 and 86%, and none finished within 150 s ([the figures](../docs/performance.md#1000-machines)).
+The real runs, at 22d52fd, lost 80 and 86%, and none finished within 150 s:
+
+| run | steps committed | lost, % | median and longest commit gap, s | evictions | most memory, MB |
+|---|---|---|---|---|---|
+| campaign | 19 | 85.7 | 1.6, 51 | 19 | 93 |
+| campaign | 23 | 79.9 | 1.6, 33 | 899 | 81 |
+| campaign, `barrier` | 14 | 87.8 | 2.4, 50 | 238 | 84 |
+| campaign, `barrier`, stopped early, digests not fetched | 17 | 78.6 | 3.3, 16 | not counted | 210 |
+| campaign, `--commit-interval 8`, limit 70 s | 0 | | | 309 | 64 |
+| steal_storm, limit 70 s | 21 | 92.1 | 1.1, 10 | 240 | 51 |
+
+The cut of 100 machines stopped commits for 114 s. On 16, 64 and 256 machines, 82e947e had lost 26, 27 and 29%.
 The prediction is wrong by 50 points, and the simulator has not been corrected: the logs do not say how often links
 fail, and values chosen to give 80% would explain nothing.
 
@@ -142,6 +153,37 @@ for its code. I therefore expect the default to lose between 25 and 40%.
 For hosts as quiet as in that run on 256 machines, the background load was lowered from 10 to 5% and a packet from 420 to 350 us, in one
 attempt, at dbbccb3. That gives 21.3% on 256 nodes, and 50.7% for `barrier` (real: 49.9%), though with 7 points idle instead of 11. **On 1,000
 nodes it gives 26.0% lost**, 12.8 points of them idle, 2,718 steps per hour and a median commit gap of 1.34 s. `slow` keeps the values for busy hosts.
+
+## The second result
+
+The second cluster of 1,000 ran dbbccb3 ([the figures](../docs/performance.md#1000-machines)). This time the first run was read before the others
+had ended. All 10 runs finished, and none evicted a healthy node.
+
+| | predicted, busy hosts | predicted, quiet hosts | real |
+|---|---|---|---|
+| default: lost, idle | 29.5, 14.8% | 26.0, 12.8% | 24.7, 15.5% (median) |
+| default: steps per hour, median gap | 2,590, 1.40 s | 2,718, 1.34 s | 2,644, 1.36 s |
+| `--commit-interval 8` | 26.9% | | 20.6% |
+| `barrier` | 55.9% | | 55.0% |
+
+The busy model was 4.8 points too high, all of it overhead, for the reason seen at 256 machines. The quiet values are now those of `slow`. They
+were chosen before this run and not changed after it. At 93ed55e they give, in lost percent:
+
+| nodes | default: real, simulated | `barrier` | `--commit-interval 8` | steal_storm | interior_backlog |
+|---|---|---|---|---|---|
+| 16 | 17.7, 18.3 | 38.6, 43.6 | | | |
+| 64 | 20.5, 19.4 | 45.3, 48.9 | | | |
+| 256 | 21.1, 21.1 | 49.9, 50.7 | 17.7, 16.5 | 70.0, 66.3 | 19.5, 15.3 |
+| 1,000 | 24.7, 26.0 | 55.0, 53.6 | 20.6, 22.5 | 76.8, 79.9 | |
+
+The totals agree better than their parts: at 256 and 1,000 the model has 3 to 4 points too little idle time and as much too much overhead.
+
+The dead paths came back, which confirms the diagnosis. The monitoring listed 2 machines, one of them from about 50 peers at a time, starting
+during the third run. The logs name the same 2. A `campaign.toml` run with 49 rerouted links lost 25.2%, and the one without any 24.7%. They also delayed forming
+by up to 11 s, because a node that is not yet a member gets no rerouting. The `barrier` run that lost 59.2% began without 2 machines and admitted them at step 7.
+The cluster had fewer bad machines than the first, 2 against 9, so the case of 9 is shown only in the simulator.
+
+The cut of 100 machines made 3 epochs, where it had made about 190. It re-executed two steps of those machines, not one.
 
 ## An earlier prediction
 
