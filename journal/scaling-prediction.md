@@ -179,7 +179,7 @@ were chosen before this run and not changed after it. At 93ed55e they give, in l
 The totals agree better than their parts: at 256 and 1,000 the model has 3 to 4 points too little idle time and as much too much overhead.
 
 The dead paths came back, which confirms the diagnosis. The monitoring listed 2 machines, one of them from about 50 peers at a time, starting
-during the third run. The logs name the same 2. A `campaign.toml` run with 49 rerouted links lost 25.2%, and the one without any 24.7%. They also delayed forming
+during the third run. The logs name the same 2. A `campaign.toml` run with 49 warnings of rerouted links lost 25.1%, and the one without any 24.7%. They also delayed forming
 by up to 11 s, because a node that is not yet a member gets no rerouting. The `barrier` run that lost 59.2% began without 2 machines and admitted them at step 7.
 The cluster had fewer bad machines than the first, 2 against 9, so the case of 9 is shown only in the simulator.
 
