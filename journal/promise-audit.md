@@ -168,3 +168,46 @@ Clients recorded `watch` streams and `status` answers, and the record went throu
 
 After a power loss of all machines the report's window starts again, so `tasks_applied` was compared with the reference's
 count for the steps of that window.
+
+# Third audit: rerouting and the new failure detector
+
+It covers the changes after `e53f3b0`. Its auditor had written none of them. The promises are unchanged, and the manual adds
+three: messages between members arrive once and in order or a failure is reported, a broken link costs no epoch, and a
+broken link does not prevent a founding. No lost commit, wrong digest, gap or repeat was seen. Every defect was one of progress or of the status.
+
+| defect | how it was shown | fix |
+|---|---|---|
+| A resume never ended if the first `--join` node had a broken link to one voter. The status was `recovering`, "starting the log". | 5 of the 21 links of 7 simulated nodes, and 4 of 6 real resumes with 3 random broken links. | After a round's timeout that voter counts as silent, and the resume takes about 30 s. If the quorum needs it, the run pauses and names the link. |
+| 4 nodes founded no run without one of the founder's links. | 400 simulated starts with random broken links. 6 still pause, as the founder reaches too few nodes. | The second attempt had left out the founder itself, which has no link to itself. |
+| Relayed copies congested a path slower than the assumed 10 MB/s. Each message waited behind the copies of the last one, and so got more copies. Probes were answered, so nothing was reported. | At 2 MB/s, the fourth message of 4 MB took over 20 s. | A message's timeout doubles with each copy. |
+| Resets more than 2 s apart restarted a long transfer for ever, and were all hidden. | A reset every 3 s, and a transfer of 5 s. | A second reset is also reported if one message has outlasted both. |
+| The status left `paused` for a few seconds when 2 nodes elected a coordinator that had not yet evicted the dead ones. | Campaign seeds 19002704, 20012662 and 20019710, of about 37,000. | A pause ends with an acknowledged entry of the new term, or after 10 s. Before the first epoch, a second election shows it. |
+
+My first fix of the last one was wrong: it subtracted a node's silent peers from the members. A node watches only its
+predecessors, and the second seed had dead members that it did not watch.
+
+The campaign could not find the first four. It ends every fault after at most 60 s and then only requires progress, so a hang
+that lasts as long as a broken link passes. `BrokenLinkTest`, `SlowReroutingTest` and `test_broken_links.py` leave the links broken.
+
+Read without a finding:
+
+| suspicion | result |
+|---|---|
+| Retained messages are dropped without a report. | Only when one end has left the members, which is a new epoch. Otherwise the report carries the sender's epoch, and is repeated until that ends. |
+| A stream is forgotten on one side, and numbers are used again. | A new stream starts above every number that the node has used. |
+| The receiver closes a link after its kernel has acknowledged the data. | The sender retains it, and the next message or keepalive probe meets a reset or a timeout. |
+| The census omits a member's record, whose successor was refused and then lost. | A refused or pending claim leaves a snapshot. |
+| Step 1 starts before the census in two generations. | Only in epoch 1, and a new generation continues the epoch numbers. |
+| Streams, return routes, hints, vacant slots or suspicions accumulate. | Each expires, or is bounded by the member count. |
+
+## The replaced tests
+
+| change | verdict |
+|---|---|
+| Two tests that a broken link ends in an eviction became `BrokenLinkCostsNoEpoch`. | Its requirement is stricter, but it had 12 of the 40 seeds, and lost the case of 5 voters and 100 s. Both are restored, and pass. |
+| The link reset test needs two resets. | As strict: it also requires that the first costs no epoch. |
+| The relay test bounds hops and links by the logarithm of the node count. | It follows the new design, and still covers all pairs. |
+| The campaign has 5 more kinds of faults, repeated resets, and faults after the last commit. | Stricter. No checker and no timeout was relaxed. A full archive also excuses a failed invocation if it begins after the last commit, as documented. |
+
+The campaign still reaches what rerouting could have hidden. Of 600 seeds, 454 had a later epoch, 287 a detour and 244 a restart
+of the log. 167 evicted a node for silence, 133 for resets, and 8 for a link that kept failing.
