@@ -399,7 +399,8 @@ void SimulatedNetwork::process_packet(Packet& packet) {
 
 void SimulatedNetwork::process_data(Link& link, Packet& packet) {
   if (packet.credit_bytes > 0) {
-    link.unacknowledged_bytes -= packet.credit_bytes;
+    // An idle link that connects again may credit bytes of an end that has timed out and been replaced since.
+    link.unacknowledged_bytes -= std::min<std::uint64_t>(packet.credit_bytes, link.unacknowledged_bytes);
     return request_send(link);
   }
   const Duration read_time = charge_packet(packet);
