@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Runs one of the simulated experiments of docs/performance.md, and prints a Markdown table.
 
-Unknown options are passed to `nudge simulate`. A case of 2,000 nodes takes up to 25 GB, and one of 10,000 nodes 80 GB.
+Unknown options are passed to `nudge simulate`.
+A case of 2,000 nodes takes up to 30 GB, and one of 10,000 nodes 125 GB.
 """
 import argparse
 import json
@@ -58,7 +59,7 @@ def list_cases(experiment: str) -> Iterator[Case]:
         for policy in ("targeted", "brokered"):
             yield Case("steal_storm", 2, f"--policy {policy}")
     elif experiment == "bounce":
-        for policy in ("none", "brokered-no-pricing", "brokered"):
+        for policy in ("none", "brokered"):
             yield Case("heavy_patch", 60, f"--policy {policy}")
     elif experiment == "backlog":
         for options in ("--no-task-priorities", ""):
