@@ -46,6 +46,15 @@ the smallest free budget among all senders and two rounds, and pulls leave that 
 assumes that all nodes push to one. With 1.3 GB free and 1,000 nodes it allows 330 kB per pair, or 5 to 8 patches of
 `campaign.toml`.
 
+At 10,000 nodes that is less than one patch, and defragmentation stopped. So a node now asks, but only for what exceeds the
+allowance. `campaign.toml` on 64 nodes and `fast`, after 40 steps:
+
+| budget | rule | remote halos, % | lost, % |
+|---|---|---|---|
+| 1,300 MiB | allowance alone | 23.9 | 2.61 |
+| 16 MiB | allowance alone | 48.5 | 2.72 |
+| 16 MiB | asks for more | 24.2 | 2.65 |
+
 ## Large patches
 
 Seconds of virtual time. `heavy_patch.toml` on 12 nodes for 60 steps, `all_large.toml` on 8 nodes for 150:
@@ -59,4 +68,5 @@ Seconds of virtual time. `heavy_patch.toml` on 12 nodes for 60 steps, `all_large
 | | 100 MB/s | 18.8 | 16.0 | 5, none unprofitable |
 | | 20 MB/s | 41.5 | 41.7 | 0 |
 
-Where nothing can move, the rounds' own messages make `brokered` 0.5% slower than `none`.
+Where nothing can move, the rounds' own messages made `brokered` 0.5% slower than `none`. They
+[now stop](stealing-rounds.md) in that case.
