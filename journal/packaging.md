@@ -52,6 +52,10 @@ they are now skipped with that reason, except in CI. `make test` took 827 s afte
 The price is that an edit recompiles its whole component, and that file-local names must be unique in a directory; four
 had to change. So the CMake presets still compile each file by itself, which clang-tidy also needs.
 
+Before the release the check was repeated in a root without `/etc/hosts`. Three dashboard tests failed, because Selenium and
+ChromeDriver both resolve `localhost`. They now use 127.0.0.1 and a pipe. At `202d925`, on 2 cores of a busy host, `make run` then
+took 224 s and `make test` 896 s, with their package installations. 20 tests were skipped for lack of user namespaces, and 3 for Open MPI.
+
 ## Spack
 
 The first `spack install` configured and compiled, but that was a false pass. Spack's cpp-httplib installs a CMake
