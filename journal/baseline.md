@@ -2,7 +2,33 @@
 
 ## The release against the baseline
 
-The first commit that did the main job is c1e3539. It alternated with 8c9d383 (`nudge` below) on 24 pinned cores, through
+The first commit that did the main job is c1e3539. It alternated with b39bc1e (`nudge` below) on 24 pinned cores. Median and
+range of 3 runs, with every digest checked:
+
+| workload | steps | contender | steps per hour | lost, % |
+|---|---|---|---|---|
+| campaign | 20 | nudge | 3,813 (3,787 to 3,831) | 3.0 (3.0 to 3.4) |
+| campaign | 20 | c1e3539 | 3,730 (3,700 to 3,816) | 4.7 (3.5 to 5.1) |
+| drift | 40 | nudge | 13,505 (13,176 to 13,576) | 8.0 (7.4 to 8.4) |
+| drift | 40 | c1e3539 | 12,685 (12,249 to 12,861) | 13.3 (12.0 to 15.2) |
+| steal_storm | 60 | nudge | 24,762 (24,326 to 24,834) | 9.1 (8.7 to 10.1) |
+| steal_storm | 60 | c1e3539 | 22,859 (22,428 to 23,301) | 15.7 (14.2 to 16.6) |
+| interior_backlog | 5 | nudge | 1,231 (1,215 to 1,235) | 2.1 (1.9 to 2.6) |
+| interior_backlog | 5 | c1e3539 | 1,226 (1,214 to 1,229) | 2.4 (2.2 to 2.8) |
+| uniform | 100 | nudge | 33,361 (32,593 to 33,572) | 10.0 (9.1 to 11.7) |
+| uniform | 100 | c1e3539 | 31,027 (30,045 to 31,263) | 15.5 (14.5 to 17.3) |
+| heavy_patch | 60 | nudge | 6,069 (5,586 to 7,795) | 69.3 (60.6 to 71.9) |
+| heavy_patch | 60 | c1e3539 | 5,800 (4,620 to 6,734) | 70.6 (65.9 to 76.7) |
+
+Steps per hour rose by 6% on drift, 8% on steal_storm and 8% on uniform, all beyond the ranges. On campaign (2%),
+interior_backlog and heavy_patch the ranges overlap. Task CPU time agrees within 1%, except on uniform (1 to 2% less).
+
+Against the table below, `nudge` loses 0.9 points more on drift and 0.6 more on steal_storm. That machine was quieter: the
+baseline lost 2 points less on it. The rerouting layer also [costs up to half a point](transport.md#the-cost-of-sequence-numbers).
+
+## Commit 8c9d383
+
+The baseline alternated with 8c9d383 (`nudge` below) on 24 pinned cores, through
 `benchmarks/compare.py --contenders nudge,baseline --baseline-program`. Median and range of 3 runs:
 
 | workload | steps | contender | steps per hour | lost, % |
