@@ -211,3 +211,28 @@ Read without a finding:
 
 The campaign still reaches what rerouting could have hidden. Of 600 seeds, 454 had a later epoch, 287 a detour and 244 a restart
 of the log. 167 evicted a node for silence, 133 for resets, and 8 for a link that kept failing.
+
+## The recorded audit
+
+It ran beside other work, at load averages of up to 46.
+
+| record | `665fbc4` | `14c3673` | `5fa7e4e`, with all fixes |
+|---|---|---|---|
+| `test_broken_links.py`, 4 scenarios a seed | 20400-20409 | 20600-20607 | 21100-21105 |
+| Its relay and repeated-break scenarios with patches of 6 MiB | 11-12 | 21-22 | |
+| `test_promises.py`, random and directed, and `test_node_loss.py` | | 20500-20519 | 21000-21015 |
+| `test_fault_matrix.py` | 20200-20219 | 20700-20715 | 21200-21215 |
+| `test_random_campaign.py` | 20300-20319 | 20800-20819 | 21300-21315 |
+| Simulated campaign from seed 20,000,000 | 2 of 30,000 failed: the pause above | 1 of 40,000 failed | 0 of 30,000, and seed 20035731 passes |
+
+Every run on real processes in this table passed.
+
+Seed 20035731 hung after 25 of 35 machines had been frozen for 36 s. It looked like a gap in a stream, but the defect was the
+simulator's. An idle link connected again under its old id, and credited old bytes to a new other end. That end's unsigned
+count underflowed, so it neither sent nor failed. That line is the only change to the source between the last two commits.
+
+An attempt with the 64 MiB patches of `heavy_patch.toml` under `shuffle` filled the disk within a minute, as these tests keep
+every step, and has no result. A campaign of 40,000 seeds at the last commit reached its time limit without a failure, and is not counted.
+
+Not covered: a relay's queue has no limit of its own, so its size follows the senders' retained bytes. Nothing ran longer than minutes on
+real processes, and the bounds for a 30-day run come from reading.
