@@ -20,7 +20,7 @@ a longest gap of 49 s and 36 epochs, against 85.7%, 51 s and 34.
 ## Decisions within the design
 
 - **The kernel detects the stall.** An acknowledgement timeout would need prompt acknowledgements. At 450 us a message and about
-  40 peers a step, I estimated 1.3% of a core for those. `TCP_INFO` shows an unanswered retransmission after 0.2 s for one system
+  40 peers a step, I estimated 1.3% of a core for those. `TCP_INFO` shows that the peer's kernel acknowledges nothing for one system
   call, so acknowledgements only free memory and can wait 5 s for a message to carry them.
 - **A probe goes first, and the data follows its reply.** Every peer of a dead node tries to reroute. If they sent their retained
   data at once, up to 1 MiB from each of 60 peers would circle among the dead node's ring neighbors, whose heartbeats matter most at that moment.
@@ -45,3 +45,19 @@ which is 24 dead paths:
 | from 20 s to 70 s, during 2 exports | 60 | 20.2 | 2.8 | 1 |
 
 A node finds its dead links one at a time, as it uses them, and each costs it 0.3 to 0.4 s once.
+
+## Two stalls that the simulator could not show
+
+An audit on 24 machines repeated a one-way partition of 6 machines from 10, for 9 s with 4 s between. All checks passed, but one commit gap was
+22 s, and only a planned power loss had ended it. Local processes in network namespaces reproduced it, with a log of every message that stayed
+unacknowledged. Both causes were in how a TCP connection measures a stall, which the simulator replaces. Four runs of five partitions each:
+
+| change | longest commit gaps, s | steps committed | evictions |
+|---|---|---|---|
+| none | 19, 16, 12, 19 | 107 to 233 | at least 4 |
+| A link that waits for the peer's close frame counts as stalled. It had nothing in flight, and held new messages. | 7, 12, 12, 31 | 107 to 204 | 5 |
+| That, and replies prefer a path used in the last second to a direct link. Reverted. | 22, 20, 24, 14 | 100 to 217 | 4 |
+| The first change, and a stall is the time without acknowledged bytes, not an unanswered retransmission. | 2.5, 2.3, 2.7, 2.9 | 360 to 384 | 0 |
+
+Messages had waited up to 28 s on links that showed no retransmission. The likely reason is that an acknowledgement that an outage has delayed counts
+as a round trip of seconds, and the kernel's timeout follows it. I did not read that timeout. Only the first cause has a regression test.

@@ -18,7 +18,7 @@ constexpr MessageType kPathReplyType = MessageTraits{Protocol::kTransport, 4}.ge
 constexpr Duration kPeerCheckInterval = 100ms;
 /// A detour is logged once it has been in use at this many checks.
 constexpr unsigned kLoggedDetourCheckCount = 10;
-/// Outlasts one retransmission by the kernel.
+/// Outlasts a delayed acknowledgement, and one retransmission by the kernel.
 constexpr Duration kMinDetourStall = 250ms;
 /// Doubles with each unanswered probe, kMaxProbeBackoffCount times.
 constexpr Duration kRelayTimeout = 300ms;

@@ -25,8 +25,6 @@ constexpr std::size_t kShortReadAheadBytes = 4096;
 constexpr std::size_t kThroughputSampleBytes = std::size_t{1} << 20U;
 constexpr std::size_t kMaxIovecCount = IOV_MAX;
 constexpr SecretProof kRefusalProof{};
-/// Linux waits at least this long before it retransmits.
-constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
 
 TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
 
@@ -85,16 +83,19 @@ void TcpConnection::update_silence(TimePoint now) {
   context_.estimator.add_round_trip_sample(status.min_round_trip);
   is_unanswered_ = status.is_unanswered;
   has_data_in_flight_ = status.has_data_in_flight;
+  const bool has_progress = std::exchange(acknowledged_bytes_, status.acknowledged_bytes) != status.acknowledged_bytes;
+  if (has_progress || !status.is_awaiting_acknowledgement) stall_start_time_ = now + status.min_round_trip;
   if (!status.is_retrying) return silence_start_time_.reset();
-  silence_start_time_ =
-      std::max(silence_start_time_.value_or(now - kMinRetransmissionTimeout), now - status.time_since_acknowledgement);
+  silence_start_time_ = std::max(silence_start_time_.value_or(now), now - status.time_since_acknowledgement);
 }
 
 Duration TcpConnection::measure_stall(TimePoint now) {
-  if (is_connecting_) return now - activity_time_;
+  // New messages wait for a close to end, and the kernel shows nothing while only the peer's close frame is missing.
+  if (is_connecting_ || is_closing()) return now - activity_time_;
   if (state_ == State::kClosed || is_private_ || (!has_data_in_flight_ && !silence_start_time_)) return {};
   update_silence(now);
-  return now - silence_start_time_.value_or(now);
+  // Retransmissions are no measure: after an outage, the kernel's timeout can be tens of seconds.
+  return now - std::min(stall_start_time_, silence_start_time_.value_or(now));
 }
 
 void TcpConnection::start_as_connector(const Address& address, NodeId expected_peer) {
@@ -295,7 +296,7 @@ void TcpConnection::write_socket() {
   }
   const auto size_bytes = static_cast<std::size_t>(result);
   activity_time_ = get_monotonic_time();
-  has_data_in_flight_ = true;
+  if (!std::exchange(has_data_in_flight_, true)) stall_start_time_ = activity_time_;
   writer_.consume_output(size_bytes);
   if (is_new_frame) context_.estimator.add_write_sample(size_bytes, activity_time_ - start_time);
   if (!burst_limiter_.is_active()) measure_throughput(size_bytes, start_time, activity_time_);

@@ -4,6 +4,7 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <filesystem>
+#include <future>
 #include <numeric>
 #include <random>
 
@@ -171,6 +172,24 @@ TEST(TcpNetwork, IdleLinksCloseWithoutLossOrReordering) {
   EXPECT_TRUE(pair.second.wait_until([&] { return pair.second.network->get_peer_count() == 0; }));
   EXPECT_GT(pair.first.run_locked([&] { return pair.first.address_lookup_count; }), 1U);
   pair.expect_no_failures();
+}
+
+TEST(TcpNetwork, CloseThatThePeerDoesNotAnswerIsAStall) {
+  EndpointPair pair({.idle_timeout = 200ms, .check_interval = 1ms});
+  std::promise<void> stall_seen;
+  pair.second.run_locked(
+      [&] { pair.second.message_hook = [&](const TestEndpoint::Message&) { stall_seen.get_future().wait(); }; });
+  pair.first.send(pair.second.id, Lane::kControl, 0);
+  Duration stall_duration{};
+  EXPECT_TRUE(pair.first.wait_until([&] {
+    pair.first.loop.post([&] {
+      for (const LinkStall& stall : pair.first.network->check_link_health().stalls) stall_duration = stall.duration;
+    });
+    return pair.first.network->is_connected(pair.second.id) && stall_duration > 1s;
+  }));
+  stall_seen.set_value();
+  pair.first.stop_loop();
+  pair.second.stop_loop();
 }
 
 TEST(TcpNetwork, HaloIsNotDelayedByALargeTransfer) {

@@ -64,6 +64,8 @@ TcpStatus get_tcp_status(int descriptor) {
   return {.is_unanswered = info.tcpi_retransmits > 1 || info.tcpi_probes > 1,
           .is_retrying = info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
           .has_data_in_flight = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+          .is_awaiting_acknowledgement = info.tcpi_unacked > 0,
+          .acknowledged_bytes = info.tcpi_bytes_acked,
           .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
 }

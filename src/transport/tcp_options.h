@@ -9,8 +9,10 @@ struct TcpStatus {
   /// Two retransmissions or probes in a row are unanswered. The peer's kernel answers even when the peer's process
   /// does not run, but it limits the rate of its answers, so one unanswered probe means nothing.
   bool is_unanswered = false;
-  bool is_retrying = false;  ///< At least one is.
-  bool has_data_in_flight = false;
+  bool is_retrying = false;         ///< At least one is.
+  bool has_data_in_flight = false;  ///< Sent or not.
+  bool is_awaiting_acknowledgement = false;
+  std::uint64_t acknowledged_bytes = 0;
   Duration time_since_acknowledgement{};
   Duration min_round_trip{};
 };
