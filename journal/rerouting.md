@@ -61,3 +61,5 @@ unacknowledged. Both causes were in how a TCP connection measures a stall, which
 
 Messages had waited up to 28 s on links that showed no retransmission. The likely reason is that an acknowledgement that an outage has delayed counts
 as a round trip of seconds, and the kernel's timeout follows it. I did not read that timeout. Only the first cause has a regression test.
+
+With the fix, the same partitions on real machines gave no gap above 3.8 s. `campaign.toml` on 64 healthy machines lost 20.6, 19.8 and 19.6%, as before it.
