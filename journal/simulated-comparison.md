@@ -137,11 +137,11 @@ halos for under 0.01% of the run.
 ## Node counts
 
 `src/simulator/scale_test.cpp` covers 7 to 257 nodes. Beyond that, `campaign.toml` with 8 patches of 4 cells a side per
-node and one field passed `--check` for 4 steps, before the trees were built on slots:
+node and one field passed `--check` for 4 steps, at d39b5a9:
 
 | nodes | 511 | 512 | 513 | 2,003 | 4,096 | 4,097 |
 |---|---|---|---|---|---|---|
-| lost, % | 26.0 | 24.7 | 26.1 | 27.7 | 34.4 | 33.3 |
-| most peers | 87 | 77 | 71 | 90 | 94 | 89 |
+| lost, % | 20.7 | 23.6 | 21.9 | 26.2 | 29.4 | 30.1 |
+| most peers | 62 | 67 | 58 | 78 | 78 | 80 |
 
 No boundary shows a jump. The steps take only 0.1 s, which explains the level.
