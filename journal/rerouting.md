@@ -63,3 +63,8 @@ Messages had waited up to 28 s on links that showed no retransmission. The likel
 as a round trip of seconds, and the kernel's timeout follows it. I did not read that timeout. Only the first cause has a regression test.
 
 With the fix, the same partitions on real machines gave no gap above 3.8 s. `campaign.toml` on 64 healthy machines lost 20.6, 19.8 and 19.6%, as before it.
+
+A review then showed that this measure took congestion for a stall: on links of 1 Mbit/s with a queue of 1 s, it logged 186 to 376 detours where
+the old one logged 0 to 38, and the relayed copies added to the congestion. A link now first gets the kernel's smoothed round trip plus 4 times
+its variation, at most 2 s. In one run on those links 24 steps committed in 55 s, against 1 to 4. The repeated partitions cost somewhat more:
+longest gaps of 2.6 to 4.9 s, and no eviction.

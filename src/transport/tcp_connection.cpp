@@ -25,6 +25,8 @@ constexpr std::size_t kShortReadAheadBytes = 4096;
 constexpr std::size_t kThroughputSampleBytes = std::size_t{1} << 20U;
 constexpr std::size_t kMaxIovecCount = IOV_MAX;
 constexpr SecretProof kRefusalProof{};
+/// A congested link is not a stalled one. But an outage also inflates the kernel's estimate of the round trip.
+constexpr Duration kMaxExpectedDelay = std::chrono::seconds(2);
 
 TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
 
@@ -84,7 +86,8 @@ void TcpConnection::update_silence(TimePoint now) {
   is_unanswered_ = status.is_unanswered;
   has_data_in_flight_ = status.has_data_in_flight;
   const bool has_progress = std::exchange(acknowledged_bytes_, status.acknowledged_bytes) != status.acknowledged_bytes;
-  if (has_progress || !status.is_awaiting_acknowledgement) stall_start_time_ = now + status.min_round_trip;
+  if (has_progress || !status.is_awaiting_acknowledgement) progress_time_ = now;
+  expected_delay_ = std::min(status.max_expected_round_trip, kMaxExpectedDelay);
   if (!status.is_retrying) return silence_start_time_.reset();
   silence_start_time_ = std::max(silence_start_time_.value_or(now), now - status.time_since_acknowledgement);
 }
@@ -95,7 +98,7 @@ Duration TcpConnection::measure_stall(TimePoint now) {
   if (state_ == State::kClosed || is_private_ || (!has_data_in_flight_ && !silence_start_time_)) return {};
   update_silence(now);
   // Retransmissions are no measure: after an outage, the kernel's timeout can be tens of seconds.
-  return now - std::min(stall_start_time_, silence_start_time_.value_or(now));
+  return now - std::min(progress_time_ + expected_delay_, silence_start_time_.value_or(now));
 }
 
 void TcpConnection::start_as_connector(const Address& address, NodeId expected_peer) {
@@ -296,7 +299,7 @@ void TcpConnection::write_socket() {
   }
   const auto size_bytes = static_cast<std::size_t>(result);
   activity_time_ = get_monotonic_time();
-  if (!std::exchange(has_data_in_flight_, true)) stall_start_time_ = activity_time_;
+  if (!std::exchange(has_data_in_flight_, true)) progress_time_ = activity_time_;
   writer_.consume_output(size_bytes);
   if (is_new_frame) context_.estimator.add_write_sample(size_bytes, activity_time_ - start_time);
   if (!burst_limiter_.is_active()) measure_throughput(size_bytes, start_time, activity_time_);

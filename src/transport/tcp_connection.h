@@ -130,7 +130,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   bool is_unanswered_ = false;
   bool has_data_in_flight_ = false;
   std::uint64_t acknowledged_bytes_ = 0;
-  TimePoint stall_start_time_;  ///< When the peer's kernel last made progress, or owed no acknowledgement.
+  Duration expected_delay_{};
+  TimePoint progress_time_;  ///< When the peer's kernel last made progress, or owed no acknowledgement.
   TimePoint backlog_start_time_;
   std::size_t backlog_bytes_ = 0;
 };

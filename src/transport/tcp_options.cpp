@@ -67,7 +67,8 @@ TcpStatus get_tcp_status(int descriptor) {
           .is_awaiting_acknowledgement = info.tcpi_unacked > 0,
           .acknowledged_bytes = info.tcpi_bytes_acked,
           .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv),
-          .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
+          .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+          .max_expected_round_trip = std::chrono::microseconds(info.tcpi_rtt + 4 * std::int64_t{info.tcpi_rttvar})};
 }
 
 }  // namespace nudge

@@ -15,6 +15,7 @@ struct TcpStatus {
   std::uint64_t acknowledged_bytes = 0;
   Duration time_since_acknowledgement{};
   Duration min_round_trip{};
+  Duration max_expected_round_trip{};  ///< The smoothed round trip plus 4 times its variation.
 };
 
 /// For a connected socket. Sets low latency, a small unsent backlog and keepalive.
