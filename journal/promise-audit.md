@@ -241,3 +241,7 @@ every step, and has no result. A campaign of 40,000 seeds at the last commit rea
 
 Not covered: a relay's queue has no limit of its own, so its size follows the senders' retained bytes. Nothing ran longer than minutes on
 real processes, and the bounds for a 30-day run come from reading.
+
+Two changes to the stall measure followed, and the same four test files passed after each, 54 tests, as did 2,000 simulated seeds, which do not run that code:
+at `d39b5a9` with seeds 22000-22005, 22100-22105, 22200-22205, 22300-22305 and from 21,000,000, and at `bdd287b` with each range 1,000 higher and from 21,002,000.
+On 7 nodes with links of 1 Mbit/s and a queue of 1 s, five runs of 55 s committed 0 to 21 steps before both, 1 to 4 at `d39b5a9`, and 7 to 23 at `bdd287b`, where two still had extra epochs.
