@@ -170,6 +170,7 @@ Clients recorded `watch` streams and `status` answers, and the record went throu
 | 202d925 | 24 | In 400 steps: partial and one-way partitions, during which machines lose power, lose their disks or pause; a power loss of all | Passed. 27 exports equal the reference's; 1 was refused while no node ran. |
 | 5fa7e4e | 24 | 15 drawn at random in 260 steps, 3 of them power losses of all | The checks passed, with 19 equal exports and 1 cut off by a power loss. But [commits stalled for 22 s](rerouting.md#two-stalls-that-the-simulator-could-not-show). |
 | d39b5a9 | 24 | In 200 steps: the 4 one-way partitions of that stall, then 5 faults with new targets, one of them a power loss of all | Passed. 12 exports equal the reference's. The longest commit gap was 3.8 s. |
+| bdd287b | 24 | The same, with new targets | Passed. 14 exports equal the reference's. The longest commit gap was 4.8 s. |
 
 After a power loss of all machines the report's window starts again, so `tasks_applied` was compared with the reference's
 count for the steps of that window.
