@@ -26,6 +26,22 @@ interior_backlog and heavy_patch the ranges overlap. Task CPU time agrees within
 Against the table below, `nudge` loses 0.9 points more on drift and 0.6 more on steal_storm. That machine was quieter: the
 baseline lost 2 points less on it. The rerouting layer also [costs up to half a point](transport.md#the-cost-of-sequence-numbers).
 
+## Short runs of the release
+
+bdd287b differs from b39bc1e only in how faults are handled. It alternated with the baseline on 24 pinned cores of the development machine,
+which was otherwise idle. These runs are short, so the start and the last commit weigh more than above. Median and range of 3 runs, lost percent:
+
+| workload | steps | bdd287b | c1e3539 |
+|---|---|---|---|
+| campaign | 6 | 7.2 (7.0 to 7.4) | 6.8 (6.4 to 6.8) |
+| drift | 12 | 12.9 (12.5 to 13.8) | 15.8 (14.3 to 17.4) |
+| steal_storm | 20 | 13.9 (12.9 to 15.2) | 17.1 (16.6 to 17.3) |
+| interior_backlog | 2 | 4.7 (4.6 to 4.7) | 3.7 (3.6 to 3.7) |
+| uniform | 40 | 13.0 (12.7 to 13.2) | 18.8 (18.2 to 18.9) |
+| heavy_patch | 8 | 84.8 (84.2 to 84.8) | 87.3 (86.5 to 87.4) |
+
+In runs this short, campaign and interior_backlog lose 0.4 and 1 point more than the baseline, at the same steps per hour within 1%. The cause was not examined.
+
 ## Commit 8c9d383
 
 The baseline alternated with 8c9d383 (`nudge` below) on 24 pinned cores, through
