@@ -72,6 +72,16 @@ class LargeClusterTest : public testing::Test {
     return to_seconds(get_simulator().get_time() - start_time);
   }
 
+  /// Also none during `observation_time` after the cluster has formed.
+  void expect_formation_without_restarts(Duration observation_time) {
+    const double time_s = measure_time_until_running(node_count_);
+    get_simulator().run_for(observation_time);
+    fmt::print("formed in {:.1f} s, {} epochs, {} restarts\n", time_s, cluster_->get_latest_epoch().value,
+               count_restarts());
+    EXPECT_LT(time_s, 60);
+    EXPECT_EQ(count_restarts(), 0U);
+  }
+
   std::size_t count_restarts() {
     std::size_t restart_count = 0;
     for (MachineIndex index = 0; index < node_count_; ++index)
@@ -189,12 +199,7 @@ TEST_F(LargeClusterTest, SkewedStartWithSlowFirstContactsEvictsNobody) {
   for (MachineIndex index = 0; index < node_count_; ++index)
     get_simulator().schedule(get_simulator().get_random().draw_duration(30s),
                              [this, index] { cluster_->start_node(index); });
-  const double time_s = measure_time_until_running(node_count_);
-  get_simulator().run_for(30s);
-  fmt::print("formed in {:.1f} s, {} epochs, {} restarts\n", time_s, cluster_->get_latest_epoch().value,
-             count_restarts());
-  EXPECT_LT(time_s, 60);
-  EXPECT_EQ(count_restarts(), 0U);
+  expect_formation_without_restarts(30s);
 }
 
 TEST_F(LargeClusterTest, MachinesWithManyBrokenLinksJoinAndStayMembers) {
@@ -213,12 +218,7 @@ TEST_F(LargeClusterTest, MachinesWithManyBrokenLinksJoinAndStayMembers) {
     }
   }
   cluster_->start_all_nodes();
-  const double time_s = measure_time_until_running(node_count_);
-  get_simulator().run_for(60s);
-  fmt::print("formed in {:.1f} s, {} epochs, {} restarts\n", time_s, cluster_->get_latest_epoch().value,
-             count_restarts());
-  EXPECT_LT(time_s, 60);
-  EXPECT_EQ(count_restarts(), 0U);
+  expect_formation_without_restarts(60s);
 }
 
 TEST_F(LargeClusterTest, NodesThatLoseMostLinksGetNoOtherNodeEvicted) {
