@@ -51,7 +51,7 @@ def test_type_names_in_headers_are_unique_per_namespace() -> None:
                                           re.MULTILINE | re.DOTALL):
             for name in re.findall(r"^(?:struct|class|enum class) (\w+)[^;\n]*\{", body, re.MULTILINE):
                 headers_by_type[f"{namespace}::{name}"].append(header.name)
-    assert "nudge::Ledger" in headers_by_type
+    assert "nudge::ReplicatedState" in headers_by_type
     assert {name: headers for name, headers in headers_by_type.items() if len(headers) > 1} == {}
 
 

@@ -17,7 +17,7 @@
 #include "client/endpoint_file.h"
 #include "client/stored_cluster.h"
 #include "consensus/disk_label.h"
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "telemetry/report.h"

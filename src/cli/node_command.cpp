@@ -13,7 +13,7 @@
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 #include "membership/join_list.h"
 #include "observability/timeline_file.h"
 #include "platform/linux_disk.h"

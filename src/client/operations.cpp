@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 
 namespace nudge {
 namespace {

@@ -1,4 +1,4 @@
-// The ledger, and the files that hold it.
+// The state, and the files that hold it.
 #include <gmock/gmock.h>
 
 #include "base/testing/mutation.h"
@@ -19,24 +19,26 @@ LogEntry make_commit_entry(Term term, Epoch epoch, std::uint64_t step, Step hist
   return {.term = term, .command = encode_command(CommitSteps{epoch, {{Step{step}, Step{step - 1}}}, history_step})};
 }
 
-Ledger make_ledger() { return {.position = {{1}, 1, 2}, .settings = {.final_step = Step{100}}, .epoch = Epoch{1}}; }
-
-TEST(LedgerTest, CommitIsVoidAfterItsEpochOrAfterAGap) {
-  Ledger ledger = make_ledger();
-  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 1));
-  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 3));
-  ledger.apply_entry({.term = 2, .command = encode_command(ChangeMembers{})});
-  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 2));
-  EXPECT_EQ(ledger.committed_step, Step{1});
-  EXPECT_EQ(ledger.base_step, Step{1});
+ReplicatedState make_state() {
+  return {.position = {{1}, 1, 2}, .settings = {.final_step = Step{100}}, .epoch = Epoch{1}};
 }
 
-TEST(LedgerTest, KeepsTheCommitsThatAVoterHasNotSaved) {
-  Ledger ledger = make_ledger();
-  for (std::uint64_t step = 1; step <= 50; ++step) ledger.apply_entry(make_commit_entry(2, Epoch{1}, step, Step{20}));
-  EXPECT_EQ(ledger.recent_commits.front().step, Step{21});
-  ledger.apply_entry(make_commit_entry(2, Epoch{1}, 51, Step{50}));
-  EXPECT_EQ(ledger.recent_commits.size(), kMaxReductionLag + 1);
+TEST(ReplicatedStateTest, CommitIsVoidAfterItsEpochOrAfterAGap) {
+  ReplicatedState state = make_state();
+  state.apply_entry(make_commit_entry(2, Epoch{1}, 1));
+  state.apply_entry(make_commit_entry(2, Epoch{1}, 3));
+  state.apply_entry({.term = 2, .command = encode_command(ChangeMembers{})});
+  state.apply_entry(make_commit_entry(2, Epoch{1}, 2));
+  EXPECT_EQ(state.committed_step, Step{1});
+  EXPECT_EQ(state.base_step, Step{1});
+}
+
+TEST(ReplicatedStateTest, KeepsTheCommitsThatAVoterHasNotSaved) {
+  ReplicatedState state = make_state();
+  for (std::uint64_t step = 1; step <= 50; ++step) state.apply_entry(make_commit_entry(2, Epoch{1}, step, Step{20}));
+  EXPECT_EQ(state.recent_commits.front().step, Step{21});
+  state.apply_entry(make_commit_entry(2, Epoch{1}, 51, Step{50}));
+  EXPECT_EQ(state.recent_commits.size(), kMaxReductionLag + 1);
 }
 
 class ControlFilesTest : public testing::Test {
@@ -46,7 +48,7 @@ class ControlFilesTest : public testing::Test {
     machine_.start([](const Platform& /*platform*/) { return std::make_shared<int>(); });
     LogFile log(get_disk(), {});
     const auto expect_synced = [](bool is_synced) { EXPECT_TRUE(is_synced); };
-    log.replace_contents(encode_ledger(make_ledger(), false), {}, {}, expect_synced);
+    log.replace_contents(encode_state(make_state(), false), {}, {}, expect_synced);
     for (std::uint64_t step = 1; step <= 3; ++step) {
       log.append_records({encode_log_record(2 + step, make_commit_entry(2, Epoch{1}, step))}, {}, expect_synced);
     }
@@ -64,9 +66,9 @@ class ControlFilesTest : public testing::Test {
 };
 
 TEST_F(ControlFilesTest, LaterRecordSupersedesAnEntry) {
-  const Ledger ledger = read_log_file(get_disk()).value_or(Ledger{});
-  EXPECT_EQ(ledger.position, (LogPosition{{1}, 3, 5}));
-  EXPECT_EQ(ledger.committed_step, Step{2});
+  const ReplicatedState state = read_log_file(get_disk()).value_or(ReplicatedState{});
+  EXPECT_EQ(state.position, (LogPosition{{1}, 3, 5}));
+  EXPECT_EQ(state.committed_step, Step{2});
 }
 
 TEST_F(ControlFilesTest, AnyCorruptByteOrTruncationLeavesAnIntactPrefix) {
@@ -117,20 +119,20 @@ TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnEr
   }
 }
 
-TEST(LedgerTest, MutatedEntryIsAppliedOrRefusedWithoutAChange) {
+TEST(ReplicatedStateTest, MutatedEntryIsAppliedOrRefusedWithoutAChange) {
   std::mt19937_64 random(2);
-  Ledger original = make_ledger();
+  ReplicatedState original = make_state();
   original.attach_members(flatten_chain(encode(Roster{})));
   const std::vector<Buffer> commands{
       encode_command(ChangeMembers{.added = flatten_chain(encode(std::vector<Member>{{.id = {1}, .name = "n1"}}))}),
       make_commit_entry(2, Epoch{1}, 1).command, encode_command(SetVariable{{}, "key", "value"})};
   for (int iteration = 0; iteration < 10'000; ++iteration) {
     const LogEntry entry{.term = 2, .command = mutate_bytes(commands[random() % commands.size()], random)};
-    Ledger ledger = original;
+    ReplicatedState state = original;
     try {
-      ledger.apply_entry(entry);
+      state.apply_entry(entry);
     } catch (const Error&) {
-      ASSERT_EQ(create_snapshot(ledger).state, create_snapshot(original).state);
+      ASSERT_EQ(create_snapshot(state).state, create_snapshot(original).state);
       ASSERT_THROW(validate_payloads({.entries = {entry}}), Error);
     }
   }

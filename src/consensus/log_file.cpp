@@ -4,21 +4,22 @@
 
 namespace nudge {
 
-std::optional<Ledger> read_log_file(Disk& disk) {
+std::optional<ReplicatedState> read_log_file(Disk& disk) {
   const RecordFile file = read_record_file(disk, kControlLogFileName);
   if (file.payloads.empty()) return std::nullopt;
-  Ledger ledger = decode_payload<std::pair<Ledger, Buffer>>(kControlLogFileName, file.payloads.front()).first;
+  ReplicatedState state =
+      decode_payload<std::pair<ReplicatedState, Buffer>>(kControlLogFileName, file.payloads.front()).first;
   std::vector<LogEntry> entries;
   for (const Buffer& payload : std::span(file.payloads).subspan(1)) {
     auto [index, entry] = decode_payload<std::pair<LogIndex, LogEntry>>(kControlLogFileName, payload);
-    if (index <= ledger.position.index || index > ledger.position.index + entries.size() + 1) break;
-    entries.resize(index - ledger.position.index - 1);
+    if (index <= state.position.index || index > state.position.index + entries.size() + 1) break;
+    entries.resize(index - state.position.index - 1);
     entries.push_back(std::move(entry));
   }
-  for (const LogEntry& entry : entries) ledger.apply_entry(entry);
+  for (const LogEntry& entry : entries) state.apply_entry(entry);
   // A founding that never reached its first epoch has promised nothing.
-  if (ledger.epoch == Epoch{}) return std::nullopt;
-  return ledger;
+  if (state.epoch == Epoch{}) return std::nullopt;
+  return state;
 }
 
 void remove_log_file(Disk& disk, Disk::WriteCallback callback) {
@@ -27,9 +28,9 @@ void remove_log_file(Disk& disk, Disk::WriteCallback callback) {
 
 Buffer encode_log_record(LogIndex index, const LogEntry& entry) { return frame_record(encode(index, entry)); }
 
-void LogFile::replace_contents(const BufferChain& ledger, const BufferChain& records, LogPosition position,
+void LogFile::replace_contents(const BufferChain& state, const BufferChain& records, LogPosition position,
                                Callback callback) {
-  BufferChain contents{encode_file_header(), frame_record(ledger)};
+  BufferChain contents{encode_file_header(), frame_record(state)};
   contents.insert(contents.end(), records.begin(), records.end());
   position_ = position;
   size_bytes_ = get_size_bytes(contents);

@@ -1,19 +1,19 @@
-// control.log: a ledger, followed on a voter by the entries after it.
+// control.log: a state, followed on a voter by the entries after it.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <optional>
 
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 #include "platform/disk.h"
 
 namespace nudge {
 
 inline constexpr const char* kControlLogFileName = "control.log";
 
-/// Blocking. Returns the ledger with every intact entry applied, committed or not. Throws Error on another format.
-[[nodiscard]] std::optional<Ledger> read_log_file(Disk& disk);
+/// Blocking. Returns the state with every intact entry applied, committed or not. Throws Error on another format.
+[[nodiscard]] std::optional<ReplicatedState> read_log_file(Disk& disk);
 
 void remove_log_file(Disk& disk, Disk::WriteCallback callback);
 
@@ -26,8 +26,8 @@ class LogFile {
   /// `position` is that of the existing file.
   LogFile(Disk& disk, LogPosition position) : disk_(disk), position_(position) {}
 
-  /// Replaces the file with an encoded ledger and the records after it, which end at `position`.
-  void replace_contents(const BufferChain& ledger, const BufferChain& records, LogPosition position, Callback callback);
+  /// Replaces the file with an encoded state and the records after it, which end at `position`.
+  void replace_contents(const BufferChain& state, const BufferChain& records, LogPosition position, Callback callback);
   /// A record supersedes earlier ones of the same or a higher index. Requires can_append().
   void append_records(BufferChain records, LogPosition position, Callback callback);
 

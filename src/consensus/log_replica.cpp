@@ -17,13 +17,13 @@ constexpr Duration kMinTimerDelay = 2ms;
 }  // namespace
 
 LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
-                       std::optional<Ledger> stored_ledger, std::function<void()> on_change)
+                       std::optional<ReplicatedState> stored_state, std::function<void()> on_change)
     : platform_(platform),
       messenger_(messenger),
       history_(history),
-      stored_ledger_(std::move(stored_ledger)),
+      stored_state_(std::move(stored_state)),
       on_change_(std::move(on_change)),
-      file_(platform.disk, stored_ledger_ ? stored_ledger_->position : LogPosition{}),
+      file_(platform.disk, stored_state_ ? stored_state_->position : LogPosition{}),
       raft_timer_(platform.clock,
                   [this] {
                     operate_server([](RaftCore& core, TimePoint now) { core.handle_timeout(now); });
@@ -61,11 +61,11 @@ void LogReplica::promise_generation(Generation generation) {
   raft_timer_.cancel();
 }
 
-void LogReplica::retire_if_removed(const Ledger& ledger) {
+void LogReplica::retire_if_removed(const ReplicatedState& state) {
   if (get_server() == nullptr || core_->is_leader()) return;
   const LogPosition position{generation_, core_->find_term(core_->get_last_index()), core_->get_last_index()};
-  if (ledger.position < position) return;
-  if (ledger.position.generation == generation_ && find_server(ledger.configuration, messenger_.get_self()) != nullptr)
+  if (state.position < position) return;
+  if (state.position.generation == generation_ && find_server(state.configuration, messenger_.get_self()) != nullptr)
     return;
   is_retired_ = true;
   raft_timer_.cancel();
@@ -159,39 +159,39 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
   file_.replace_contents({snapshot.state}, records, position, callback);
 }
 
-void LogReplica::compact_log(const Ledger& ledger, bool is_forced) {
-  if (get_server() == nullptr || ledger.position.generation != generation_) return;
-  const LogIndex index = ledger.position.index;
+void LogReplica::compact_log(const ReplicatedState& state, bool is_forced) {
+  if (get_server() == nullptr || state.position.generation != generation_) return;
+  const LogIndex index = state.position.index;
   if (index < core_->get_snapshot().position.index + (is_forced ? 1 : kCompactionEntryCount)) return;
-  if (core_->find_term(index) != ledger.position.term) return;
+  if (core_->find_term(index) != state.position.term) return;
   if (index > std::min(core_->get_commit_index(), core_->get_persisted_index())) return;
   std::erase_if(peers_,
                 [&](const auto& peer) { return find_server(core_->get_configuration(), peer.first) == nullptr; });
-  operate_server([&](RaftCore& core, TimePoint now) { core.compact_log(create_snapshot(ledger), now); });
+  operate_server([&](RaftCore& core, TimePoint now) { core.compact_log(create_snapshot(state), now); });
 }
 
-void LogReplica::save_ledger(const Ledger& ledger, std::function<void()> callback) {
+void LogReplica::save_state(const ReplicatedState& state, std::function<void()> callback) {
   const bool is_file_current = is_file_of_server_ && get_server() != nullptr;
-  if (is_file_current || ledger.position < file_.get_position()) return callback();
+  if (is_file_current || state.position < file_.get_position()) return callback();
   is_file_of_server_ = false;
-  file_.replace_contents(encode_ledger(ledger, false), {}, ledger.position,
+  file_.replace_contents(encode_state(state, false), {}, state.position,
                          [callback = std::move(callback)](bool /*is_synced*/) { callback(); });
 }
 
-Ledger LogReplica::build_head_ledger() const {
-  Ledger ledger = decode_ledger({core_->get_snapshot().state});
-  while (ledger.position.index < core_->get_last_index())
-    ledger.apply_entry(core_->get_entry(ledger.position.index + 1));
-  return ledger;
+ReplicatedState LogReplica::build_head_state() const {
+  ReplicatedState state = decode_state({core_->get_snapshot().state});
+  while (state.position.index < core_->get_last_index()) state.apply_entry(core_->get_entry(state.position.index + 1));
+  return state;
 }
 
-std::optional<Ledger> LogReplica::build_latest_ledger(const std::optional<Ledger>& acknowledged) const {
-  std::optional<Ledger> latest = stored_ledger_;
-  const auto consider_ledger = [&](const Ledger& ledger) {
-    if (!latest || latest->position <= ledger.position) latest = ledger;
+std::optional<ReplicatedState> LogReplica::build_latest_state(
+    const std::optional<ReplicatedState>& acknowledged) const {
+  std::optional<ReplicatedState> latest = stored_state_;
+  const auto consider_state = [&](const ReplicatedState& state) {
+    if (!latest || latest->position <= state.position) latest = state;
   };
-  if (acknowledged) consider_ledger(*acknowledged);
-  if (core_ && core_->get_last_index() > 0) consider_ledger(build_head_ledger());
+  if (acknowledged) consider_state(*acknowledged);
+  if (core_ && core_->get_last_index() > 0) consider_state(build_head_state());
   return latest && latest->epoch != Epoch{} ? latest : std::nullopt;
 }
 

@@ -15,21 +15,21 @@ namespace nudge {
 
 class LogReplica {
  public:
-  /// `stored_ledger` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
+  /// `stored_state` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
   /// inside a method of this class.
   LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
-             std::optional<Ledger> stored_ledger, std::function<void()> on_change);
+             std::optional<ReplicatedState> stored_state, std::function<void()> on_change);
 
   /// Makes this node a founding voter of the snapshot's generation, unless it has promised a later one.
   void install_generation(const Snapshot& snapshot);
   /// Stops serving every generation before `generation`, for the rest of this incarnation.
   void promise_generation(Generation generation);
-  /// Compacts a server's log up to the acknowledged `ledger` if enough entries precede it, or if `is_forced`.
-  void compact_log(const Ledger& ledger, bool is_forced);
-  /// Saves the acknowledged `ledger` unless the file holds a later position. `callback` may run inside the call.
-  void save_ledger(const Ledger& ledger, std::function<void()> callback);
-  /// Silences a server that the acknowledged `ledger` shows to be removed or of an earlier generation.
-  void retire_if_removed(const Ledger& ledger);
+  /// Compacts a server's log up to the acknowledged `state` if enough entries precede it, or if `is_forced`.
+  void compact_log(const ReplicatedState& state, bool is_forced);
+  /// Saves the acknowledged `state` unless the file holds a later position. `callback` may run inside the call.
+  void save_state(const ReplicatedState& state, std::function<void()> callback);
+  /// Silences a server that the acknowledged `state` shows to be removed or of an earlier generation.
+  void retire_if_removed(const ReplicatedState& state);
   void handle_link_reset(NodeId peer);
 
   /// Calls `operation` on the server, then sends and persists its output.
@@ -39,9 +39,10 @@ class LogReplica {
   [[nodiscard]] Generation get_generation() const { return generation_; }
   [[nodiscard]] Generation get_promised_generation() const { return promised_generation_; }
   /// The server's snapshot with its whole log applied. Requires a server that is not empty.
-  [[nodiscard]] Ledger build_head_ledger() const;
+  [[nodiscard]] ReplicatedState build_head_state() const;
   /// The latest of what the disk held at the start, the server's log and `acknowledged`, committed or not.
-  [[nodiscard]] std::optional<Ledger> build_latest_ledger(const std::optional<Ledger>& acknowledged) const;
+  [[nodiscard]] std::optional<ReplicatedState> build_latest_state(
+      const std::optional<ReplicatedState>& acknowledged) const;
   /// On the leader: the step up to which every voter has synced its history.
   [[nodiscard]] Step get_common_history_step() const;
   /// On the leader: true if a majority of the voters has answered a message that was sent after `time`.
@@ -74,7 +75,7 @@ class LogReplica {
   Platform platform_;
   Messenger& messenger_;
   const CommitHistory& history_;
-  std::optional<Ledger> stored_ledger_;
+  std::optional<ReplicatedState> stored_state_;
   std::function<void()> on_change_;
   LogFile file_;
   bool is_file_of_server_ = false;

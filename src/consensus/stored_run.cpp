@@ -9,9 +9,9 @@
 
 namespace nudge {
 
-std::optional<Ledger> read_stored_ledger(Disk& disk) {
-  std::optional<Ledger> ledger = read_log_file(disk);
-  if (!ledger) return std::nullopt;
+std::optional<ReplicatedState> read_stored_state(Disk& disk) {
+  std::optional<ReplicatedState> state = read_log_file(disk);
+  if (!state) return std::nullopt;
   // A node that is not a voter rewrites its log file only when something other than the commits changes.
   const std::vector<Step> base_steps = list_history_segments(disk);
   std::vector<CommitRecord> commits;
@@ -21,30 +21,30 @@ std::optional<Ledger> read_stored_ledger(Disk& disk) {
     const auto count = static_cast<std::ptrdiff_t>(std::min(segment.commits.size(), kMaxReductionLag + 1));
     commits.insert(commits.begin(), segment.commits.end() - count, segment.commits.end());
   }
-  if (!commits.empty() && commits.back().step > ledger->committed_step) {
-    ledger->committed_step = commits.back().step;
-    ledger->recent_commits = std::move(commits);
+  if (!commits.empty() && commits.back().step > state->committed_step) {
+    state->committed_step = commits.back().step;
+    state->recent_commits = std::move(commits);
   }
-  return ledger;
+  return state;
 }
 
 std::optional<StoredRun> read_stored_run(Disk& disk) {
-  const std::optional<Ledger> ledger = read_stored_ledger(disk);
-  if (!ledger) return std::nullopt;
+  const std::optional<ReplicatedState> state = read_stored_state(disk);
+  if (!state) return std::nullopt;
   const std::vector<Step> base_steps = list_history_segments(disk);
   const Step history_step = base_steps.empty() ? Step{} : read_history_segment(disk, base_steps.back()).get_last_step();
-  return StoredRun{.run_id = ledger->run_id,
+  return StoredRun{.run_id = state->run_id,
                    .disk = read_disk_label(disk).value_or(DiskLabel{}).id,
-                   .identity = ledger->identity,
-                   .settings = ledger->settings,
-                   .variables = ledger->variables,
-                   .committed_step = ledger->committed_step,
-                   .is_finished = ledger->outcome == Outcome::kFinished,
-                   .is_failed = ledger->outcome == Outcome::kFailed,
-                   .reason = ledger->outcome_reason,
-                   .servers = ledger->configuration,
-                   .position = ledger->position,
-                   .acknowledged_step = std::min(history_step, ledger->committed_step)};
+                   .identity = state->identity,
+                   .settings = state->settings,
+                   .variables = state->variables,
+                   .committed_step = state->committed_step,
+                   .is_finished = state->outcome == Outcome::kFinished,
+                   .is_failed = state->outcome == Outcome::kFailed,
+                   .reason = state->outcome_reason,
+                   .servers = state->configuration,
+                   .position = state->position,
+                   .acknowledged_step = std::min(history_step, state->committed_step)};
 }
 
 const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {
@@ -58,8 +58,8 @@ std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::
   const HistorySegment segment = read_history_segment(disk, find_segment_base(list_history_segments(disk), first_step));
   std::vector<CommitRecord> commits = select_commits(segment.commits, first_step, max_count);
   if (!commits.empty()) return commits;
-  const std::optional<Ledger> ledger = read_log_file(disk);
-  return ledger ? select_commits(ledger->recent_commits, first_step, max_count) : commits;
+  const std::optional<ReplicatedState> state = read_log_file(disk);
+  return state ? select_commits(state->recent_commits, first_step, max_count) : commits;
 }
 
 std::vector<std::string> find_corrupt_control_files(Disk& disk) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/commit_record.h"
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 #include "platform/disk.h"
 
 namespace nudge {
@@ -30,8 +30,8 @@ struct StoredRun {
   Step acknowledged_step;  ///< The last step of the commit history.
 };
 
-/// The log file's ledger, with the commits that only the history holds. Throws Error on a newer format.
-[[nodiscard]] std::optional<Ledger> read_stored_ledger(Disk& disk);
+/// The log file's state, with the commits that only the history holds. Throws Error on a newer format.
+[[nodiscard]] std::optional<ReplicatedState> read_stored_state(Disk& disk);
 
 /// Returns nothing if the disk holds no run. Throws Error on a newer format.
 [[nodiscard]] std::optional<StoredRun> read_stored_run(Disk& disk);

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 
 namespace nudge {
 
@@ -15,13 +15,13 @@ bool is_valid_configuration(const Configuration& configuration) {
 }
 
 void validate_snapshot(const Snapshot& snapshot) {
-  const auto [ledger, members] = decode<std::pair<Ledger, Buffer>>({snapshot.state});
+  const auto [state, members] = decode<std::pair<ReplicatedState, Buffer>>({snapshot.state});
   static_cast<void>(View({}, {}, decode<Roster>({members})));
-  if (ledger.position != snapshot.position || snapshot.position.index == 0 || snapshot.position.term == 0) {
+  if (state.position != snapshot.position || snapshot.position.index == 0 || snapshot.position.term == 0) {
     throw_error("the snapshot at index {} of term {} has an invalid position", snapshot.position.index,
                 snapshot.position.term);
   }
-  if (ledger.configuration != snapshot.configuration || !is_valid_configuration(snapshot.configuration)) {
+  if (state.configuration != snapshot.configuration || !is_valid_configuration(snapshot.configuration)) {
     throw_error("the snapshot at index {} has an invalid configuration", snapshot.position.index);
   }
 }

@@ -28,7 +28,7 @@ struct ActivationSnapshot {
 };
 
 /// This node's part in one uncommitted step.
-struct StepLedger {
+struct StepProgress {
   std::size_t live_count = 0;
   /// By reduction round, how many of the live activations have contributed.
   absl::flat_hash_map<std::uint64_t, std::size_t> contributor_counts;
@@ -56,10 +56,10 @@ class ActivationTable {
   /// Returns false if an activation with the same id is live.
   [[nodiscard]] bool add_live(Activation& activation);
   void remove_live(Activation& activation);
-  /// Removes a live activation, and moves what recovery may need into its step's ledger.
+  /// Removes a live activation, and moves what recovery may need into its step's progress.
   void move_to_finished(Activation& activation);
   void retain_snapshot(const ActivationState& state, BufferChain encoded_state, NodeId recipient = {});
-  void count_contribution(ReductionKey key) { ++get_ledger(key.step).contributor_counts[key.round]; }
+  void count_contribution(ReductionKey key) { ++get_replicated_state(key.step).contributor_counts[key.round]; }
   void drop_steps_through(Step step);
 
   [[nodiscard]] Activation* find_live(ActivationId id) const {
@@ -79,8 +79,8 @@ class ActivationTable {
   }
   /// Null if there is none.
   [[nodiscard]] const Activation* find_oldest_live() const;
-  [[nodiscard]] StepLedger& get_ledger(Step step) { return ledgers_[step]; }
-  [[nodiscard]] std::map<Step, StepLedger>& get_ledgers() { return ledgers_; }
+  [[nodiscard]] StepProgress& get_replicated_state(Step step) { return step_progress_[step]; }
+  [[nodiscard]] std::map<Step, StepProgress>& get_step_progress() { return step_progress_; }
   /// True if no live activation, or successor of one, has yet to contribute to `key`.
   [[nodiscard]] bool have_all_contributed(ReductionKey key) const;
 
@@ -89,7 +89,7 @@ class ActivationTable {
   std::vector<Activation*> unused_;
   std::vector<Activation*> live_;
   absl::flat_hash_map<std::pair<PatchId, Step>, Activation*> live_by_id_;
-  std::map<Step, StepLedger> ledgers_;
+  std::map<Step, StepProgress> step_progress_;
 };
 
 }  // namespace nudge

@@ -21,7 +21,7 @@ Engine::Engine(const EngineContext& context)
       router_(context.platform, context.messenger, context.application,
               [this](PatchMessage& message) { return deliver_message(message); }),
       window_(context, table_, reducer_),
-      settle_timer_(context.platform.clock, [this] {
+      deferred_call_timer_(context.platform.clock, [this] {
         run_deferred_calls();
         router_.flush();
       }) {}
@@ -35,19 +35,19 @@ void Engine::on_view(const ViewPointer& view) {
     // The census tells the home.
     router_.record_location({live->id.patch, {live->id.step, live->move_count}, self_}, false);
   }
-  for (const auto& [step, ledger] : table_.get_ledgers()) {
-    for (const ActivationSummary& finished : ledger.finished) router_.discard_messages_to(finished.id);
+  for (const auto& [step, progress] : table_.get_step_progress()) {
+    for (const ActivationSummary& finished : progress.finished) router_.discard_messages_to(finished.id);
   }
   for (const Activation* live : table_.get_live()) republish_outputs(live->outputs, live->token);
-  for (auto& [step, ledger] : table_.get_ledgers()) {
-    for (const auto& [contribution, token] : ledger.contributions) reducer_.add_contribution(contribution, token);
-    for (const PatchMessage& message : ledger.sent_messages) router_.resend_message(message);
-    ledger.is_released = false;
-    ledger.is_policy_notified = false;
+  for (auto& [step, progress] : table_.get_step_progress()) {
+    for (const auto& [contribution, token] : progress.contributions) reducer_.add_contribution(contribution, token);
+    for (const PatchMessage& message : progress.sent_messages) router_.resend_message(message);
+    progress.is_released = false;
+    progress.is_policy_notified = false;
   }
   router_.flush_all();
   open_window();
-  request_settle();
+  schedule_deferred_calls();
 }
 
 void Engine::on_commit(const CommitRecord& commit) {
@@ -60,7 +60,7 @@ void Engine::on_commit(const CommitRecord& commit) {
 
 void Engine::set_policy(StealingPolicy* policy) {
   policy_ = policy;
-  request_settle();
+  schedule_deferred_calls();
 }
 
 void Engine::set_step_gate(Step step) {
@@ -98,7 +98,7 @@ void Engine::admit_activation(ActivationState state) {
   activation.chunk_generation = context_.storage.get_chunk_generation();
   make_live(activation);
   router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, self_}, true);
-  request_settle();
+  schedule_deferred_calls();
 }
 
 void Engine::resume_activation(ActivationState state) {
@@ -120,7 +120,7 @@ BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder)
   }
   router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, new_holder}, false);
   table_.release(activation);
-  request_settle();
+  schedule_deferred_calls();
   return encoded_state;
 }
 
@@ -136,7 +136,7 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   for (const PatchState& child : finished.end.spawned) output_token += child.get_token();
   window_.add_finished_work(activation, output_token);
   context_.counters.computed_step = std::max(context_.counters.computed_step, step);
-  request_settle();
+  schedule_deferred_calls();
 
   const std::uint64_t chunk_generation = context_.storage.get_chunk_generation();
   if (std::exchange(activation.chunk_generation, chunk_generation) != chunk_generation) {
@@ -188,7 +188,7 @@ void Engine::begin_step(ActivationState& state, Step step) {
 }
 
 void Engine::run_deferred_calls() {
-  while (std::exchange(needs_settle_, false)) {
+  while (std::exchange(has_deferred_calls_, false)) {
     reducer_.forward_partials();
     window_.report_finished_steps(policy_);
     while (policy_ != nullptr && !released_steps_.empty()) {
@@ -215,9 +215,9 @@ void Engine::republish_outputs(const TaskOutputs& outputs, const Token& token) {
   for (const PatchMessage& message : outputs.messages) router_.resend_message(message);
 }
 
-void Engine::request_settle() {
-  needs_settle_ = true;
-  if (!is_in_worker_) settle_timer_.start_unless_pending(Duration::zero());
+void Engine::schedule_deferred_calls() {
+  has_deferred_calls_ = true;
+  if (!is_in_worker_) deferred_call_timer_.start_unless_pending(Duration::zero());
 }
 
 void Engine::wake_worker() {

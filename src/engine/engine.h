@@ -93,7 +93,7 @@ class Engine {
   void deliver_results();
   void fill_reductions(Activation& activation);
   void republish_outputs(const TaskOutputs& outputs, const Token& token);
-  void request_settle();
+  void schedule_deferred_calls();
   void wake_worker();
 
   const EngineContext& context_;
@@ -111,8 +111,8 @@ class Engine {
   std::vector<Step> released_steps_;
   bool has_failed_ = false;
   bool is_in_worker_ = false;
-  bool needs_settle_ = false;
-  Timer settle_timer_;
+  bool has_deferred_calls_ = false;
+  Timer deferred_call_timer_;
   // Reused, so that the hot path does not allocate.
   std::vector<TaskIndex> ready_tasks_;
   std::vector<TaskIdentity> task_identities_;

@@ -84,7 +84,7 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
     table_.count_contribution(contribution.key);
     activation.cost.reduction_count += contribution.lifetime == Lifetime::kStep ? 1 : 0;
     activation.outputs.contributions.push_back(std::move(contribution));
-    request_settle();
+    schedule_deferred_calls();
   }
   if (activation.execution.is_stage_done()) return queue_advance(activation);
   if (activation.is_movable()) activation.update_sizes();
@@ -140,10 +140,10 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   if (!state.is_compute) return queue_.push_short_job(activation, task);
 
   queue_compute_task(activation, task);
-  if (!std::exchange(table_.get_ledger(activation.id.step).is_released, true)) {
+  if (!std::exchange(table_.get_replicated_state(activation.id.step).is_released, true)) {
     router_.release_step(activation.id.step);
     released_steps_.push_back(activation.id.step);
-    request_settle();
+    schedule_deferred_calls();
   }
 }
 
@@ -186,7 +186,7 @@ void Engine::deliver_results() {
     queue_ready_tasks(*live);
   }
   router_.flush_all();
-  request_settle();
+  schedule_deferred_calls();
 }
 
 void Engine::fill_reductions(Activation& activation) {

@@ -23,9 +23,9 @@ Step StepWindow::get_storage_limit() const {
 }
 
 std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
-  for (const auto& [step, ledger] : table_.get_ledgers()) {
-    if (ledger.live_count > 0) break;
-    for (const ReductionKey key : ledger.commit_reductions) {
+  for (const auto& [step, progress] : table_.get_step_progress()) {
+    if (progress.live_count > 0) break;
+    for (const ReductionKey key : progress.commit_reductions) {
       if (key.step > committed_step_ && reducer_.find_result(key) == nullptr) return key;
     }
   }
@@ -35,31 +35,31 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
 void StepWindow::add_finished_work(const Activation& activation, const Token& output_token) {
   const Step step = activation.id.step;
   if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
-  StepLedger& ledger = table_.get_ledger(get_commit_step(step));
-  ledger.unreported_work += {activation.work, activation.token};
+  StepProgress& progress = table_.get_replicated_state(get_commit_step(step));
+  progress.unreported_work += {activation.work, activation.token};
   // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
   const std::uint64_t step_count = is_stored(step) ? step.value - get_previous_commit_step(step).value : 0;
-  for (std::uint64_t count = 0; count < step_count; ++count) ledger.unreported_work.token_balance -= output_token;
-  ledger.is_storage_notified = false;
+  for (std::uint64_t count = 0; count < step_count; ++count) progress.unreported_work.token_balance -= output_token;
+  progress.is_storage_notified = false;
 }
 
 void StepWindow::report_finished_steps(StealingPolicy* policy) {
   bool is_withholding = false;  // Storage takes a finished step to mean that the earlier ones are finished too.
-  for (auto& [step, ledger] : table_.get_ledgers()) {
-    if (ledger.live_count > 0) break;
+  for (auto& [step, progress] : table_.get_step_progress()) {
+    if (progress.live_count > 0) break;
     // Storage reports only when the step's reductions show that every node has finished it. Earlier, the copies could
     // take CPU time from the nodes that everybody waits for. See journal/replication-timing.md.
-    if (!is_withholding && step > committed_step_ && is_stored(step) && !ledger.is_storage_notified) {
-      auto reductions = find_commit_reductions(ledger);
-      ledger.is_storage_notified = reductions.has_value() || ledger.finished.empty();
-      is_withholding = !ledger.is_storage_notified;
-      if (ledger.is_storage_notified) {
-        context_.storage.finish_step(step, std::exchange(ledger.unreported_work, {}), std::move(reductions));
+    if (!is_withholding && step > committed_step_ && is_stored(step) && !progress.is_storage_notified) {
+      auto reductions = find_commit_reductions(progress);
+      progress.is_storage_notified = reductions.has_value() || progress.finished.empty();
+      is_withholding = !progress.is_storage_notified;
+      if (progress.is_storage_notified) {
+        context_.storage.finish_step(step, std::exchange(progress.unreported_work, {}), std::move(reductions));
       } else {
         context_.storage.await_reductions(step);
       }
     }
-    if (policy != nullptr && !std::exchange(ledger.is_policy_notified, true)) policy->on_step_finished(step);
+    if (policy != nullptr && !std::exchange(progress.is_policy_notified, true)) policy->on_step_finished(step);
   }
 }
 
@@ -73,10 +73,10 @@ Step StepWindow::get_commit_step(Step step) const {
   return std::min(Step{(step.value + interval - 1) / interval * interval}, settings_.final_step);
 }
 
-std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(const StepLedger& ledger) const {
-  if (ledger.finished.empty()) return std::nullopt;
+std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(const StepProgress& progress) const {
+  if (progress.finished.empty()) return std::nullopt;
   std::vector<ReductionResult> reductions;
-  for (const ReductionKey key : ledger.commit_reductions) {
+  for (const ReductionKey key : progress.commit_reductions) {
     const ResolvedReduction* result = reducer_.find_result(key);
     if (result == nullptr) return std::nullopt;
     const auto values = view_as<double>(result->values.get_bytes());

@@ -42,7 +42,7 @@ class StepWindow {
   /// The first stored step at or after `step`.
   [[nodiscard]] Step get_commit_step(Step step) const;
   [[nodiscard]] Step get_previous_commit_step(Step step) const;
-  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const StepLedger& ledger) const;
+  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const StepProgress& progress) const;
 
   const EngineContext& context_;
   ActivationTable& table_;

@@ -284,81 +284,81 @@ void Bootstrapper::finish_round(const Round& round) {
   acceptors.reserve(round.promises.size());
   for (const auto& [id, promise] : round.promises) acceptors.push_back(&promise.join);
   const JoinRequest* latest = find_latest_log(acceptors, round.is_forced);
-  const std::optional<Ledger> previous = latest != nullptr ? round.promises.at(latest->member.id).ledger : std::nullopt;
+  const std::optional<ReplicatedState> previous =
+      latest != nullptr ? round.promises.at(latest->member.id).state : std::nullopt;
   earliest_round_time_ = platform_.clock.get_time() + kTickInterval;
   if (previous ? previous->committed_step < round.acknowledged_step : round.epoch != Epoch{}) return;
 
-  Ledger ledger = previous ? *previous : create_first_ledger();
+  ReplicatedState state = previous ? *previous : create_first_state();
   if (previous && !round.is_forced) {
     const VoterQuorum quorum = match_voters(previous->configuration, acceptors);
     if (!quorum.is_sufficient) return;
-    ledger.configuration = quorum.configuration;
+    state.configuration = quorum.configuration;
   } else {
-    ledger.configuration = choose_new_voters(acceptors);
+    state.configuration = choose_new_voters(acceptors);
   }
   // A node that has not exited yet must not make a resume with more steps a part of the invocation that has ended.
-  const bool is_extension =
-      ledger.outcome != Outcome::kNone && options_.settings.final_step > ledger.settings.final_step;
+  const bool is_extension = state.outcome != Outcome::kNone && options_.settings.final_step > state.settings.final_step;
   const Epoch member_epoch = is_extension ? Epoch{} : round.member_epoch;
   if (member_epoch == Epoch{}) {
-    ledger.settings = options_.settings;
-    ledger.outcome = Outcome::kNone;
-    ledger.outcome_reason.clear();
-    if (previous) reconcile_with_archive(ledger);
+    state.settings = options_.settings;
+    state.outcome = Outcome::kNone;
+    state.outcome_reason.clear();
+    if (previous) reconcile_with_archive(state);
   }
-  ledger.position = {round.generation, kBaseTerm, kBaseIndex};
+  state.position = {round.generation, kBaseTerm, kBaseIndex};
   // The log may hold later epochs. If they committed nothing, the survivors can skip them.
-  ledger.inherited_epoch = member_epoch >= ledger.commit_epoch ? member_epoch : Epoch{};
-  ledger.epoch_position = ledger.position;
-  ledger.epoch = std::max(ledger.epoch, round.epoch);
-  ledger.member_count = joiners_.get_size();
-  ledger.members = std::make_shared<const MemberTable>(View(ledger.epoch, ledger.base_step, Roster{}));
+  state.inherited_epoch = member_epoch >= state.commit_epoch ? member_epoch : Epoch{};
+  state.epoch_position = state.position;
+  state.epoch = std::max(state.epoch, round.epoch);
+  state.member_count = joiners_.get_size();
+  state.members = std::make_shared<const MemberTable>(View(state.epoch, state.base_step, Roster{}));
 
   platform_.process.log(LogLevel::kInfo, fmt::format("{} run {:016x} at step {}", previous ? "resuming" : "founding",
-                                                     ledger.run_id, ledger.committed_step));
-  const InstallGeneration installation{create_snapshot(ledger)};
-  for (const Server& voter : ledger.configuration) {
+                                                     state.run_id, state.committed_step));
+  const InstallGeneration installation{create_snapshot(state)};
+  for (const Server& voter : state.configuration) {
     if (round.promises.contains(voter.id)) messenger_.send(voter.id, installation);
   }
   earliest_round_time_ = platform_.clock.get_time() + kInstallationTime;
 }
 
-Ledger Bootstrapper::create_first_ledger() {
-  Ledger ledger{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
+ReplicatedState Bootstrapper::create_first_state() {
+  ReplicatedState state{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
   const std::optional<ArchivedRun> archive = options_.open_archive ? options_.open_archive() : std::nullopt;
-  if (archive) import_archive(*archive, ledger);
-  return ledger;
+  if (archive) import_archive(*archive, state);
+  return state;
 }
 
 /// Resuming from disks that end before the archive would take back commits that clients have seen.
-void Bootstrapper::reconcile_with_archive(Ledger& ledger) {
+void Bootstrapper::reconcile_with_archive(ReplicatedState& state) {
   std::optional<ArchivedRun> archive;
   try {
     if (options_.open_archive) archive = options_.open_archive();
   } catch (const Error& error) {
     platform_.process.log(LogLevel::kWarning, fmt::format("resuming without the archive: {}", error.what()));
   }
-  if (!archive || archive->identity != options_.run_identity || archive->base_step <= ledger.committed_step) return;
-  if (ledger.committed_step == Step{}) return import_archive(*archive, ledger);
-  ledger.outcome = Outcome::kFailed;
-  ledger.outcome_reason = fmt::format(
+  if (!archive || archive->identity != options_.run_identity || archive->base_step <= state.committed_step) return;
+  if (state.committed_step == Step{}) return import_archive(*archive, state);
+  state.outcome = Outcome::kFailed;
+  state.outcome_reason = fmt::format(
       "the data directories end at step {}, but the --archive directory has step {}. Give a new --data-dir to resume "
       "from there",
-      ledger.committed_step, archive->base_step);
+      state.committed_step, archive->base_step);
 }
 
-void Bootstrapper::import_archive(const ArchivedRun& archive, Ledger& ledger) {
+void Bootstrapper::import_archive(const ArchivedRun& archive, ReplicatedState& state) {
   if (archive.identity != options_.run_identity) {
     throw_error("the archive holds a different run: {}",
                 describe_identity_difference(archive.identity, options_.run_identity));
   }
-  ledger.committed_step = archive.base_step;
-  ledger.variables = archive.variables;
+  state.committed_step = archive.base_step;
+  state.variables = archive.variables;
   Step step = archive.base_step - std::min(archive.base_step.value, kMaxReductionLag + 1);
   while (step < archive.base_step) {
     const std::vector<CommitRecord> commits = archive.read_commits(step + 1);
     if (commits.empty() || commits.back().step <= step) throw_error("the archive lacks the commit after step {}", step);
-    std::copy_if(commits.begin(), commits.end(), std::back_inserter(ledger.recent_commits),
+    std::copy_if(commits.begin(), commits.end(), std::back_inserter(state.recent_commits),
                  [&](const CommitRecord& commit) { return commit.step <= archive.base_step; });
     step = commits.back().step;
   }

@@ -66,9 +66,9 @@ class Bootstrapper {
   void begin_round(const Plan& plan, std::span<const JoinRequest* const> joiners);
   void receive_promise(NodeId source, Promise promise);
   void finish_round(const Round& round);
-  [[nodiscard]] Ledger create_first_ledger();
-  void reconcile_with_archive(Ledger& ledger);
-  void import_archive(const ArchivedRun& archive, Ledger& ledger);
+  [[nodiscard]] ReplicatedState create_first_state();
+  void reconcile_with_archive(ReplicatedState& state);
+  void import_archive(const ArchivedRun& archive, ReplicatedState& state);
   void copy_archived_commits(const ArchivedRun& archive);
 
   Platform platform_;

@@ -20,13 +20,13 @@ constexpr Duration kQuorumLifetime = 3 * kElectionTimeout / 2;
 /// By then a new coordinator has found its dead members, and announces the pause itself.
 constexpr Duration kShortageDetectionTimeout = std::chrono::seconds(10);
 
-std::optional<Ledger> read_matching_ledger(Disk& disk, const RunIdentity& identity) {
-  std::optional<Ledger> ledger = read_stored_ledger(disk);
-  if (ledger && ledger->identity != identity) {
+std::optional<ReplicatedState> read_matching_state(Disk& disk, const RunIdentity& identity) {
+  std::optional<ReplicatedState> state = read_stored_state(disk);
+  if (state && state->identity != identity) {
     throw_error("the data directory holds a different run: {}",
-                describe_identity_difference(ledger->identity, identity));
+                describe_identity_difference(state->identity, identity));
   }
-  return ledger;
+  return state;
 }
 
 class ReplicatedControlPlane final : public ControlPlane {
@@ -35,24 +35,24 @@ class ReplicatedControlPlane final : public ControlPlane {
       : platform_(platform),
         messenger_(messenger),
         options_(std::move(options)),
-        stored_ledger_(read_matching_ledger(platform.disk, options_.run_identity)),
+        stored_state_(read_matching_state(platform.disk, options_.run_identity)),
         history_(platform.disk),
-        replica_(platform, messenger, history_, stored_ledger_, [this] { root_.handle_server_change(); }),
+        replica_(platform, messenger, history_, stored_state_, [this] { root_.handle_server_change(); }),
         tree_(
-            platform, messenger, options_, ledger_, stored_ledger_,
+            platform, messenger, options_, state_, stored_state_,
             {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
              .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
              .has_quorum = [this] { return replica_.has_quorum_since(platform_.clock.get_time() - kQuorumLifetime); }}),
-        stream_(platform, messenger, tree_, ledger_, stored_ledger_,
-                [this](bool is_significant) { follow_ledger(is_significant); }),
+        stream_(platform, messenger, tree_, state_, stored_state_,
+                [this](bool is_significant) { follow_state(is_significant); }),
         requests_(platform.clock, messenger, tree_,
                   [this](Request request) { root_.handle_request(std::move(request)); }),
         detector_(platform, messenger),
-        history_service_(platform, messenger, tree_, history_, ledger_, [this] { notify_observer(); }),
-        feed_(messenger.get_self(), history_service_, ledger_, options_.settings, [this] { notify_observer(); }),
-        join_client_(platform, messenger, options_, tree_, requests_, replica_, history_, ledger_,
+        history_service_(platform, messenger, tree_, history_, state_, [this] { notify_observer(); }),
+        feed_(messenger.get_self(), history_service_, state_, options_.settings, [this] { notify_observer(); }),
+        join_client_(platform, messenger, options_, tree_, requests_, replica_, history_, state_,
                      [this] { root_.handle_server_change(); }),
-        root_(platform, messenger, options_, tree_, replica_, stream_, history_, feed_, ledger_),
+        root_(platform, messenger, options_, tree_, replica_, stream_, history_, feed_, state_),
         tick_timer_(platform.clock, [this] { handle_tick(); }),
         route_timer_(platform.clock, [this] { follow_route(); }),
         final_save_timer_(platform.clock, [this] { show_outcome(); }) {
@@ -81,23 +81,23 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
-    if (!ledger_ && stored_ledger_) status.committed_step = history_.get_last_step();
-    if (is_outcome_visible() && ledger_) {
-      status.state = ledger_->outcome == Outcome::kFailed ? RunState::kFailed : RunState::kFinished;
-      status.reason = ledger_->outcome_reason;
+    if (!state_ && stored_state_) status.committed_step = history_.get_last_step();
+    if (is_outcome_visible() && state_) {
+      status.state = state_->outcome == Outcome::kFailed ? RunState::kFailed : RunState::kFinished;
+      status.reason = state_->outcome_reason;
     } else if (!root.reason.empty()) {
       if (root.is_paused) status.state = RunState::kPaused;
     } else if (!pause_reason_.empty() && !can_end_pause()) {
       status.state = RunState::kPaused;
       status.reason = pause_reason_;
-    } else if (!ledger_ || !tree_.is_current()) {
+    } else if (!state_ || !tree_.is_current()) {
       status.reason = "looking for the coordinator";
     } else if (!feed_.has_delivered_view()) {
       status.reason = "joining the cluster";
-    } else if (!ledger_->pause_reasons.empty()) {
+    } else if (!state_->pause_reasons.empty()) {
       status.state = RunState::kPaused;
-      status.reason = ledger_->pause_reasons.begin()->second;
-    } else if (ledger_->is_recovered) {
+      status.reason = state_->pause_reasons.begin()->second;
+    } else if (state_->is_recovered) {
       status.state = RunState::kRunning;
     }
     if (status.state == RunState::kPaused && status.committed_step > Step{} && !tree_.get_route().has_coordinator()) {
@@ -147,13 +147,13 @@ class ReplicatedControlPlane final : public ControlPlane {
     root_.handle_tick(detector_.get_delay_margin());
     update_pause_reason();
     history_service_.handle_tick();
-    if (ledger_ && std::exchange(has_unsaved_ledger_, false)) replica_.save_ledger(*ledger_, [] {});
+    if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
   }
 
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
     const std::vector<Address>& seeds = options_.join_addresses;
-    if (failure == LinkFailure::kRefused && !ledger_ && !tree_.get_parent() &&
+    if (failure == LinkFailure::kRefused && !state_ && !tree_.get_parent() &&
         std::count(seeds.begin(), seeds.end(), address) > 0) {
       return platform_.process.exit(ExitCode::kFailed, fmt::format("{} refused this node: {}", address, detail));
     }
@@ -161,12 +161,12 @@ class ReplicatedControlPlane final : public ControlPlane {
     root_.handle_link_failure(peer, address, failure);
     if (peer == NodeId{}) return;
     if (failure == LinkFailure::kReset) replica_.handle_link_reset(peer);
-    if (ledger_ && ledger_->find_member(peer) != nullptr && detector_.add_link_failure(peer, failure))
+    if (state_ && state_->find_member(peer) != nullptr && detector_.add_link_failure(peer, failure))
       report_suspicions();
   }
 
   void handle_parent_position(const LogPosition& position) {
-    stream_.request_ledger_if_behind(position);
+    stream_.request_state_if_behind(position);
     notify_observer();
   }
 
@@ -179,8 +179,8 @@ class ReplicatedControlPlane final : public ControlPlane {
   /// Two nodes can elect a coordinator, but an acknowledged entry of its term takes three.
   [[nodiscard]] bool can_end_pause() const {
     const Route& route = tree_.get_route();
-    if (!route.has_coordinator() || !ledger_) return route.has_coordinator();
-    return (ledger_->position.generation == route.root.generation && ledger_->position.term == route.root.term) ||
+    if (!route.has_coordinator() || !state_) return route.has_coordinator();
+    return (state_->position.generation == route.root.generation && state_->position.term == route.root.term) ||
            platform_.clock.get_time() - last_leaderless_time_ > kShortageDetectionTimeout;
   }
 
@@ -207,29 +207,29 @@ class ReplicatedControlPlane final : public ControlPlane {
     notify_observer();
   }
 
-  void follow_ledger(bool is_significant) {
-    if (!ledger_) return;
-    const Ledger& ledger = *ledger_;
-    history_service_.follow_ledger();
+  void follow_state(bool is_significant) {
+    if (!state_) return;
+    const ReplicatedState& state = *state_;
+    history_service_.follow_state();
     update_pause_reason();
-    requests_.retire_commands(ledger);
-    replica_.compact_log(ledger, false);
+    requests_.retire_commands(state);
+    replica_.compact_log(state, false);
     if (is_significant) {
-      has_unsaved_ledger_ = true;
-      has_new_variables_ |= variables_ != ledger.variables;
-      variables_ = ledger.variables;
-      join_client_.follow_ledger();
-      replica_.retire_if_removed(ledger);
-      detector_.update_peers(ledger);
-      if (ledger.has_epoch_in_generation() && ledger.members != members_) follow_members(ledger.members);
-      if (ledger.outcome == Outcome::kNone) {
+      has_unsaved_state_ = true;
+      has_new_variables_ |= variables_ != state.variables;
+      variables_ = state.variables;
+      join_client_.follow_state();
+      replica_.retire_if_removed(state);
+      detector_.update_peers(state);
+      if (state.has_epoch_in_generation() && state.members != members_) follow_members(state.members);
+      if (state.outcome == Outcome::kNone) {
         outcome_time_.reset();
       } else if (!outcome_time_) {
-        save_outcome(ledger);
+        save_outcome(state);
       }
       // Until this is on the disk, the disk counts as empty toward the founding of another run.
-      if (!stored_ledger_ && ledger.epoch != Epoch{} && !std::exchange(has_saved_run_, true))
-        replica_.save_ledger(ledger, [] {});
+      if (!stored_state_ && state.epoch != Epoch{} && !std::exchange(has_saved_run_, true))
+        replica_.save_state(state, [] {});
     }
     notify_observer();
   }
@@ -248,12 +248,12 @@ class ReplicatedControlPlane final : public ControlPlane {
     tree_.seek_preferred_parent();
   }
 
-  void save_outcome(const Ledger& ledger) {
+  void save_outcome(const ReplicatedState& state) {
     outcome_time_ = platform_.clock.get_time();
     is_outcome_saved_ = false;
     final_save_timer_.start(kFinalSaveTimeout);
-    replica_.save_ledger(ledger,
-                         [this] { history_.flush_commits([this] { final_save_timer_.start(Duration::zero()); }); });
+    replica_.save_state(state,
+                        [this] { history_.flush_commits([this] { final_save_timer_.start(Duration::zero()); }); });
   }
 
   void show_outcome() {
@@ -262,10 +262,10 @@ class ReplicatedControlPlane final : public ControlPlane {
   }
 
   [[nodiscard]] bool is_outcome_visible() const {
-    if (!ledger_ || !outcome_time_ || !is_outcome_saved_ || feed_.get_committed_step() != ledger_->committed_step)
+    if (!state_ || !outcome_time_ || !is_outcome_saved_ || feed_.get_committed_step() != state_->committed_step)
       return false;
     // The archive and repair may need this node's disk, and its owner waits for them only if it has had a view.
-    return feed_.get_view() || ledger_->outcome == Outcome::kFailed ||
+    return feed_.get_view() || state_->outcome == Outcome::kFailed ||
            platform_.clock.get_time() - *outcome_time_ > kFinalAdmissionTimeout;
   }
 
@@ -283,7 +283,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   /// Restarts an evicted node and ends a drained one. The observer learns of a finish first, because the cluster may
   /// have exited before the next incarnation finds it.
   bool leave_if_due() {
-    const Outcome outcome = ledger_ ? ledger_->outcome : Outcome::kNone;
+    const Outcome outcome = state_ ? state_->outcome : Outcome::kNone;
     if (is_leaving_ || outcome == Outcome::kFailed) return is_leaving_;
     if (outcome == Outcome::kFinished && notified_status_.state != RunState::kFinished) return false;
     if (const std::optional<std::string> cause = join_client_.find_restart_cause()) {
@@ -298,11 +298,11 @@ class ReplicatedControlPlane final : public ControlPlane {
   }
 
   [[nodiscard]] bool is_drained() const {
-    const Member* self = ledger_ ? ledger_->find_member(messenger_.get_self()) : nullptr;
-    if (self == nullptr || !self->is_draining || !ledger_) return false;
+    const Member* self = state_ ? state_->find_member(messenger_.get_self()) : nullptr;
+    if (self == nullptr || !self->is_draining || !state_) return false;
     const auto repaired = variables_.find(kRepairedEpochVariable);
-    return repaired != variables_.end() && repaired->second == std::to_string(ledger_->epoch.value) &&
-           find_server(ledger_->configuration, self->id) == nullptr;
+    return repaired != variables_.end() && repaired->second == std::to_string(state_->epoch.value) &&
+           find_server(state_->configuration, self->id) == nullptr;
   }
 
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const {
@@ -318,16 +318,16 @@ class ReplicatedControlPlane final : public ControlPlane {
   Messenger& messenger_;
   ControlOptions options_;
   ControlObserver* observer_ = nullptr;
-  std::optional<Ledger> stored_ledger_;  ///< What the disk held at the start.
-  std::optional<Ledger> ledger_;         ///< The acknowledged state.
-  MemberTablePointer members_;           ///< Of the last epoch.
-  bool is_listed_ = false;               ///< This node is in members_.
+  std::optional<ReplicatedState> stored_state_;  ///< What the disk held at the start.
+  std::optional<ReplicatedState> state_;         ///< The acknowledged state.
+  MemberTablePointer members_;                   ///< Of the last epoch.
+  bool is_listed_ = false;                       ///< This node is in members_.
   std::map<std::string, std::string> variables_;
 
   CommitHistory history_;
   LogReplica replica_;
   ControlTree tree_;
-  LedgerStream stream_;
+  StateStream stream_;
   RequestQueue requests_;
   FailureDetector detector_;
   HistoryService history_service_;
@@ -346,9 +346,9 @@ class ReplicatedControlPlane final : public ControlPlane {
   RunStatus notified_status_;
   RunSettings notified_settings_;
   bool has_new_variables_ = false;
-  bool has_unsaved_ledger_ = false;
+  bool has_unsaved_state_ = false;
   bool has_saved_run_ = false;
-  std::optional<TimePoint> outcome_time_;  ///< When the ledger got its outcome.
+  std::optional<TimePoint> outcome_time_;  ///< When the state got its outcome.
   bool is_outcome_saved_ = false;
   bool is_leaving_ = false;
 };

@@ -33,13 +33,13 @@ auto rank_root(const Route& route) {
 }  // namespace
 
 ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
-                         const std::optional<Ledger>& ledger, const std::optional<Ledger>& stored_ledger,
-                         ControlTreeCallbacks callbacks)
+                         const std::optional<ReplicatedState>& state,
+                         const std::optional<ReplicatedState>& stored_state, ControlTreeCallbacks callbacks)
     : platform_(platform),
       messenger_(messenger),
       options_(options),
-      ledger_(ledger),
-      stored_ledger_(stored_ledger),
+      state_(state),
+      stored_state_(stored_state),
       callbacks_(std::move(callbacks)),
       self_(messenger.get_self()),
       join_list_(options, self_),
@@ -70,7 +70,7 @@ void ControlTree::handle_tick(Duration delay_margin) {
   if (is_renewal_due && now >= parent_->retry_time) send_subscription();
   seek_preferred_parent();
   if (get_leaderless_time() > kElectionGracePeriod && is_member() && tick_count_ % kSearchTickCount == 0) {
-    const std::vector<NodeId>& ids = ledger_->members->get_sorted_ids();
+    const std::vector<NodeId>& ids = state_->members->get_sorted_ids();
     messenger_.send(ids[platform_.process.generate_random() % ids.size()], build_advertisement(true));
   }
 }
@@ -107,19 +107,19 @@ void ControlTree::probe_for_parent() {
   const Advertisement advertisement = build_advertisement(true);
   if (!is_member()) {
     if (!is_fallback_due()) return;
-    const std::optional<Ledger>& ledger = ledger_ ? ledger_ : stored_ledger_;
-    if (!ledger || ledger->configuration.empty()) return;
-    const Server& voter = ledger->configuration[(self_.value + tick_count_) % ledger->configuration.size()];
+    const std::optional<ReplicatedState>& state = state_ ? state_ : stored_state_;
+    if (!state || state->configuration.empty()) return;
+    const Server& voter = state->configuration[(self_.value + tick_count_) % state->configuration.size()];
     if (voter.address != options_.address) messenger_.send_to_address(voter.address, advertisement);
     return;
   }
-  const std::vector<NodeId>& ids = ledger_->members->get_sorted_ids();
+  const std::vector<NodeId>& ids = state_->members->get_sorted_ids();
   std::set<NodeId> peers;
   for (const NodeId id : find_ring_successors(ids, self_)) peers.insert(id);
   for (const NodeId id : find_ring_predecessors(ids, self_)) peers.insert(id);
   // The voters keep links to the heads. Other orphans try one voter a tick, so that the voters get no burst of first
   // contacts when many parents fail.
-  const Configuration& voters = ledger_->configuration;
+  const Configuration& voters = state_->configuration;
   if (!find_unexcluded_parent()) {
     for (const Server& voter : voters) peers.insert(voter.id);
   } else if (!voters.empty() && get_leaderless_time() > kTickInterval / 2) {
@@ -200,19 +200,19 @@ void ControlTree::receive_advertisement(NodeId source, const Advertisement& adve
 
 /// A seed would otherwise keep a link to each node that has probed it, until the idle timeout.
 void ControlTree::close_probe_link(NodeId peer) {
-  if (options_.expected_node_count <= JoinList::kFanOut || ledger_ || route_.has_coordinator()) return;
+  if (options_.expected_node_count <= JoinList::kFanOut || state_ || route_.has_coordinator()) return;
   if (parent_ && parent_->id != peer && !has_child(peer)) platform_.network.disconnect(peer);
 }
 
 /// Two runs that both have a coordinator ignore each other, and only the operator can choose between them.
 void ControlTree::warn_of_other_run(const Advertisement& advertisement) {
   const RunId run_id = advertisement.route.root.run_id;
-  if (!is_member() || !advertisement.route.has_coordinator() || run_id == ledger_->run_id) return;
+  if (!is_member() || !advertisement.route.has_coordinator() || run_id == state_->run_id) return;
   if (std::exchange(other_run_id_, run_id) == run_id) return;
   platform_.process.log(LogLevel::kError,
                         fmt::format("this node is a member of run {:016x}, but {} coordinates run {:016x} with the "
                                     "same --join address. Both runs continue on their own disks: stop one of them.",
-                                    ledger_->run_id, advertisement.address, run_id));
+                                    state_->run_id, advertisement.address, run_id));
 }
 
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
@@ -255,7 +255,7 @@ void ControlTree::receive_route(NodeId source, const RouteUpdate& update) {
   if (route_ == former_route && had_position != update.route_position.has_value()) {
     for (const auto& [id, child] : children_) send_route(id, child);
   }
-  callbacks_.on_parent_position(update.ledger_position);
+  callbacks_.on_parent_position(update.state_position);
 }
 
 void ControlTree::receive_redirect(NodeId source, const Redirect& redirect) {
@@ -306,7 +306,7 @@ void ControlTree::send_subscription() {
 }
 
 void ControlTree::send_route(NodeId id, const Child& child) {
-  const LogPosition position = ledger_ ? ledger_->position : LogPosition{};
+  const LogPosition position = state_ ? state_->position : LogPosition{};
   std::optional<LogPosition> route_position = parent_ ? parent_->route_position : position;
   if (route_position) route_position = std::max(*route_position, position);
   messenger_.send(id, RouteUpdate{route_, child.subscription.send_time, position, route_position});
@@ -322,7 +322,7 @@ Route ControlTree::build_own_route() const {
 
 bool ControlTree::is_usable_route(const Route& route) const {
   if (route.path.empty() || std::find(route.path.begin(), route.path.end(), self_) != route.path.end()) return false;
-  return !is_member() || !route.has_coordinator() || route.root.run_id == ledger_->run_id;
+  return !is_member() || !route.has_coordinator() || route.root.run_id == state_->run_id;
 }
 
 /// False on a node that was paused, until its parent or its voters have answered a new message.
@@ -335,9 +335,9 @@ bool ControlTree::is_route_confirmed() const {
 }
 
 bool ControlTree::is_current() const {
-  if (!route_.has_coordinator() || !ledger_ || ledger_->position.generation != route_.root.generation) return false;
+  if (!route_.has_coordinator() || !state_ || state_->position.generation != route_.root.generation) return false;
   return is_route_confirmed() &&
-         (!parent_ || (parent_->route_position && ledger_->position >= *parent_->route_position));
+         (!parent_ || (parent_->route_position && state_->position >= *parent_->route_position));
 }
 
 Duration ControlTree::get_leaderless_time() const {
@@ -353,7 +353,7 @@ std::optional<NodeId> ControlTree::find_preferred_parent() const {
 
 /// The parent in the overlay without the unreachable members, or nothing if that is the coordinator.
 std::optional<NodeId> ControlTree::find_unexcluded_parent() const {
-  return find_overlay_parent(ledger_->members->get_sorted_ids(), self_,
+  return find_overlay_parent(state_->members->get_sorted_ids(), self_,
                              [this](NodeId id) { return unreachable_until_.contains(id); });
 }
 
@@ -364,7 +364,7 @@ Duration ControlTree::get_joiner_margin() const {
 
 Authority ControlTree::get_authority() const {
   if (is_member()) return Authority::kMember;
-  if (stored_ledger_ || ledger_) return Authority::kStoredRun;
+  if (stored_state_ || state_) return Authority::kStoredRun;
   return is_founder() ? Authority::kFounder : Authority::kNone;
 }
 

@@ -19,7 +19,7 @@ namespace nudge {
 struct ControlTreeCallbacks {
   /// The parent or the route changed. May run inside any method.
   std::function<void()> on_route_change;
-  /// The parent's ledger is at this position.
+  /// The parent's state is at this position.
   std::function<void(const LogPosition&)> on_parent_position;
   /// On a coordinator: whether its voters have confirmed it recently.
   std::function<bool()> has_quorum;
@@ -27,10 +27,10 @@ struct ControlTreeCallbacks {
 
 class ControlTree {
  public:
-  /// `ledger` is the acknowledged one, and `stored_ledger` what the disk held at the start. The references must stay
+  /// `state` is the acknowledged one, and `stored_state` what the disk held at the start. The references must stay
   /// valid.
   ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
-              const std::optional<Ledger>& ledger, const std::optional<Ledger>& stored_ledger,
+              const std::optional<ReplicatedState>& state, const std::optional<ReplicatedState>& stored_state,
               ControlTreeCallbacks callbacks);
 
   /// Sends heartbeats, expires silent peers and looks for a better parent. `delay_margin` extends the timeouts.
@@ -48,7 +48,7 @@ class ControlTree {
   [[nodiscard]] std::vector<NodeId> get_children() const;
   [[nodiscard]] bool has_child(NodeId id) const { return children_.contains(id); }
   [[nodiscard]] bool is_founder() const { return join_list_.get_own_index() == 0; }
-  /// True if the route to a coordinator was confirmed recently, and the ledger is as new as all on it were then.
+  /// True if the route to a coordinator was confirmed recently, and the state is as new as all on it were then.
   [[nodiscard]] bool is_current() const;
   /// How long the route has had no coordinator.
   [[nodiscard]] Duration get_leaderless_time() const;
@@ -89,7 +89,7 @@ class ControlTree {
   [[nodiscard]] bool is_usable_route(const Route& route) const;
   [[nodiscard]] bool is_route_confirmed() const;
   [[nodiscard]] bool is_fallback_due() const;
-  [[nodiscard]] bool is_member() const { return ledger_ && ledger_->find_member(self_) != nullptr; }
+  [[nodiscard]] bool is_member() const { return state_ && state_->find_member(self_) != nullptr; }
   [[nodiscard]] std::optional<NodeId> find_preferred_parent() const;
   [[nodiscard]] std::optional<NodeId> find_unexcluded_parent() const;
   [[nodiscard]] Duration get_joiner_margin() const;
@@ -98,8 +98,8 @@ class ControlTree {
   Platform platform_;
   Messenger& messenger_;
   const ControlOptions& options_;
-  const std::optional<Ledger>& ledger_;
-  const std::optional<Ledger>& stored_ledger_;
+  const std::optional<ReplicatedState>& state_;
+  const std::optional<ReplicatedState>& stored_state_;
   ControlTreeCallbacks callbacks_;
   NodeId self_;
   JoinList join_list_;

@@ -9,7 +9,7 @@ namespace {
 /// Of a generation's first election. Its winner has not received the join requests yet, although the nodes are there.
 constexpr Term kFirstElectedTerm = 2;
 
-std::string describe_shortage_remedy(const Ledger& head) {
+std::string describe_shortage_remedy(const ReplicatedState& head) {
   std::vector<std::string> missing_names;
   for (const Server& server : head.configuration) {
     if (server.is_voter && head.find_member(server.id) == nullptr) missing_names.push_back(server.name);
@@ -20,15 +20,15 @@ std::string describe_shortage_remedy(const Ledger& head) {
 
 }  // namespace
 
-Coordinator::Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, LedgerStream& stream,
-                         const std::optional<Ledger>& acknowledged, JoinerTable& joiners)
+Coordinator::Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, StateStream& stream,
+                         const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners)
     : platform_(platform),
       replica_(replica),
       stream_(stream),
       acknowledged_(acknowledged),
       joiners_(joiners),
       term_(get_core().get_term()),
-      head_(replica.build_head_ledger()),
+      head_(replica.build_head_state()),
       epochs_(platform, messenger, head_, joiners),
       voters_(platform, replica),
       epoch_timer_(platform.clock, [this] { advance_log(); }) {}
@@ -121,7 +121,7 @@ void Coordinator::publish_acknowledged_entries() {
   if (last_index == 0) return;
   const Snapshot& snapshot = get_core().get_snapshot();
   if (!acknowledged_ || acknowledged_->position < snapshot.position)
-    stream_.publish_ledger(decode_ledger({snapshot.state}));
+    stream_.publish_state(decode_state({snapshot.state}));
   if (!acknowledged_ || acknowledged_->position.generation != head_.position.generation) return;
   std::vector<LogEntry> entries;
   for (LogIndex index = acknowledged_->position.index + 1; index <= last_index; ++index) {

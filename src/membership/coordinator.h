@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "membership/epoch_planner.h"
-#include "membership/ledger_stream.h"
+#include "membership/state_stream.h"
 #include "membership/voter_manager.h"
 
 namespace nudge {
@@ -13,8 +13,8 @@ namespace nudge {
 class Coordinator {
  public:
   /// `replica` is the leader. The object must be destroyed as soon as is_expired().
-  Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, LedgerStream& stream,
-              const std::optional<Ledger>& acknowledged, JoinerTable& joiners);
+  Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, StateStream& stream,
+              const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners);
 
   void handle_request(Request request);
   void handle_probe_reply(NodeId source);
@@ -24,8 +24,8 @@ class Coordinator {
   void advance_log();
 
   [[nodiscard]] bool is_expired() const;
-  /// The ledger with the whole log applied.
-  [[nodiscard]] const Ledger& get_head() const { return head_; }
+  /// The state with the whole log applied.
+  [[nodiscard]] const ReplicatedState& get_head() const { return head_; }
   /// `former` are the members of the last epoch that ran.
   [[nodiscard]] RootAnnouncement build_announcement(const ControlOptions& options,
                                                     std::span<const Member> former) const;
@@ -40,11 +40,11 @@ class Coordinator {
 
   Platform platform_;
   LogReplica& replica_;
-  LedgerStream& stream_;
-  const std::optional<Ledger>& acknowledged_;
+  StateStream& stream_;
+  const std::optional<ReplicatedState>& acknowledged_;
   const JoinerTable& joiners_;
   Term term_;
-  Ledger head_;
+  ReplicatedState head_;
   EpochPlanner epochs_;
   VoterManager voters_;
   std::map<NodeId, std::uint64_t> sequence_numbers_;  ///< Of each origin's last commands: older ones were overtaken.

@@ -35,7 +35,8 @@ Duration get_rejoin_delay(unsigned eviction_count, std::size_t member_count) {
 
 }  // namespace
 
-EpochPlanner::EpochPlanner(const Platform& platform, Messenger& messenger, const Ledger& head, JoinerTable& joiners)
+EpochPlanner::EpochPlanner(const Platform& platform, Messenger& messenger, const ReplicatedState& head,
+                           JoinerTable& joiners)
     : platform_(platform), messenger_(messenger), head_(head), joiners_(joiners), suspicions_(messenger.get_self()) {
   for (const JoinRequest* request : joiners.get_joiners()) {
     if (!is_admissible(*request)) joiners.remove_joiner(request->member.id);
@@ -106,9 +107,9 @@ std::optional<TimePoint> EpochPlanner::get_admission_time() const {
 std::optional<TimePoint> EpochPlanner::get_deadline() const {
   if (!draining_.empty()) return TimePoint{};  // Already due.
   const std::optional<TimePoint> admission = get_admission_time();
-  const std::optional<TimePoint> verdict = suspicions_.get_deadline();
-  if (admission && verdict) return std::min(*admission, *verdict);
-  return admission ? admission : verdict;
+  const std::optional<TimePoint> decision = suspicions_.get_deadline();
+  if (admission && decision) return std::min(*admission, *decision);
+  return admission ? admission : decision;
 }
 
 std::vector<Member> EpochPlanner::take_joiners() {
@@ -128,7 +129,7 @@ std::vector<Member> EpochPlanner::take_joiners() {
 }
 
 /// Two processes can't share a disk or an address, so a joiner proves that the member with its disk or address is gone.
-void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict& verdict) const {
+void EpochPlanner::evict_predecessors(const std::vector<Member>& added, EvictionDecision& decision) const {
   if (added.empty()) return;
   std::set<DiskId> disks;
   std::set<std::string_view> addresses;
@@ -139,9 +140,9 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Verdict&
   for (const Member& member : head_.members->get_view().get_members()) {
     if (member.id == messenger_.get_self()) continue;
     if (addresses.contains(member.address)) {
-      verdict.evictions.emplace(member.id, "it was restarted");
+      decision.evictions.emplace(member.id, "it was restarted");
     } else if (disks.contains(member.disk)) {
-      verdict.evictions.emplace(member.id, "its data directory, or a copy of it, has joined from another address");
+      decision.evictions.emplace(member.id, "its data directory, or a copy of it, has joined from another address");
     }
   }
 }
@@ -162,20 +163,20 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
   if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
   std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.rejoin_time > kEvictionMemory; });
 
-  Verdict verdict = suspicions_.take_verdict(now);
+  EvictionDecision decision = suspicions_.take_decision(now);
   std::vector<Member> added;
-  const bool has_change = !verdict.evictions.empty() || verdict.needs_epoch || !draining_.empty();
+  const bool has_change = !decision.evictions.empty() || decision.needs_epoch || !draining_.empty();
   if (has_change || get_admission_time().value_or(TimePoint::max()) <= now) added = take_joiners();
-  evict_predecessors(added, verdict);
+  evict_predecessors(added, decision);
   ChangeMembers change{.draining = {draining_.begin(), draining_.end()}, .added = flatten_chain(encode(added))};
   draining_.clear();
-  for (const auto& [id, cause] : verdict.evictions) {
+  for (const auto& [id, cause] : decision.evictions) {
     const Member* member = head_.find_member(id);
     if (member == nullptr) continue;
     record_eviction(*member, cause);
     change.removed.push_back(id);
   }
-  if (added.empty() && change.removed.empty() && change.draining.empty() && !verdict.needs_epoch) return std::nullopt;
+  if (added.empty() && change.removed.empty() && change.draining.empty() && !decision.needs_epoch) return std::nullopt;
   change.member_count = head_.members->get_view().get_size() + added.size() - change.removed.size();
   return change;
 }

@@ -13,8 +13,8 @@ namespace nudge {
 
 class EpochPlanner {
  public:
-  /// `head` is the ledger with the whole log applied. The references must stay valid.
-  EpochPlanner(const Platform& platform, Messenger& messenger, const Ledger& head, JoinerTable& joiners);
+  /// `head` is the state with the whole log applied. The references must stay valid.
+  EpochPlanner(const Platform& platform, Messenger& messenger, const ReplicatedState& head, JoinerTable& joiners);
 
   void add_joiner(JoinRequest request);
   void add_suspicion(NodeId observer, const Suspicion& suspicion);
@@ -39,12 +39,12 @@ class EpochPlanner {
   [[nodiscard]] bool needs_joiners() const;
   [[nodiscard]] std::optional<TimePoint> get_admission_time() const;
   [[nodiscard]] std::vector<Member> take_joiners();
-  void evict_predecessors(const std::vector<Member>& added, Verdict& verdict) const;
+  void evict_predecessors(const std::vector<Member>& added, EvictionDecision& decision) const;
   void record_eviction(const Member& member, const std::string& cause);
 
   Platform platform_;
   Messenger& messenger_;
-  const Ledger& head_;
+  const ReplicatedState& head_;
   JoinerTable& joiners_;
   SuspicionTable suspicions_;
   std::set<NodeId> draining_;

@@ -28,11 +28,11 @@ FailureDetector::FailureDetector(const Platform& platform, Messenger& messenger)
   messenger.subscribe<Probe>([this](NodeId source, Probe /*message*/) { messenger_.send(source, ProbeReply{}); });
 }
 
-void FailureDetector::update_peers(const Ledger& ledger) {
-  if (std::exchange(epoch_, ledger.epoch) != ledger.epoch) link_failures_.clear();
-  update_failover_peers(ledger);
+void FailureDetector::update_peers(const ReplicatedState& state) {
+  if (std::exchange(epoch_, state.epoch) != state.epoch) link_failures_.clear();
+  update_failover_peers(state);
   const NodeId self = messenger_.get_self();
-  const MemberTablePointer former = std::exchange(members_, ledger.find_member(self) ? ledger.members : nullptr);
+  const MemberTablePointer former = std::exchange(members_, state.find_member(self) ? state.members : nullptr);
   if (members_ == former) return;
   std::erase_if(silent_peers_, [&](NodeId id) { return !members_ || members_->find_member(id) == nullptr; });
   if (!members_) {
@@ -55,14 +55,14 @@ void FailureDetector::update_peers(const Ledger& ledger) {
   if (std::exchange(watchers_, watchers) != watchers) messenger_.send_to_all(watchers, Heartbeat{});
 }
 
-void FailureDetector::update_failover_peers(const Ledger& ledger) {
+void FailureDetector::update_failover_peers(const ReplicatedState& state) {
   const NodeId self = messenger_.get_self();
   std::vector<NodeId> peers;
-  if (find_server(ledger.configuration, self) != nullptr) {
-    peers = find_overlay_heads(ledger.members->get_sorted_ids());
-    for (const Server& server : ledger.configuration) {
+  if (find_server(state.configuration, self) != nullptr) {
+    peers = find_overlay_heads(state.members->get_sorted_ids());
+    for (const Server& server : state.configuration) {
       std::erase(peers, server.id);
-      if (server.id > self && ledger.find_member(server.id) != nullptr) peers.push_back(server.id);
+      if (server.id > self && state.find_member(server.id) != nullptr) peers.push_back(server.id);
     }
   }
   if (std::exchange(failover_peers_, peers) != peers) messenger_.send_to_all(peers, Heartbeat{});

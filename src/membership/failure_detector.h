@@ -15,7 +15,7 @@ class FailureDetector {
   FailureDetector(const Platform& platform, Messenger& messenger);
 
   /// Watches the two predecessors on the ring.
-  void update_peers(const Ledger& ledger);
+  void update_peers(const ReplicatedState& state);
   /// Sends heartbeats, and finds the silent peers.
   void handle_tick();
   /// `peer` is a member. Returns false if the failure is already known.
@@ -36,7 +36,7 @@ class FailureDetector {
 
   void receive_heartbeat(NodeId source, Heartbeat heartbeat);
   void observe_delay(Duration delay);
-  void update_failover_peers(const Ledger& ledger);
+  void update_failover_peers(const ReplicatedState& state);
   void find_silent_predecessors();
   void find_stalled_peers(Duration own_delay);
 

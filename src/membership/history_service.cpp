@@ -11,13 +11,13 @@ constexpr std::size_t kMaxReplyCommitCount = 8192;
 }  // namespace
 
 HistoryService::HistoryService(const Platform& platform, Messenger& messenger, const ControlTree& tree,
-                               CommitHistory& history, const std::optional<Ledger>& ledger,
+                               CommitHistory& history, const std::optional<ReplicatedState>& state,
                                std::function<void()> on_growth)
     : platform_(platform),
       messenger_(messenger),
       tree_(tree),
       history_(history),
-      ledger_(ledger),
+      state_(state),
       on_growth_(std::move(on_growth)) {
   messenger.subscribe<HistoryRequest>([this](NodeId source, const HistoryRequest& request) {
     read_commits(request.first_step, kMaxReplyCommitCount, [this, source](std::vector<CommitRecord> commits) {
@@ -28,9 +28,9 @@ HistoryService::HistoryService(const Platform& platform, Messenger& messenger, c
       [this](NodeId source, const HistoryReply& reply) { receive_commits(source, reply); });
 }
 
-void HistoryService::follow_ledger() {
-  if (!ledger_) return;
-  history_.append_commits(ledger_->recent_commits);
+void HistoryService::follow_state() {
+  if (!state_) return;
+  history_.append_commits(state_->recent_commits);
   if (!request_deadline_) request_commits();
 }
 
@@ -43,11 +43,11 @@ void HistoryService::handle_tick() {
     source_ = {};
     ++failed_request_count_;
   }
-  follow_ledger();
+  follow_state();
 }
 
 void HistoryService::request_commits() {
-  if (!ledger_ || history_.get_last_step() >= ledger_->committed_step || history_.is_backlogged()) return;
+  if (!state_ || history_.get_last_step() >= state_->committed_step || history_.is_backlogged()) return;
   if (source_ == NodeId{}) source_ = choose_source();
   request_deadline_ = platform_.clock.get_time() + kFirstContactTimeout / 2;
   messenger_.send(source_, HistoryRequest{history_.get_last_step() + 1});
@@ -55,16 +55,16 @@ void HistoryService::request_commits() {
 
 /// The parent, a child, a voter and any member, in turn.
 NodeId HistoryService::choose_source() {
-  NUDGE_CHECK(ledger_.has_value());
+  NUDGE_CHECK(state_.has_value());
   const std::uint64_t random = platform_.process.generate_random();
   const std::uint64_t turn = failed_request_count_ % 4;
   const std::optional<NodeId> parent = tree_.get_parent();
   const std::vector<NodeId> children = tree_.get_children();
-  const std::vector<NodeId>& members = ledger_->members->get_sorted_ids();
+  const std::vector<NodeId>& members = state_->members->get_sorted_ids();
   if (turn == 0 && parent) return *parent;
   if (turn == 1 && !children.empty()) return children[random % children.size()];
   if (turn == 3 && !members.empty()) return members[random % members.size()];
-  return ledger_->configuration[random % ledger_->configuration.size()].id;
+  return state_->configuration[random % state_->configuration.size()].id;
 }
 
 void HistoryService::receive_commits(NodeId source, const HistoryReply& reply) {
@@ -76,15 +76,15 @@ void HistoryService::receive_commits(NodeId source, const HistoryReply& reply) {
   }
   history_.flush_commits([this] {
     request_deadline_.reset();
-    follow_ledger();
+    follow_state();
   });
   on_growth_();
 }
 
 void HistoryService::read_commits(Step first_step, std::size_t max_count, CommitHistory::ReadCallback callback) {
-  if (ledger_) {
-    if (first_step > ledger_->committed_step) return callback({});
-    std::vector<CommitRecord> commits = select_commits(ledger_->recent_commits, first_step, max_count);
+  if (state_) {
+    if (first_step > state_->committed_step) return callback({});
+    std::vector<CommitRecord> commits = select_commits(state_->recent_commits, first_step, max_count);
     if (!commits.empty()) return callback(std::move(commits));
   }
   history_.read_commits(first_step, max_count, std::move(callback));

@@ -11,12 +11,12 @@ namespace nudge {
 
 class HistoryService {
  public:
-  /// `ledger` is the acknowledged one. `on_growth` runs when commits have arrived from a peer.
+  /// `state` is the acknowledged one. `on_growth` runs when commits have arrived from a peer.
   HistoryService(const Platform& platform, Messenger& messenger, const ControlTree& tree, CommitHistory& history,
-                 const std::optional<Ledger>& ledger, std::function<void()> on_growth);
+                 const std::optional<ReplicatedState>& state, std::function<void()> on_growth);
 
-  /// Buffers the ledger's new commits, and fetches earlier ones from a peer if the history has fallen behind it.
-  void follow_ledger();
+  /// Buffers the state's new commits, and fetches earlier ones from a peer if the history has fallen behind it.
+  void follow_state();
   /// Flushes periodically, and selects another peer if a request has timed out.
   void handle_tick();
   /// As ControlPlane::read_commits, but the callback may run inside the call.
@@ -31,7 +31,7 @@ class HistoryService {
   Messenger& messenger_;
   const ControlTree& tree_;
   CommitHistory& history_;
-  const std::optional<Ledger>& ledger_;
+  const std::optional<ReplicatedState>& state_;
   std::function<void()> on_growth_;
   NodeId source_;
   std::optional<TimePoint> request_deadline_;

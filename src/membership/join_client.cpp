@@ -16,7 +16,7 @@ constexpr Duration kPromiseDelay = 3 * kElectionTimeout;
 
 JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const ControlOptions& options,
                        const ControlTree& tree, RequestQueue& requests, LogReplica& replica,
-                       const CommitHistory& history, const std::optional<Ledger>& ledger,
+                       const CommitHistory& history, const std::optional<ReplicatedState>& state,
                        std::function<void()> on_server_change)
     : platform_(platform),
       messenger_(messenger),
@@ -25,7 +25,7 @@ JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const Con
       requests_(requests),
       replica_(replica),
       history_(history),
-      ledger_(ledger),
+      state_(state),
       on_server_change_(std::move(on_server_change)) {
   const std::optional<DiskLabel> label = read_disk_label(platform.disk);
   label_ = label ? *label : DiskLabel{.id = {platform.process.generate_random() | 1U}};
@@ -61,21 +61,21 @@ void JoinClient::request_admission(bool is_urgent) {
     return;
   }
   const Route& route = tree_.get_route();
-  const bool is_member = ledger_ && ledger_->find_member(messenger_.get_self()) != nullptr;
-  if (is_member && (route.has_coordinator() ? route.root.generation == ledger_->position.generation
+  const bool is_member = state_ && state_->find_member(messenger_.get_self()) != nullptr;
+  if (is_member && (route.has_coordinator() ? route.root.generation == state_->position.generation
                                             : tree_.get_leaderless_time() < kElectionGracePeriod / 2)) {
     return;
   }
   const TimePoint now = platform_.clock.get_time();
   if (!is_urgent && now < next_request_time_) return;
-  const std::size_t node_count = std::max(options_.expected_node_count, ledger_ ? ledger_->member_count : 0);
+  const std::size_t node_count = std::max(options_.expected_node_count, state_ ? state_->member_count : 0);
   next_request_time_ = now + get_join_interval(node_count) - kTickInterval / 2;
-  JoinRequest request = build_request(replica_.build_latest_ledger(ledger_));
+  JoinRequest request = build_request(replica_.build_latest_state(state_));
   if (route.has_coordinator()) request.log.reset();
   requests_.send_request({.join = std::move(request)});
 }
 
-JoinRequest JoinClient::build_request(const std::optional<Ledger>& latest) const {
+JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& latest) const {
   JoinRequest request{.member = {.id = messenger_.get_self(),
                                  .disk = label_.id,
                                  .name = options_.name,
@@ -83,7 +83,7 @@ JoinRequest JoinClient::build_request(const std::optional<Ledger>& latest) const
                                  .failure_domain = options_.failure_domain,
                                  .worker_count = static_cast<std::uint32_t>(platform_.executor.get_worker_count()),
                                  .is_draining = options_.is_draining},
-                      .known_epoch = ledger_ ? ledger_->epoch : Epoch{},
+                      .known_epoch = state_ ? state_->epoch : Epoch{},
                       .member_epoch = member_epoch_,
                       .promised_generation = std::max(label_.promised_generation, replica_.get_generation())};
   if (!latest) return request;
@@ -112,17 +112,17 @@ void JoinClient::receive_prepare(NodeId source, Generation generation) {
   on_server_change_();
   // A disk that can't record the promise is no worse than a stale one, and must not block the others.
   save_label([this, source, generation](bool /*is_saved*/) {
-    std::optional<Ledger> latest = replica_.build_latest_ledger(ledger_);
+    std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
     JoinRequest request = build_request(latest);
     const bool is_granted = generation == label_.promised_generation;
     messenger_.send(source, Promise{generation, is_granted, std::move(request), std::move(latest)});
   });
 }
 
-void JoinClient::follow_ledger() {
-  if (!ledger_ || ledger_->find_member(messenger_.get_self()) == nullptr) return;
-  member_epoch_ = ledger_->epoch;
-  member_generation_ = ledger_->position.generation;
+void JoinClient::follow_state() {
+  if (!state_ || state_->find_member(messenger_.get_self()) == nullptr) return;
+  member_epoch_ = state_->epoch;
+  member_generation_ = state_->position.generation;
   if (label_.abandoned_generation == Generation{}) return;
   label_.abandoned_generation = {};
   save_label([](bool /*is_saved*/) {});
@@ -130,9 +130,9 @@ void JoinClient::follow_ledger() {
 
 std::optional<std::string> JoinClient::find_restart_cause() const {
   const bool has_soft_state = member_epoch_ != Epoch{};
-  if (has_soft_state && ledger_ && ledger_->has_epoch_in_generation() &&
-      ledger_->find_member(messenger_.get_self()) == nullptr) {
-    return fmt::format("epoch {} does not have this node as a member", ledger_->epoch);
+  if (has_soft_state && state_ && state_->has_epoch_in_generation() &&
+      state_->find_member(messenger_.get_self()) == nullptr) {
+    return fmt::format("epoch {} does not have this node as a member", state_->epoch);
   }
   const RootAnnouncement& root = tree_.get_route().root;
   if (root.generation == Generation{}) return std::nullopt;

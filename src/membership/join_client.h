@@ -12,16 +12,16 @@ namespace nudge {
 
 class JoinClient {
  public:
-  /// Reads the disk label, or draws a new one. `ledger` is the acknowledged one. `on_server_change` runs after a
+  /// Reads the disk label, or draws a new one. `state` is the acknowledged one. `on_server_change` runs after a
   /// promise or an installation.
   JoinClient(const Platform& platform, Messenger& messenger, const ControlOptions& options, const ControlTree& tree,
              RequestQueue& requests, LogReplica& replica, const CommitHistory& history,
-             const std::optional<Ledger>& ledger, std::function<void()> on_server_change);
+             const std::optional<ReplicatedState>& state, std::function<void()> on_server_change);
 
   /// Asks the root for admission if this node needs it, at once with `is_urgent` and otherwise at the join interval.
   void request_admission(bool is_urgent);
-  /// Notes whether the ledger has this node as a member.
-  void follow_ledger();
+  /// Notes whether the state has this node as a member.
+  void follow_state();
   /// Why this incarnation can't take part in the coordinator's log, if so.
   [[nodiscard]] std::optional<std::string> find_restart_cause() const;
 
@@ -30,7 +30,7 @@ class JoinClient {
  private:
   void save_label(std::function<void(bool)> callback);
   void receive_prepare(NodeId source, Generation generation);
-  [[nodiscard]] JoinRequest build_request(const std::optional<Ledger>& latest) const;
+  [[nodiscard]] JoinRequest build_request(const std::optional<ReplicatedState>& latest) const;
 
   Platform platform_;
   Messenger& messenger_;
@@ -39,7 +39,7 @@ class JoinClient {
   RequestQueue& requests_;
   LogReplica& replica_;
   const CommitHistory& history_;
-  const std::optional<Ledger>& ledger_;
+  const std::optional<ReplicatedState>& state_;
   std::function<void()> on_server_change_;
   DiskLabel label_;
   bool is_label_saved_ = false;

@@ -14,14 +14,14 @@ using namespace std::chrono_literals;
 constexpr std::size_t kNodeCount = 5;
 constexpr MessageTraits kRaftTraits{Protocol::kConsensus, 0};
 
-/// All nodes are voters. No step is proposed during a test, so the stored ledger has the current position.
+/// All nodes are voters. No step is proposed during a test, so the stored state has the current position.
 class MalformedMessageTest : public testing::Test {
  protected:
   void SetUp() override {
     cluster_.start_all_nodes();
     ASSERT_TRUE(cluster_.wait_until_running(kNodeCount));
     cluster_.get_simulator().run_for(1s);
-    ledger_ = read_stored_ledger(cluster_.get_machine(0).get_platform().disk).value_or(Ledger{});
+    state_ = read_stored_state(cluster_.get_machine(0).get_platform().disk).value_or(ReplicatedState{});
   }
 
   void TearDown() override {
@@ -44,11 +44,11 @@ class MalformedMessageTest : public testing::Test {
   }
 
   void send_raft_message(const RaftMessage& message) {
-    send_to_all(kRaftTraits, ledger_.position.generation, Step{}, Duration{}, Duration{}, message);
+    send_to_all(kRaftTraits, state_.position.generation, Step{}, Duration{}, Duration{}, message);
   }
 
   ControlCluster cluster_{{.node_count = kNodeCount, .step_interval = 20s}};
-  Ledger ledger_;
+  ReplicatedState state_;
   Buffer garbage_ = flatten_chain(encode(std::string("not an encoding")));
 };
 
@@ -63,7 +63,7 @@ TEST_F(MalformedMessageTest, RandomBytesOfEveryType) {
 }
 
 TEST_F(MalformedMessageTest, UndecodableCommand) {
-  const LogPosition& position = ledger_.position;
+  const LogPosition& position = state_.position;
   for (const Buffer& command : {garbage_, encode_command(ChangeMembers{.added = garbage_})}) {
     const std::vector<LogEntry> entries{{.term = position.term, .command = command}};
     send_to_all(EntryUpdate::kTraits, EntryUpdate{position, entries});
@@ -74,7 +74,7 @@ TEST_F(MalformedMessageTest, UndecodableCommand) {
 }
 
 TEST_F(MalformedMessageTest, EntriesWithoutVotersOrOutsideTheLog) {
-  const LogPosition& position = ledger_.position;
+  const LogPosition& position = state_.position;
   send_to_all(EntryUpdate::kTraits, EntryUpdate{position, {{.term = position.term, .configuration = Configuration{}}}});
   for (const LogIndex index : {LogIndex{0}, position.index + 100}) {
     send_to_all(EntryUpdate::kTraits, EntryUpdate{{position.generation, 0, index}, {{.term = position.term + 1}}});
@@ -82,17 +82,17 @@ TEST_F(MalformedMessageTest, EntriesWithoutVotersOrOutsideTheLog) {
 }
 
 TEST_F(MalformedMessageTest, UndecodableMemberTable) {
-  ledger_.position.index += 100;
-  ledger_.epoch_position = ledger_.position;
-  send_to_all(LedgerUpdate::kTraits, LedgerUpdate{ledger_, garbage_});
+  state_.position.index += 100;
+  state_.epoch_position = state_.position;
+  send_to_all(StateUpdate::kTraits, StateUpdate{state_, garbage_});
 }
 
 TEST_F(MalformedMessageTest, UndecodableSnapshot) {
-  ledger_.position.index += 100;
-  for (const Buffer& state : {garbage_, flatten_chain(encode_ledger(ledger_, false))}) {
-    const Snapshot snapshot{ledger_.position, ledger_.configuration, state};
+  state_.position.index += 100;
+  for (const Buffer& state : {garbage_, flatten_chain(encode_state(state_, false))}) {
+    const Snapshot snapshot{state_.position, state_.configuration, state};
     send_to_all(InstallGeneration::kTraits, InstallGeneration{snapshot});
-    send_raft_message({.kind = RaftMessageKind::kInstallSnapshot, .term = ledger_.position.term, .snapshot = snapshot});
+    send_raft_message({.kind = RaftMessageKind::kInstallSnapshot, .term = state_.position.term, .snapshot = snapshot});
   }
 }
 

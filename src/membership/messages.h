@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -70,10 +70,10 @@ struct RouteUpdate {
   static constexpr MessageTraits kTraits = make_membership_traits(2);
   Route route;
   Duration echoed_time{};  ///< Of the last Subscribe.
-  LogPosition ledger_position;
+  LogPosition state_position;
   /// The newest position on the route. Empty while a node on it has had no answer from its parent.
   std::optional<LogPosition> route_position;
-  NUDGE_FIELDS(route, echoed_time, ledger_position, route_position)
+  NUDGE_FIELDS(route, echoed_time, state_position, route_position)
 };
 
 struct Redirect {
@@ -91,17 +91,17 @@ struct Unsubscribe {
 
 // Down the tree: the acknowledged log.
 
-struct LedgerRequest {
+struct StateRequest {
   static constexpr MessageTraits kTraits = make_membership_traits(5);
   LogPosition epoch_position;
   NUDGE_FIELDS(epoch_position)
 };
 
-struct LedgerUpdate {
+struct StateUpdate {
   static constexpr MessageTraits kTraits = make_membership_traits(6);
-  Ledger ledger;
+  ReplicatedState state;
   Buffer members;  ///< Empty if the receiver should have the epoch's table.
-  NUDGE_FIELDS(ledger, members)
+  NUDGE_FIELDS(state, members)
 };
 
 struct EntryUpdate {
@@ -113,7 +113,7 @@ struct EntryUpdate {
 
 // Up the tree: requests.
 
-/// The latest ledger that a node has, committed or not.
+/// The latest state that a node has, committed or not.
 struct LogSummary {
   LogPosition position;
   Configuration configuration;
@@ -212,8 +212,8 @@ struct Promise {
   Generation generation;
   bool is_granted = false;
   JoinRequest join;
-  std::optional<Ledger> ledger;
-  NUDGE_FIELDS(generation, is_granted, join, ledger)
+  std::optional<ReplicatedState> state;
+  NUDGE_FIELDS(generation, is_granted, join, state)
 };
 
 struct InstallGeneration {

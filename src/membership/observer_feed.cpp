@@ -8,18 +8,18 @@ constexpr std::size_t kMaxReadCommitCount = 1024;
 }  // namespace
 
 void ObserverFeed::deliver_updates(ControlObserver& observer) {
-  if (!ledger_) return;
-  const Ledger& ledger = *ledger_;
-  if (!has_delivered_view() && ledger.member_count >= kMinNodeCount && ledger.find_member(self_) != nullptr) {
+  if (!state_) return;
+  const ReplicatedState& state = *state_;
+  if (!has_delivered_view() && state.member_count >= kMinNodeCount && state.find_member(self_) != nullptr) {
     if (!view_ && delivered_step_ == Step{}) {
-      delivered_step_ = ledger.base_step - std::min(ledger.base_step.value, kMaxReductionLag + 1);
+      delivered_step_ = state.base_step - std::min(state.base_step.value, kMaxReductionLag + 1);
     }
-    if (!deliver_commits(observer, ledger.base_step)) return;
-    settings_ = ledger.settings;
-    view_ = ViewPointer(ledger.members, &ledger.members->get_view());
+    if (!deliver_commits(observer, state.base_step)) return;
+    settings_ = state.settings;
+    view_ = ViewPointer(state.members, &state.members->get_view());
     observer.on_view(view_);
   }
-  if (view_) deliver_commits(observer, ledger.committed_step);
+  if (view_) deliver_commits(observer, state.committed_step);
 }
 
 bool ObserverFeed::deliver_commits(ControlObserver& observer, Step last_step) {
@@ -45,7 +45,7 @@ bool ObserverFeed::deliver_commits(ControlObserver& observer, Step last_step) {
 
 Step ObserverFeed::get_committed_step() const {
   if (view_) return delivered_step_;
-  return ledger_ ? ledger_->committed_step : Step{};
+  return state_ ? state_->committed_step : Step{};
 }
 
 }  // namespace nudge

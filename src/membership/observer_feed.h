@@ -1,4 +1,4 @@
-// Turns the acknowledged ledger into ControlObserver's sequence of views and commits.
+// Turns the acknowledged state into ControlObserver's sequence of views and commits.
 #pragma once
 
 #include <functional>
@@ -11,20 +11,20 @@ namespace nudge {
 class ObserverFeed {
  public:
   /// `on_commits_read` runs when commits have been read from the disk, and must call deliver_updates.
-  ObserverFeed(NodeId self, HistoryService& history, const std::optional<Ledger>& ledger, RunSettings settings,
+  ObserverFeed(NodeId self, HistoryService& history, const std::optional<ReplicatedState>& state, RunSettings settings,
                std::function<void()> on_commits_read)
       : self_(self),
         history_(history),
-        ledger_(ledger),
+        state_(state),
         settings_(settings),
         on_commits_read_(std::move(on_commits_read)) {}
 
-  /// Delivers as much as this node has. Commits that the ledger has dropped come from the history.
+  /// Delivers as much as this node has. Commits that the state has dropped come from the history.
   void deliver_updates(ControlObserver& observer);
 
-  /// True if the observer has seen the ledger's epoch.
-  [[nodiscard]] bool has_delivered_view() const { return ledger_ && view_ && view_->get_epoch() == ledger_->epoch; }
-  /// The ledger's committed step, but from the first view on never ahead of the observer.
+  /// True if the observer has seen the state's epoch.
+  [[nodiscard]] bool has_delivered_view() const { return state_ && view_ && view_->get_epoch() == state_->epoch; }
+  /// The state's committed step, but from the first view on never ahead of the observer.
   [[nodiscard]] Step get_committed_step() const;
   [[nodiscard]] const RunSettings& get_settings() const { return settings_; }
   /// The last view that was delivered, or null.
@@ -36,7 +36,7 @@ class ObserverFeed {
 
   NodeId self_;
   HistoryService& history_;
-  const std::optional<Ledger>& ledger_;
+  const std::optional<ReplicatedState>& state_;
   RunSettings settings_;
   std::function<void()> on_commits_read_;
   ViewPointer view_;

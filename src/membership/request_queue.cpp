@@ -40,16 +40,16 @@ void RequestQueue::submit_commit(Epoch epoch, CommitRecord commit) {
   command_timer_.start_unless_pending(Duration::zero());
 }
 
-void RequestQueue::retire_commands(const Ledger& ledger) {
-  ledger_ = &ledger;
-  const bool are_commits_void = ledger.is_redundant(commits_);
+void RequestQueue::retire_commands(const ReplicatedState& state) {
+  state_ = &state;
+  const bool are_commits_void = state.is_redundant(commits_);
   const std::size_t retired_count = std::erase_if(commits_.commits, [&](const CommitRecord& commit) {
-    return are_commits_void || commit.step <= ledger.committed_step;
+    return are_commits_void || commit.step <= state.committed_step;
   });
   sent_commit_count_ -= std::min(sent_commit_count_, retired_count);
   has_progressed_ |= retired_count > 0;
   for (auto& [key, queue] : commands_) {
-    while (!queue.empty() && ledger.is_redundant(queue.front())) {
+    while (!queue.empty() && state.is_redundant(queue.front())) {
       queue.pop_front();
       has_unsent_commands_ |= !queue.empty();
     }
@@ -73,7 +73,7 @@ void RequestQueue::handle_tick() {
 void RequestQueue::send_commands() {
   if (!tree_.get_route().has_coordinator()) return;
   const bool needs_commands = std::exchange(has_unsent_commands_, false);
-  if (ledger_ != nullptr) retire_commands(*ledger_);
+  if (state_ != nullptr) retire_commands(*state_);
   Request request;
   if (sent_commit_count_ < commits_.commits.size()) {
     const CommitSteps unsent{commits_.epoch, {commits_.commits.begin() + sent_commit_count_, commits_.commits.end()}};

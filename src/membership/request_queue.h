@@ -22,8 +22,8 @@ class RequestQueue {
   /// Sends once.
   void send_request(Request request);
 
-  /// Drops what the acknowledged `ledger` shows to be done or void.
-  void retire_commands(const Ledger& ledger);
+  /// Drops what the acknowledged `state` shows to be done or void.
+  void retire_commands(const ReplicatedState& state);
   /// The route changed, so requests may have been lost.
   void resend_commands();
   /// Sends again what has been pending for a whole tick.
@@ -37,7 +37,7 @@ class RequestQueue {
   Messenger& messenger_;
   const ControlTree& tree_;
   std::function<void(Request)> on_request_;
-  const Ledger* ledger_ = nullptr;
+  const ReplicatedState* state_ = nullptr;
   std::map<std::string, std::deque<Command>> commands_;  ///< Only the front of each queue is sent.
   CommitSteps commits_;
   std::size_t sent_commit_count_ = 0;

@@ -6,8 +6,8 @@
 namespace nudge {
 
 RootRole::RootRole(const Platform& platform, Messenger& messenger, const ControlOptions& options, ControlTree& tree,
-                   LogReplica& replica, LedgerStream& stream, CommitHistory& history, const ObserverFeed& feed,
-                   const std::optional<Ledger>& ledger)
+                   LogReplica& replica, StateStream& stream, CommitHistory& history, const ObserverFeed& feed,
+                   const std::optional<ReplicatedState>& state)
     : platform_(platform),
       messenger_(messenger),
       options_(options),
@@ -15,9 +15,9 @@ RootRole::RootRole(const Platform& platform, Messenger& messenger, const Control
       replica_(replica),
       stream_(stream),
       feed_(feed),
-      ledger_(ledger),
+      state_(state),
       bootstrapper_(platform, messenger, options, joiners_, history,
-                    [this] { return replica_.build_latest_ledger(ledger_).has_value(); }),
+                    [this] { return replica_.build_latest_state(state_).has_value(); }),
       bootstrap_timer_(platform.clock, [this] { update_announcement(); }) {
   messenger.subscribe<ProbeReply>([this](NodeId source, ProbeReply /*message*/) {
     if (coordinator_) coordinator_->handle_probe_reply(source);
@@ -36,7 +36,7 @@ void RootRole::handle_server_change() {
   if (!coordinator_ && server != nullptr && server->is_leader()) {
     platform_.process.log(LogLevel::kInfo, fmt::format("coordinating in term {}", server->get_term()));
     bootstrapper_.cancel_round();
-    coordinator_.emplace(platform_, messenger_, replica_, stream_, ledger_, joiners_);
+    coordinator_.emplace(platform_, messenger_, replica_, stream_, state_, joiners_);
     update_announcement();
     advertise_coordinator(true);
   }
@@ -59,7 +59,7 @@ void RootRole::handle_link_failure(NodeId peer, const Address& address, LinkFail
 
 void RootRole::handle_tick(Duration delay_margin) {
   const std::size_t node_count =
-      std::max<std::size_t>({options_.expected_node_count, ledger_ ? ledger_->member_count : 0, joiners_.get_size()});
+      std::max<std::size_t>({options_.expected_node_count, state_ ? state_->member_count : 0, joiners_.get_size()});
   joiners_.expire_joiners(platform_.clock.get_time() - 4 * get_join_interval(node_count) -
                           get_scale_margin(node_count));
   if (coordinator_) {
@@ -74,7 +74,7 @@ void RootRole::update_announcement() {
   const auto former = view ? std::span(view->get_members()) : std::span<const Member>{};
   if (coordinator_) return tree_.set_announcement(coordinator_->build_announcement(options_, former));
   // The nodes of an invocation that has failed are exiting. After a finish, the archive and repair still need the log.
-  if (tree_.get_parent() || (ledger_ && ledger_->outcome == Outcome::kFailed)) {
+  if (tree_.get_parent() || (state_ && state_->outcome == Outcome::kFailed)) {
     bootstrapper_.cancel_round();
     return tree_.set_announcement({});
   }
@@ -86,7 +86,7 @@ void RootRole::update_announcement() {
 /// The voters are told only at first. Later they and the heads find the coordinator through any tree that has it.
 void RootRole::advertise_coordinator(bool is_new) {
   if (!coordinator_) return;
-  const Ledger& head = coordinator_->get_head();
+  const ReplicatedState& head = coordinator_->get_head();
   std::vector<NodeId> peers = find_overlay_heads(head.members->get_sorted_ids());
   for (const Server& server : head.configuration) {
     if (is_new || !head.has_epoch_in_generation()) peers.push_back(server.id);

@@ -11,10 +11,10 @@ namespace nudge {
 
 class RootRole {
  public:
-  /// `ledger` is the acknowledged one. The references must stay valid.
+  /// `state` is the acknowledged one. The references must stay valid.
   RootRole(const Platform& platform, Messenger& messenger, const ControlOptions& options, ControlTree& tree,
-           LogReplica& replica, LedgerStream& stream, CommitHistory& history, const ObserverFeed& feed,
-           const std::optional<Ledger>& ledger);
+           LogReplica& replica, StateStream& stream, CommitHistory& history, const ObserverFeed& feed,
+           const std::optional<ReplicatedState>& state);
 
   /// Call after each event of the Raft server.
   void handle_server_change();
@@ -34,9 +34,9 @@ class RootRole {
   const ControlOptions& options_;
   ControlTree& tree_;
   LogReplica& replica_;
-  LedgerStream& stream_;
+  StateStream& stream_;
   const ObserverFeed& feed_;
-  const std::optional<Ledger>& ledger_;
+  const std::optional<ReplicatedState>& state_;
   JoinerTable joiners_;
   Bootstrapper bootstrapper_;
   std::optional<Coordinator> coordinator_;

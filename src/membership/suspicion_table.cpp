@@ -29,13 +29,15 @@ bool may_lose_messages(Symptom symptom) { return symptom == Symptom::kLinkReset 
 
 }  // namespace
 
-bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, const Ledger& head, TimePoint now) {
+bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, const ReplicatedState& head,
+                                TimePoint now) {
   epoch_ = head.epoch;
-  std::erase_if(cases_, [&](const auto& entry) {
+  std::erase_if(suspects_, [&](const auto& entry) {
     return entry.second.cause.empty() && now - entry.second.report_time > kReportLifetime;
   });
-  const auto [entry, is_new] = cases_.emplace(suspicion.suspect, Case{.start_time = now, .probe_time = now});
-  Case& record = entry->second;
+  const auto [entry, is_new] =
+      suspects_.emplace(suspicion.suspect, SuspectRecord{.start_time = now, .probe_time = now});
+  SuspectRecord& record = entry->second;
   record.report_time = now;
   Suspicion& report = record.reports.emplace(observer, suspicion).first->second;
   if (suspicion.symptom >= report.symptom || report.epoch != epoch_) report = suspicion;
@@ -45,8 +47,8 @@ bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, con
   }
   if (is_new) {
     if (suspicion.symptom == Symptom::kUnwatched) record.timeout = kFirstContactTimeout;
-    const Duration timeout = std::max(kProbeTimeout, delay_margin_) + kProbeTimeoutPerSuspect * (cases_.size() - 1);
-    for (auto& [suspect, other] : cases_) other.timeout = std::max(other.timeout, timeout);
+    const Duration timeout = std::max(kProbeTimeout, delay_margin_) + kProbeTimeoutPerSuspect * (suspects_.size() - 1);
+    for (auto& [suspect, other] : suspects_) other.timeout = std::max(other.timeout, timeout);
   }
   const auto is_reset = [](const auto& other) { return other.second.symptom == Symptom::kLinkReset; };
   if (std::ranges::count_if(record.reports, is_reset) >= 2) {
@@ -63,12 +65,12 @@ bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, con
 
 /// A watcher that is a suspect is excused only if its own watchers agree: a node that receives nothing reports both of
 /// its predecessors, one of which watches the other.
-bool SuspicionTable::has_dissenting_watcher(NodeId suspect, const Ledger& head) const {
+bool SuspicionTable::has_dissenting_watcher(NodeId suspect, const ReplicatedState& head) const {
   std::vector<NodeId> suspects{suspect};
   for (std::size_t index = 0; index < suspects.size(); ++index) {
     for (const NodeId watcher : find_ring_successors(head.members->get_sorted_ids(), suspects[index])) {
-      if (cases_.at(suspects[index]).reports.contains(watcher)) continue;
-      if (!cases_.contains(watcher)) return true;
+      if (suspects_.at(suspects[index]).reports.contains(watcher)) continue;
+      if (!suspects_.contains(watcher)) return true;
       if (std::ranges::count(suspects, watcher) == 0) suspects.push_back(watcher);
     }
   }
@@ -76,7 +78,7 @@ bool SuspicionTable::has_dissenting_watcher(NodeId suspect, const Ledger& head) 
 }
 
 void SuspicionTable::add_probe_reply(NodeId suspect, TimePoint now) {
-  const auto record = cases_.extract(suspect);
+  const auto record = suspects_.extract(suspect);
   if (!record) return;
   for (const auto& [observer, suspicion] : record.mapped().reports) {
     const bool is_loss = may_lose_messages(suspicion.symptom);
@@ -107,11 +109,11 @@ void SuspicionTable::erase_links(NodeId node) {
   std::erase_if(links_, [&](const auto& link) { return link.first.first == node || link.first.second == node; });
 }
 
-/// An epoch with a failed member commits nothing, so a verdict waits for the open cases, for a limited time.
+/// An epoch with a failed member commits nothing, so a decision waits for the open cases, for a limited time.
 std::optional<TimePoint> SuspicionTable::get_deadline() const {
   if (!finding_time_) return std::nullopt;
   Duration delay = kBatchDelay;
-  for (const auto& [suspect, record] : cases_) {
+  for (const auto& [suspect, record] : suspects_) {
     const bool is_unwatched = record.reports.begin()->second.symptom == Symptom::kUnwatched;
     if (record.cause.empty() && !is_unwatched) delay = std::max(delay, 2 * record.timeout + kDissentTimeout);
   }
@@ -119,7 +121,7 @@ std::optional<TimePoint> SuspicionTable::get_deadline() const {
 }
 
 /// Of the two ends, the one with more failing links leaves, and otherwise the observer. The coordinator stays.
-void SuspicionTable::evict_link_ends(Verdict& verdict) {
+void SuspicionTable::evict_link_ends(EvictionDecision& decision) {
   const auto is_broken = [](const auto& link) { return link.second.penalty >= kEvictionPenalty; };
   for (auto link = std::ranges::find_if(links_, is_broken); link != links_.end();
        link = std::ranges::find_if(links_, is_broken)) {
@@ -127,27 +129,27 @@ void SuspicionTable::evict_link_ends(Verdict& verdict) {
     const NodeId other = evicted == link->first.first ? link->first.second : link->first.first;
     if (evicted == coordinator_ || (other != coordinator_ && sum_penalties(other) > sum_penalties(evicted)))
       evicted = other;
-    verdict.evictions.emplace(evicted, "a link to another member keeps failing");
+    decision.evictions.emplace(evicted, "a link to another member keeps failing");
     erase_links(evicted);
   }
 }
 
-Verdict SuspicionTable::take_verdict(TimePoint now) {
+EvictionDecision SuspicionTable::take_decision(TimePoint now) {
   if (get_deadline().value_or(TimePoint::max()) > now) return {};
-  Verdict verdict{.needs_epoch = std::exchange(needs_epoch_, false)};
-  for (const auto& [suspect, record] : cases_) {
+  EvictionDecision decision{.needs_epoch = std::exchange(needs_epoch_, false)};
+  for (const auto& [suspect, record] : suspects_) {
     if (record.cause.empty()) continue;
-    verdict.evictions.emplace(suspect, record.cause);
+    decision.evictions.emplace(suspect, record.cause);
     erase_links(suspect);
   }
-  evict_link_ends(verdict);
-  for (const auto& [id, cause] : verdict.evictions) {
-    cases_.erase(id);
-    for (auto& [suspect, record] : cases_) record.reports.erase(id);
+  evict_link_ends(decision);
+  for (const auto& [id, cause] : decision.evictions) {
+    suspects_.erase(id);
+    for (auto& [suspect, record] : suspects_) record.reports.erase(id);
   }
-  std::erase_if(cases_, [](const auto& entry) { return entry.second.reports.empty(); });
+  std::erase_if(suspects_, [](const auto& entry) { return entry.second.reports.empty(); });
   finding_time_.reset();
-  return verdict;
+  return decision;
 }
 
 }  // namespace nudge

@@ -10,7 +10,7 @@
 
 namespace nudge {
 
-struct Verdict {
+struct EvictionDecision {
   std::map<NodeId, std::string> evictions;  ///< With the cause.
   bool needs_epoch = false;                 ///< A link between live members failed.
 };
@@ -24,14 +24,14 @@ class SuspicionTable {
   /// The timeout of later probes is at least `margin`.
   void set_delay_margin(Duration margin) { delay_margin_ = margin; }
   /// Both nodes are members in `head`. Returns true if the suspect must be probed.
-  bool add_report(NodeId observer, const Suspicion& suspicion, const Ledger& head, TimePoint now);
+  bool add_report(NodeId observer, const Suspicion& suspicion, const ReplicatedState& head, TimePoint now);
   void add_probe_reply(NodeId suspect, TimePoint now);
-  /// When take_verdict has something to return, unless more reports arrive.
+  /// When take_decision has something to return, unless more reports arrive.
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
-  [[nodiscard]] Verdict take_verdict(TimePoint now);
+  [[nodiscard]] EvictionDecision take_decision(TimePoint now);
 
  private:
-  struct Case {
+  struct SuspectRecord {
     TimePoint start_time;
     TimePoint probe_time;                 ///< Of the last one.
     TimePoint report_time;                ///< Of the last one.
@@ -47,19 +47,19 @@ class SuspicionTable {
     NodeId observer;
   };
 
-  [[nodiscard]] bool has_dissenting_watcher(NodeId suspect, const Ledger& head) const;
+  [[nodiscard]] bool has_dissenting_watcher(NodeId suspect, const ReplicatedState& head) const;
   void penalize_link(NodeId observer, const Suspicion& suspicion, TimePoint now);
-  void evict_link_ends(Verdict& verdict);
+  void evict_link_ends(EvictionDecision& decision);
   void erase_links(NodeId node);
   [[nodiscard]] unsigned sum_penalties(NodeId node) const;
 
   NodeId coordinator_;
   Epoch epoch_;
   Duration delay_margin_{};
-  std::map<NodeId, Case> cases_;  ///< By suspect.
+  std::map<NodeId, SuspectRecord> suspects_;  ///< By suspect.
   std::map<std::pair<NodeId, NodeId>, LinkRecord> links_;
   bool needs_epoch_ = false;
-  std::optional<TimePoint> finding_time_;  ///< When the next verdict got its first confirmed failure.
+  std::optional<TimePoint> finding_time_;  ///< When the next decision got its first confirmed failure.
 };
 
 }  // namespace nudge

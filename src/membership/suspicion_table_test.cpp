@@ -32,18 +32,18 @@ class SuspicionTableTest : public testing::Test {
 
   void answer_probe(std::uint64_t suspect) { table_.add_probe_reply(NodeId{suspect}, now_); }
 
-  /// Calls `send_reports` on each of `tick_count` ticks, and returns the ids of the first verdict with evictions.
+  /// Calls `send_reports` on each of `tick_count` ticks, and returns the ids of the first decision with evictions.
   std::vector<std::uint64_t> run_ticks(int tick_count, const std::function<void()>& send_reports) {
     std::vector<std::uint64_t> evicted_ids;
     for (int tick_index = 0; tick_index < tick_count && evicted_ids.empty(); ++tick_index) {
       send_reports();
-      for (const auto& [id, cause] : table_.take_verdict(now_ + 100ms).evictions) evicted_ids.push_back(id.value);
+      for (const auto& [id, cause] : table_.take_decision(now_ + 100ms).evictions) evicted_ids.push_back(id.value);
       now_ += 500ms;
     }
     return evicted_ids;
   }
 
-  Ledger head_;
+  ReplicatedState head_;
   SuspicionTable table_{NodeId{kMemberCount}};
   TimePoint now_;
 };
@@ -113,9 +113,9 @@ TEST_F(SuspicionTableTest, LinkThatLosesMessagesInFourEpochsCostsOneEnd) {
     report(50, 10, Symptom::kLinkReset);
     answer_probe(10);
     now_ += 10s;
-    const Verdict verdict = table_.take_verdict(now_);
-    EXPECT_TRUE(verdict.needs_epoch);
-    EXPECT_EQ(verdict.evictions.size(), epoch_index == 3 ? 1U : 0U);
+    const EvictionDecision decision = table_.take_decision(now_);
+    EXPECT_TRUE(decision.needs_epoch);
+    EXPECT_EQ(decision.evictions.size(), epoch_index == 3 ? 1U : 0U);
     head_.epoch = head_.epoch + 1;
   }
 }

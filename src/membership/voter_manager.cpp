@@ -39,7 +39,7 @@ LogIndex VoterManager::find_acknowledged_index() const {
   return core.find_term(index) == core.get_term() ? index : 0;
 }
 
-void VoterManager::handle_tick(const Ledger& head) {
+void VoterManager::handle_tick(const ReplicatedState& head) {
   const TimePoint now = platform_.clock.get_time();
   const RaftCore& core = get_core();
   std::erase_if(stalled_until_, [&](const auto& entry) { return entry.second < now; });
@@ -61,7 +61,7 @@ void VoterManager::handle_tick(const Ledger& head) {
   if (progress_[self].is_late || (member != nullptr && member->is_draining)) hand_over_leadership(head);
 }
 
-void VoterManager::hand_over_leadership(const Ledger& head) {
+void VoterManager::hand_over_leadership(const ReplicatedState& head) {
   const RaftCore& core = get_core();
   if (!core.can_change_configuration()) return;
   for (const Server& server : core.get_configuration()) {
@@ -77,7 +77,8 @@ void VoterManager::hand_over_leadership(const Ledger& head) {
   }
 }
 
-void VoterManager::improve_configuration(const Ledger& head, const std::optional<Ledger>& acknowledged) {
+void VoterManager::improve_configuration(const ReplicatedState& head,
+                                         const std::optional<ReplicatedState>& acknowledged) {
   const RaftCore& core = get_core();
   if (!needs_review_ || !core.can_change_configuration() || !head.has_epoch_in_generation()) return;
   const Configuration& current = core.get_configuration();

@@ -17,11 +17,11 @@ class VoterManager {
   /// The index up to which the log is committed and synced on all voters, or zero during a configuration change.
   [[nodiscard]] LogIndex find_acknowledged_index() const;
   /// Finds the servers that have stopped syncing. Hands the leadership over if this node is one, or is draining.
-  void handle_tick(const Ledger& head);
+  void handle_tick(const ReplicatedState& head);
   /// The members changed.
   void request_review() { needs_review_ = true; }
   /// Submits the next change of voters, if one is due. `acknowledged` becomes a new server's snapshot.
-  void improve_configuration(const Ledger& head, const std::optional<Ledger>& acknowledged);
+  void improve_configuration(const ReplicatedState& head, const std::optional<ReplicatedState>& acknowledged);
   /// The names of the voters that hold up acknowledgements.
   [[nodiscard]] std::vector<std::string> get_stalled_voter_names() const;
 
@@ -32,7 +32,7 @@ class VoterManager {
     bool is_late = false;
   };
 
-  void hand_over_leadership(const Ledger& head);
+  void hand_over_leadership(const ReplicatedState& head);
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
   Platform platform_;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "consensus/ledger.h"
+#include "consensus/replicated_state.h"
 
 namespace nudge {
 

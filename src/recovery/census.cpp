@@ -102,9 +102,9 @@ std::vector<CensusEntry> Census::list_memory_entries() const {
   for (const Activation* live : engine_.get_table().get_live()) {
     entries.push_back({{live->id, live->token, live->input_hash}, Evidence::kLive, live->move_count});
   }
-  for (const auto& [step, ledger] : engine_.get_table().get_ledgers()) {
-    for (const ActivationSummary& finished : ledger.finished) entries.push_back({finished, Evidence::kFinished});
-    for (const auto& [patch, snapshot] : ledger.snapshots) {
+  for (const auto& [step, progress] : engine_.get_table().get_step_progress()) {
+    for (const ActivationSummary& finished : progress.finished) entries.push_back({finished, Evidence::kFinished});
+    for (const auto& [patch, snapshot] : progress.snapshots) {
       const std::uint64_t rank = std::numeric_limits<std::uint64_t>::max() - snapshot.move_count;
       entries.push_back({snapshot.summary, Evidence::kSnapshot, rank});
     }

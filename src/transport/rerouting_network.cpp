@@ -14,12 +14,12 @@ constexpr MessageType kAcknowledgementType = MessageTraits{Protocol::kTransport,
 constexpr MessageType kPathProbeType = MessageTraits{Protocol::kTransport, 3}.get_type();
 constexpr MessageType kPathReplyType = MessageTraits{Protocol::kTransport, 4}.get_type();
 
-/// A link that is still connecting at two checks in a row gets a detour.
+/// A link that is still connecting at two checks in a row is relayed.
 constexpr Duration kPeerCheckInterval = 100ms;
-/// A detour is logged once it has been in use at this many checks.
-constexpr unsigned kLoggedDetourCheckCount = 10;
+/// A relay is logged once it has been in use at this many checks.
+constexpr unsigned kLoggedRelayCheckCount = 10;
 /// Outlasts a delayed acknowledgement, and one retransmission by the kernel.
-constexpr Duration kMinDetourStall = 250ms;
+constexpr Duration kMinRelayStall = 250ms;
 /// Doubles with each unanswered probe, kMaxProbeBackoffCount times.
 constexpr Duration kRelayTimeout = 300ms;
 constexpr unsigned kMaxProbeBackoffCount = 2;
@@ -65,8 +65,8 @@ void ReroutingNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
   Peer& peer = get_peer(destination);
   ++sent_message_count_;
   PeerStream::RetainedMessage& retained = peer.stream.add_message(lane, {type, std::move(payload)});
-  if (!peer.detour) return send_directly(destination, peer, retained);
-  if (peer.detour->has_path) relay_message(destination, peer, retained);
+  if (!peer.relay_state) return send_directly(destination, peer, retained);
+  if (peer.relay_state->has_path) relay_message(destination, peer, retained);
 }
 
 void ReroutingNetwork::send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
@@ -80,15 +80,15 @@ void ReroutingNetwork::disconnect(NodeId peer) {
 
 bool ReroutingNetwork::is_connected(NodeId peer) const {
   const auto entry = peers_.find(peer);
-  return (entry == peers_.end() || !entry->second.detour) && links_.is_connected(peer);
+  return (entry == peers_.end() || !entry->second.relay_state) && links_.is_connected(peer);
 }
 
 LinkHealth ReroutingNetwork::check_link_health() {
   LinkHealth health = links_.check_link_health();
   std::erase_if(health.stalls, [this](const LinkStall& stall) { return is_member(stall.peer); });
   for (const auto& [id, peer] : peers_) {
-    if (peer.detour && peer.detour->unanswered_probe_count > 1 && peer.detour->silence_start_time)
-      health.stalls.push_back({id, clock_.get_time() - *peer.detour->silence_start_time});
+    if (peer.relay_state && peer.relay_state->unanswered_probe_count > 1 && peer.relay_state->silence_start_time)
+      health.stalls.push_back({id, clock_.get_time() - *peer.relay_state->silence_start_time});
   }
   return health;
 }
@@ -104,7 +104,7 @@ ReroutingNetwork::Peer& ReroutingNetwork::get_peer(NodeId id) {
 std::vector<NodeId> ReroutingNetwork::get_neighbors() const {
   std::vector<NodeId> neighbors;
   for (const auto& [id, peer] : peers_) {
-    if (!peer.detour && links_.is_connected(id) && is_member(id)) neighbors.push_back(id);
+    if (!peer.relay_state && links_.is_connected(id) && is_member(id)) neighbors.push_back(id);
   }
   return neighbors;
 }
@@ -131,15 +131,15 @@ void ReroutingNetwork::send_signal(NodeId id, Peer& peer, MessageType type, bool
 }
 
 void ReroutingNetwork::use_direct_link(NodeId id, Peer& peer) {
-  peer.detour.reset();
+  peer.relay_state.reset();
   for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
     if (!retained.is_on_direct_link) send_directly(id, peer, retained);
   }
 }
 
 void ReroutingNetwork::use_relay_path(NodeId id, Peer& peer) {
-  if (!peer.detour) return;
-  *peer.detour = {.has_path = true, .probe_time = clock_.get_time(), .check_count = peer.detour->check_count};
+  if (!peer.relay_state) return;
+  *peer.relay_state = {.has_path = true, .probe_time = clock_.get_time(), .check_count = peer.relay_state->check_count};
   for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
     if (retained.loss_time <= clock_.get_time()) relay_message(id, peer, retained);
   }
@@ -147,7 +147,7 @@ void ReroutingNetwork::use_relay_path(NodeId id, Peer& peer) {
 
 void ReroutingNetwork::drop_messages(Peer& peer) {
   peer.stream.drop_retained_messages();
-  peer.detour.reset();
+  peer.relay_state.reset();
   peer.is_connect_pending = false;
 }
 
@@ -190,7 +190,8 @@ void ReroutingNetwork::receive_message(NodeId source, MessageType type, BufferCh
 
   Peer& peer = get_peer(source);
   const bool has_progress = peer.stream.apply_acknowledgements(header);
-  if (is_relayed && !peer.detour && !links_.is_connected(source) && is_member(source)) peer.detour = {.has_path = true};
+  if (is_relayed && !peer.relay_state && !links_.is_connected(source) && is_member(source))
+    peer.relay_state = {.has_path = true};
   if (is_relayed && (has_progress || type == kPathReplyType)) use_relay_path(source, peer);
   if (type == kPathProbeType) send_signal(source, peer, kPathReplyType, true);
   if (is_signal) return;
@@ -214,11 +215,11 @@ void ReroutingNetwork::on_link_failure(NodeId id, const Address& address, LinkFa
     for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
       retained.is_on_direct_link = false;
     if (failure == LinkFailure::kTimeout) {
-      if (!peer.detour) peer.detour = Detour{};
-      if (now - peer.detour->silence_start_time.value_or(now) < kMaxHiddenSilence) return;
+      if (!peer.relay_state) peer.relay_state = RelayState{};
+      if (now - peer.relay_state->silence_start_time.value_or(now) < kMaxHiddenSilence) return;
     } else if (!record_reset(peer, now)) {
       send_signal(id, peer, kAcknowledgementType, false);
-      if (!peer.detour) use_direct_link(id, peer);
+      if (!peer.relay_state) use_direct_link(id, peer);
       return;
     }
   }
@@ -230,12 +231,13 @@ void ReroutingNetwork::check_peers() {
   const TimePoint now = clock_.get_time();
   std::vector<NodeId> stalled_ids;
   for (const LinkStall& stall : links_.check_link_health().stalls) {
-    if (stall.duration >= kMinDetourStall) stalled_ids.push_back(stall.peer);
+    if (stall.duration >= kMinRelayStall) stalled_ids.push_back(stall.peer);
   }
   for (auto& [id, peer] : peers_) {
     if (std::exchange(peer.is_used, false)) peer.use_time = now;
     choose_path(id, peer, std::ranges::count(stalled_ids, id) > 0);
-    if (peer.stream.is_acknowledgement_due(now)) send_signal(id, peer, kAcknowledgementType, peer.detour.has_value());
+    if (peer.stream.is_acknowledgement_due(now))
+      send_signal(id, peer, kAcknowledgementType, peer.relay_state.has_value());
   }
   send_probes();
   router_.expire_routes();
@@ -247,15 +249,15 @@ void ReroutingNetwork::check_peers() {
 
 void ReroutingNetwork::choose_path(NodeId id, Peer& peer, bool is_stalled) {
   const bool is_needed = !peer.stream.get_retained_messages().empty();
-  const bool is_connecting = (is_needed || peer.detour || peer.is_connect_pending) && !links_.is_connected(id);
+  const bool is_connecting = (is_needed || peer.relay_state || peer.is_connect_pending) && !links_.is_connected(id);
   peer.is_connect_pending &= is_connecting;
   const bool was_connecting = std::exchange(peer.was_connecting, is_connecting);
   if (!is_stalled && !is_connecting) {
-    if (peer.detour) use_direct_link(id, peer);
+    if (peer.relay_state) use_direct_link(id, peer);
     return;
   }
-  if (!peer.detour && (is_stalled || (was_connecting && is_needed))) peer.detour = Detour{};
-  if (peer.detour && is_needed && ++peer.detour->check_count == kLoggedDetourCheckCount) {
+  if (!peer.relay_state && (is_stalled || (was_connecting && is_needed))) peer.relay_state = RelayState{};
+  if (peer.relay_state && is_needed && ++peer.relay_state->check_count == kLoggedRelayCheckCount) {
     process_.log(LogLevel::kWarning, fmt::format("the link to {} {}: trying to relay through other members",
                                                  find_address(id).value_or("a former member"),
                                                  is_connecting ? "does not open" : "is stalled"));
@@ -268,25 +270,25 @@ void ReroutingNetwork::send_probes() {
   const TimePoint now = clock_.get_time();
   std::vector<std::pair<TimePoint, NodeId>> due_probes;
   for (auto& [id, peer] : peers_) {
-    if (!peer.detour) continue;
+    if (!peer.relay_state) continue;
     if (peer.stream.get_retained_messages().empty()) {
-      peer.detour->silence_start_time.reset();
+      peer.relay_state->silence_start_time.reset();
       continue;
     }
     const unsigned backoff_count =
-        std::min(std::max(peer.detour->unanswered_probe_count, 1U) - 1, kMaxProbeBackoffCount);
-    if (now - kRelayTimeout * (1U << backoff_count) >= peer.detour->probe_time)
-      due_probes.emplace_back(peer.detour->probe_time, id);
+        std::min(std::max(peer.relay_state->unanswered_probe_count, 1U) - 1, kMaxProbeBackoffCount);
+    if (now - kRelayTimeout * (1U << backoff_count) >= peer.relay_state->probe_time)
+      due_probes.emplace_back(peer.relay_state->probe_time, id);
   }
   std::ranges::sort(due_probes);
   due_probes.resize(std::min(due_probes.size(), kMaxProbesPerCheck));
   for (const auto& [probe_time, id] : due_probes) {
     Peer& peer = peers_.at(id);
-    Detour& detour = *peer.detour;
-    const bool is_retry = detour.unanswered_probe_count++ > 0;
-    detour.has_path &= !is_retry;
-    detour.probe_time = now;
-    if (!detour.silence_start_time) detour.silence_start_time = now;
+    RelayState& relay_state = *peer.relay_state;
+    const bool is_retry = relay_state.unanswered_probe_count++ > 0;
+    relay_state.has_path &= !is_retry;
+    relay_state.probe_time = now;
+    if (!relay_state.silence_start_time) relay_state.silence_start_time = now;
     send_signal(id, peer, kPathProbeType, true, is_retry);
   }
 }

@@ -29,7 +29,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
 
  private:
   /// Exists while a peer's messages do not take the direct link.
-  struct Detour {
+  struct RelayState {
     bool has_path = false;  ///< False until a probe is answered, and while an answer is overdue.
     TimePoint probe_time = TimePoint::min();
     unsigned unanswered_probe_count = 0;
@@ -40,7 +40,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
     PeerStream stream;
     bool is_used = false;  ///< Since the last check.
     TimePoint use_time;
-    std::optional<Detour> detour;
+    std::optional<RelayState> relay_state;
     bool is_connect_pending = false;  ///< From a direct send until the link is seen open or fails.
     bool was_connecting = false;      ///< At the last check.
     std::optional<TimePoint> reset_time;

@@ -93,10 +93,11 @@ MachineIndex ControlCluster::find_coordinator(MachineIndex observer) {
 }
 
 std::vector<MachineIndex> ControlCluster::list_machines(bool is_voter) {
-  const Ledger ledger = read_stored_ledger(get_machine(find_coordinator()).get_platform().disk).value_or(Ledger{});
+  const ReplicatedState state =
+      read_stored_state(get_machine(find_coordinator()).get_platform().disk).value_or(ReplicatedState{});
   std::vector<MachineIndex> indexes;
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
-    if ((find_server(ledger.configuration, get_node(index)->get_id()) != nullptr) == is_voter) indexes.push_back(index);
+    if ((find_server(state.configuration, get_node(index)->get_id()) != nullptr) == is_voter) indexes.push_back(index);
   }
   return indexes;
 }

@@ -16,7 +16,7 @@ namespace nudge {
 inline constexpr std::size_t kMinNodeCount = 3;
 
 /// The result of the entries up to `position`. Its size does not depend on the number of steps.
-struct Ledger {
+struct ReplicatedState {
   LogPosition position;
   Configuration configuration;
   RunId run_id;
@@ -44,7 +44,7 @@ struct Ledger {
                commit_epoch, base_step, member_count, is_recovered, pause_reasons, committed_step, recent_commits,
                outcome, outcome_reason, variables)
 
-  /// Empty until the generation's first epoch. Null in a ledger from a disk: incarnations do not outlive a restart.
+  /// Empty until the generation's first epoch. Null in a state from a disk: incarnations do not outlive a restart.
   MemberTablePointer members;
 
   /// Applies the entry after `position`. Returns false if it only committed steps. Throws Error on a malformed command.
@@ -57,9 +57,9 @@ struct Ledger {
   [[nodiscard]] bool has_epoch_in_generation() const { return members && members->get_view().get_size() > 0; }
 };
 
-[[nodiscard]] BufferChain encode_ledger(const Ledger& ledger, bool has_members);
+[[nodiscard]] BufferChain encode_state(const ReplicatedState& state, bool has_members);
 /// Throws Error.
-[[nodiscard]] Ledger decode_ledger(const BufferChain& bytes);
-[[nodiscard]] Snapshot create_snapshot(const Ledger& ledger);
+[[nodiscard]] ReplicatedState decode_state(const BufferChain& bytes);
+[[nodiscard]] Snapshot create_snapshot(const ReplicatedState& state);
 
 }  // namespace nudge

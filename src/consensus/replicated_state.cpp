@@ -1,0 +1,149 @@
+#include "consensus/replicated_state.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+using StringMap = std::map<std::string, std::string>;
+
+bool has_value(const StringMap& map, const std::string& key, const std::string& value) {
+  const auto found = map.find(key);
+  return found == map.end() ? value.empty() : found->second == value;
+}
+
+void set_or_erase(StringMap& map, const std::string& key, const std::string& value) {
+  if (value.empty()) {
+    map.erase(key);
+  } else {
+    map[key] = value;
+  }
+}
+
+bool is_command_redundant(const ReplicatedState& /*state*/, const ChangeMembers& /*command*/) { return false; }
+bool is_command_redundant(const ReplicatedState& state, const CommitSteps& command) {
+  return command.epoch != state.epoch || state.outcome != Outcome::kNone || command.commits.empty() ||
+         command.commits.back().step <= state.committed_step;
+}
+bool is_command_redundant(const ReplicatedState& state, const MarkRecovered& command) {
+  return command.epoch != state.epoch || state.is_recovered;
+}
+bool is_command_redundant(const ReplicatedState& state, const SetPause& command) {
+  return command.epoch != state.epoch || has_value(state.pause_reasons, command.source, command.reason);
+}
+bool is_command_redundant(const ReplicatedState& state, const EndInvocation& command) {
+  return state.outcome == Outcome::kFailed || (state.outcome == Outcome::kFinished && !command.replaces_finish);
+}
+bool is_command_redundant(const ReplicatedState& state, const SetVariable& command) {
+  return (command.epoch != Epoch{} && command.epoch != state.epoch) ||
+         has_value(state.variables, command.key, command.value);
+}
+/// A drain that would leave too few nodes is void.
+bool is_command_redundant(const ReplicatedState& state, const DrainNode& command) {
+  if (!state.members) return false;
+  std::size_t named_count = 0;
+  std::size_t remaining_count = 0;
+  for (const Member& member : state.members->get_view().get_members()) {
+    if (!member.is_draining) ++(member.name == command.name ? named_count : remaining_count);
+  }
+  return named_count == 0 || remaining_count < kMinNodeCount;
+}
+
+std::vector<Member> change_members(const std::vector<Member>& members, const ChangeMembers& change) {
+  auto result = decode<std::vector<Member>>({change.added});
+  for (const Member& member : members) {
+    if (std::binary_search(change.removed.begin(), change.removed.end(), member.id)) continue;
+    result.push_back(member);
+    result.back().is_draining |= std::binary_search(change.draining.begin(), change.draining.end(), member.id);
+  }
+  return result;
+}
+
+void finish_at_final_step(ReplicatedState& state) {
+  if (state.outcome == Outcome::kNone && state.committed_step >= state.settings.final_step) {
+    state.outcome = Outcome::kFinished;
+  }
+}
+
+void apply_command(ReplicatedState& state, const ChangeMembers& command) {
+  state.epoch = state.epoch + 1;
+  state.epoch_position = state.position;
+  state.base_step = state.committed_step;
+  state.member_count = command.member_count;
+  state.is_recovered = false;
+  state.pause_reasons.clear();
+  finish_at_final_step(state);
+}
+
+void apply_command(ReplicatedState& state, const CommitSteps& command) {
+  std::vector<CommitRecord>& recent = state.recent_commits;
+  for (const CommitRecord& commit : command.commits) {
+    if (commit.previous_step != state.committed_step || commit.step <= state.committed_step) continue;
+    recent.push_back(commit);
+    state.committed_step = commit.step;
+    state.commit_epoch = state.epoch;
+  }
+  const auto required = recent.end() - std::min<std::ptrdiff_t>(recent.size(), kMaxReductionLag + 1);
+  recent.erase(recent.begin(), std::partition_point(recent.begin(), required, [&](const CommitRecord& commit) {
+                 return commit.step <= command.history_step;
+               }));
+  finish_at_final_step(state);
+}
+
+void apply_command(ReplicatedState& state, const MarkRecovered& /*command*/) { state.is_recovered = true; }
+void apply_command(ReplicatedState& state, const SetPause& command) {
+  set_or_erase(state.pause_reasons, command.source, command.reason);
+}
+void apply_command(ReplicatedState& state, const EndInvocation& command) {
+  state.outcome = command.outcome;
+  state.outcome_reason = command.reason;
+}
+void apply_command(ReplicatedState& state, const SetVariable& command) {
+  set_or_erase(state.variables, command.key, command.value);
+}
+void apply_command(ReplicatedState& /*state*/, const DrainNode& /*command*/) {}
+
+}  // namespace
+
+bool ReplicatedState::apply_entry(const LogEntry& entry) {
+  const std::optional<Command> command =
+      entry.command.empty() ? std::nullopt : std::optional(decode_command(entry.command));
+  const LogPosition next_position{position.generation, entry.term, position.index + 1};
+  // Decoding the added members can throw, so it precedes every change to the state.
+  if (const auto* change = command && members ? std::get_if<ChangeMembers>(&*command) : nullptr) {
+    members = intern_member_table(run_id, next_position, [&] {
+      const View& view = members->get_view();
+      return MemberTable(view.create_successor(epoch + 1, committed_step, change_members(view.get_members(), *change)));
+    });
+  }
+  position = next_position;
+  if (entry.configuration) configuration = *entry.configuration;
+  if (!command || is_redundant(*command)) return true;
+  std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, *command);
+  return !std::holds_alternative<CommitSteps>(*command) || outcome != Outcome::kNone;
+}
+
+void ReplicatedState::attach_members(const Buffer& encoding) {
+  members = intern_member_table(run_id, epoch_position,
+                                [&] { return MemberTable(View(epoch, base_step, decode<Roster>({encoding}))); });
+}
+
+bool ReplicatedState::is_redundant(const Command& command) const {
+  return std::visit([this](const auto& alternative) { return is_command_redundant(*this, alternative); }, command);
+}
+
+BufferChain encode_state(const ReplicatedState& state, bool has_members) {
+  return encode(state, has_members ? state.members->get_encoding() : Buffer{});
+}
+
+ReplicatedState decode_state(const BufferChain& bytes) {
+  auto decoded = decode<std::pair<ReplicatedState, Buffer>>(bytes);
+  if (!decoded.second.empty()) decoded.first.attach_members(decoded.second);
+  return std::move(decoded.first);
+}
+
+Snapshot create_snapshot(const ReplicatedState& state) {
+  return {state.position, state.configuration, flatten_chain(encode_state(state, true))};
+}
+
+}  // namespace nudge
