@@ -167,6 +167,10 @@ class Application {
   /// The number of steps to run unless --steps is given.
   [[nodiscard]] virtual std::uint64_t get_step_count() const = 0;
   [[nodiscard]] virtual std::string get_kernel_name(std::uint32_t kernel) const = 0;
+  /// The name of a block in error messages, such as that of the field which it holds. Empty if it has none.
+  [[nodiscard]] virtual std::string get_block_name(BlockId /*block*/) const { return {}; }
+  /// The coordinates of a patch in error messages, such as "level 2, cells [64, 96) x [0, 32)". Empty if it has none.
+  [[nodiscard]] virtual std::string describe_patch(PatchId /*patch*/, ConstBytes /*descriptor*/) const { return {}; }
 
   [[nodiscard]] virtual std::uint64_t get_initial_patch_count() const = 0;
   /// Must increase strictly with `index`.
@@ -181,6 +185,9 @@ class Application {
 /// Under `simulate`, charges `cpu_time` to the calling task's virtual core and returns true, so that a synthetic
 /// kernel can skip its busy work. Everywhere else it does nothing and returns false.
 bool charge_simulated_time(std::chrono::nanoseconds cpu_time);
+
+/// True under `reference --check`, on every thread, so that a library can run costly checks of its own.
+[[nodiscard]] bool is_check_mode();
 
 /// Marks a short part of a compute task, such as unpacking halos, that counts as overhead and not in task_cpu_s.
 /// Must not be nested.

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/check_mode.h"
 #include "base/overhead_time.h"
 #include "base/parallel.h"
 #include "graph/patch_execution.h"
@@ -223,6 +224,7 @@ class ReferenceRun {
 }  // namespace
 
 AppliedWork run_reference(const Application& application, const ReferenceOptions& options) {
+  const CheckModeScope check_mode(options.check_determinism);
   return ReferenceRun(application, options).run_steps();
 }
 

@@ -23,6 +23,10 @@ class InterceptedApplication final : public Application {
   [[nodiscard]] std::string get_kernel_name(std::uint32_t kernel) const override {
     return inner_.get_kernel_name(kernel);
   }
+  [[nodiscard]] std::string get_block_name(BlockId block) const override { return inner_.get_block_name(block); }
+  [[nodiscard]] std::string describe_patch(PatchId patch, ConstBytes descriptor) const override {
+    return inner_.describe_patch(patch, descriptor);
+  }
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override { return inner_.get_initial_patch_count(); }
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override {
     return inner_.get_initial_patch_id(index);
