@@ -6,7 +6,9 @@
 #include <cstdio>
 #include <exception>
 #include <new>
+#include <optional>
 
+#include "cli/classic_locale.h"
 #include "client/protocol.h"
 
 namespace nudge {
@@ -76,6 +78,9 @@ void CommandLine::add_common_checks(CLI::App& command) {
 }
 
 int CommandLine::execute(int argc, char** argv) {
+  // The subcommand runs application code, so it gets the application's locale back.
+  std::optional<ClassicLocaleScope> classic_locale(std::in_place);
+  parser_.parse_complete_callback([&classic_locale] { classic_locale.reset(); });
   try {
     parser_.parse(argc, argv);
     if (!parser_.get_subcommands().empty()) return static_cast<int>(exit_code_);

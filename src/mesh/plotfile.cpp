@@ -1,13 +1,15 @@
 #include "mesh/plotfile.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
-#include <iterator>
-#include <sstream>
+#include <charconv>
+#include <cmath>
+#include <limits>
 
 #include "mesh/descriptor.h"
+#include "mesh/plotfile_names.h"
 
 namespace nudge::mesh {
 namespace {
@@ -16,13 +18,35 @@ using Configuration = std::map<std::string, std::string>;
 
 /// Little-endian IEEE 754 doubles.
 constexpr std::string_view kNumberFormat = "((8, (64 11 52 0 1 12 0 1023)),(8, (8 7 6 5 4 3 2 1)))";
+/// Readers hold cell indices, cell counts and step numbers in 32-bit integers.
+constexpr std::uint64_t kMaxPlotfileInteger = std::numeric_limits<std::int32_t>::max();
+
+void check_fits_format(std::uint64_t value, std::string_view description) {
+  if (value <= kMaxPlotfileInteger) return;
+  throw Error(fmt::format("{} is {}, and a plotfile can hold at most {}; use --format raw", description, value,
+                          kMaxPlotfileInteger));
+}
+
+void check_level_fits_format(const Topology& topology, int level) {
+  const MeshOptions& options = topology.get_options();
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    check_fits_format((static_cast<std::uint64_t>(options.root_patches[axis]) << level) * options.patch_cells,
+                      fmt::format("the cell count of level {} along axis {}", level, axis));
+  }
+}
+
+std::string get_data_file_name(int file_index) { return fmt::format("Cell_D_{:05}", file_index); }
 
 template <typename Number>
 std::vector<Number> read_numbers(const Configuration& configuration, const std::string& key) {
   const auto entry = configuration.find(key);
-  std::istringstream stream(entry == configuration.end() ? "" : entry->second);
-  std::vector<Number> numbers{std::istream_iterator<Number>(stream), {}};
-  if (numbers.empty() || numbers.size() > 3) {
+  const std::vector<std::string> words = absl::StrSplit(entry == configuration.end() ? "" : entry->second, ' ');
+  std::vector<Number> numbers;
+  const auto append_number = [&](const std::string& word) {
+    const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), numbers.emplace_back());
+    return error == std::errc() && end == word.data() + word.size();
+  };
+  if (words.size() > 3 || !std::ranges::all_of(words, append_number)) {
     throw Error(
         fmt::format("only a run of the mesh library can be exported as a plotfile, and this run's "
                     "configuration has no valid {}; use --format raw",
@@ -65,11 +89,16 @@ void close_file(std::ofstream& file, const std::filesystem::path& directory) {
 
 }  // namespace
 
-PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, std::filesystem::path directory)
+PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, std::filesystem::path directory,
+                               std::streamoff data_file_bytes)
     : topology_(read_topology(configuration)),
       step_(step),
       directory_(std::move(directory)),
+      data_file_bytes_(data_file_bytes),
       time_(static_cast<double>(step.value)) {
+  check_fits_format(step.value, "the step");
+  check_fits_format(topology_.get_cell_box().count_indices(), "the cell count of a patch");
+  check_level_fits_format(topology_, 0);
   read_fields(configuration);
   if (fields_.empty()) throw Error("the run has no persistent field to write to a plotfile");
   variables_.component_count = static_cast<int>(variable_names_.size());
@@ -81,21 +110,16 @@ PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, st
 }
 
 void PlotfileWriter::read_fields(const Configuration& configuration) {
+  std::vector<FieldSpec> specs;
   for (std::uint32_t index = 0; index < kMaxFieldCount; ++index) {
     const std::string prefix = fmt::format("amr.field.{}.", index);
     if (!configuration.contains(prefix + "name")) continue;
     FieldOptions options{.component_count = read_numbers<int>(configuration, prefix + "component_count")[0]};
     if (const int axis = read_numbers<int>(configuration, prefix + "face_axis")[0]; axis >= 0) options.face_axis = axis;
-    const FieldSpec& field = fields_[get_current_block({index})] =
-        create_field_spec(topology_, configuration.at(prefix + "name"), options);
-    // The header has one name per line, and readers split it at white space.
-    std::string name = field.name;
-    std::ranges::replace_if(
-        name, [](unsigned char character) { return std::isspace(character) != 0; }, '_');
-    for (int component = 0; component < field.component_count; ++component) {
-      variable_names_.push_back(field.component_count == 1 ? name : fmt::format("{}_{}", name, component));
-    }
+    specs.push_back(create_field_spec(topology_, configuration.at(prefix + "name"), options));
+    fields_[get_current_block({index})] = specs.back();
   }
+  variable_names_ = list_variable_names(specs);
 }
 
 void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std::vector<std::byte>> blocks) {
@@ -104,8 +128,15 @@ void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std:
   if (location.level < 0 || location.level > topology_.get_options().max_level) {
     throw Error(fmt::format("a stored patch has level {}, outside the run's levels", location.level));
   }
-  if (time_scalar_index_ && *time_scalar_index_ < descriptor.header.scalar_count)
+  if (location.level >= std::ssize(levels_)) {
+    check_level_fits_format(topology_, location.level);
+    levels_.resize(location.level + 1);
+  }
+  // VTK cannot parse a header whose time is "nan" or "inf".
+  if (time_scalar_index_ && *time_scalar_index_ < descriptor.header.scalar_count &&
+      std::isfinite(descriptor.scalars[*time_scalar_index_])) {
     time_ = descriptor.scalars[*time_scalar_index_];
+  }
   std::vector<double> values;
   for (const auto& [block, field] : fields_) {
     if (block >= blocks.size() || blocks[block].size() != field.get_size_bytes()) {
@@ -113,16 +144,18 @@ void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std:
     }
     append_cell_values(field, blocks[block], topology_.get_cell_box(), values);
   }
-  levels_.resize(std::max<std::size_t>(levels_.size(), location.level + 1));
   add_grid(location, values);
 }
 
 void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const double> values) {
   const Box& cells = topology_.get_cell_box();
   Level& level = levels_[location.level];
-  if (level.grids.empty())
-    level.data_file = open_file(directory_ / fmt::format("Level_{}/Cell_D_00000", location.level));
-  Grid& grid = level.grids.emplace_back(Grid{location.position, level.data_file.tellp()});
+  if (level.grids.empty() || level.data_file.tellp() >= data_file_bytes_) {
+    if (!level.grids.empty()) close_file(level.data_file, directory_);
+    level.data_file =
+        open_file(directory_ / fmt::format("Level_{}", location.level) / get_data_file_name(level.file_count++));
+  }
+  Grid& grid = level.grids.emplace_back(Grid{location.position, level.file_count - 1, level.data_file.tellp()});
   for (std::size_t offset = 0; offset < values.size(); offset += cells.count_indices()) {
     const auto [minimum, maximum] = std::ranges::minmax(values.subspan(offset, cells.count_indices()));
     grid.minima.push_back(minimum);
@@ -188,7 +221,9 @@ void PlotfileWriter::write_level_header(int level_index) {
   file << fmt::format("1\n1\n{}\n0\n({} 0\n", variable_names_.size(), level.grids.size());
   for (const Grid& grid : level.grids) file << format_index_box(grid.position, {1, 1, 1}) << "\n";
   file << fmt::format(")\n{}\n", level.grids.size());
-  for (const Grid& grid : level.grids) file << fmt::format("FabOnDisk: Cell_D_00000 {}\n", grid.file_offset);
+  for (const Grid& grid : level.grids) {
+    file << fmt::format("FabOnDisk: {} {}\n", get_data_file_name(grid.file_index), grid.file_offset);
+  }
   for (const auto extremes : {&Grid::minima, &Grid::maxima}) {
     file << fmt::format("\n{},{}\n", level.grids.size(), variable_names_.size());
     for (const Grid& grid : level.grids) file << fmt::format("{},\n", fmt::join(grid.*extremes, ","));

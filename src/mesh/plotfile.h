@@ -18,10 +18,15 @@ namespace nudge::mesh {
 /// children. Face fields are averaged to cell centres. Memory is one patch per level, and the list of boxes.
 class PlotfileWriter {
  public:
-  /// `configuration` is from get_configuration. Throws Error if it is not that of a mesh simulation.
-  PlotfileWriter(const std::map<std::string, std::string>& configuration, Step step, std::filesystem::path directory);
+  /// VTK 9.1 misreads a grid whose offset in its file is 2 GiB or more.
+  static constexpr std::streamoff kDataFileBytes = 1 << 30;
 
-  /// Patches must come in id order. `blocks` is indexed by BlockId.
+  /// `configuration` is from get_configuration. Throws Error if it is not that of a mesh simulation, or if the format
+  /// cannot hold the mesh. A level continues in a new data file once its current one has `data_file_bytes`.
+  PlotfileWriter(const std::map<std::string, std::string>& configuration, Step step, std::filesystem::path directory,
+                 std::streamoff data_file_bytes = kDataFileBytes);
+
+  /// Patches must come in id order. `blocks` is indexed by BlockId. Throws Error if the format cannot hold the level.
   void add_patch(ConstBytes descriptor, std::span<const std::vector<std::byte>> blocks);
   /// Writes the headers, after the last patch.
   void write_headers();
@@ -29,12 +34,14 @@ class PlotfileWriter {
  private:
   struct Grid {
     Index position;
+    int file_index;
     std::streamoff file_offset;
     std::vector<double> minima;
     std::vector<double> maxima;
   };
   struct Level {
     std::ofstream data_file;
+    int file_count = 0;
     std::vector<Grid> grids;
     std::vector<double> parent_values;  ///< The restriction of the siblings that have been added so far.
     int sibling_count = 0;
@@ -49,6 +56,7 @@ class PlotfileWriter {
   Topology topology_;
   Step step_;
   std::filesystem::path directory_;
+  std::streamoff data_file_bytes_;
   std::map<BlockId, FieldSpec> fields_;
   std::vector<std::string> variable_names_;
   FieldSpec variables_;  ///< All variables as one cell field.
