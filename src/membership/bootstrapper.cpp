@@ -301,10 +301,11 @@ void Bootstrapper::finish_round(const Round& round) {
   const bool is_extension = state.outcome != Outcome::kNone && options_.settings.final_step > state.settings.final_step;
   const Epoch member_epoch = is_extension ? Epoch{} : round.member_epoch;
   if (member_epoch == Epoch{}) {
-    state.settings = options_.settings;
+    const RunSettings former_settings = std::exchange(state.settings, options_.settings);
     state.outcome = Outcome::kNone;
     state.outcome_reason.clear();
     if (previous) reconcile_with_archive(state);
+    if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
   }
   state.position = {round.generation, kBaseTerm, kBaseIndex};
   // The log may hold later epochs. If they committed nothing, the survivors can skip them.

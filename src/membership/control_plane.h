@@ -11,11 +11,13 @@
 
 #include "base/commit_record.h"
 #include "collective/view.h"
-#include "consensus/run_settings.h"
+#include "consensus/stored_settings.h"
 #include "platform/platform.h"
 #include "transport/messenger.h"
 
 namespace nudge {
+
+struct ReplicatedState;
 
 /// An archived step from which a run without any stored state continues.
 struct ArchivedRun {
@@ -36,7 +38,13 @@ struct ControlOptions {
   std::uint32_t expected_node_count = 3;
   /// Build id, numerical fingerprint and application configuration. A node that differs from the run is refused.
   RunIdentity run_identity;
+  /// Content hashes of further files. All nodes of an invocation must agree on them, but a resume may change them.
+  RunIdentity invocation_identity;
   RunSettings settings;
+  /// A node is refused if the invocation that it would help to start overrides these.
+  SettingsRequest settings_request;
+  /// Optional. Completes the first `state` of an invocation, in which `settings` have replaced `former_settings`.
+  std::function<void(const RunSettings& former_settings, ReplicatedState& state)> begin_invocation;
   /// The caller knows that no disk holds a run, so a majority of `expected_node_count` may found one.
   bool is_new_run = false;
   bool is_draining = false;  ///< Joins only to hand over what its disk holds.

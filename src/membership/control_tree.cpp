@@ -24,6 +24,8 @@ constexpr Duration kFallbackStagger = 8ms;
 constexpr std::size_t kMaxJoinerChildCount = 24;
 /// A node that has a parent but no coordinator probes one member in this many ticks.
 constexpr std::uint64_t kSearchTickCount = 8;
+/// A node that is being added may meet another starting node first. It has this long to find the coordinator.
+constexpr std::uint64_t kMaxConflictTickCount = 4;
 
 /// Greater is better. Earlier seeds win among equals, and then lower ids, as in the overlay.
 auto rank_root(const Route& route) {
@@ -59,6 +61,7 @@ ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const C
 void ControlTree::handle_tick(Duration delay_margin) {
   const TimePoint now = platform_.clock.get_time();
   ++tick_count_;
+  refuse_if_settings_conflict();
   std::erase_if(children_, [&](const auto& child) {
     return now - child.second.arrival_time > kChildTimeout + delay_margin + get_joiner_margin();
   });
@@ -178,7 +181,8 @@ void ControlTree::receive_advertisement(NodeId source, const Advertisement& adve
   if (source == self_) return;
   seed_retry_times_.erase(advertisement.address);
   warn_of_other_run(advertisement);
-  const bool is_same_identity = advertisement.identity == options_.run_identity;
+  const bool is_same_identity = advertisement.identity == options_.run_identity &&
+                                advertisement.invocation_identity == options_.invocation_identity;
   if (is_same_identity && is_usable_route(advertisement.route) && announcement_.generation == Generation{} &&
       source != get_parent()) {
     const bool is_better = rank_root(advertisement.route) > rank_root(route_);
@@ -217,11 +221,31 @@ void ControlTree::warn_of_other_run(const Advertisement& advertisement) {
 
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
   const bool is_reply = !advertisement.needs_reply;
-  if (advertisement.authority <= get_authority() || (!is_reply && advertisement.authority != Authority::kMember))
-    return;
+  std::string difference = describe_identity_difference(advertisement.identity, options_.run_identity);
+  // No disk records the invocation identity, so among equals it is that of the tree that this node would join.
+  const bool is_tie_lost = difference.empty() && advertisement.authority == get_authority() && !is_member() &&
+                           is_usable_route(advertisement.route) && rank_root(advertisement.route) > rank_root(route_);
+  const bool is_outranked = advertisement.authority > get_authority() || is_tie_lost;
+  if (!is_outranked || (!is_reply && advertisement.authority != Authority::kMember)) return;
+  if (difference.empty())
+    difference = describe_identity_difference(advertisement.invocation_identity, options_.invocation_identity);
   platform_.process.exit(ExitCode::kFailed,
-                         fmt::format("this node does not match the run at {}: {}", advertisement.address,
-                                     describe_identity_difference(advertisement.identity, options_.run_identity)));
+                         fmt::format("this node does not match the run at {}: {}", advertisement.address, difference));
+}
+
+std::string ControlTree::find_settings_conflict() const {
+  if (!route_.root_settings || is_member()) return {};
+  return describe_settings_conflict(*route_.root_settings, options_.settings_request);
+}
+
+void ControlTree::refuse_if_settings_conflict() {
+  const std::string conflict = find_settings_conflict();
+  conflict_tick_count_ = conflict.empty() ? 0 : conflict_tick_count_ + 1;
+  if (conflict_tick_count_ < kMaxConflictTickCount) return;
+  platform_.process.exit(ExitCode::kFailed,
+                         fmt::format("this node's settings differ from those of {}, which is starting the run: {}. "
+                                     "Start all nodes with the same options",
+                                     route_.root.name, conflict));
 }
 
 void ControlTree::receive_subscription(NodeId source, Subscribe subscription) {
@@ -313,11 +337,14 @@ void ControlTree::send_route(NodeId id, const Child& child) {
 }
 
 Advertisement ControlTree::build_advertisement(bool needs_reply) const {
-  return {route_, options_.address, options_.run_identity, get_authority(), needs_reply};
+  return {
+      route_, options_.address, options_.run_identity, get_authority(), needs_reply, {}, options_.invocation_identity};
 }
 
 Route ControlTree::build_own_route() const {
-  return {announcement_, is_member() ? kUnlistedIndex : join_list_.get_own_index(), {self_}};
+  Route route{announcement_, is_member() ? kUnlistedIndex : join_list_.get_own_index(), {self_}};
+  if (!is_member() && !route.has_coordinator()) route.root_settings = options_.settings_request;
+  return route;
 }
 
 bool ControlTree::is_usable_route(const Route& route) const {

@@ -53,6 +53,8 @@ class ControlTree {
   /// How long the route has had no coordinator.
   [[nodiscard]] Duration get_leaderless_time() const;
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const;
+  /// Describes the settings of this node that the root's invocation would override. Empty if there are none.
+  [[nodiscard]] std::string find_settings_conflict() const;
 
  private:
   struct Parent {
@@ -71,6 +73,7 @@ class ControlTree {
   void receive_advertisement(NodeId source, const Advertisement& advertisement);
   void warn_of_other_run(const Advertisement& advertisement);
   void refuse_if_outranked(const Advertisement& advertisement);
+  void refuse_if_settings_conflict();
   void receive_subscription(NodeId source, Subscribe subscription);
   void receive_route(NodeId source, const RouteUpdate& update);
   void receive_redirect(NodeId source, const Redirect& redirect);
@@ -111,6 +114,7 @@ class ControlTree {
   std::map<NodeId, Child> children_;
   std::map<NodeId, TimePoint> unreachable_until_;
   std::uint64_t tick_count_ = 0;
+  std::uint64_t conflict_tick_count_ = 0;  ///< Consecutive ticks with a settings conflict.
   std::uint64_t redirect_count_ = 0;
   std::map<Address, TimePoint> seed_retry_times_;  ///< Of unanswered probes.
   Timer seed_timer_;

@@ -56,6 +56,7 @@ void JoinClient::save_label(std::function<void(bool)> callback) {
 }
 
 void JoinClient::request_admission(bool is_urgent) {
+  if (!tree_.find_settings_conflict().empty()) return;
   if (!is_label_saved_) {
     if (label_write_count_ == 0) save_label([this](bool is_saved) { is_saved ? request_admission(true) : void(); });
     return;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "consensus/replicated_state.h"
+#include "consensus/stored_settings.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -36,11 +37,12 @@ struct RootAnnouncement {
 struct Route {
   RootAnnouncement root;
   std::uint32_t root_seed_index = 0;
-  std::vector<NodeId> path;  ///< From the root to the sender.
+  std::vector<NodeId> path;                      ///< From the root to the sender.
+  std::optional<SettingsRequest> root_settings;  ///< Present while the root may start an invocation.
 
   [[nodiscard]] bool has_coordinator() const { return root.generation != Generation{}; }
   friend bool operator==(const Route&, const Route&) = default;
-  NUDGE_FIELDS(root, root_seed_index, path)
+  NUDGE_FIELDS(root, root_seed_index, path, root_settings)
 };
 
 /// Whose run identity holds when two nodes differ.
@@ -54,7 +56,8 @@ struct Advertisement {
   Authority authority = Authority::kNone;
   bool needs_reply = false;
   Address seed_address;  ///< To which it was sent, if that is a --join address.
-  NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address)
+  RunIdentity invocation_identity;
+  NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address, invocation_identity)
 };
 
 /// Also the heartbeat to the parent.

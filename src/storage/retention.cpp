@@ -1,12 +1,20 @@
 #include "storage/retention.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <limits>
 #include <nlohmann/json.hpp>
 
 namespace nudge {
 namespace {
+
+/// Each former --commit-interval, by the last step to which it applied. --keep-last counts commits across them.
+using IntervalHistory = std::map<std::uint64_t, std::uint64_t>;
+constexpr const char* kIntervalHistoryVariable = "storage/commit_intervals";
 
 std::uint64_t find_period(const RetentionState& state, Step step) {
   const auto next = state.periods.upper_bound(step.value);
@@ -25,38 +33,140 @@ Step find_last_consumed_step(const Variables& variables) {
   return minimum;
 }
 
-Step compute_horizon(const RunSettings& settings, Step committed_step) {
-  if (settings.keep_last == 0 && settings.keep_every == 0) return {};
-  const std::uint64_t commit_count = (committed_step.value + settings.commit_interval - 1) / settings.commit_interval;
-  const std::uint64_t kept_count = std::min(commit_count, std::max<std::uint64_t>(settings.keep_last, 1));
-  return {(commit_count - kept_count) * settings.commit_interval};
+/// How many of the newest commits `settings` keep.
+std::uint64_t get_window_size(const RunSettings& settings) {
+  if (settings.keep_last == 0 && settings.keep_every == 0) return std::numeric_limits<std::uint64_t>::max();
+  return std::max<std::uint64_t>(settings.keep_last, 1);
+}
+
+/// Calls `read` with the value of the variable `key`, if it is set. Throws Error if it is malformed.
+void read_json_variable(const Variables& variables, const char* key,
+                        const std::function<void(const nlohmann::json&)>& read) {
+  const auto found = variables.find(key);
+  if (found == variables.end()) return;
+  try {
+    read(nlohmann::json::parse(found->second));
+  } catch (const nlohmann::json::exception& error) {
+    throw_error("the control variable {} is malformed: {}", key, error.what());
+  }
+}
+
+IntervalHistory parse_interval_history(const Variables& variables) {
+  IntervalHistory intervals;
+  read_json_variable(variables, kIntervalHistoryVariable, [&](const nlohmann::json& json) { json.get_to(intervals); });
+  return intervals;
+}
+
+/// The newest commit before those that the --keep-last of `settings` keeps.
+Step find_window_start(const RunSettings& settings, const Variables& variables, Step committed_step) {
+  IntervalHistory intervals = parse_interval_history(variables);
+  intervals.emplace(committed_step.value, settings.commit_interval);
+  std::uint64_t remaining_count = get_window_size(settings);
+  for (auto entry = std::make_reverse_iterator(intervals.upper_bound(committed_step.value));
+       entry != intervals.rend();) {
+    const auto [last_step, interval] = *entry++;
+    const std::uint64_t base_step = entry == intervals.rend() ? 0 : entry->first;
+    const std::uint64_t last_index = (last_step + interval - 1) / interval;
+    const std::uint64_t commit_count = last_index - base_step / interval;
+    if (commit_count > remaining_count) return {std::min(last_step, (last_index - remaining_count) * interval)};
+    remaining_count -= commit_count;
+  }
+  return {};
+}
+
+bool contains_step(const std::vector<StepSeries>& series, Step step) {
+  return std::ranges::any_of(series, [&](const StepSeries& steps) { return steps.contains(step); });
+}
+
+nlohmann::json format_series(const std::vector<StepSeries>& series) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (const StepSeries& steps : series) rows.push_back({steps.first_step.value, steps.last_step.value, steps.period});
+  return rows;
+}
+
+/// Release 0.1 wrote no series.
+std::vector<StepSeries> parse_series(const nlohmann::json& state, const char* key) {
+  std::vector<StepSeries> series;
+  for (const auto& [first_step, last_step, period] : state.value(key, std::vector<std::array<std::uint64_t, 3>>{})) {
+    series.push_back({{first_step}, {last_step}, period});
+  }
+  return series;
 }
 
 }  // namespace
 
+std::string format_prune_rule(const PruneRule& rule) { return fmt::format("{}-{}", rule.last_step, rule.keep_every); }
+
+std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  const std::vector<std::string> numbers = absl::StrSplit(std::string(name.substr(prefix.size())), '-');
+  PruneRule rule;
+  const bool is_valid = numbers.size() == 2 && absl::SimpleAtoi(numbers[0], &rule.last_step.value) &&
+                        absl::SimpleAtoi(numbers[1], &rule.keep_every);
+  return is_valid ? std::optional(rule) : std::nullopt;
+}
+
+bool RetentionState::is_pruned(Step step) const {
+  return std::ranges::any_of(prune_rules, [&](const PruneRule& rule) { return rule.deletes_step(step); });
+}
+
 bool RetentionState::is_periodic(Step step) const {
   const std::uint64_t period = find_period(*this, step);
-  return period != 0 && step.value % period == 0;
+  return ((period != 0 && step.value % period == 0) || contains_step(former_periods, step)) && !is_pruned(step);
+}
+
+bool RetentionState::is_dropped(Step step) const {
+  if (is_pruned(step)) return true;
+  return step <= horizon && !contains_step(pinned, step) && (!is_periodic(step) || step <= archived);
 }
 
 std::string format_retention_state(const RetentionState& state) {
-  return nlohmann::json{
-      {"horizon", state.horizon.value}, {"archived", state.archived.value}, {"periods", state.periods}}
-      .dump();
+  nlohmann::json json{{"horizon", state.horizon.value}, {"archived", state.archived.value}, {"periods", state.periods}};
+  if (!state.former_periods.empty()) json["former_periods"] = format_series(state.former_periods);
+  if (!state.pinned.empty()) json["pinned"] = format_series(state.pinned);
+  return json.dump();
 }
 
 RetentionState parse_retention_state(const Variables& variables) {
-  const auto found = variables.find(kRetentionVariable);
-  if (found == variables.end()) return {};
-  try {
-    const auto json = nlohmann::json::parse(found->second);
-    RetentionState state;
+  RetentionState state;
+  read_json_variable(variables, kRetentionVariable, [&](const nlohmann::json& json) {
     json.at("horizon").get_to(state.horizon.value);
     json.at("archived").get_to(state.archived.value);
     json.at("periods").get_to(state.periods);
-    return state;
-  } catch (const nlohmann::json::exception& error) {
-    throw_error("the control variable {} is malformed: {}", kRetentionVariable, error.what());
+    state.former_periods = parse_series(json, "former_periods");
+    state.pinned = parse_series(json, "pinned");
+  });
+  for (const auto& [key, value] : variables) {
+    if (const auto rule = parse_prune_rule(key, kPruneVariablePrefix)) state.prune_rules.push_back(*rule);
+  }
+  return state;
+}
+
+Step compute_horizon(const RunSettings& settings, const Variables& variables, Step committed_step) {
+  return std::min(find_window_start(settings, variables, committed_step), find_last_consumed_step(variables));
+}
+
+void preserve_kept_steps(const RunSettings& former, const RunSettings& settings, Step committed_step,
+                         Variables& variables) {
+  if (committed_step == Step{}) return;
+  const RetentionState logged_state = parse_retention_state(variables);
+  RetentionState state = logged_state;
+  const auto add_series = [&](std::vector<StepSeries>& series, Step base_step, std::uint64_t period) {
+    if (base_step < committed_step) series.push_back({base_step + 1, committed_step, period});
+  };
+  if (former.keep_every != 0 && former.keep_every != settings.keep_every) {
+    add_series(state.former_periods, state.horizon, former.keep_every);
+    // The former invocation may have ended before it logged its period, and so before it archived these steps.
+    state.archived = Retention(former, variables, committed_step).get_target_state().archived;
+  }
+  if (get_window_size(settings) < get_window_size(former)) {
+    add_series(state.pinned, std::max(state.horizon, find_window_start(former, variables, committed_step)), 1);
+  }
+  if (state != logged_state) variables[kRetentionVariable] = format_retention_state(state);
+  if (former.commit_interval != settings.commit_interval) {
+    IntervalHistory intervals = parse_interval_history(variables);
+    intervals.emplace(committed_step.value, former.commit_interval);
+    variables[kIntervalHistoryVariable] = nlohmann::json(intervals).dump();
   }
 }
 
@@ -70,13 +180,14 @@ Retention::Retention(const RunSettings& settings, const Variables& variables, St
     // The archive lacks the steps after the horizon that only the new period selects.
     target_state_.archived = std::min(target_state_.archived, horizon);
   }
-  target_state_.horizon = std::max(horizon, std::min(compute_horizon(settings, committed_step), last_consumed_step_));
+  target_state_.horizon = std::max(horizon, compute_horizon(settings, variables, committed_step));
 }
 
 bool Retention::is_saved(Step step) const { return !target_state_.is_dropped(step); }
 
 std::optional<std::string> Retention::explain_drop(Step step) const {
   if (is_saved(step)) return std::nullopt;
+  if (target_state_.is_pruned(step)) return fmt::format("step {} was dropped by the prune command", step);
   if (is_periodic(step) || step == target_state_.archived) {
     return fmt::format("step {} was dropped from the nodes by retention, and is in the --archive directory", step);
   }
@@ -84,6 +195,8 @@ std::optional<std::string> Retention::explain_drop(Step step) const {
                      target_state_.horizon);
 }
 
-bool Retention::is_deletable(Step step) const { return step <= last_consumed_step_ && logged_state_.is_dropped(step); }
+bool Retention::is_deletable(Step step) const {
+  return logged_state_.is_dropped(step) && (step <= last_consumed_step_ || logged_state_.is_pruned(step));
+}
 
 }  // namespace nudge

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "membership/control_plane.h"
 
@@ -14,26 +15,70 @@ using Variables = std::map<std::string, std::string>;
 /// Followed by a name. The value is the last step that the consumer has read, in decimal.
 inline constexpr const char* kConsumerVariablePrefix = "consumer/";
 inline constexpr const char* kRetentionVariable = "storage/retention";
+/// Followed by the name of a PruneRule. Each rule has its own variable, so concurrent commands cannot undo each other.
+inline constexpr const char* kPruneVariablePrefix = "prune/";
+
+/// The multiples of `period` from `first_step` to `last_step`.
+struct StepSeries {
+  Step first_step;
+  Step last_step;
+  std::uint64_t period = 1;
+
+  [[nodiscard]] bool contains(Step step) const {
+    return first_step <= step && step <= last_step && step.value % period == 0;
+  }
+  friend bool operator==(const StepSeries&, const StepSeries&) = default;
+  NUDGE_FIELDS(first_step, last_step, period)
+};
+
+/// One `prune` command. It deletes the steps up to `last_step`, except the multiples of a nonzero `keep_every`.
+struct PruneRule {
+  Step last_step;
+  std::uint64_t keep_every = 0;
+
+  [[nodiscard]] bool deletes_step(Step step) const {
+    return step <= last_step && (keep_every == 0 || step.value % keep_every != 0);
+  }
+  friend auto operator<=>(const PruneRule&, const PruneRule&) = default;
+  NUDGE_FIELDS(last_step, keep_every)
+};
+
+[[nodiscard]] std::string format_prune_rule(const PruneRule& rule);
+/// Returns nothing unless `name` is `prefix` and a formatted rule.
+[[nodiscard]] std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix);
 
 /// What the log has authorized. Nodes delete by this alone, so that other settings in a later invocation cannot turn
 /// a dropped step into a lost one.
 struct RetentionState {
-  Step horizon;   ///< Every step after it is on the nodes' disks.
+  Step horizon;   ///< Every step after it is on the nodes' disks, unless it is pruned.
   Step archived;  ///< The archive has this step and the periodic steps before it.
   /// For the steps from each key to the next, up to the horizon: the --keep-every that applied.
   std::map<std::uint64_t, std::uint64_t> periods;
+  /// What a --keep-every had selected after the horizon, when another one replaced it.
+  std::vector<StepSeries> former_periods;
+  /// What a --keep-last, or the absence of any rule, had kept when a smaller one replaced it. They stay on the nodes.
+  std::vector<StepSeries> pinned;
+  std::vector<PruneRule> prune_rules;  ///< From their own variables. They override all of the above.
 
-  /// True if the --keep-every that applies to `step` selects it.
+  [[nodiscard]] bool is_pruned(Step step) const;
+  /// True if a --keep-every has selected `step`, and it is not pruned.
   [[nodiscard]] bool is_periodic(Step step) const;
-  [[nodiscard]] bool is_dropped(Step step) const { return step <= horizon && (!is_periodic(step) || step <= archived); }
+  [[nodiscard]] bool is_dropped(Step step) const;
 
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
-  NUDGE_FIELDS(horizon, archived, periods)
+  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, prune_rules)
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);
 /// Throws Error if the variable is malformed.
 [[nodiscard]] RetentionState parse_retention_state(const Variables& variables);
+
+/// The last step that neither the --keep-last of `settings` nor a consumer needs.
+[[nodiscard]] Step compute_horizon(const RunSettings& settings, const Variables& variables, Step committed_step);
+
+/// Records in `variables` the steps up to `committed_step` that `former` has kept and `settings` would drop.
+void preserve_kept_steps(const RunSettings& former, const RunSettings& settings, Step committed_step,
+                         Variables& variables);
 
 class Retention {
  public:

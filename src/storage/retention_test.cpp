@@ -36,6 +36,61 @@ TEST(Retention, LaterSettingsNeitherDropNorRestoreEarlierSteps) {
   EXPECT_THAT(list_saved_steps({.keep_every = 5}, variables, {16}), ElementsAre(4, 8, 10, 15, 16));
 }
 
+/// The variables of a run that has logged its retention state at `step`, and is then resumed with `settings`.
+Variables change_settings(const RunSettings& former, const RunSettings& settings, Step step, Variables variables = {}) {
+  variables[kRetentionVariable] = format_retention_state(Retention(former, variables, step).get_target_state());
+  preserve_kept_steps(former, settings, step, variables);
+  return variables;
+}
+
+TEST(Retention, NewKeepEveryPreservesStepsAfterHorizon) {
+  constexpr RunSettings kSecond{.keep_last = 2, .keep_every = 200};
+  const Variables variables = change_settings({.keep_last = 2, .keep_every = 50}, kSecond, {150});
+  EXPECT_THAT(list_saved_steps(kSecond, variables, {400}), ElementsAre(50, 100, 150, 200, 399, 400));
+  constexpr RunSettings kThird{.keep_last = 2};
+  EXPECT_THAT(list_saved_steps(kThird, change_settings(kSecond, kThird, {400}, variables), {700}),
+              ElementsAre(50, 100, 150, 200, 400, 699, 700));
+}
+
+TEST(Retention, SmallerKeepLastPreservesFormerWindow) {
+  constexpr RunSettings kSettings{.keep_last = 2};
+  const auto list_after = [&](const RunSettings& former) {
+    return list_saved_steps(kSettings, change_settings(former, kSettings, {5}), {20});
+  };
+  EXPECT_THAT(list_after({}), ElementsAre(1, 2, 3, 4, 5, 19, 20));
+  EXPECT_THAT(list_after({.keep_last = 3}), ElementsAre(3, 4, 5, 19, 20));
+  EXPECT_THAT(list_after({.keep_last = 2}), ElementsAre(19, 20));
+  EXPECT_THAT(list_after({.keep_last = 1}), ElementsAre(19, 20));
+}
+
+TEST(Retention, KeepLastCountsCommitsAcrossCommitIntervals) {
+  for (std::uint64_t keep_last = 1; keep_last < 12; ++keep_last) {
+    RunSettings settings{.keep_last = keep_last};
+    Variables variables;
+    std::vector<Step> commits{Step{}};
+    for (const std::uint64_t interval : {10, 1, 7, 3, 50, 2}) {
+      const RunSettings former = settings;
+      settings = {commits.back() + 25, interval, keep_last};
+      variables = change_settings(former, settings, commits.back(), variables);
+      for (Step step = commits.back() + 1; step <= settings.final_step; step = step + 1) {
+        if (!is_commit_step(step, interval, settings.final_step)) continue;
+        commits.push_back(step);
+        const Step expected = commits.size() > keep_last ? commits[commits.size() - keep_last - 1] : Step{};
+        ASSERT_EQ(compute_horizon(settings, variables, step), expected) << "at step " << step.value;
+      }
+    }
+  }
+}
+
+TEST(Retention, PruneRulesOverrideKeptSteps) {
+  constexpr RunSettings kSettings{.keep_last = 1, .keep_every = 4};
+  Variables variables = change_settings({}, kSettings, {6});
+  variables[kPruneVariablePrefix + format_prune_rule({{9}, 2})] = "true";
+  EXPECT_THAT(list_saved_steps(kSettings, variables, {13}), ElementsAre(2, 4, 6, 8, 12, 13));
+  variables[kPruneVariablePrefix + format_prune_rule({{4}, 0})] = "true";
+  EXPECT_THAT(list_saved_steps(kSettings, variables, {13}), ElementsAre(6, 8, 12, 13));
+}
+
 TEST(Retention, DiskUseStaysFlatWhenOneChunkChangesPerStep) {
   constexpr PatchLayout kLayout{.patch_count = 1, .static_chunk_count = 16};
   StorageCluster cluster(3, kLayout, {.keep_last = 2});
