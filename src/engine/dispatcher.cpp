@@ -94,13 +94,13 @@ void Dispatcher::complete_job(std::size_t worker_index, Duration /*cpu_time*/) {
 Job* Dispatcher::take_reserve_job(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   // A trace has one start time for each acquisition.
-  if (worker.reserve->get_items().empty() || worker.batch->has_error() || worker.traced_start_time) return nullptr;
+  if (worker.reserve->get_items().empty() || worker.traced_start_time) return nullptr;
   worker.has_taken_reserve = true;
   return worker.reserve.get();
 }
 
 void Dispatcher::complete_batch(JobBatch& batch) {
-  if (const std::optional<std::string> error = batch.take_error()) return engine_.fail_run(*error);
+  if (const std::optional<std::string> error = batch.take_background_error()) return engine_.fail_run(*error);
   if (batch.get_items().empty()) return batch.take_background_job().complete();
   for (const JobBatch::Item& item : batch.get_finished_items()) engine_.prefetch_destinations(item.outputs);
   for (JobBatch::Item& item : batch.get_finished_items()) complete_item(item);
@@ -113,7 +113,11 @@ void Dispatcher::cancel_items(std::span<const JobBatch::Item> items) {
 
 void Dispatcher::complete_item(JobBatch::Item& item) {
   Activation& activation = *item.work.activation;
-  if (item.work.task != ReadyWork::kAdvance) {
+  if (item.error) {
+    // The activation stays immovable and unfinished, so its step cannot commit.
+    engine_.fail_step(activation.id.step, *item.error);
+    item = {};
+  } else if (item.work.task != ReadyWork::kAdvance) {
     engine_.finish_task(activation, item.work.task, item.outputs, item.cpu_time);
     item.outputs.messages.clear();
     item.outputs.contributions.clear();

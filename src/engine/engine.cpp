@@ -56,6 +56,7 @@ void Engine::on_commit(const CommitRecord& commit) {
   router_.on_commit(commit.step);
   table_.drop_steps_through(commit.step);
   open_window();
+  report_step_failure_if_due();
 }
 
 void Engine::set_policy(StealingPolicy* policy) {
@@ -78,6 +79,18 @@ void Engine::open_window() {
 
 void Engine::fail_run(const std::string& reason) {
   if (!std::exchange(has_failed_, true)) context_.control.report_failure(reason);
+}
+
+void Engine::fail_step(Step step, const std::string& reason) {
+  if (step_failure_ && step_failure_->step <= step) return;
+  step_failure_ = {step, reason};
+  context_.platform.process.log(LogLevel::kInfo, fmt::format("the run will fail before step {}: {}", step, reason));
+  window_.set_failed_step(step);
+  report_step_failure_if_due();
+}
+
+void Engine::report_step_failure_if_due() {
+  if (step_failure_ && step_failure_->step <= window_.get_committed_step() + 1) fail_run(step_failure_->reason);
 }
 
 ActivationState Engine::create_state(PatchState patch, Step step, const PatchCost* parent_cost) {

@@ -10,6 +10,7 @@
 #include "engine/activation_table.h"
 #include "engine/engine_context.h"
 #include "engine/ready_queue.h"
+#include "engine/step_failure.h"
 #include "engine/step_window.h"
 #include "routing/router.h"
 #include "stealing/policy.h"
@@ -45,6 +46,9 @@ class Engine {
   void open_window();
   /// Stops this node's computation, and the run.
   void fail_run(const std::string& reason);
+  /// Computes only the steps before `step`, and fails the run when they are committed, unless one of them fails too.
+  /// If the preceding step is not stored, the DeadlockDetector finds when all nodes have finished it.
+  void fail_step(Step step, const std::string& reason);
 
   /// Returns the state in which `patch` starts `step`. `parent_cost` is null unless it was spawned.
   [[nodiscard]] ActivationState create_state(PatchState patch, Step step, const PatchCost* parent_cost = nullptr);
@@ -72,6 +76,7 @@ class Engine {
   void run_deferred_calls();
 
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] const std::optional<StepFailure>& get_step_failure() const { return step_failure_; }
   [[nodiscard]] StealingPolicy* get_policy() const { return policy_; }
   [[nodiscard]] ActivationTable& get_table() { return table_; }
   [[nodiscard]] ReadyQueue& get_queue() { return queue_; }
@@ -80,6 +85,7 @@ class Engine {
   [[nodiscard]] CostModel& get_cost_model() { return cost_model_; }
 
  private:
+  void report_step_failure_if_due();
   void begin_step(ActivationState& state, Step step);
   void start_successors(Activation& activation, FinishedStep& finished);
   void make_live(Activation& activation);
@@ -109,6 +115,7 @@ class Engine {
   Step claim_horizon_ = kMaxStep;
   Step open_step_;  ///< Every activation up to this step has been let through the window.
   std::vector<Step> released_steps_;
+  std::optional<StepFailure> step_failure_;
   bool has_failed_ = false;
   bool is_in_worker_ = false;
   bool has_deferred_calls_ = false;

@@ -5,6 +5,18 @@
 #include "base/prefetch.h"
 
 namespace nudge {
+namespace {
+
+template <typename Function>
+void call_and_store_error(std::optional<std::string>& error, Function function) {
+  try {
+    function();
+  } catch (const std::exception& exception) {
+    error = exception.what();
+  }
+}
+
+}  // namespace
 
 void JobBatch::assign_background_job(BackgroundJob job) {
   assign_work({}, false);
@@ -23,29 +35,25 @@ void JobBatch::assign_work(std::span<const ReadyWork> work, bool is_compute) {
 void JobBatch::prepare() {
   if (!is_compute_) return;
   for (const Item& item : get_items()) prefetch_object(item.work.activation->execution);
-  try {
-    for (const Item& item : get_items()) item.work.activation->execution.prepare_task(item.work.task);
-  } catch (const std::exception& exception) {
-    error_ = fmt::format("cannot allocate a scratch block: {}", exception.what());
+  for (Item& item : get_items()) {
+    call_and_store_error(item.error, [&] { item.work.activation->execution.prepare_task(item.work.task); });
   }
 }
 
 void JobBatch::run() {
-  if (error_) return;
-  try {
-    if (item_count_ == 0) return background_job_.run();
-    Item& item = items_[item_index_];
+  if (item_count_ == 0) return call_and_store_error(background_error_, std::ref(background_job_.run));
+  Item& item = items_[item_index_];
+  if (item.error) return;
+  call_and_store_error(item.error, [&] {
     if (item.work.task == ReadyWork::kAdvance) return advance_activation(item);
     PatchExecution& execution = item.work.activation->execution;
     if (!is_compute_) execution.prepare_task(item.work.task);
     execution.run_task(application_, item.work.task, item.outputs);
-  } catch (const std::exception& exception) {
-    error_ = exception.what();
-  }
+  });
 }
 
 bool JobBatch::advance(Duration cpu_time) {
-  if (item_count_ == 0 || error_) return false;
+  if (item_count_ == 0) return false;
   const std::size_t next_index = item_index_ + 1;
   items_[item_index_].cpu_time = cpu_time;
   cpu_time_ += cpu_time;

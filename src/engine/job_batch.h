@@ -34,6 +34,7 @@ class JobBatch final : public Job {
     Duration cpu_time{};
     TaskOutputs outputs;
     FinishedStep finished_step;
+    std::optional<std::string> error;
   };
 
   explicit JobBatch(const Application& application) : application_(application) {}
@@ -43,13 +44,14 @@ class JobBatch final : public Job {
 
   /// Empty for a background job.
   [[nodiscard]] std::span<Item> get_items() { return std::span(items_).first(item_count_); }
-  /// After the batch has run without an error: the items that did.
+  /// After the batch has run: the items that did.
   [[nodiscard]] std::span<Item> get_finished_items() {
     return get_items().first(item_count_ > 0 ? item_index_ + 1 : 0);
   }
-  [[nodiscard]] bool has_error() const { return error_.has_value(); }
   [[nodiscard]] BackgroundJob take_background_job() { return std::exchange(background_job_, {}); }
-  [[nodiscard]] std::optional<std::string> take_error() { return std::exchange(error_, std::nullopt); }
+  [[nodiscard]] std::optional<std::string> take_background_error() {
+    return std::exchange(background_error_, std::nullopt);
+  }
 
   void prepare() override;
   void run() override;
@@ -70,7 +72,7 @@ class JobBatch final : public Job {
   std::atomic<std::size_t> item_index_ = 0;
   bool is_compute_ = false;
   Duration cpu_time_{};
-  std::optional<std::string> error_;
+  std::optional<std::string> background_error_;
 };
 
 }  // namespace nudge

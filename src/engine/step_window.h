@@ -20,6 +20,8 @@ class StepWindow {
   void on_view();
   void on_commit(Step step) { committed_step_ = step; }
   void set_gate(Step step) { gate_step_ = step; }
+  /// Neither `step` nor a later one starts any more.
+  void set_failed_step(Step step) { failed_step_ = step; }
 
   [[nodiscard]] Step get_committed_step() const { return committed_step_; }
   [[nodiscard]] Step get_final_step() const { return settings_.final_step; }
@@ -28,7 +30,9 @@ class StepWindow {
   }
   /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
   [[nodiscard]] Step get_storage_limit() const;
-  [[nodiscard]] Step get_limit() const { return std::min(get_storage_limit(), gate_step_); }
+  [[nodiscard]] Step get_limit() const { return std::min({get_storage_limit(), gate_step_, failed_step_ - 1}); }
+  /// True if all stored steps before `step` are committed.
+  [[nodiscard]] bool is_committed_before(Step step) const { return get_previous_commit_step(step) == committed_step_; }
 
   /// The oldest reduction without which a step that is finished here cannot commit.
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
@@ -50,6 +54,7 @@ class StepWindow {
   RunSettings settings_;
   Step committed_step_;
   Step gate_step_ = kMaxStep;
+  Step failed_step_ = kMaxStep;
 };
 
 }  // namespace nudge

@@ -36,6 +36,7 @@ void DeadlockDetector::Activity::merge_result(const Activity& other) {
   is_busy |= other.is_busy;
   started_job_count += other.started_job_count;
   messages_in_transit += other.messages_in_transit;
+  if (other.failure && (!failure || *other.failure < *failure)) failure = other.failure;
   if (other.oldest_step <= oldest_step) {
     is_oldest_gated = other.is_oldest_gated || (is_oldest_gated && other.oldest_step == oldest_step);
   }
@@ -75,8 +76,14 @@ void DeadlockDetector::start_poll() {
 
 void DeadlockDetector::evaluate_activity(const Activity& activity) {
   is_polling_ = false;
-  const bool is_stuck = !activity.is_busy && activity.messages_in_transit == 0 && !activity.is_oldest_gated &&
-                        !activity.description.empty() && context_.control.get_status().state == RunState::kRunning;
+  const bool is_settled =
+      activity.messages_in_transit == 0 && context_.control.get_status().state == RunState::kRunning;
+  const bool is_at_failure = activity.failure && activity.failure->step <= activity.oldest_step;
+  if (is_settled && is_at_failure && engine_.get_window().is_committed_before(activity.failure->step)) {
+    return engine_.fail_run(activity.failure->reason);
+  }
+  const bool is_stuck =
+      is_settled && !is_at_failure && !activity.is_busy && !activity.is_oldest_gated && !activity.description.empty();
   unchanged_poll_count_ = is_stuck && activity == previous_activity_ ? unchanged_poll_count_ + 1 : 0;
   previous_activity_ = activity;
   if (unchanged_poll_count_ < kRequiredUnchangedPolls) return poll_timer_.start(kPollInterval);
@@ -86,8 +93,8 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
   Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.get_policy() == nullptr,
-                    .started_job_count = dispatcher_.get_started_job_count()};
-  if (activity.is_busy) return activity;
+                    .started_job_count = dispatcher_.get_started_job_count(),
+                    .failure = engine_.get_step_failure()};
   for (const Protocol protocol :
        {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery}) {
     activity.messages_in_transit += context_.messenger.get_send_surplus(protocol);
@@ -96,6 +103,7 @@ DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
   if (const auto key = engine_.get_window().find_awaited_commit_reduction()) {
     activity.oldest_step = std::min(activity.oldest_step, key->step);
   }
+  if (activity.is_busy) return activity;
   activity.is_oldest_gated = std::ranges::any_of(engine_.get_table().get_live(), [&](const Activation* live) {
     return live->id.step == activity.oldest_step && live->phase == Activation::Phase::kGated;
   });

@@ -15,6 +15,7 @@ namespace nudge {
 
 /// While nothing commits, the root polls the tree. The run is deadlocked if, over consecutive polls, no worker has run
 /// anything, no message of the computation was in transit, and the oldest unfinished step waits for an input.
+/// The polls also find the earliest StepFailure, which ends the run once no node has work of an earlier step.
 class DeadlockDetector {
  public:
   DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher);
@@ -32,10 +33,12 @@ class DeadlockDetector {
     /// Selects the description that most likely shows the cause: the earliest stage that lacks a message is lowest.
     std::uint32_t wait_rank = ~0U;
     std::string description;
+    std::optional<StepFailure> failure;
 
     void merge_result(const Activity& other);
     friend bool operator==(const Activity&, const Activity&) = default;
-    NUDGE_FIELDS(is_busy, started_job_count, messages_in_transit, oldest_step, is_oldest_gated, wait_rank, description)
+    NUDGE_FIELDS(is_busy, started_job_count, messages_in_transit, oldest_step, is_oldest_gated, wait_rank, description,
+                 failure)
   };
 
   void start_poll();
