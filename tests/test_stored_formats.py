@@ -6,6 +6,8 @@ file of a release, run `python3 tests/test_stored_formats.py VERSION`.
 
 import hashlib
 import json
+import re
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -59,6 +61,21 @@ def test_stored_run_is_read_whole(version: str, location: str, tmp_path: Path) -
         assert hashlib.sha256(content).hexdigest() == expected["exports"][str(step)]
     error = run_nudge("export", *arguments, "--step", 1, "--output", tmp_path / "step.raw", expected_code=1).stderr
     assert "retention" in error
+
+
+@pytest.mark.parametrize("version", ["0.1"])
+def test_stored_timeline_gives_the_report_of_its_run(version: str, tmp_path: Path) -> None:
+    """VERSION.timeline and VERSION.report.json are the files `timeline` and `report.json` of one node of a `run`."""
+    with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:
+        tar_file.extractall(tmp_path)
+    shutil.copy(STORED_RUN_DIRECTORY / f"{version}.timeline", tmp_path / "cluster/n00/timeline")
+    run_nudge("dashboard", "--data-dir", tmp_path / "cluster", "--output", tmp_path / "page.html")
+    data = json.loads(re.findall(r'type="application/json">(.*?)</script>', (tmp_path / "page.html").read_text())[0])
+    expected = json.loads((STORED_RUN_DIRECTORY / f"{version}.report.json").read_text())
+    # Only report.json includes the time before the node's first incarnation.
+    assert 0 < data["report"]["startup_s"] <= expected.pop("startup_s")
+    assert {key: data["report"][key] for key in expected} == expected
+    assert data["node_names"] == ["n00"] and data["windows"]
 
 
 if __name__ == "__main__":

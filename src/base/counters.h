@@ -29,47 +29,56 @@ struct DurationHistogram {
   NUDGE_FIELDS(bucket_counts)
 };
 
+// The templates below have 64-bit integers for one node or one commit, and a wider range in telemetry's RunTotals.
+
 /// Worker time with nothing to run, by what the node's oldest unfinished step was waiting for.
-struct IdleTimes {
-  Duration halo_wait{};
-  Duration reduction_wait{};
-  Duration no_work{};
-  Duration storage{};
-  Duration recovery{};
+template <typename Time>
+struct BasicIdleTimes {
+  Time halo_wait{};
+  Time reduction_wait{};
+  Time no_work{};
+  Time storage{};
+  Time recovery{};
   NUDGE_FIELDS(halo_wait, reduction_wait, no_work, storage, recovery)
 };
+using IdleTimes = BasicIdleTimes<Duration>;
 
 /// The work whose effect is in one step's output. It travels with a patch, so each task is counted once.
-struct AppliedWork {
+template <typename Time, typename Bytes>
+struct BasicAppliedWork {
   std::uint64_t task_count = 0;  ///< Compute tasks.
-  Duration task_cpu_time{};
-  std::uint64_t halo_bytes = 0;
-  std::uint64_t remote_halo_bytes = 0;
+  Time task_cpu_time{};
+  Bytes halo_bytes = 0;
+  Bytes remote_halo_bytes = 0;
 
-  AppliedWork& operator+=(const AppliedWork& other) {
+  template <typename OtherTime = Time, typename OtherBytes = Bytes>
+  BasicAppliedWork& operator+=(const BasicAppliedWork<OtherTime, OtherBytes>& other) {
     task_count += other.task_count;
     task_cpu_time += other.task_cpu_time;
-    halo_bytes += other.halo_bytes;
-    remote_halo_bytes += other.remote_halo_bytes;
+    halo_bytes += static_cast<Bytes>(other.halo_bytes);
+    remote_halo_bytes += static_cast<Bytes>(other.remote_halo_bytes);
     return *this;
   }
   NUDGE_FIELDS(task_count, task_cpu_time, halo_bytes, remote_halo_bytes)
 };
+using AppliedWork = BasicAppliedWork<Duration, std::uint64_t>;
 
-struct NodeCounters {
+template <typename Time, typename Bytes>
+struct BasicCounters {
   std::uint64_t tasks_executed = 0;    ///< Compute tasks, re-executions included.
   std::uint64_t tasks_reexecuted = 0;  ///< Those of lost activations, in the steps that had begun at the failure.
-  Duration task_cpu_time{};            ///< Of tasks_executed.
-  Duration steal_cpu_time{};           ///< Load reports and steal requests, without patch transfer.
-  IdleTimes idle_times;
+  Time task_cpu_time{};                ///< Of tasks_executed.
+  Time steal_cpu_time{};               ///< Load reports and steal requests, without patch transfer.
+  BasicIdleTimes<Time> idle_times;
   std::uint64_t migrations = 0;
-  std::uint64_t migrated_bytes = 0;
+  Bytes migrated_bytes = 0;
   std::uint64_t unprofitable_migrations = 0;
-  std::uint64_t stored_bytes = 0;  ///< Written to this node's disk.
+  Bytes stored_bytes = 0;  ///< Written to this node's disk.
   DurationHistogram halo_task_wait;
   Step computed_step;  ///< The newest step of which this node has finished an activation.
   NUDGE_FIELDS(tasks_executed, tasks_reexecuted, task_cpu_time, steal_cpu_time, idle_times, migrations, migrated_bytes,
                unprofitable_migrations, stored_bytes, halo_task_wait, computed_step)
 };
+using NodeCounters = BasicCounters<Duration, std::uint64_t>;
 
 }  // namespace nudge

@@ -63,12 +63,13 @@ ExitCode execute_reference(const ReferenceCommandOptions& options, const Applica
     }
     print_step_line(commit.step, format_hex(commit.digest));
   };
-  totals.work = run_reference(*workload.application, {.final_step = workload.final_step,
-                                                      .commit_interval = options.workload.commit_interval,
-                                                      .thread_count = options.thread_count,
-                                                      .check_determinism = options.check_determinism,
-                                                      .needs_records = [&](Step step) { return step == exported_step; },
-                                                      .on_step = on_step});
+  totals.work +=
+      run_reference(*workload.application, {.final_step = workload.final_step,
+                                            .commit_interval = options.workload.commit_interval,
+                                            .thread_count = options.thread_count,
+                                            .check_determinism = options.check_determinism,
+                                            .needs_records = [&](Step step) { return step == exported_step; },
+                                            .on_step = on_step});
   if (!options.workload.report_path.empty()) write_report(options, totals);
   return ExitCode::kFinished;
 }

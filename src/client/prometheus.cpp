@@ -45,7 +45,7 @@ void write_status(MetricWriter& writer, const StatusReply& reply) {
 }
 
 void write_totals(MetricWriter& writer, const RunTotals& totals) {
-  const NodeCounters& counters = totals.usage.counters;
+  const TotalCounters& counters = totals.usage.counters;
   writer.add_metric("computed_step", counters.computed_step, "The newest step of which a patch is finished.");
   writer.add_metric("workers", totals.worker_count, "Worker threads of all nodes.");
   writer.add_metric("lost_fraction", compute_lost_fraction(totals), "Share of core time outside applied tasks.");
@@ -62,7 +62,7 @@ void write_totals(MetricWriter& writer, const RunTotals& totals) {
   writer.add_metric("peak_rss_bytes_max", totals.usage.peak_rss_bytes_max, "Peak memory of the worst node.");
   writer.add_metric("peer_count_max", totals.usage.peer_count_max, "Peak connection count of the worst node.");
   writer.declare_metric("wait_seconds_total", "Worker time with nothing to run, by cause.");
-  for (const auto& [cause, field] : kWaitCauses) {
+  for (const auto& [cause, field] : kWaitCauses<TotalTime>) {
     writer.add_sample("cause", cause, to_seconds(counters.idle_times.*field));
   }
 }

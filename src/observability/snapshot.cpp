@@ -18,7 +18,7 @@ constexpr Duration kRecentWindow = 60s;
 constexpr Duration kMinColumnWidth = 1s;
 constexpr std::int64_t kMaxColumnCount = 100;
 /// The wait causes, then overhead.
-constexpr std::size_t kCauseCount = kWaitCauses.size() + 1;
+constexpr std::size_t kCauseCount = kWaitCauses<Duration>.size() + 1;
 /// A heat map cell has one byte per cause: kCellOffset + kCellScale times its share of the worker time. Overhead can be
 /// negative, because a task is counted when it ends. The page clamps it after averaging, which avoids a bias.
 constexpr double kCellScale = 200;
@@ -58,8 +58,8 @@ IntervalUsage compute_usage(const CounterReading& earlier, const CounterReading&
   IntervalUsage usage{.worker_time_s = share * worker_count * to_seconds(later.time - earlier.time),
                       .migration_count = share * static_cast<double>(later.migrations - earlier.migrations)};
   usage.lost_times_s.back() = usage.worker_time_s - share * to_seconds(later.task_cpu_time - earlier.task_cpu_time);
-  for (std::size_t cause = 0; cause < kWaitCauses.size(); ++cause) {
-    const auto field = kWaitCauses[cause].second;
+  for (std::size_t cause = 0; cause < kWaitCauses<Duration>.size(); ++cause) {
+    const auto field = kWaitCauses<Duration>[cause].second;
     usage.lost_times_s[cause] = share * to_seconds(later.idle_times.*field - earlier.idle_times.*field);
     usage.lost_times_s.back() -= usage.lost_times_s[cause];
   }

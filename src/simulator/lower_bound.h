@@ -11,7 +11,7 @@ namespace nudge {
 /// The lost fraction of a run with perfect balance, no waits and no messages but replication: each task pays its job
 /// overhead, and each new byte is sent twice, received twice and written three times.
 [[nodiscard]] inline double compute_lost_fraction_bound(const RunTotals& totals, const HardwareProfile& profile) {
-  const auto new_bytes = static_cast<double>(std::min(totals.committed_bytes, totals.usage.counters.stored_bytes / 3));
+  const double new_bytes = std::min(totals.committed_bytes, totals.usage.counters.stored_bytes / 3);
   const double overhead_s = static_cast<double>(totals.work.task_count) * to_seconds(profile.job_cpu_time) +
                             new_bytes * (4 * profile.link_cpu_seconds_per_byte + 3 * profile.disk_cpu_seconds_per_byte);
   const double task_s = to_seconds(totals.work.task_cpu_time);

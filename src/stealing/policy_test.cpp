@@ -114,7 +114,7 @@ flares = [{area_fraction = 0.05, count = 1, cost_factor = 10.0, start_step = 12}
 }
 
 TEST(PolicyTest, MovesLargePatchesOnceUnderALastingImbalance) {
-  const NodeCounters counters =
+  const TotalCounters counters =
       simulate(format_large_patch_workload(0), make_options("brokered", 4, 150)).usage.counters;
   EXPECT_GT(counters.migrations, 0U);
   EXPECT_LE(counters.migrations, 12U);

@@ -10,14 +10,14 @@ constexpr double kStorageBottleneckFraction = 0.05;
 
 double divide_or_zero(double numerator, double denominator) { return denominator > 0 ? numerator / denominator : 0; }
 
-double compute_core_fraction(const RunTotals& totals, Duration time) {
+double compute_core_fraction(const RunTotals& totals, TotalTime time) {
   return divide_or_zero(to_seconds(time), to_seconds(totals.wall_time) * static_cast<double>(totals.worker_count));
 }
 
 /// A core is idle only while its worker sleeps and no other thread of the node runs. Each condition gives a bound.
 double compute_idle_fraction(const RunTotals& totals) {
-  Duration wait_time{};
-  for (const auto& [cause, field] : kWaitCauses) wait_time += totals.usage.counters.idle_times.*field;
+  TotalTime wait_time{};
+  for (const auto& [cause, field] : kWaitCauses<TotalTime>) wait_time += totals.usage.counters.idle_times.*field;
   const double worker_idle_fraction = compute_core_fraction(totals, wait_time);
   const double unused_cpu_fraction = 1 - compute_core_fraction(totals, totals.usage.process_cpu_time);
   return std::max(0.0, std::min({worker_idle_fraction, unused_cpu_fraction, compute_lost_fraction(totals)}));
@@ -32,7 +32,7 @@ double compute_remote_halo_fraction(const std::vector<HaloSample>& samples) {
     tail.halo_bytes += sample->halo_bytes;
     tail.remote_halo_bytes += sample->remote_halo_bytes;
   }
-  return divide_or_zero(static_cast<double>(tail.remote_halo_bytes), static_cast<double>(tail.halo_bytes));
+  return divide_or_zero(tail.remote_halo_bytes, tail.halo_bytes);
 }
 
 /// The smallest value that at least `percent` of the samples do not exceed, or zero without samples.
@@ -55,9 +55,14 @@ Duration find_percentile(const DurationHistogram& histogram, std::uint64_t perce
   return find_percentile(counts, percent);
 }
 
+/// An integer if it fits 64 bits.
+Json convert_byte_count(TotalBytes bytes) {
+  return bytes >= 0 && bytes < 0x1p64 ? Json(static_cast<std::uint64_t>(bytes)) : Json(bytes);
+}
+
 Json build_wait_fractions(const RunTotals& totals) {
   Json fractions;
-  for (const auto& [cause, field] : kWaitCauses) {
+  for (const auto& [cause, field] : kWaitCauses<TotalTime>) {
     fractions[cause] = compute_core_fraction(totals, totals.usage.counters.idle_times.*field);
   }
   return fractions;
@@ -74,10 +79,10 @@ double compute_lost_fraction(const RunTotals& totals) {
 }
 
 Json build_report(const RunTotals& totals) {
-  const NodeCounters& counters = totals.usage.counters;
+  const TotalCounters& counters = totals.usage.counters;
   const double wall_s = to_seconds(totals.wall_time);
   const double idle_fraction = compute_idle_fraction(totals);
-  const Duration storage_time = counters.idle_times.storage + totals.usage.replication_cpu_time;
+  const TotalTime storage_time = counters.idle_times.storage + totals.usage.replication_cpu_time;
   return {
       {"node_count", totals.node_count},
       {"worker_count", totals.worker_count},
@@ -93,13 +98,13 @@ Json build_report(const RunTotals& totals) {
       {"wait_fractions", build_wait_fractions(totals)},
       {"replication_cpu_fraction", compute_core_fraction(totals, totals.usage.replication_cpu_time)},
       {"is_storage_bottleneck", compute_core_fraction(totals, storage_time) > kStorageBottleneckFraction},
-      {"committed_bytes", totals.committed_bytes},
-      {"stored_bytes", counters.stored_bytes},
+      {"committed_bytes", convert_byte_count(totals.committed_bytes)},
+      {"stored_bytes", convert_byte_count(counters.stored_bytes)},
       {"tasks_applied", totals.work.task_count},
       {"tasks_reexecuted", counters.tasks_reexecuted},
       {"steal_cpu_fraction_max", divide_or_zero(to_seconds(totals.usage.steal_cpu_time_max), wall_s)},
       {"migrations", counters.migrations},
-      {"migrated_bytes", counters.migrated_bytes},
+      {"migrated_bytes", convert_byte_count(counters.migrated_bytes)},
       {"unprofitable_migrations", counters.unprofitable_migrations},
       {"remote_halo_fraction", compute_remote_halo_fraction(totals.halo_samples)},
       {"halo_task_wait_ms_p99", 1000 * to_seconds(find_percentile(counters.halo_task_wait, 99))},

@@ -9,18 +9,21 @@ namespace {
 constexpr std::size_t kMaxHaloSampleCount = 256;
 
 /// Applies `combine` to each pair of additive fields.
-template <typename Combine>
-void combine_counters(NodeCounters& target, const NodeCounters& source, Combine combine) {
-  for (const auto field :
-       {&NodeCounters::tasks_executed, &NodeCounters::tasks_reexecuted, &NodeCounters::migrations,
-        &NodeCounters::migrated_bytes, &NodeCounters::unprofitable_migrations, &NodeCounters::stored_bytes}) {
-    target.*field = combine(target.*field, source.*field);
-  }
-  for (const auto field : {&NodeCounters::task_cpu_time, &NodeCounters::steal_cpu_time}) {
-    target.*field = combine(target.*field, source.*field);
-  }
-  for (const auto& [cause, field] : kWaitCauses) {
-    target.idle_times.*field = combine(target.idle_times.*field, source.idle_times.*field);
+template <typename Time, typename Bytes, typename SourceTime, typename SourceBytes, typename Combine>
+void combine_counters(BasicCounters<Time, Bytes>& target, const BasicCounters<SourceTime, SourceBytes>& source,
+                      Combine combine) {
+  const auto combine_field = [&](auto& field, auto source_field) { field = combine(field, source_field); };
+  combine_field(target.tasks_executed, source.tasks_executed);
+  combine_field(target.tasks_reexecuted, source.tasks_reexecuted);
+  combine_field(target.task_cpu_time, source.task_cpu_time);
+  combine_field(target.steal_cpu_time, source.steal_cpu_time);
+  combine_field(target.migrations, source.migrations);
+  combine_field(target.migrated_bytes, source.migrated_bytes);
+  combine_field(target.unprofitable_migrations, source.unprofitable_migrations);
+  combine_field(target.stored_bytes, source.stored_bytes);
+  for (std::size_t index = 0; index < kWaitCauses<Time>.size(); ++index) {
+    combine_field(target.idle_times.*kWaitCauses<Time>[index].second,
+                  source.idle_times.*kWaitCauses<SourceTime>[index].second);
   }
   std::vector<std::uint64_t>& buckets = target.halo_task_wait.bucket_counts;
   const std::vector<std::uint64_t>& source_buckets = source.halo_task_wait.bucket_counts;
@@ -60,9 +63,12 @@ ResourceUsage& ResourceUsage::operator+=(const ResourceUsage& other) {
   return *this;
 }
 
-NodeCounters subtract_counters(NodeCounters later, const NodeCounters& earlier) {
-  combine_counters(later, earlier, std::minus());
-  return later;
+TotalCounters subtract_counters(const NodeCounters& later, const NodeCounters& earlier) {
+  NodeCounters difference = later;
+  combine_counters(difference, earlier, std::minus());
+  TotalCounters total{.computed_step = later.computed_step};
+  combine_counters(total, difference, std::plus());
+  return total;
 }
 
 void RunTotals::add_commit(std::uint64_t committed_step_count, std::uint64_t size_bytes,
@@ -70,7 +76,8 @@ void RunTotals::add_commit(std::uint64_t committed_step_count, std::uint64_t siz
   step_count += committed_step_count;
   committed_bytes += size_bytes;
   work += commit_work;
-  append_halo_sample(halo_samples, {1, commit_work.halo_bytes, commit_work.remote_halo_bytes});
+  append_halo_sample(halo_samples, {1, static_cast<TotalBytes>(commit_work.halo_bytes),
+                                    static_cast<TotalBytes>(commit_work.remote_halo_bytes)});
 }
 
 void RunTotals::add_commit_gap(Duration gap) {

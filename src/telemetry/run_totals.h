@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <concepts>
 #include <cstdint>
 #include <map>
 #include <vector>
@@ -10,21 +11,32 @@
 
 namespace nudge {
 
-/// The fields of IdleTimes, by their names in reports and metrics.
-inline constexpr std::array<std::pair<const char*, Duration IdleTimes::*>, 5> kWaitCauses{{
-    {"halo", &IdleTimes::halo_wait},
-    {"reduction", &IdleTimes::reduction_wait},
-    {"no_work", &IdleTimes::no_work},
-    {"storage", &IdleTimes::storage},
-    {"recovery", &IdleTimes::recovery},
+/// Sums over all workers outgrow 64-bit integers: the nanoseconds of 64,000 workers do in 40 hours. A double is exact
+/// up to 2^53, and has 16 significant digits beyond.
+using TotalTime = std::chrono::duration<double, std::nano>;
+using TotalBytes = double;
+using TotalCounters = BasicCounters<TotalTime, TotalBytes>;
+
+[[nodiscard]] constexpr double to_seconds(std::same_as<TotalTime> auto time) {
+  return std::chrono::duration<double>(time).count();
+}
+
+/// The fields of BasicIdleTimes, by their names in reports and metrics.
+template <typename Time>
+inline constexpr std::array<std::pair<const char*, Time BasicIdleTimes<Time>::*>, 5> kWaitCauses{{
+    {"halo", &BasicIdleTimes<Time>::halo_wait},
+    {"reduction", &BasicIdleTimes<Time>::reduction_wait},
+    {"no_work", &BasicIdleTimes<Time>::no_work},
+    {"storage", &BasicIdleTimes<Time>::storage},
+    {"recovery", &BasicIdleTimes<Time>::recovery},
 }};
 
 /// The resource use of a set of nodes. Adding takes the sum of each field, or the maximum of those named *_max.
 struct ResourceUsage {
-  NodeCounters counters;
-  Duration process_cpu_time{};
-  Duration replication_cpu_time{};  ///< Sending and receiving copies: their bytes times the link's measured cost.
-  Duration steal_cpu_time_max{};    ///< Of one node since it joined, divided by its worker count.
+  TotalCounters counters;
+  TotalTime process_cpu_time{};
+  TotalTime replication_cpu_time{};  ///< Sending and receiving copies: their bytes times the link's measured cost.
+  Duration steal_cpu_time_max{};     ///< Of one node since it joined, divided by its worker count.
   std::uint64_t peak_rss_bytes_max = 0;
   std::uint64_t peer_count_max = 0;
 
@@ -33,13 +45,13 @@ struct ResourceUsage {
 };
 
 /// What the counters of one node gained between the readings `earlier` and `later`.
-[[nodiscard]] NodeCounters subtract_counters(NodeCounters later, const NodeCounters& earlier);
+[[nodiscard]] TotalCounters subtract_counters(const NodeCounters& later, const NodeCounters& earlier);
 
 /// The halo traffic of consecutive commits.
 struct HaloSample {
   std::uint64_t commit_count = 0;
-  std::uint64_t halo_bytes = 0;
-  std::uint64_t remote_halo_bytes = 0;
+  TotalBytes halo_bytes = 0;
+  TotalBytes remote_halo_bytes = 0;
   NUDGE_FIELDS(commit_count, halo_bytes, remote_halo_bytes)
 };
 
@@ -51,8 +63,8 @@ struct RunTotals {
   std::uint64_t node_count = 0;    ///< Of the largest view.
   std::uint64_t worker_count = 0;  ///< Of all nodes of the largest view.
   std::uint64_t step_count = 0;
-  std::uint64_t committed_bytes = 0;  ///< One copy.
-  AppliedWork work;
+  TotalBytes committed_bytes = 0;  ///< One copy.
+  BasicAppliedWork<TotalTime, TotalBytes> work;
   std::map<Duration, std::uint64_t> commit_gap_counts;  ///< Gaps are rounded to 3 significant digits.
   std::vector<HaloSample> halo_samples;                 ///< In step order.
   ResourceUsage usage;

@@ -141,6 +141,32 @@ TEST(ReportTest, RemoteHaloFractionCoversTheLastTenthInBoundedMemory) {
   EXPECT_NEAR(build_report(totals)["remote_halo_fraction"], 0.2, 0.04);
 }
 
+TEST(ReportTest, TotalsOf64000WorkersDoNotOverflowIn30Days) {
+  constexpr std::int64_t kWorkerCount = 64'000;
+  constexpr int kHourCount = 30 * 24;
+  constexpr std::uint64_t kBytesPerHour = kWorkerCount * 3600 * 1'000'000'000;
+  const NodeCounters hour_counters{.idle_times = {.halo_wait = kWorkerCount * 12min},
+                                   .migrated_bytes = kBytesPerHour,
+                                   .stored_bytes = kBytesPerHour};
+  RunTotals hour{.wall_time = 1h,
+                 .worker_count = kWorkerCount,
+                 .usage = {.counters = subtract_counters(hour_counters, {}), .process_cpu_time = kWorkerCount * 48min}};
+  hour.add_commit(3600, kBytesPerHour, {1, kWorkerCount * 45min, kBytesPerHour, kBytesPerHour / 4});
+  EXPECT_TRUE(build_report(hour)["stored_bytes"].is_number_integer());
+  RunTotals totals;
+  for (int index = 0; index < kHourCount; ++index) totals += hour;
+
+  const Json report = build_report(decode<RunTotals>(encode(totals)));
+  EXPECT_NEAR(report["task_cpu_s"], 0.75 * kWorkerCount * kHourCount * 3600, 1);
+  EXPECT_NEAR(report["process_cpu_s"], 0.8 * kWorkerCount * kHourCount * 3600, 1);
+  EXPECT_NEAR(report["lost_fraction"], 0.25, 1e-9);
+  EXPECT_NEAR(report["idle_fraction"], 0.2, 1e-9);
+  EXPECT_NEAR(report["remote_halo_fraction"], 0.25, 1e-9);
+  for (const char* key : {"committed_bytes", "stored_bytes", "migrated_bytes"}) {
+    EXPECT_NEAR(report[key].get<double>() / static_cast<double>(kBytesPerHour), kHourCount, 1e-6) << key;
+  }
+}
+
 TEST(ReportTest, RuntimeThreadsOfAnIdleWorkerCountAsOverhead) {
   RunTotals totals{.wall_time = 10s, .worker_count = 1};
   totals.add_commit(1, 0, {1, 6s});
