@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import os
+import re
 import subprocess
 import tempfile
 from collections.abc import Generator, Iterator, Sequence
@@ -15,6 +16,7 @@ from nudge.mesh import MeshLayout, MeshPatch
 from nudge.raw import Patch, read_raw_export
 
 PathArgument = str | os.PathLike[str]
+EXIT_CODE_LINE = re.compile(r"^exit code: (\d+)$", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -65,9 +67,7 @@ class Client:
             for line in output:
                 _, step, digest = line.decode().split()
                 yield CommittedStep(int(step), digest)
-                # The exit code reports the cause.
-                with contextlib.suppress(BrokenPipeError):
-                    os.write(acknowledgements.fileno(), b"\n")
+                acknowledgements.write(b"\n")
 
     def read_patches(self, step: int) -> Generator[Patch, None, None]:
         """Yields the verified patches of a saved step in id order, and holds one at a time."""
@@ -87,24 +87,42 @@ class Client:
     @contextlib.contextmanager
     def _run_subcommand(self, name: str, *arguments: str) -> Iterator[tuple[IO[bytes], IO[bytes]]]:
         """Gives the stdin and stdout of the process. The caller reads stdout to its end, or the process is killed."""
-        with tempfile.TemporaryFile() as error_file:
+        # This process keeps the read end of stdin open too, so a write after the exit cannot raise SIGPIPE.
+        read_descriptor, write_descriptor = os.pipe()
+        with (open(read_descriptor, "rb") as input_reader, open(write_descriptor, "wb", buffering=0) as input_writer,
+              tempfile.TemporaryFile() as error_file):
             try:
                 process = subprocess.Popen([self._program, name, *self._cluster_arguments, *arguments],
-                                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=error_file)
+                                           stdin=input_reader, stdout=subprocess.PIPE, stderr=error_file,
+                                           env={**os.environ, "NUDGE_PRINT_EXIT_CODE": "1"})
             except OSError as error:
                 raise NudgeError(f"cannot start {self._program}: {error.strerror}; pass its path as program") from error
             with process:
-                assert process.stdin and process.stdout
+                assert process.stdout
                 try:
-                    yield process.stdin, process.stdout
+                    yield input_writer, process.stdout
                 except NudgeError:
-                    # The output ended inside a patch. The process has the cause if it failed.
-                    if process.wait() == 0:
-                        raise
+                    # The output ended early. The process has the cause if it failed.
+                    _check_exit_code(name, process, error_file)
+                    raise
                 except BaseException:
                     process.kill()
                     raise
-            if process.returncode != 0:
-                error_file.seek(0)
-                message = error_file.read().decode(errors="replace").rpartition("error: ")[2].strip()
-                raise NudgeError(f"{name} exited with code {process.returncode}: {message}")
+                _check_exit_code(name, process, error_file)
+
+
+def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO[bytes]) -> None:
+    """Waits for the subcommand `name`, and raises NudgeError unless it is known to have succeeded."""
+    try:
+        os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        exit_code = process.wait()
+    except ChildProcessError:
+        # SIGCHLD is ignored, or its handler has reaped the process. Popen would report the exit code 0.
+        exit_code = None
+    error_file.seek(0)
+    errors = error_file.read().decode(errors="replace")
+    if exit_code is None and (printed := EXIT_CODE_LINE.search(errors)):
+        exit_code = int(printed[1])
+    if exit_code != 0:
+        outcome = "was terminated" if exit_code is None else f"exited with code {exit_code}"
+        raise NudgeError(f"{name} {outcome}: {EXIT_CODE_LINE.sub('', errors).rpartition('error: ')[2].strip()}") from None

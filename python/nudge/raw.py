@@ -25,14 +25,18 @@ class Patch:
 
 
 def read_raw_export(stream: IO[bytes]) -> Iterator[Patch]:
-    """Yields the patches in id order, and holds one at a time. Raises NudgeError if `stream` ends inside a patch."""
-    while first_byte := stream.read(1):
+    """Yields the patches in id order, and holds one at a time. Raises NudgeError if `stream` is empty or truncated."""
+    first_byte = stream.read(1)
+    if not first_byte:
+        raise NudgeError("the raw export is empty, but every step has at least one patch")
+    while first_byte:
         patch_id, descriptor_size = struct.unpack("<QQ", first_byte + _read_exactly(stream, 15))
         descriptor = bytes(_read_exactly(stream, descriptor_size))
         (block_count,) = struct.unpack("<Q", _read_exactly(stream, 8))
         block_sizes = np.frombuffer(_read_exactly(stream, 8 * block_count), "<u8").tolist()
         blocks = [np.frombuffer(_read_exactly(stream, size), np.uint8) for size in block_sizes]
         yield Patch(patch_id, descriptor, blocks)
+        first_byte = stream.read(1)
 
 
 def _read_exactly(stream: IO[bytes], size_bytes: int) -> bytearray:

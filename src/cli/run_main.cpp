@@ -1,9 +1,14 @@
+#include <cstdio>
+#include <cstdlib>
+
 #include "cli/commands.h"
 #include "nudge/main.h"
+#include "platform/inherited_state.h"
 
 namespace nudge {
 
 int run_main(int argc, char** argv, const ApplicationFactory& create_application) {
+  normalize_inherited_state();
   CommandLine command_line(create_application);
   add_run_command(command_line);
   add_node_command(command_line);
@@ -18,7 +23,11 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   add_verify_command(command_line);
   add_recover_command(command_line);
   add_control_commands(command_line);
-  return command_line.execute(argc, argv);
+  const int exit_code = command_line.execute(argc, argv);
+  // For a parent that cannot wait for its children, such as a Python program that ignores SIGCHLD.
+  if (std::getenv("NUDGE_PRINT_EXIT_CODE") != nullptr)
+    std::fputs(fmt::format("exit code: {}\n", exit_code).c_str(), stderr);
+  return exit_code;
 }
 
 }  // namespace nudge
