@@ -3,18 +3,30 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <fstream>
+#include <iterator>
 #include <system_error>
 
 #include "base/check.h"
+#include "platform/directory.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxSecretBytes = 4096;
+/// Names the directory that the secret belongs to.
+constexpr const char* kSecretOwnerFileName = "secret.owner";
+
+/// The inode tells a copy from a renamed original whose path it has taken.
+std::string identify_directory(const std::filesystem::path& directory) {
+  struct stat status {};
+  check_system_call(stat(directory.c_str(), &status));
+  return fmt::format("{} {}\n", status.st_ino, std::filesystem::canonical(directory).string());
+}
 
 }  // namespace
 
@@ -57,6 +69,26 @@ void create_secret_file(const std::filesystem::path& path) {
   if (!is_created) {
     throw_error("cannot create the secret file {}: {}", path.string(), std::generic_category().message(error_number));
   }
+}
+
+std::filesystem::path prepare_run_secret(const std::filesystem::path& directory, bool has_run) {
+  std::filesystem::path path = directory / "secret";
+  const std::string owner = identify_directory(directory);
+  std::ifstream owner_file(directory / kSecretOwnerFileName);
+  const bool is_owner = std::string(std::istreambuf_iterator(owner_file), {}) == owner;
+  if (has_run && !is_owner && std::filesystem::remove(path)) {
+    fmt::print(stderr, "{} was copied or moved, so it gets a new secret\n", directory.string());
+  }
+  create_secret_file(path);
+  // The user may have supplied the file.
+  std::filesystem::permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  if (is_owner) return path;
+  const Buffer content = Buffer::copy_from(std::as_bytes(std::span(owner)));
+  if (const auto error =
+          capture_error([&] { DirectoryWriter(directory).replace_file(kSecretOwnerFileName, {content}); })) {
+    throw_error("cannot write {}: {}", (directory / kSecretOwnerFileName).string(), error.message());
+  }
+  return path;
 }
 
 }  // namespace nudge
