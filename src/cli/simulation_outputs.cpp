@@ -62,7 +62,8 @@ void SimulationOutputs::write_dashboard(const RunTotals& totals) {
     if (!timeline.readings.empty()) snapshot.timelines.push_back(std::move(timeline));
     Node& node = *SimulatedCluster::find_node(*machine);
     if (node.get_messenger().get_self() == newest_view_->get_id(0)) {
-      snapshot.cluster.min_copies = node.get_storage().get_min_copies();
+      if (const auto redundancy = node.get_storage().get_redundancy())
+        snapshot.cluster.min_copies = redundancy->min_copies;
     }
   }
   write_text_file(options_.dashboard_path, format_dashboard_page(build_dashboard_data(snapshot)));

@@ -85,10 +85,9 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   reply.members.assign(view_->get_members().begin(),
                        view_->get_members().begin() +
                            static_cast<std::ptrdiff_t>(std::min(reply.member_count, request.max_member_count)));
-  // While the log is unavailable no epoch records the loss of members, so their copies would still be counted.
-  const bool is_view_current = has_ended(reply.status.state) || control.is_log_available();
-  if (is_view_current && view_->get_id(0) == node_.get_messenger().get_self())
-    reply.min_copies = node_.get_storage().get_min_copies();
+  if (const std::optional<Redundancy> redundancy = node_.get_storage().get_redundancy()) {
+    reply.min_copies = redundancy->min_copies;
+  }
   if (reply.status.state == RunState::kRunning && clock_.get_time() - progress_time_ > kStuckTime) {
     reply.waiting_tasks = node_.describe_waiting_tasks();
   }

@@ -20,6 +20,11 @@ struct FileInfo {
   std::uint64_t size_bytes = 0;
 };
 
+struct FileSystemInfo {
+  std::uint64_t id = 0;  ///< Equal on all nodes that use the file system. Zero if unknown.
+  bool is_in_memory = false;
+};
+
 /// A name may have the form SUBDIRECTORY/FILE; list_files need not return such files.
 /// Operations on one file take effect in call order. Callbacks run on the event loop, never inside the call.
 /// After a power loss, an unfinished write may be missing, torn or partly garbage; finished ones are intact.
@@ -46,6 +51,8 @@ class Disk {
 
   /// As of a recent operation.
   [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;
+  /// Of a data directory.
+  [[nodiscard]] virtual FileSystemInfo get_file_system_info() const { return {}; }
 };
 
 }  // namespace nudge

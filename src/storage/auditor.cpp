@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "storage/join.h"
-#include "storage/record_tally.h"
 
 namespace nudge {
 namespace {
@@ -13,8 +12,6 @@ using namespace std::chrono_literals;
 /// Also the delay of an epoch's first round, which leaves the network to the recovery.
 constexpr Duration kMinRoundInterval = 250ms;
 constexpr Duration kMaxRoundInterval = 4s;
-/// A segment without any copy shows only as missing records, which are counted for this many of the newest commits.
-constexpr std::uint64_t kCountedCommitCount = 1024;
 
 template <StorageMessage kIndex>
 struct EmptyMessage {
@@ -37,24 +34,35 @@ NodeId find_home(const View& view, const SegmentId& segment) {
 
 }  // namespace
 
+void Auditor::DiskSurvey::merge_result(const DiskSurvey& other) {
+  std::ranges::copy(other.unwritable_ids, std::back_inserter(unwritable_ids));
+  std::ranges::copy(other.file_systems, std::back_inserter(file_systems));
+}
+
 void Auditor::Findings::merge_result(const Findings& other) {
   min_copies = std::min(min_copies, other.min_copies);
+  min_failure_domains = std::min(min_failure_domains, other.min_failure_domains);
   incomplete_segment_count += other.incomplete_segment_count;
+  missing_bytes += other.missing_bytes;
   for (const auto& [step, count] : other.record_counts) record_counts[step] += count;
 }
 
-Auditor::Auditor(StorageContext& context, const ReplicaStore& store)
+Auditor::Auditor(StorageContext& context, const ReplicaStore& store, std::function<void()> on_round)
     : context_(context),
       store_(store),
+      on_round_(std::move(on_round)),
       inventory_wave_(context.messenger, context.tree,
                       [this](const Scope& scope, auto callback) { send_inventories(scope, callback); }),
       evaluation_wave_(context.messenger, context.tree,
-                       [this](const auto& unwritable, auto callback) { callback(order_repairs(unwritable)); }),
+                       [this](const auto& unwritable_ids, auto callback) { callback(order_repairs(unwritable_ids)); }),
+      loss_detector_(context),
       round_timer_(context.platform.clock, [this] { start_round(); }) {
   context.messenger.subscribe<AuditRequest>([this](NodeId, AuditRequest) {
+    redundancy_.reset();
+    loss_detector_.request_scan();
     is_round_requested_ = true;
-    round_interval_ = kMinRoundInterval;
-    if (!is_round_running_) round_timer_.start_unless_pending(round_interval_);
+    if (std::exchange(round_interval_, kMinRoundInterval) != kMinRoundInterval) round_timer_.cancel();
+    schedule_round();
   });
   context.messenger.subscribe<Inventory>([this](NodeId source, Inventory inventory) {
     const Rank holder = context_.view->find_rank(source).value();
@@ -66,11 +74,22 @@ Auditor::Auditor(StorageContext& context, const ReplicaStore& store)
 
 void Auditor::on_view() {
   copies_.clear();
-  min_copies_.reset();
+  redundancy_.reset();
+  unaudited_steps_.clear();
+  loss_detector_.on_view();
   is_round_running_ = false;
   round_timer_.cancel();
   const bool is_first_view = !std::exchange(has_had_view_, true);
+  const std::uint32_t previous_domain_count =
+      std::exchange(available_domain_count_, count_available_domains(*context_.view));
   if (!context_.is_root()) return;
+  // A cluster that starts on one machine, as under `run`, is warned of by `status` alone.
+  if (available_domain_count_ < kReplicaCount && available_domain_count_ != std::max(previous_domain_count, 1U)) {
+    context_.log(LogLevel::kWarning,
+                 "steps are committed in {} failure domain(s), and independent copies need {}. They are spread again "
+                 "when a node of another failure domain joins",
+                 available_domain_count_, kReplicaCount);
+  }
   request_audit();
   // The epochs that exiting nodes cause must not hold up the others.
   is_publishing_progress_ = is_first_view || context_.control.get_status().state != RunState::kFinished ||
@@ -93,28 +112,48 @@ void Auditor::request_audit() {
   if (context_.view) context_.messenger.send(context_.view->get_id(0), AuditRequest{});
 }
 
+void Auditor::on_proposal(Step step, std::uint32_t domain_count) {
+  unaudited_steps_[domain_count] = step;
+  if (domain_count < available_domain_count_) schedule_round();
+}
+
+std::optional<Redundancy> Auditor::get_redundancy() const {
+  // While the log is unavailable no epoch records the loss of members, so their copies would still be counted.
+  if (!redundancy_ || !(context_.has_run_ended() || context_.control.is_log_available())) return std::nullopt;
+  Redundancy redundancy = *redundancy_;
+  if (!unaudited_steps_.empty()) {
+    redundancy.min_failure_domains = std::min(redundancy.min_failure_domains, unaudited_steps_.begin()->first);
+  }
+  if (redundancy.min_failure_domains < std::min(redundancy.min_copies, available_domain_count_)) {
+    redundancy.warnings.push_back(
+        fmt::format("some saved steps are in only {} failure domain(s). Repair copies them to the writable disks of "
+                    "other failure domains",
+                    redundancy.min_failure_domains));
+  }
+  return redundancy;
+}
+
+void Auditor::schedule_round() {
+  if (!is_round_running_) round_timer_.start_unless_pending(std::max(round_interval_, kMinRoundInterval));
+}
+
 void Auditor::start_round() {
   is_round_running_ = true;
-  is_round_requested_ = false;
-  const Step last_step = context_.committed_step;
-  const Step first_counted_step =
-      last_step + 1 - std::min(last_step.value, kCountedCommitCount * context_.control.get_settings().commit_interval);
-  const Scope scope{last_step, first_counted_step, context_.retention.get_target_state()};
-  inventory_wave_.start_wave(scope, [this, scope](UnwritableMembers unwritable) {
-    evaluation_wave_.start_wave(std::move(unwritable), [this, scope](const Findings& findings) {
-      context_.control.read_commits(scope.first_counted_step, kCountedCommitCount + 1,
-                                    context_.bind_to_epoch([this, scope, findings](std::vector<CommitRecord> commits) {
-                                      std::erase_if(commits, [&](const CommitRecord& commit) {
-                                        return commit.step > scope.last_step || scope.retention.is_dropped(commit.step);
-                                      });
-                                      finish_round(findings, commits);
-                                    }));
+  // The later pages of a scan do not answer a request, because the earlier ones preceded it.
+  if (loss_detector_.is_scan_complete()) is_round_requested_ = false;
+  loss_detector_.prepare_page([this](StepPage counted_steps) {
+    const Scope scope{context_.committed_step, counted_steps, context_.retention.get_target_state()};
+    inventory_wave_.start_wave(scope, [this, scope](const DiskSurvey& survey) {
+      evaluation_wave_.start_wave(survey.unwritable_ids, [this, scope, survey](const Findings& findings) {
+        finish_round(scope, survey, findings);
+      });
     });
   });
 }
 
-SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& scope) {
-  SegmentCopy copy{segment.get_id(), segment.get_intact_extents()};
+SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& scope) const {
+  SegmentCopy copy{segment.get_id(), segment.get_intact_extents(),
+                   segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount};
   for (const BatchLocation& batch : segment.get_batches()) {
     if (batch.step > scope.last_step || scope.retention.is_dropped(batch.step) ||
         !covers_extent(copy.intact_extents, {batch.offset, batch.get_end_offset()})) {
@@ -122,12 +161,15 @@ SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& sco
     }
     copy.needed_end = batch.get_end_offset();
     copy.last_step = std::max(copy.last_step, batch.step);
-    if (batch.step >= scope.first_counted_step) copy.record_counts[batch.step] += batch.record_count;
+    if (scope.counted_steps.contains(batch.step) && covers_extent(copy.intact_extents, {0, copy.needed_end})) {
+      copy.record_counts[batch.step] += batch.record_count;
+    }
   }
   return copy;
 }
 
-void Auditor::send_inventories(const Scope& scope, std::function<void(UnwritableMembers)> on_completion) {
+void Auditor::send_inventories(const Scope& scope, std::function<void(DiskSurvey)> on_completion) {
+  on_round_();
   std::map<NodeId, Inventory> inventories;
   for (const auto& [id, segment] : store_.get_segments()) {
     inventories[find_home(*context_.view, id)].copies.push_back(describe_copy(segment, scope));
@@ -140,19 +182,27 @@ void Auditor::send_inventories(const Scope& scope, std::function<void(Unwritable
   }
   on_commit();
   for (const auto& [home, inventory] : inventories) context_.messenger.send(home, inventory);
-  join_inventory_reply_ = create_join(inventories.size(), [this, on_completion = std::move(on_completion)] {
-    on_completion(store_.is_writable() ? UnwritableMembers{} : UnwritableMembers{{context_.messenger.get_self()}});
-  });
+  join_inventory_reply_ = create_join(
+      inventories.size(), [this, on_completion = std::move(on_completion)] { on_completion(survey_disk()); });
 }
 
-Auditor::Findings Auditor::order_repairs(const UnwritableMembers& unwritable) {
+Auditor::DiskSurvey Auditor::survey_disk() const {
+  DiskSurvey survey;
+  if (!store_.is_writable()) survey.unwritable_ids = {context_.messenger.get_self()};
+  if (const FileSystemInfo info = context_.platform.disk.get_file_system_info(); info.id != 0) {
+    survey.file_systems = {{context_.tree.rank, info.id, info.is_in_memory}};
+  }
+  return survey;
+}
+
+Auditor::Findings Auditor::order_repairs(const std::vector<NodeId>& unwritable_ids) {
   Findings findings;
   if (copies_.empty()) return findings;
-  const PlacementRing ring(context_.view);
+  const PlacementRing ring(*context_.view);
   for (const auto& [segment, copies] : std::exchange(copies_, {})) {
-    const RepairPlan plan = plan_repair(*context_.view, ring, copies, unwritable.ids);
+    const RepairPlan plan = plan_repair(*context_.view, ring, copies, unwritable_ids);
     for (const auto& [source, order] : plan.orders) context_.messenger.send(context_.view->get_id(source), order);
-    Findings of_segment{plan.copy_count, plan.needs_repair ? 1U : 0U};
+    Findings of_segment{plan.copy_count, plan.domain_count, plan.needs_repair ? 1U : 0U, plan.missing_bytes};
     for (const auto& [holder, copy] : copies) {
       for (const auto& [step, count] : copy.record_counts) {
         of_segment.record_counts[step] = std::max(of_segment.record_counts[step], count);
@@ -163,26 +213,46 @@ Auditor::Findings Auditor::order_repairs(const UnwritableMembers& unwritable) {
   return findings;
 }
 
-void Auditor::finish_round(const Findings& findings, const std::vector<CommitRecord>& counted_commits) {
+void Auditor::update_redundancy(const DiskSurvey& survey, const Findings& findings) {
+  Redundancy redundancy{findings.min_copies, findings.min_failure_domains,
+                        list_file_system_warnings(*context_.view, survey.file_systems)};
+  if (std::exchange(logged_warning_count_, redundancy.warnings.size()) < redundancy.warnings.size()) {
+    for (const std::string& warning : redundancy.warnings) context_.log(LogLevel::kWarning, "{}", warning);
+  }
+  const std::string loss = loss_detector_.describe_lost_steps();
+  const bool was_loss_logged = std::exchange(has_lost_steps_, !loss.empty());
+  if (has_lost_steps_) {
+    if (!was_loss_logged) context_.log(LogLevel::kError, "{}", loss);
+    redundancy.min_copies = redundancy.min_failure_domains = 0;
+    redundancy.warnings.insert(redundancy.warnings.begin(), loss);
+    // Retention may drop the incomplete steps, and repair may complete a copy from several corrupt ones.
+    loss_detector_.request_scan();
+  }
+  // A corruption that was reported during this round may be missing from its findings.
+  if (!is_round_requested_) redundancy_ = std::move(redundancy);
+}
+
+void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, const Findings& findings) {
   is_round_running_ = false;
-  const bool was_loss_reported = std::exchange(min_copies_, findings.min_copies) == 0U;
-  for (const CommitRecord& commit : counted_commits) {
-    const auto found = findings.record_counts.find(commit.step);
-    const std::uint64_t record_count = found == findings.record_counts.end() ? 0 : found->second;
-    if (record_count >= commit.patch_count || !context_.retention.is_saved(commit.step)) continue;
-    if (!was_loss_reported) {
-      context_.log(LogLevel::kError, "{}. `nudge export --step {}` names them",
-                   describe_missing_count(commit, record_count), commit.step);
-    }
-    min_copies_ = 0;
+  loss_detector_.check_page(scope.counted_steps, findings.record_counts);
+  const bool is_counted = loss_detector_.is_scan_complete();
+  if (!is_counted && scope.counted_steps.last_step > scope.counted_steps.after_step) return round_timer_.start({});
+  if (is_counted) {
+    std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });
+    update_redundancy(survey, findings);
   }
   const bool is_repaired = findings.incomplete_segment_count == 0;
-  publish_progress(is_repaired ? "" : fmt::format("{} segments left", findings.incomplete_segment_count));
+  publish_progress(is_repaired ? ""
+                               : fmt::format("{} segments left, {} bytes to copy", findings.incomplete_segment_count,
+                                             findings.missing_bytes));
   if (is_repaired && std::ranges::any_of(context_.view->get_members(), &Member::is_draining)) {
     const Epoch epoch = context_.view->get_epoch();
     context_.control.set_variable(kRepairedEpochVariable, fmt::format("{}", epoch), epoch);
   }
-  if (is_repaired && min_copies_ != 0U && !is_round_requested_) return;
+  // A failure domain without a writable disk is polled until it has one.
+  const bool lacks_domains = findings.min_failure_domains < available_domain_count_ ||
+                             unaudited_steps_.lower_bound(available_domain_count_) != unaudited_steps_.begin();
+  if (is_repaired && is_counted && !has_lost_steps_ && !lacks_domains && !is_round_requested_) return;
   round_timer_.start(round_interval_);
   round_interval_ = std::min(round_interval_ * 3 / 2, kMaxRoundInterval);
 }

@@ -4,7 +4,9 @@
 #include <map>
 
 #include "collective/tree_wave.h"
+#include "storage/loss_detector.h"
 #include "storage/messages.h"
+#include "storage/redundancy_warnings.h"
 #include "storage/repair_plan.h"
 #include "storage/replica_store.h"
 
@@ -18,60 +20,75 @@ inline constexpr const char* kRepairProgressVariable = "storage/repair_progress"
 /// rounds after each new epoch or corruption, until nothing needs repair.
 class Auditor {
  public:
-  Auditor(StorageContext& context, const ReplicaStore& store);
+  /// `on_round` is called on every member before a round's orders are sent.
+  Auditor(StorageContext& context, const ReplicaStore& store, std::function<void()> on_round);
 
   void on_view();
-  /// On any member.
+  /// On any member, after it has found a corrupt batch.
   void request_audit();
   /// Requests another round once a step with a corrupt batch here, which the last round did not cover, has committed.
   void on_commit();
-  /// See Storage::get_min_copies.
-  [[nodiscard]] std::optional<std::uint32_t> get_min_copies() const { return min_copies_; }
+  /// On the root: some record of the proposed `step` is in only `domain_count` failure domains.
+  void on_proposal(Step step, std::uint32_t domain_count);
+  /// See Storage::get_redundancy.
+  [[nodiscard]] std::optional<Redundancy> get_redundancy() const;
 
  private:
   struct Scope {
     Step last_step;
-    Step first_counted_step;
+    StepPage counted_steps;
     RetentionState retention;
-    NUDGE_FIELDS(last_step, first_counted_step, retention)
+    NUDGE_FIELDS(last_step, counted_steps, retention)
   };
-  struct UnwritableMembers {
-    std::vector<NodeId> ids;
-    void merge_result(const UnwritableMembers& other) { ids.insert(ids.end(), other.ids.begin(), other.ids.end()); }
-    NUDGE_FIELDS(ids)
+  struct DiskSurvey {
+    std::vector<NodeId> unwritable_ids;
+    std::vector<MemberFileSystem> file_systems;
+    void merge_result(const DiskSurvey& other);
+    NUDGE_FIELDS(unwritable_ids, file_systems)
   };
   struct Findings {
     std::uint32_t min_copies = kReplicaCount;
+    std::uint32_t min_failure_domains = kReplicaCount;
     std::uint64_t incomplete_segment_count = 0;
+    std::uint64_t missing_bytes = 0;
     std::map<Step, std::uint64_t> record_counts;
     void merge_result(const Findings& other);
-    NUDGE_FIELDS(min_copies, incomplete_segment_count, record_counts)
+    NUDGE_FIELDS(min_copies, min_failure_domains, incomplete_segment_count, missing_bytes, record_counts)
   };
 
+  void schedule_round();
   void start_round();
-  [[nodiscard]] static SegmentCopy describe_copy(const SegmentIndex& segment, const Scope& scope);
-  void send_inventories(const Scope& scope, std::function<void(UnwritableMembers)> on_completion);
-  [[nodiscard]] Findings order_repairs(const UnwritableMembers& unwritable);
+  [[nodiscard]] SegmentCopy describe_copy(const SegmentIndex& segment, const Scope& scope) const;
+  void send_inventories(const Scope& scope, std::function<void(DiskSurvey)> on_completion);
+  [[nodiscard]] DiskSurvey survey_disk() const;
+  [[nodiscard]] Findings order_repairs(const std::vector<NodeId>& unwritable_ids);
   void publish_progress(const std::string& progress);
-  void finish_round(const Findings& findings, const std::vector<CommitRecord>& counted_commits);
+  void finish_round(const Scope& scope, const DiskSurvey& survey, const Findings& findings);
+  void update_redundancy(const DiskSurvey& survey, const Findings& findings);
 
   StorageContext& context_;
   const ReplicaStore& store_;
-  TreeWave<Scope, UnwritableMembers, create_traits(StorageMessage::kInventoryWave)> inventory_wave_;
-  TreeWave<UnwritableMembers, Findings, create_traits(StorageMessage::kEvaluationWave)> evaluation_wave_;
+  std::function<void()> on_round_;
+  TreeWave<Scope, DiskSurvey, create_traits(StorageMessage::kInventoryWave)> inventory_wave_;
+  TreeWave<std::vector<NodeId>, Findings, create_traits(StorageMessage::kEvaluationWave)> evaluation_wave_;
   std::function<void()> join_inventory_reply_;
   std::map<SegmentId, std::map<Rank, SegmentCopy>> copies_;  ///< Of the segments whose home this node is.
-
+  std::optional<Step> uncovered_corrupt_step_;
   bool has_had_view_ = false;
 
   // On the root.
-  std::optional<Step> uncovered_corrupt_step_;
+  LossDetector loss_detector_;
   Timer round_timer_;
   Duration round_interval_{};
   bool is_publishing_progress_ = false;
   bool is_round_running_ = false;
   bool is_round_requested_ = false;
-  std::optional<std::uint32_t> min_copies_;
+  std::uint32_t available_domain_count_ = 0;
+  /// By number of failure domains: the last proposed step with that number, until a round has covered it.
+  std::map<std::uint32_t, Step> unaudited_steps_;
+  std::optional<Redundancy> redundancy_;  ///< Of the steps that the last round covered.
+  std::size_t logged_warning_count_ = 0;
+  bool has_lost_steps_ = false;
 };
 
 }  // namespace nudge

@@ -11,6 +11,7 @@ StepReport merge_reports(Step step, const std::map<NodeId, StepReport>& reports)
   for (const auto& [source, report] : reports) {
     total.tally += report.tally;
     total.work += report.work;
+    total.domain_count = std::min(total.domain_count, report.domain_count);
     if (!total.reductions) total.reductions = report.reductions;
   }
   return total;
@@ -23,8 +24,8 @@ Step find_next_commit_step(Step step, const RunSettings& settings) {
 
 }  // namespace
 
-CommitReporter::CommitReporter(StorageContext& context)
-    : context_(context), forward_timer_(context.platform.clock, [this] {
+CommitReporter::CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal)
+    : context_(context), on_proposal_(std::move(on_proposal)), forward_timer_(context.platform.clock, [this] {
         for (auto& [step, aggregate] : aggregates_) {
           if (!aggregate.is_forwarded) forward_report(step, aggregate);
         }
@@ -68,9 +69,13 @@ void CommitReporter::finish_step(Step step, const FinishedWork& work,
   }
 }
 
-void CommitReporter::report_synced_steps(const std::function<bool(Step)>& is_step_synced) {
+void CommitReporter::report_synced_steps(
+    const std::function<std::optional<std::uint32_t>(Step)>& count_synced_domains) {
   for (auto& [step, local] : local_steps_) {
-    if (!local.is_finished || local.is_reported || !is_step_synced(step)) continue;
+    if (!local.is_finished || local.is_reported) continue;
+    const std::optional<std::uint32_t> domain_count = count_synced_domains(step);
+    if (!domain_count) continue;
+    local.report.domain_count = *domain_count;
     local.is_reported = true;
     local.report.step = step;
     add_report(context_.messenger.get_self(), local.report);
@@ -99,6 +104,7 @@ void CommitReporter::propose_complete_steps() {
     if (next == aggregates_.end()) return;
     StepReport total = merge_reports(next->first, next->second.reports);
     if (total.tally.token_sum != kTotalToken || total.work.token_balance != Token{} || !total.reductions) return;
+    on_proposal_(total);
     context_.control.propose_commit(context_.view->get_epoch(), {.step = total.step,
                                                                  .previous_step = proposed_step_,
                                                                  .digest = total.tally.digest,

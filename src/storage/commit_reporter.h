@@ -16,12 +16,14 @@ struct StepReport {
   RecordTally tally;
   FinishedWork work;
   std::optional<std::vector<ReductionResult>> reductions;
-  NUDGE_FIELDS(step, tally, work, reductions)
+  std::uint32_t domain_count = kReplicaCount;  ///< The fewest failure domains that hold one of the records.
+  NUDGE_FIELDS(step, tally, work, reductions, domain_count)
 };
 
 class CommitReporter {
  public:
-  explicit CommitReporter(StorageContext& context);
+  /// `on_proposal` is called on the root, with the whole cluster's report.
+  CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal);
 
   void on_view();
   void on_commit();
@@ -29,8 +31,8 @@ class CommitReporter {
   void count_record(const PatchRecord& record);
   /// See Storage::finish_step.
   void finish_step(Step step, const FinishedWork& work, std::optional<std::vector<ReductionResult>> reductions);
-  /// Reports the finished steps that have changed since their last report.
-  void report_synced_steps(const std::function<bool(Step)>& is_step_synced);
+  /// Reports the finished steps that have changed since their last report. See RecordWriter::count_synced_domains.
+  void report_synced_steps(const std::function<std::optional<std::uint32_t>(Step)>& count_synced_domains);
 
  private:
   struct LocalStep {
@@ -48,6 +50,7 @@ class CommitReporter {
   void propose_complete_steps();
 
   StorageContext& context_;
+  std::function<void(const StepReport&)> on_proposal_;
   std::map<Step, LocalStep> local_steps_;
   std::map<Step, Aggregate> aggregates_;
   Step proposed_step_;

@@ -2,43 +2,100 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "storage/segment_format.h"
 
 namespace nudge {
+namespace {
 
-PlacementRing::PlacementRing(ViewPointer view) : view_(std::move(view)), ring_(view_->get_size()) {
+/// The distance on a ring of `member_count` from a member to the replica `index` of its triple.
+std::size_t get_replica_distance(std::size_t member_count, std::size_t index) {
+  return (index * member_count + kReplicaCount - 1) / kReplicaCount;
+}
+
+}  // namespace
+
+PlacementRing::PlacementRing(const View& view, std::uint64_t seed)
+    : ring_(view.get_size()), domain_indices_(view.get_size()) {
+  const std::vector<Member>& members = view.get_members();
+  const auto hash_name = [seed](const std::string& name) {
+    return seed == 0 ? 0 : hash_bytes(std::as_bytes(std::span(name)), seed).low;
+  };
+  std::vector<std::tuple<std::uint64_t, std::string_view, std::uint64_t>> sort_keys;
+  sort_keys.reserve(members.size());
+  for (const Member& member : members) {
+    sort_keys.emplace_back(hash_name(member.failure_domain), member.failure_domain, hash_name(member.name));
+  }
   std::iota(ring_.begin(), ring_.end(), 0);
-  std::ranges::stable_sort(ring_, {},
-                           [&](Rank rank) -> const std::string& { return view_->get_members()[rank].failure_domain; });
+  std::ranges::stable_sort(
+      ring_, {}, [&](Rank rank) -> const auto& { return sort_keys[rank]; });
+  for (std::size_t position = 1; position < ring_.size(); ++position) {
+    const Rank previous = ring_[position - 1];
+    const bool starts_domain = members[ring_[position]].failure_domain != members[previous].failure_domain;
+    domain_indices_[ring_[position]] = domain_indices_[previous] + (starts_domain ? 1 : 0);
+  }
+}
+
+std::size_t PlacementRing::find_position(Rank rank) const { return std::ranges::find(ring_, rank) - ring_.begin(); }
+
+std::vector<Rank> PlacementRing::list_triple(Rank origin) const {
+  const std::size_t start = find_position(origin);
+  std::vector<Rank> triple(kReplicaCount);
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    triple[index] = ring_[(start + get_replica_distance(ring_.size(), index)) % ring_.size()];
+  }
+  return triple;
 }
 
 std::vector<Rank> PlacementRing::list_candidates(Rank origin) const {
-  const std::size_t start = std::ranges::find(ring_, origin) - ring_.begin();
-  const std::size_t stride = (ring_.size() + kReplicaCount - 1) / kReplicaCount;
+  const std::size_t start = find_position(origin);
   std::vector<Rank> candidates;
-  for (std::size_t shift = 0; shift < stride; ++shift) {
-    for (std::size_t distance = shift; distance < ring_.size(); distance += stride) {
-      candidates.push_back(ring_[(start + distance) % ring_.size()]);
+  for (std::size_t shift = 0; candidates.size() < ring_.size(); ++shift) {
+    for (std::size_t index = 0; index < kReplicaCount; ++index) {
+      const std::size_t distance = get_replica_distance(ring_.size(), index) + shift;
+      if (distance < get_replica_distance(ring_.size(), index + 1)) {
+        candidates.push_back(ring_[(start + distance) % ring_.size()]);
+      }
     }
   }
   return candidates;
 }
 
-void PlacementRing::complete_triple(Rank origin, const std::function<bool(const Member&)>& is_eligible,
-                                    std::vector<Rank>& chosen) const {
-  const std::vector<Member>& members = view_->get_members();
-  const std::vector<Rank> candidates = list_candidates(origin);
-  for (const bool needs_unused_domain : {true, false}) {
-    for (const Rank candidate : candidates) {
-      if (chosen.size() >= kReplicaCount) return;
-      const bool has_conflict = std::ranges::any_of(chosen, [&](Rank rank) {
-        return members[rank].disk == members[candidate].disk ||
-               (needs_unused_domain && members[rank].failure_domain == members[candidate].failure_domain);
-      });
-      if (!has_conflict && is_eligible(members[candidate])) chosen.push_back(candidate);
-    }
+std::vector<Rank> PlacementRing::choose_replicas(const PlacementRequest& request) const {
+  std::vector<Rank> chosen;
+  const auto compute_cost = [&](Rank rank) {
+    const Suitability suitability = request.get_suitability(rank);
+    const bool is_domain_used =
+        std::ranges::any_of(chosen, [&](Rank other) { return domain_indices_[other] == domain_indices_[rank]; });
+    return std::array{suitability == Suitability::kUnwritable || std::ranges::count(chosen, rank) != 0,
+                      suitability == Suitability::kDraining, is_domain_used, suitability == Suitability::kSlow};
+  };
+  using Cost = decltype(compute_cost(0));
+  const auto choose_first_with = [&](const Cost& cost) {
+    const auto found = std::ranges::find(request.first_choices, cost, compute_cost);
+    if (found != request.first_choices.end()) chosen.push_back(*found);
+    return found != request.first_choices.end();
+  };
+  while (chosen.size() < kReplicaCount) {
+    if (choose_first_with(Cost{})) continue;
+    const Cost min_cost = compute_cost(std::ranges::min(ring_, {}, compute_cost));
+    if (const bool is_excluded = min_cost.front(); is_excluded) break;
+    if (choose_first_with(min_cost)) continue;
+    std::vector<Rank> best;
+    std::ranges::copy_if(ring_, std::back_inserter(best), [&](Rank rank) { return compute_cost(rank) == min_cost; });
+    chosen.push_back(best[request.tie_break_index % best.size()]);
   }
+  return chosen;
+}
+
+std::uint32_t count_failure_domains(const View& view, std::span<const Rank> ranks) {
+  std::set<std::string_view> domains;
+  for (const Rank rank : ranks) {
+    if (domains.size() == kReplicaCount) break;
+    domains.insert(view.get_members()[rank].failure_domain);
+  }
+  return static_cast<std::uint32_t>(domains.size());
 }
 
 }  // namespace nudge

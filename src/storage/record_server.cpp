@@ -1,6 +1,7 @@
 #include "storage/record_server.h"
 
 #include "storage/placement.h"
+#include "storage/placement_rotator.h"
 
 namespace nudge {
 namespace {
@@ -58,7 +59,9 @@ void RecordServer::search_record(Step step, PatchId patch, StepCatalog::RecordCa
 }
 
 void RecordServer::ask_more_members(std::uint64_t request_id, Search& search) {
-  const std::vector<Rank> candidates = PlacementRing(context_.view).list_candidates(context_.tree.rank);
+  const std::vector<Rank> candidates =
+      PlacementRing(*context_.view, get_placement_seed(context_.control.get_variables()))
+          .list_candidates(context_.tree.rank);
   const Rank end = std::min<Rank>(context_.view->get_size(), 4 * search.asked_count + kReplicaCount);
   for (; search.asked_count < end; ++search.asked_count) {
     context_.messenger.send(context_.view->get_id(candidates[search.asked_count]),

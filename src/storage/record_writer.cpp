@@ -12,6 +12,8 @@ constexpr std::uint64_t kGroupTargetBytesPerWorker = 32 << 20;
 /// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
 constexpr std::uint64_t kMaxHeldBytesPerWorker = 256 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
+/// The last usable disk of a failure domain counts as unwritable after this multiple of a slow replica's timeout.
+constexpr std::uint32_t kUnresponsiveTimeoutFactor = 15;
 
 std::vector<Chunk*> list_chunks(std::vector<PatchRecord>& records) {
   std::vector<Chunk*> chunks;
@@ -26,7 +28,7 @@ std::vector<Chunk*> list_chunks(std::vector<PatchRecord>& records) {
 RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_progress)
     : context_(context),
       on_progress_(std::move(on_progress)),
-      selector_(context, [this] { send_flushed_groups(); }),
+      selector_(context, [this] { handle_writable_disk(); }),
       fetcher_(context),
       progress_timer_(context.platform.clock, [this] { check_progress(); }) {
   context.messenger.subscribe<AppendReply>(
@@ -43,12 +45,21 @@ void RecordWriter::on_view() {
       const Member* member = context_.find_member(id);
       return member == nullptr || member->is_draining;
     });
-    has_lost_replica ? abandon_segment(segment, true) : segment->resend_batches();
+    const bool needs_new_replicas = has_lost_replica || selector_.can_add_failure_domain(segment->get_replicas());
+    needs_new_replicas ? abandon_segment(segment, true) : segment->resend_batches();
+  }
+  send_flushed_groups();
+}
+
+void RecordWriter::handle_writable_disk() {
+  for (const SegmentPointer& segment : {periodic_segment_, rolling_segment_}) {
+    if (segment && selector_.can_add_failure_domain(segment->get_replicas())) close_segment(segment);
   }
   send_flushed_groups();
 }
 
 void RecordWriter::on_commit() {
+  selector_.on_commit();
   groups_.erase(groups_.begin(), groups_.upper_bound(context_.committed_step));
   held_bytes_ = 0;
   for (const auto& [step, group] : groups_) held_bytes_ += group.data_bytes;
@@ -79,18 +90,27 @@ void RecordWriter::add_record(PatchRecord record) {
 
 void RecordWriter::flush_records(Step step) {
   // Between steps few records are being built, so a new chunk generation reaches nearly all of the next ones.
-  const bool ends_segment = rolling_segment_ && rolling_segment_->is_full();
+  const bool ends_segment = is_closing_due(rolling_segment_);
   for (auto& [group_step, group] : groups_) {
     if (group_step <= step || ends_segment) group.is_flushed = true;
   }
   send_flushed_groups();
   if (ends_segment && rolling_segment_) close_segment(rolling_segment_);
-  if (periodic_segment_ && periodic_segment_->is_full()) close_segment(periodic_segment_);
+  if (is_closing_due(periodic_segment_)) close_segment(periodic_segment_);
 }
 
-bool RecordWriter::is_step_synced(Step step) const {
-  const auto [first, end] = groups_.equal_range(step);
-  return std::all_of(first, end, [](const auto& entry) { return entry.second.is_synced(); });
+bool RecordWriter::is_closing_due(const SegmentPointer& segment) const {
+  return segment &&
+         (segment->is_full() || (!selector_.is_selected(segment->get_replicas()) && segment->is_amortized()));
+}
+
+std::optional<std::uint32_t> RecordWriter::count_synced_domains(Step step) const {
+  std::uint32_t domain_count = kReplicaCount;
+  for (auto [entry, end] = groups_.equal_range(step); entry != end; ++entry) {
+    if (!entry->second.is_synced()) return std::nullopt;
+    domain_count = std::min(domain_count, entry->second.segment->get_domain_count());
+  }
+  return domain_count;
 }
 
 bool RecordWriter::is_congested() const { return held_bytes_ > kMaxHeldBytesPerWorker * get_worker_count(); }
@@ -224,23 +244,35 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   send_flushed_groups();
 }
 
-void RecordWriter::abandon_segment(const SegmentPointer& segment, bool has_lost_replica) {
+void RecordWriter::abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups) {
   segment->abandon_batches();
   close_segment(segment);
   for (auto& [step, group] : groups_) {
-    if (group.segment == segment && (has_lost_replica || !group.is_synced())) group.segment = nullptr;
+    if (group.segment == segment && (rewrites_synced_groups || !group.is_synced())) group.segment = nullptr;
   }
 }
 
 void RecordWriter::check_progress() {
   if (groups_.empty()) return;
   for (const auto& [sequence, segment] : segments_) {
-    const std::vector<NodeId> slow_replicas = segment->find_slow_replicas(selector_.get_backoff_factor());
-    if (slow_replicas.empty() || !selector_.has_replacement(segment->get_replicas())) continue;
-    for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
-    abandon_segment(segment, false);
+    if (demote_slow_replicas(*segment)) abandon_segment(segment, false);
   }
   send_flushed_groups();
+}
+
+bool RecordWriter::demote_slow_replicas(const ReplicatedSegment& segment) {
+  const std::vector<NodeId> slow_replicas = segment.find_slow_replicas(selector_.get_backoff_factor());
+  if (slow_replicas.empty()) return false;
+  if (selector_.has_replacement(segment.get_replicas(), slow_replicas, Suitability::kSlow)) {
+    for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
+    return true;
+  }
+  if (segment.find_slow_replicas(kUnresponsiveTimeoutFactor).empty() ||
+      !selector_.has_replacement(segment.get_replicas(), slow_replicas, Suitability::kUnwritable)) {
+    return false;
+  }
+  for (const NodeId id : slow_replicas) selector_.exclude_unwritable(id, "a write timed out", count_unsynced_bytes());
+  return true;
 }
 
 void RecordWriter::set_pause_reason(const std::string& reason) {

@@ -13,7 +13,7 @@ namespace nudge {
 /// depend on it are written to a new segment, with their unchanged chunks read back from the old one.
 class RecordWriter {
  public:
-  /// `on_progress` is called when is_step_synced may have changed.
+  /// `on_progress` is called when count_synced_domains may have changed.
   RecordWriter(StorageContext& context, std::function<void()> on_progress);
 
   void on_view();
@@ -23,8 +23,8 @@ class RecordWriter {
   /// Sends the buffered records of the steps up to `step`.
   void flush_records(Step step);
 
-  /// True if all added records of `step` are synced on 3 members.
-  [[nodiscard]] bool is_step_synced(Step step) const;
+  /// Nothing until all added records of `step` are synced on 3 members. Then the fewest failure domains of any of them.
+  [[nodiscard]] std::optional<std::uint32_t> count_synced_domains(Step step) const;
   [[nodiscard]] bool is_congested() const;
   /// Of the open segment for ordinary steps, or of the next one.
   [[nodiscard]] std::optional<ReplicaNodes> find_replicas() {
@@ -52,14 +52,19 @@ class RecordWriter {
   /// Null if too few disks are writable.
   [[nodiscard]] SegmentPointer open_segment(Step step);
   void close_segment(const SegmentPointer& segment);
+  /// True if `segment` is not null, and is full or can give way to one with the newly selected partners.
+  [[nodiscard]] bool is_closing_due(const SegmentPointer& segment) const;
+  void handle_writable_disk();
   /// Gives `group` the data of the chunks that `segment` lacks. Returns false if they must be fetched first.
   [[nodiscard]] bool supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment);
   void fetch_missing_chunks(RecordGroup& group, const ChunkMap& missing_chunks);
 
   void handle_reply(NodeId source, const AppendReply& reply);
-  /// Its groups that are not synced, or all with `has_lost_replica`, are appended again.
-  void abandon_segment(const SegmentPointer& segment, bool has_lost_replica);
+  /// Its groups that are not synced, or all with `rewrites_synced_groups`, are appended again.
+  void abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups);
   void check_progress();
+  /// Returns true if the selector now has replacements for replicas of `segment` that are slow or do not answer.
+  [[nodiscard]] bool demote_slow_replicas(const ReplicatedSegment& segment);
   void set_pause_reason(const std::string& reason);
   [[nodiscard]] std::uint64_t count_unsynced_bytes() const;
 

@@ -7,14 +7,23 @@ namespace {
 
 using Copies = std::map<Rank, SegmentCopy>;
 
-/// The holder with the most needed bytes that `order.target` lacks. Ties rotate, to spread the reads.
+std::uint64_t hash_segment_id(const SegmentId& id) { return mix_bits(id.writer.value ^ mix_bits(id.sequence)); }
+
+/// The holder with the most needed bytes that `order.target` lacks. Among those, copies from repair come first, because
+/// they are scattered over the cluster.
 Rank choose_source(const Copies& copies, const CopySegment& order) {
   const auto rate_source = [&](const auto& entry) {
     const std::vector<Extent> extents = merge_extents(entry.second.intact_extents, order.end_offset);
-    return std::pair(count_common_bytes(extents, extents) - count_common_bytes(extents, order.target_extents),
-                     mix_bits(entry.first ^ order.segment.sequence << 32U));
+    return std::tuple(count_common_bytes(extents, extents) - count_common_bytes(extents, order.target_extents),
+                      entry.second.is_from_repair, mix_bits(entry.first ^ hash_segment_id(order.segment)));
   };
   return std::ranges::max_element(copies, {}, rate_source)->first;
+}
+
+RepairPriority get_repair_priority(std::size_t copy_count, bool is_replica) {
+  if (!is_replica) return RepairPriority::kSurplusCopy;
+  if (copy_count >= kReplicaCount) return RepairPriority::kFailureDomain;
+  return copy_count <= 1 ? RepairPriority::kSecondCopy : RepairPriority::kThirdCopy;
 }
 
 }  // namespace
@@ -31,30 +40,38 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
   needed = merge_extents(std::move(needed), order.end_offset);
   if (needed.empty()) return {};
 
-  std::uint32_t complete_count = 0;
-  std::vector<Rank> holders;
-  for (const auto& [rank, copy] : copies) {
-    if (count_common_bytes(needed, copy.intact_extents) != count_common_bytes(needed, needed)) continue;
-    ++complete_count;
-    if (!view.get_members()[rank].is_draining) holders.push_back(rank);
-  }
-  RepairPlan plan{std::clamp<std::uint32_t>(complete_count, 1, kReplicaCount), holders.size() < kReplicaCount};
-  if (!plan.needs_repair) return plan;
-
-  const auto is_eligible = [&](const Member& member) {
-    return !member.is_draining && std::ranges::count(unwritable, member.id) == 0;
+  const auto count_missing_bytes = [&](const std::vector<Extent>& extents) {
+    return count_common_bytes(needed, needed) - count_common_bytes(needed, extents);
   };
-  const std::size_t first_target_index = holders.size();
+  std::vector<Rank> complete;
+  std::vector<Rank> incomplete;
   for (const auto& [rank, copy] : copies) {
-    if (holders.size() < kReplicaCount && std::ranges::count(holders, rank) == 0 &&
-        is_eligible(view.get_members()[rank])) {
-      holders.push_back(rank);
-    }
+    (count_missing_bytes(copy.intact_extents) == 0 ? complete : incomplete).push_back(rank);
   }
-  ring.complete_triple(copies.begin()->first, is_eligible, holders);
-  for (const Rank target : std::span(holders).subspan(first_target_index)) {
+  const auto is_complete = [&](Rank rank) { return std::ranges::binary_search(complete, rank); };
+  PlacementRequest request{complete, hash_segment_id(order.segment), [&](Rank rank) {
+                             const Member& member = view.get_members()[rank];
+                             const bool is_usable = is_complete(rank) || std::ranges::count(unwritable, member.id) == 0;
+                             return is_usable && !member.is_draining ? Suitability::kPreferred
+                                                                     : Suitability::kUnwritable;
+                           }};
+  std::ranges::copy(incomplete, std::back_inserter(request.first_choices));
+  const std::vector<Rank> replicas = ring.choose_replicas(request);
+  const auto is_replica = [&](Rank rank) { return std::ranges::count(replicas, rank) != 0; };
+
+  std::vector<Rank> targets;
+  std::ranges::remove_copy_if(replicas, std::back_inserter(targets), is_complete);
+  std::ranges::copy_if(incomplete, std::back_inserter(targets), [&](Rank rank) {
+    return !is_replica(rank) && request.get_suitability(rank) == Suitability::kPreferred;
+  });
+  RepairPlan plan{.copy_count = std::clamp<std::uint32_t>(complete.size(), 1, kReplicaCount),
+                  .domain_count = std::max(count_failure_domains(view, complete), 1U),
+                  .needs_repair = !targets.empty() || replicas.size() < kReplicaCount};
+  for (const Rank target : targets) {
     order.target = view.get_id(target);
     order.target_extents = copies.contains(target) ? copies.at(target).intact_extents : std::vector<Extent>();
+    order.priority = get_repair_priority(complete.size() + plan.orders.size(), is_replica(target));
+    plan.missing_bytes += count_missing_bytes(order.target_extents);
     plan.orders.emplace_back(choose_source(copies, order), order);
   }
   return plan;

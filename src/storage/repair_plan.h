@@ -13,11 +13,16 @@ namespace nudge {
 struct SegmentCopy {
   SegmentId segment;
   std::vector<Extent> intact_extents;
+  bool is_from_repair = false;   ///< The writer did not choose this disk.
   std::uint64_t needed_end = 0;  ///< Of the last intact batch of a saved step. What follows needs no copies.
   Step last_step;                ///< The newest saved step.
-  std::map<Step, std::uint64_t> record_counts;  ///< Of the newest saved steps.
-  NUDGE_FIELDS(segment, intact_extents, needed_end, last_step, record_counts)
+  /// Of the steps that the round counts. Ends at the first missing or corrupt batch, to which later ones may refer.
+  std::map<Step, std::uint64_t> record_counts;
+  NUDGE_FIELDS(segment, intact_extents, is_from_repair, needed_end, last_step, record_counts)
 };
+
+/// What a copy adds to its segment, in ascending order of urgency.
+enum class RepairPriority : std::uint8_t { kSurplusCopy, kFailureDomain, kThirdCopy, kSecondCopy };
 
 /// Tells a holder to send its intact batches before `end_offset` that `target` lacks.
 struct CopySegment {
@@ -27,16 +32,21 @@ struct CopySegment {
   std::vector<Extent> target_extents;
   std::uint64_t end_offset = 0;
   Step last_step;
-  NUDGE_FIELDS(segment, target, target_extents, end_offset, last_step)
+  RepairPriority priority = RepairPriority::kSurplusCopy;
+  NUDGE_FIELDS(segment, target, target_extents, end_offset, last_step, priority)
 };
 
 struct RepairPlan {
-  std::uint32_t copy_count = kReplicaCount;          ///< A lower bound for every needed batch, at most 3.
-  bool needs_repair = false;                         ///< Fewer than 3 complete copies are on members that stay.
+  std::uint32_t copy_count = kReplicaCount;    ///< A lower bound for every needed batch, at most 3.
+  std::uint32_t domain_count = kReplicaCount;  ///< The same for the failure domains of those copies.
+  /// There are orders, or fewer than 3 complete copies are on members that stay.
+  bool needs_repair = false;
+  std::uint64_t missing_bytes = 0;                   ///< What the orders' targets lack.
   std::vector<std::pair<Rank, CopySegment>> orders;  ///< With the member that executes each.
 };
 
-/// `copies` are by holder, and not empty. The same input gives the same targets, so a later round continues a copy.
+/// Plans 3 complete copies in as many failure domains as possible, and completes any other copy. `copies` are by
+/// holder, and not empty. The same input gives the same targets, so a later round continues a copy.
 [[nodiscard]] RepairPlan plan_repair(const View& view, const PlacementRing& ring,
                                      const std::map<Rank, SegmentCopy>& copies, const std::vector<NodeId>& unwritable);
 

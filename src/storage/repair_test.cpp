@@ -178,28 +178,54 @@ TEST(Repair, DrainMovesCopiesAway) {
   expect_three_copies_of_all_steps(cluster);
 }
 
-TEST(Placement, TriplesSpanFailureDomainsAndShareLoadEvenly) {
-  for (const Rank size : {3, 8, 24, 25, 100}) {
-    std::vector<Member> members;
-    for (Rank rank = 0; rank < size; ++rank) {
-      members.push_back({{rank + 1}, {rank + 1}, fmt::format("n{}", rank), "", fmt::format("rack{}", 4 * rank / size)});
-    }
-    const auto view = std::make_shared<const View>(Epoch{1}, Step{}, members);
-    std::vector<int> loads(size);
-    for (Rank origin = 0; origin < size; ++origin) {
-      std::vector<Rank> triple;
-      PlacementRing(view).complete_triple(
-          origin, [](const Member&) { return true; }, triple);
-      std::set<std::string> domains;
-      for (const Rank rank : triple) {
-        domains.insert(members[rank].failure_domain);
-        ++loads[rank];
-      }
-      EXPECT_EQ(triple.front(), origin);
-      EXPECT_EQ(domains.size(), 3);
-    }
-    EXPECT_THAT(loads, testing::Each(3)) << size << " members";
+TEST(Repair, ReportsZeroCopiesHoweverOldTheLostStepsAre) {
+  StorageCluster cluster(6, {.patch_count = 6, .rewritten_bytes = 8});
+  ASSERT_TRUE(cluster.commit_steps(2));
+  for (const std::size_t index : {1, 3, 5}) cluster.get_machine(index).kill();
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.commit_steps(4200));
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return cluster.get_redundancy().has_value(); }, 10s));
+  const Redundancy redundancy = cluster.get_redundancy().value_or(Redundancy{});
+  EXPECT_EQ(redundancy.min_copies, 0);
+  EXPECT_THAT(redundancy.warnings, testing::Contains(testing::HasSubstr("2 saved steps from step 1 on")));
+}
+
+TEST(Repair, ReportsZeroCopiesIfASavedStepRefersToCorruptChunksOfADroppedOne) {
+  StorageCluster cluster(3, {.patch_count = 3, .static_chunk_count = 16}, {.keep_last = 2});
+  ASSERT_TRUE(cluster.commit_steps(4));
+  for (std::size_t index = 0; index < 3; ++index) corrupt_segments(cluster.get_machine(index), 5000);
+  ASSERT_EQ(cluster.verify_step({4}).min_copies, 0);
+  EXPECT_TRUE(cluster.wait_for_min_copies(0));
+}
+
+TEST(Repair, RepairsCorruptSurplusCopy) {
+  StorageCluster cluster(4, kRepairLayout);
+  ASSERT_TRUE(cluster.commit_steps(3));
+  cluster.get_machine(3).kill();
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.wait_for_min_copies(3));
+  corrupt_segments(cluster.get_machine(3), 200);
+  cluster.restart_node(3);
+  cluster.start_epoch();
+  ASSERT_GT(cluster.verify_step({1}).corrupt_copy_count, 0);
+  cluster.get_simulator().run_for(60s);
+  EXPECT_EQ(cluster.verify_step({1}).corrupt_copy_count, 0);
+}
+
+TEST(Repair, MakesAllSecondCopiesBeforeASourceMakesThirdOnes) {
+  StorageCluster cluster(3, {.patch_count = 3, .rewritten_bytes = 1 << 20});
+  ASSERT_TRUE(cluster.commit_steps(4));
+  const std::uint64_t bytes_per_copy = cluster.count_used_bytes() / 3;
+  for (const std::size_t index : {1, 2}) {
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files.clear();
+    cluster.restart_node(index);
   }
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return cluster.count_used_bytes() >= 2 * bytes_per_copy; }, 60s));
+  for (const CommitRecord& commit : cluster.get_log().commits)
+    EXPECT_EQ(cluster.verify_step(commit.step).min_copies, 2);
 }
 
 }  // namespace

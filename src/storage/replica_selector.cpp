@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "storage/messages.h"
-#include "storage/placement.h"
+#include "storage/placement_rotator.h"
 
 namespace nudge {
 namespace {
@@ -14,15 +14,30 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kSlowPenalty = 60s;
 constexpr std::ptrdiff_t kMaxBackoffExponent = 5;
 constexpr std::size_t kMaxNamedDisks = 3;
+/// After a membership change, the partners are kept for this long.
+constexpr Duration kRebalancingDelay = 10s;
+/// The time between two nodes' changes of partners, which open links.
+constexpr Duration kRebalancingSpacing = 10ms;
 
 }  // namespace
+
+std::vector<Rank> list_member_ranks(const View& view, std::span<const NodeId> ids) {
+  std::vector<Rank> ranks;
+  for (const NodeId id : ids) {
+    if (const std::optional<Rank> rank = view.find_rank(id)) ranks.push_back(*rank);
+  }
+  return ranks;
+}
 
 ReplicaSelector::ReplicaSelector(StorageContext& context, std::function<void()> on_disk_writable)
     : context_(context),
       on_disk_writable_(std::move(on_disk_writable)),
-      probe_timer_(context.platform.clock, [this] { probe_unwritable_disks(); }) {
+      probe_timer_(context.platform.clock, [this] { probe_unwritable_disks(); }),
+      rebalancing_timer_(context.platform.clock, [this] { rebalance_partners(); }) {
   context.messenger.subscribe<DiskProbeReply>([this](NodeId source, const DiskProbeReply& reply) {
-    if (reply.disk_error.empty() && disk_errors_.erase(source) != 0) on_disk_writable_();
+    if (!reply.disk_error.empty() || disk_errors_.erase(source) == 0) return;
+    schedule_rebalancing(kRebalancingDelay);
+    on_disk_writable_();
   });
 }
 
@@ -30,30 +45,41 @@ void ReplicaSelector::on_view() {
   const auto has_left = [this](const auto& entry) { return context_.find_member(entry.first) == nullptr; };
   std::erase_if(disk_errors_, has_left);
   std::erase_if(slow_until_, has_left);
+  ring_seed_ = get_placement_seed(context_.control.get_variables());
+  if (ring_) schedule_rebalancing(kRebalancingDelay);
+  ring_ = std::make_unique<PlacementRing>(*context_.view, ring_seed_);
+}
+
+void ReplicaSelector::on_commit() {
+  if (!rebalancing_timer_.is_pending() && get_placement_seed(context_.control.get_variables()) != ring_seed_) {
+    schedule_rebalancing({});
+  }
+}
+
+void ReplicaSelector::schedule_rebalancing(Duration min_delay) {
+  rebalancing_timer_.start(min_delay + kRebalancingSpacing * context_.tree.rank);
+}
+
+void ReplicaSelector::rebalance_partners() {
+  const std::uint64_t seed = get_placement_seed(context_.control.get_variables());
+  if (std::exchange(ring_seed_, seed) != seed) ring_ = std::make_unique<PlacementRing>(*context_.view, seed);
+  selected_replicas_ = {};
+  static_cast<void>(select_replicas());
+}
+
+PlacementRequest ReplicaSelector::create_request(const ReplicaNodes& current_replicas) const {
+  const Rank self = context_.tree.rank;
+  PlacementRequest request{{self}, ring_->find_position(self), [this](Rank rank) { return get_suitability(rank); }};
+  std::ranges::copy(list_member_ranks(*context_.view, current_replicas), std::back_inserter(request.first_choices));
+  std::ranges::copy(ring_->list_triple(self), std::back_inserter(request.first_choices));
+  return request;
 }
 
 std::optional<ReplicaNodes> ReplicaSelector::select_replicas() {
-  const View& view = *context_.view;
-  std::vector<Rank> chosen;
-  const auto keep_if_preferred = [&](NodeId id) {
-    const std::optional<Rank> rank = view.find_rank(id);
-    if (rank && chosen.size() < kReplicaCount && std::ranges::count(chosen, *rank) == 0 &&
-        is_preferred(view.get_members()[*rank])) {
-      chosen.push_back(*rank);
-    }
-  };
-  keep_if_preferred(context_.messenger.get_self());
-  std::ranges::for_each(previous_replicas_, keep_if_preferred);
-  if (chosen.size() < kReplicaCount) {
-    const PlacementRing ring(context_.view);
-    ring.complete_triple(
-        context_.tree.rank, [this](const Member& member) { return is_preferred(member); }, chosen);
-    ring.complete_triple(
-        context_.tree.rank, [this](const Member& member) { return !disk_errors_.contains(member.id); }, chosen);
-  }
+  const std::vector<Rank> chosen = ring_->choose_replicas(create_request(selected_replicas_));
   if (chosen.size() < kReplicaCount) return std::nullopt;
-  std::ranges::transform(chosen, previous_replicas_.begin(), [&](Rank rank) { return view.get_id(rank); });
-  return previous_replicas_;
+  std::ranges::transform(chosen, selected_replicas_.begin(), [this](Rank rank) { return context_.view->get_id(rank); });
+  return selected_replicas_;
 }
 
 std::string ReplicaSelector::explain_shortage() const {
@@ -92,16 +118,37 @@ std::uint32_t ReplicaSelector::get_backoff_factor() const {
                         kMaxBackoffExponent);
 }
 
-bool ReplicaSelector::is_preferred(const Member& member) const {
+Suitability ReplicaSelector::get_suitability(Rank rank) const {
+  const Member& member = context_.view->get_members()[rank];
+  if (disk_errors_.contains(member.id)) return Suitability::kUnwritable;
+  if (member.is_draining) return Suitability::kDraining;
   const auto slow = slow_until_.find(member.id);
-  return !member.is_draining && !disk_errors_.contains(member.id) &&
-         (slow == slow_until_.end() || slow->second < context_.platform.clock.get_time());
+  const bool is_slow = slow != slow_until_.end() && slow->second >= context_.platform.clock.get_time();
+  return is_slow ? Suitability::kSlow : Suitability::kPreferred;
 }
 
-bool ReplicaSelector::has_replacement(const ReplicaNodes& replicas) const {
-  return std::ranges::any_of(context_.view->get_members(), [&](const Member& member) {
-    return is_preferred(member) && std::ranges::count(replicas, member.id) == 0;
-  });
+bool ReplicaSelector::has_replacement(const ReplicaNodes& replicas, const std::vector<NodeId>& suspects,
+                                      Suitability suitability) const {
+  const std::vector<Rank> suspect_ranks = list_member_ranks(*context_.view, suspects);
+  PlacementRequest request = create_request(replicas);
+  request.get_suitability = [&](Rank rank) {
+    const bool is_suspect = std::ranges::count(suspect_ranks, rank) != 0;
+    return std::max(get_suitability(rank), is_suspect ? suitability : Suitability::kPreferred);
+  };
+  const std::vector<Rank> chosen = ring_->choose_replicas(request);
+  return chosen.size() == kReplicaCount &&
+         std::ranges::any_of(suspect_ranks, [&](Rank rank) { return std::ranges::count(chosen, rank) == 0; });
+}
+
+bool ReplicaSelector::can_add_failure_domain(const ReplicaNodes& replicas) const {
+  const View& view = *context_.view;
+  const std::uint32_t domain_count = count_failure_domains(view, list_member_ranks(view, replicas));
+  return domain_count < kReplicaCount &&
+         domain_count < count_failure_domains(view, ring_->choose_replicas(create_request(replicas)));
+}
+
+bool ReplicaSelector::is_selected(const ReplicaNodes& replicas) const {
+  return std::ranges::is_permutation(replicas, selected_replicas_);
 }
 
 void ReplicaSelector::probe_unwritable_disks() {

@@ -5,21 +5,27 @@
 #include <map>
 
 #include "storage/context.h"
+#include "storage/placement.h"
 #include "storage/segment_format.h"
 
 namespace nudge {
 
 using ReplicaNodes = std::array<NodeId, kReplicaCount>;
 
-/// Keeps its choice across epochs for as long as the disks are usable, so that a failure opens few new connections.
+/// The ranks of those of `ids` that are members.
+[[nodiscard]] std::vector<Rank> list_member_ranks(const View& view, std::span<const NodeId> ids);
+
+/// Keeps its usable partners at a membership change, so that a recovery opens few new connections. Returns to the
+/// ring's even assignment once the members have been stable for a while.
 class ReplicaSelector {
  public:
   /// `on_disk_writable` is called when a disk that was full or failing accepts writes again.
   ReplicaSelector(StorageContext& context, std::function<void()> on_disk_writable);
 
   void on_view();
-  /// This node comes first if its disk is usable. Slow and draining members are chosen last. Returns nothing if fewer
-  /// than 3 disks are writable.
+  void on_commit();
+  /// Spans as many failure domains as the writable members that are not draining do. This node comes first if its disk
+  /// is usable. Returns nothing if fewer than 3 disks are writable.
   [[nodiscard]] std::optional<ReplicaNodes> select_replicas();
   [[nodiscard]] std::string explain_shortage() const;
 
@@ -28,20 +34,32 @@ class ReplicaSelector {
   void avoid_slow(NodeId id);
   /// Doubles with each member that is avoided as slow, because then the load is the likelier cause.
   [[nodiscard]] std::uint32_t get_backoff_factor() const;
-  [[nodiscard]] bool is_preferred(const Member& member) const;
-  /// True if a preferred member exists outside `replicas`.
-  [[nodiscard]] bool has_replacement(const ReplicaNodes& replicas) const;
+  /// True if a selection would replace one of `suspects`, which are among `replicas`, if they had `suitability`.
+  [[nodiscard]] bool has_replacement(const ReplicaNodes& replicas, const std::vector<NodeId>& suspects,
+                                     Suitability suitability) const;
+  /// True if a new selection would span more failure domains than `replicas`.
+  [[nodiscard]] bool can_add_failure_domain(const ReplicaNodes& replicas) const;
+  /// True if `replicas` are the latest selection.
+  [[nodiscard]] bool is_selected(const ReplicaNodes& replicas) const;
 
  private:
+  [[nodiscard]] Suitability get_suitability(Rank rank) const;
+  /// Prefers this node, then `current_replicas`, then this node's triple.
+  [[nodiscard]] PlacementRequest create_request(const ReplicaNodes& current_replicas) const;
+  void schedule_rebalancing(Duration min_delay);
+  void rebalance_partners();
   void probe_unwritable_disks();
 
   StorageContext& context_;
   std::function<void()> on_disk_writable_;
-  ReplicaNodes previous_replicas_{};
+  std::uint64_t ring_seed_ = 0;
+  std::unique_ptr<PlacementRing> ring_;  ///< Null before the first view.
+  ReplicaNodes selected_replicas_{};
   std::map<NodeId, std::string> disk_errors_;
   std::map<NodeId, TimePoint> slow_until_;
   std::uint64_t probe_size_bytes_ = 0;
   Timer probe_timer_;
+  Timer rebalancing_timer_;
 };
 
 }  // namespace nudge

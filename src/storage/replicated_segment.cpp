@@ -39,7 +39,10 @@ std::uint64_t choose_target_bytes(const SegmentId& id) {
 }  // namespace
 
 ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& id, const ReplicaNodes& replicas)
-    : context_(context), replicas_(replicas), encoder_(id, find_replica_disks(context, replicas)) {}
+    : context_(context),
+      replicas_(replicas),
+      domain_count_(count_failure_domains(*context.view, list_member_ranks(*context.view, replicas))),
+      encoder_(id, find_replica_disks(context, replicas)) {}
 
 void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) {
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
@@ -120,6 +123,12 @@ std::uint64_t ReplicatedSegment::estimate_unchanged_bytes() const {
   return encoder_.get_referenced_bytes() / (std::max<std::size_t>(bytes_by_step_.size(), 2) - 1);
 }
 
+bool ReplicatedSegment::is_amortized() const {
+  const std::uint64_t size_bytes = encoder_.get_end_offset();
+  return size_bytes > kLargestStepFactor * max_step_bytes_ &&
+         size_bytes >= kUnchangedBytesFactor * estimate_unchanged_bytes();
+}
+
 bool ReplicatedSegment::is_full() const {
   const std::uint64_t size_bytes = encoder_.get_end_offset();
   const std::uint64_t target_bytes = std::min(choose_target_bytes(encoder_.get_id()),
@@ -127,8 +136,7 @@ bool ReplicatedSegment::is_full() const {
   const RunSettings& settings = context_.control.get_settings();
   const bool drops_steps = settings.keep_last != 0 || settings.keep_every != 0;
   return (size_bytes >= target_bytes || (drops_steps && bytes_by_step_.size() >= kSegmentTargetStepCount)) &&
-         size_bytes > kLargestStepFactor * max_step_bytes_ &&
-         size_bytes >= kUnchangedBytesFactor * estimate_unchanged_bytes();
+         is_amortized();
 }
 
 }  // namespace nudge

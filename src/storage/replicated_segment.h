@@ -28,6 +28,8 @@ class ReplicatedSegment {
   /// `backoff_factor` multiplies that time.
   [[nodiscard]] std::vector<NodeId> find_slow_replicas(std::uint32_t backoff_factor) const;
   /// True once a new segment would be worth storing the unchanged chunks again.
+  [[nodiscard]] bool is_amortized() const;
+  /// True once it is amortized and has its target size.
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
   /// Everything before it is synced on all replicas.
@@ -35,6 +37,7 @@ class ReplicatedSegment {
   [[nodiscard]] Step get_last_step() const { return last_step_; }
   [[nodiscard]] const SegmentEncoder& get_encoder() const { return encoder_; }
   [[nodiscard]] const ReplicaNodes& get_replicas() const { return replicas_; }
+  [[nodiscard]] std::uint32_t get_domain_count() const { return domain_count_; }
 
  private:
   struct SentBatch {
@@ -50,6 +53,7 @@ class ReplicatedSegment {
 
   StorageContext& context_;
   ReplicaNodes replicas_;
+  std::uint32_t domain_count_;  ///< The failure domains of replicas_.
   SegmentEncoder encoder_;
   std::deque<SentBatch> unacknowledged_;
   std::array<std::uint64_t, kReplicaCount> acknowledged_offsets_{};

@@ -4,11 +4,15 @@ namespace nudge {
 namespace {
 
 constexpr double kRepairBytesPerSecond = 32 << 20;
+constexpr double kSecondCopyBytesPerSecond = 128 << 20;
 
 }  // namespace
 
-SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store)
-    : context_(context), store_(store), window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
+SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption)
+    : context_(context),
+      store_(store),
+      on_corruption_(std::move(on_corruption)),
+      window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
   context.messenger.subscribe<CopySegment>([this](NodeId, CopySegment order) { add_order(std::move(order)); });
   context.messenger.subscribe<RepairReply>([this](NodeId, RepairReply reply) { finish_batch(reply.is_stored); });
 }
@@ -21,7 +25,7 @@ void SegmentCopier::on_view() {
 
 void SegmentCopier::add_order(CopySegment order) {
   if (current_order_ && current_order_->segment == order.segment && current_order_->target == order.target) return;
-  const std::tuple key(order.last_step, order.segment, order.target);
+  const std::tuple key(order.priority, order.last_step, order.segment, order.target);
   queued_orders_[key] = std::move(order);
   if (unfinished_batch_count_ == 0) window_timer_.start_unless_pending({});
 }
@@ -36,14 +40,17 @@ void SegmentCopier::copy_next_window() {
   }
   unfinished_batch_count_ = batches.size();
   next_window_time_ = context_.platform.clock.get_time();
+  const CopySegment& order = current_order_.value();
+  const double bytes_per_second =
+      order.priority == RepairPriority::kSecondCopy ? kSecondCopyBytesPerSecond : kRepairBytesPerSecond;
+  const auto send_batch = [this, segment = order.segment, target = order.target](Buffer bytes) {
+    if (!bytes.empty()) return context_.messenger.send(target, AppendBatches{true, ByteString{{std::move(bytes)}}});
+    if (store_.find_segment(segment) != nullptr) on_corruption_();
+    finish_batch(false);
+  };
   for (const BatchLocation& batch : batches) {
-    next_window_time_ +=
-        from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / kRepairBytesPerSecond);
-    store_.read_verified_batch(current_order_->segment, batch,
-                               context_.bind_to_epoch([this, target = current_order_->target](Buffer bytes) {
-                                 if (bytes.empty()) return finish_batch(false);
-                                 context_.messenger.send(target, AppendBatches{true, ByteString{{std::move(bytes)}}});
-                               }));
+    next_window_time_ += from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / bytes_per_second);
+    store_.read_verified_batch(order.segment, batch, context_.bind_to_epoch(send_batch));
   }
 }
 

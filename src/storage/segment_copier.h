@@ -1,4 +1,4 @@
-// Executes repair orders at a bounded rate, newest steps first.
+// Executes repair orders at a bounded rate: by priority, and then newest steps first.
 #pragma once
 
 #include <map>
@@ -11,9 +11,12 @@ namespace nudge {
 /// Sends only verified batches. An order that fails is dropped: the next audit round issues another.
 class SegmentCopier {
  public:
-  SegmentCopier(StorageContext& context, ReplicaStore& store);
+  /// `on_corruption` is called for each corrupt batch, after `store` has recorded it.
+  SegmentCopier(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption);
 
   void on_view();
+  /// Before an audit round, which may give them to other members.
+  void discard_queued_orders() { queued_orders_.clear(); }
 
  private:
   void add_order(CopySegment order);
@@ -24,7 +27,8 @@ class SegmentCopier {
 
   StorageContext& context_;
   ReplicaStore& store_;
-  std::map<std::tuple<Step, SegmentId, NodeId>, CopySegment> queued_orders_;
+  std::function<void()> on_corruption_;
+  std::map<std::tuple<RepairPriority, Step, SegmentId, NodeId>, CopySegment> queued_orders_;
   std::optional<CopySegment> current_order_;
   std::uint64_t next_offset_ = 0;
   std::size_t unfinished_batch_count_ = 0;

@@ -8,6 +8,7 @@
 #include "storage/disk_forecast.h"
 #include "storage/flush_scheduler.h"
 #include "storage/idle_flusher.h"
+#include "storage/placement_rotator.h"
 #include "storage/record_source.h"
 #include "storage/record_writer.h"
 #include "storage/scrubber.h"
@@ -66,6 +67,7 @@ class NodeStorage final : public Storage {
     reporter_.on_commit();
     source_.on_commit();
     auditor_.on_commit();
+    rotator_.on_commit();
     archiver_.archive_due_step();
     forecaster_.on_commit(commit);
   }
@@ -107,7 +109,7 @@ class NodeStorage final : public Storage {
     source_.read_record(step, patch, callback);
   }
 
-  [[nodiscard]] std::optional<std::uint32_t> get_min_copies() const override { return auditor_.get_min_copies(); }
+  [[nodiscard]] std::optional<Redundancy> get_redundancy() const override { return auditor_.get_redundancy(); }
 
   void prepare_exit(std::function<void()> callback) override {
     exit_callback_ = std::move(callback);
@@ -123,7 +125,7 @@ class NodeStorage final : public Storage {
   }
 
   void report_progress() {
-    reporter_.report_synced_steps([this](Step step) { return writer_.is_step_synced(step); });
+    reporter_.report_synced_steps([this](Step step) { return writer_.count_synced_domains(step); });
     const bool was_congested = std::exchange(is_congested_, writer_.is_congested());
     if (was_congested != is_congested_) callbacks_.on_congestion_change();
   }
@@ -182,9 +184,11 @@ class NodeStorage final : public Storage {
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }};
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
   IdleFlusher idle_flusher_{context_, [this](Step step) { flush_records(step); }};
-  CommitReporter reporter_{context_};
-  SegmentCopier copier_{context_, store_};
-  Auditor auditor_{context_, store_};
+  CommitReporter reporter_{
+      context_, [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
+  SegmentCopier copier_{context_, store_, [this] { auditor_.request_audit(); }};
+  Auditor auditor_{context_, store_, [this] { copier_.discard_queued_orders(); }};
+  PlacementRotator rotator_{context_, store_};
   Scrubber scrubber_{context_.platform.clock, store_, [this] { auditor_.request_audit(); }};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
   DiskForecaster forecaster_{context_};

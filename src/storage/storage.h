@@ -49,6 +49,13 @@ struct FinishedWork {
   NUDGE_FIELDS(applied, token_balance)
 };
 
+/// Lower bounds over all records of all saved steps, at most 3, as far as the members have detected their failures.
+struct Redundancy {
+  std::uint32_t min_copies = 0;
+  std::uint32_t min_failure_domains = 0;
+  std::vector<std::string> warnings;
+};
+
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
@@ -85,8 +92,8 @@ class Storage {
   /// reachable copy is intact.
   virtual void read_record(Step step, PatchId patch, std::function<void(std::optional<PatchRecord>)> callback) = 0;
 
-  /// On the tree root: a lower bound of the fewest copies that any saved step has among the members, once it is known.
-  [[nodiscard]] virtual std::optional<std::uint32_t> get_min_copies() const = 0;
+  /// On the tree root, once the copies have been counted after the last membership change or corruption.
+  [[nodiscard]] virtual std::optional<Redundancy> get_redundancy() const = 0;
   /// After the run has finished, stopped or failed: calls back when this node may exit, with the archive complete and,
   /// after the final step, the copies repaired.
   virtual void prepare_exit(std::function<void()> callback) = 0;

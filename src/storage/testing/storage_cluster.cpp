@@ -116,7 +116,8 @@ void StorageCluster::start_epoch() {
   for (TestNode* node : list_nodes()) {
     const Machine& machine = get_machine(node->index);
     members.push_back({node->messenger.get_self(), node->get_disk_id(), machine.get_name(), machine.get_address(),
-                       machine.get_name(), 1, is_draining_[node->index]});
+                       failure_domains_.empty() ? machine.get_name() : failure_domains_.at(node->index), 1,
+                       is_draining_[node->index]});
   }
   log_.epoch = log_.epoch + 1;
   log_.pause_reasons.clear();
@@ -185,9 +186,22 @@ bool StorageCluster::commit_steps(std::uint64_t count) {
   return true;
 }
 
+std::optional<Redundancy> StorageCluster::get_redundancy() { return list_nodes().front()->storage->get_redundancy(); }
+
 bool StorageCluster::wait_for_min_copies(std::uint32_t expected_count) {
-  Storage& root = *list_nodes().front()->storage;
-  return simulator_.run_until([&] { return root.get_min_copies() == expected_count; }, 120s);
+  return wait_for_count(&Redundancy::min_copies, expected_count);
+}
+
+bool StorageCluster::wait_for_min_failure_domains(std::uint32_t expected_count) {
+  return wait_for_count(&Redundancy::min_failure_domains, expected_count);
+}
+
+bool StorageCluster::wait_for_count(std::uint32_t Redundancy::*field, std::uint32_t expected_count) {
+  const auto has_expected_count = [&] {
+    const std::optional<Redundancy> redundancy = get_redundancy();
+    return redundancy && (*redundancy).*field == expected_count;
+  };
+  return simulator_.run_until(has_expected_count, 120s);
 }
 
 bool StorageCluster::finish_run(RunState state) {

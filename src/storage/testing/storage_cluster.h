@@ -37,6 +37,8 @@ class StorageCluster {
 
   /// With the running nodes as members. Node 0 is the root while it runs.
   void start_epoch();
+  /// By node index. Applies from the next epoch. By default each node is its own failure domain.
+  void set_failure_domains(std::vector<std::string> domains) { failure_domains_ = std::move(domains); }
   void restart_node(std::size_t index);
   void drain_node(std::size_t index);
   /// Changes the shared log's variables or state, and tells the nodes.
@@ -49,6 +51,9 @@ class StorageCluster {
   /// Computes and commits `count` more steps, one at a time.
   [[nodiscard]] bool commit_steps(std::uint64_t count);
   [[nodiscard]] bool wait_for_min_copies(std::uint32_t expected_count);
+  [[nodiscard]] bool wait_for_min_failure_domains(std::uint32_t expected_count);
+  /// As the root reports it.
+  [[nodiscard]] std::optional<Redundancy> get_redundancy();
   /// Finishes the run, and waits until every node may exit.
   [[nodiscard]] bool finish_run(RunState state = RunState::kFinished);
 
@@ -79,6 +84,7 @@ class StorageCluster {
     std::uint64_t chunk_generation = 0;
   };
 
+  [[nodiscard]] bool wait_for_count(std::uint32_t Redundancy::*field, std::uint32_t expected_count);
   [[nodiscard]] TestNode* find_node(std::size_t index);
   [[nodiscard]] std::vector<TestNode*> list_nodes();
   /// Runs `callback` on each running node's event loop.
@@ -89,6 +95,7 @@ class StorageCluster {
   PatchLayout layout_;
   SharedLog log_;
   std::vector<bool> is_draining_;
+  std::vector<std::string> failure_domains_;
   std::map<std::uint64_t, Holding> holdings_;  ///< By patch index.
   Simulator simulator_;
 };

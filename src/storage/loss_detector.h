@@ -1,0 +1,59 @@
+// Finds the saved steps that lack records. A segment without any copy is known to no member, and shows only so.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "storage/context.h"
+
+namespace nudge {
+
+/// The steps after `after_step`, up to `last_step`.
+struct StepPage {
+  Step after_step;
+  Step last_step;
+  [[nodiscard]] bool contains(Step step) const { return after_step < step && step <= last_step; }
+  NUDGE_FIELDS(after_step, last_step)
+};
+
+/// On the root. A scan compares the members' record counts with the commits of all saved steps, one page per audit
+/// round.
+class LossDetector {
+ public:
+  explicit LossDetector(StorageContext& context) : context_(context) {}
+
+  /// Discards the result and any unfinished scan.
+  void on_view();
+  /// Another scan follows the current one.
+  void request_scan() { is_scan_requested_ = true; }
+  /// Passes the steps whose records the next round must count: none unless a scan is due. Calls back only in this
+  /// epoch.
+  void prepare_page(const std::function<void(StepPage)>& callback);
+  void check_page(const StepPage& page, const std::map<Step, std::uint64_t>& record_counts);
+
+  /// False until the last scan that began has covered every step that was committed then.
+  [[nodiscard]] bool is_scan_complete() const { return scanned_step_ >= scan_end_step_; }
+  /// Names the incomplete steps that this scan has found. Empty if there is none.
+  [[nodiscard]] std::string describe_lost_steps() const;
+
+ private:
+  struct SavedCommit {
+    Step step;
+    std::uint64_t patch_count = 0;
+  };
+
+  /// Stops early if this node's commit history is still being fetched.
+  void load_commits(const std::function<void()>& on_completion);
+
+  StorageContext& context_;
+  std::vector<SavedCommit> saved_commits_;  ///< By step, up to loaded_step_.
+  Step loaded_step_;
+  Step scanned_step_;
+  Step scan_end_step_;
+  bool is_scan_requested_ = false;
+  std::uint64_t lost_step_count_ = 0;
+  Step first_lost_step_;
+  std::string newest_loss_;
+};
+
+}  // namespace nudge
