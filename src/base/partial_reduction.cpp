@@ -42,10 +42,7 @@ std::vector<double> PartialReduction::compute_values() const {
 }
 
 void PartialReduction::require_declaration(ReductionOperator op, Lifetime lifetime) const {
-  if (op != op_ || lifetime != lifetime_) {
-    throw_error("patches declare different operators or lifetimes for reduction round {} of step {}", key_.round,
-                key_.step);
-  }
+  if (op != op_ || lifetime != lifetime_) throw Error(describe_declaration_conflict(key_));
 }
 
 void PartialReduction::add_extrema(std::span<const double> values) {
@@ -55,6 +52,11 @@ void PartialReduction::add_extrema(std::span<const double> values) {
   for (std::size_t i = 0; i < values.size(); ++i) {
     extrema_[i] = is_minimum ? select_minimum(extrema_[i], values[i]) : select_maximum(extrema_[i], values[i]);
   }
+}
+
+std::string describe_declaration_conflict(ReductionKey key) {
+  return fmt::format("patches declare different operators or lifetimes for reduction round {} of step {}", key.round,
+                     key.step);
 }
 
 }  // namespace nudge

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/exact_sum.h"
@@ -11,6 +12,15 @@
 #include "nudge/core.h"
 
 namespace nudge {
+
+/// The arguments of StageBuilder::contributes.
+struct ContributionSpec {
+  std::uint64_t round = 0;
+  ReductionOperator op = ReductionOperator::kSum;
+  Lifetime lifetime = Lifetime::kStep;
+  friend bool operator==(const ContributionSpec&, const ContributionSpec&) = default;
+  NUDGE_FIELDS(round, op, lifetime)
+};
 
 /// One patch's share of a reduction.
 struct Contribution {
@@ -53,5 +63,7 @@ class PartialReduction {
   std::vector<ExactSum> sums_;
   std::vector<double> extrema_;
 };
+
+[[nodiscard]] std::string describe_declaration_conflict(ReductionKey key);
 
 }  // namespace nudge

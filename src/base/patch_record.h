@@ -1,6 +1,7 @@
 // A patch's state after one step, as it is hashed, stored and exported.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -16,6 +17,11 @@ inline constexpr std::uint64_t kChunkSizeBytes = 64 * 1024;
 
 [[nodiscard]] constexpr std::uint64_t count_chunks(std::uint64_t size_bytes) {
   return (size_bytes + kChunkSizeBytes - 1) / kChunkSizeBytes;
+}
+
+[[nodiscard]] constexpr ConstBytes get_chunk_bytes(ConstBytes block, std::uint64_t chunk_index) {
+  const std::uint64_t offset = chunk_index * kChunkSizeBytes;
+  return block.subspan(offset, std::min(kChunkSizeBytes, block.size() - offset));
 }
 
 struct Chunk {

@@ -12,11 +12,6 @@ constexpr int kMaxUnacknowledgedSlices = 4;
 /// How soon a patch with a running task is tried again.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 
-ConstBytes get_chunk_bytes(ConstBytes block, std::uint64_t chunk_index) {
-  const std::uint64_t offset = chunk_index * kChunkSizeBytes;
-  return block.subspan(offset, std::min(kChunkSizeBytes, block.size() - offset));
-}
-
 }  // namespace
 
 struct BackgroundCopier::ChunkCopy {

@@ -2,12 +2,29 @@
 
 #include <algorithm>
 #include <atomic>
+#include <set>
 #include <tuple>
 
+#include "graph/application_scope.h"
 #include "graph/finishing_stage.h"
 #include "graph/running_task.h"
 
 namespace nudge {
+namespace {
+
+/// These bound the time of verify_large_inputs, at about 50 us per MiB. See journal/input-writes.md.
+constexpr std::uint64_t kMaxVerifiedChunksPerBlock = 4;
+constexpr std::uint64_t kMaxVerifiedBytesPerStep = 1 << 20;
+
+/// PatchEditor::read_block declares nothing, so any block may have been changed through it.
+void verify_all_blocks(const Application& application, const PatchState& state) {
+  for (BlockId block = 0; block < state.get_block_count(); ++block) {
+    if (state.verify_unchanged_chunks(block, ~std::uint64_t{0}, 0)) continue;
+    throw_error("write to an input: {} changed outside the ranges of write_block", describe_block(application, block));
+  }
+}
+
+}  // namespace
 
 void PatchExecution::begin_step(Step step) {
   step_ = step;
@@ -15,6 +32,8 @@ void PatchExecution::begin_step(Step step) {
   output_token_ = state_.get_token();
   has_merge_target_ = false;
   has_stage_ = false;
+  declarations_.clear();
+  verified_bytes_ = 0;
 }
 
 void PatchExecution::begin_stage(const Application& application) {
@@ -38,7 +57,8 @@ void PatchExecution::adopt_decoded(const Application& application) {
   if (is_task_done_.size() != graph_.get_tasks().size() || messages_.size() != graph_.get_receives().size() ||
       reductions_.size() != graph_.get_awaits().size() ||
       is_scratch_allocated_.size() != graph_.get_scratch_blocks().size()) {
-    throw_stage_error("build_stage", Error("it is nondeterministic: two calls declared different tasks"));
+    throw_error("{} is nondeterministic: two calls declared different tasks",
+                describe_call(application, "build_stage"));
   }
   for (Input& input : reductions_) align_buffer(input.payload, alignof(double));
   count_blockers();
@@ -53,17 +73,26 @@ void PatchExecution::prepare_writes() {
 }
 
 std::optional<StepEnd> PatchExecution::finish_stage(const Application& application) {
+  verify_large_inputs(application);
   try {
     settle_tokens();
     FinishingStage stage(*this);
+    const ApplicationScope scope;
     application.finish_stage(stage);
+    if (is_check_mode()) verify_all_blocks(application, state_);
     std::optional<StepEnd> step_end = stage.take_step_end();
     has_stage_ = false;
     ++stage_index_;
     return step_end;
-  } catch (const std::exception& error) {
-    throw_stage_error("finish_stage", error);
+  } catch (...) {
+    rethrow_application_error(describe_call(application, "finish_stage"));
   }
+}
+
+void PatchExecution::add_to_summary(const Token& token, const StepEnd& step_end, StepSummary& summary) const {
+  declarations_.add_to_summary(get_id(), token, summary);
+  if (step_end.continues) summary.add_successor(state_.get_id(), false);
+  for (const PatchState& child : step_end.spawned) summary.add_successor(child.get_id(), true);
 }
 
 bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks) {
@@ -108,11 +137,12 @@ void PatchExecution::run_task(const Application& application, TaskIndex task, Ta
                               std::optional<std::byte> poison) {
   try {
     RunningTask context(*this, task, outputs, poison);
+    const InputGuard guard = context.guard_inputs();
+    const ApplicationScope scope;
     application.run_task(context);
-  } catch (const std::exception& error) {
-    throw_error("{} failed: {}", describe_task(application, task), error.what());
+    guard.verify_inputs(application);
   } catch (...) {
-    throw_error("{} threw an exception that is not a std::exception", describe_task(application, task));
+    rethrow_application_error(describe_task(application, task));
   }
 }
 
@@ -139,8 +169,14 @@ Hash128 PatchExecution::hash_task_effects(TaskIndex task, const TaskOutputs& out
 
 std::string PatchExecution::describe_task(const Application& application, TaskIndex task) const {
   const StageGraph::Task& spec = graph_.get_tasks()[task];
-  return fmt::format("task {}({}) of patch {} in step {}, stage {}", application.get_kernel_name(spec.kernel),
-                     spec.argument, state_.get_id(), step_, stage_index_);
+  return describe_call(application,
+                       fmt::format("task {}({})", application.get_kernel_name(spec.kernel), spec.argument));
+}
+
+std::string PatchExecution::describe_call(const Application& application, std::string_view function_name) const {
+  const std::string coordinates = application.describe_patch(state_.get_id(), state_.get_descriptor());
+  return fmt::format("{} of patch {} in step {}, stage {}{}", function_name, state_.get_id(), step_, stage_index_,
+                     coordinates.empty() ? "" : fmt::format(" ({})", coordinates));
 }
 
 std::string PatchExecution::describe_missing_inputs(const Application& application) const {
@@ -178,7 +214,9 @@ std::uint64_t PatchExecution::count_input_bytes() const {
 void PatchExecution::build_graph(const Application& application) {
   try {
     graph_.clear();
+    const ApplicationScope scope;
     application.build_stage(get_stage_info(), graph_);
+    if (!has_stage_) declarations_.add_stage(graph_, step_);
     for (const StageGraph::Access& access : graph_.get_accesses()) state_.reserve_block(access.block);
     for (const StageGraph::Scratch& scratch : graph_.get_scratch_blocks()) state_.reserve_block(scratch.block);
     for (const auto& [task, key] : graph_.get_awaits()) {
@@ -188,8 +226,8 @@ void PatchExecution::build_graph(const Application& application) {
             key.step, kMaxReductionLag);
       }
     }
-  } catch (const std::exception& error) {
-    throw_stage_error("build_stage", error);
+  } catch (...) {
+    rethrow_application_error(describe_call(application, "build_stage"));
   }
 }
 
@@ -218,12 +256,11 @@ void PatchExecution::release_blocker(TaskIndex task, std::vector<TaskIndex>& rea
 }
 
 void PatchExecution::settle_tokens() {
-  const auto merge_target_count = std::ranges::count_if(graph_.get_sends(), &StageGraph::Port::is_to_merge_target);
-  if (merge_target_count > (has_merge_target_ ? 0 : 1))
-    throw_error("sends_to_merge_target was declared twice in one step");
-  if (merge_target_count > 0) {
-    has_merge_target_ = true;
+  for (const StageGraph::Port& port : graph_.get_sends()) {
+    if (!port.is_to_merge_target) continue;
+    if (std::exchange(has_merge_target_, true)) throw_error("sends_to_merge_target was declared twice in one step");
     output_token_ = {};
+    declarations_.add_merge_edge({state_.get_id(), port.peer});
   }
   for (auto input = messages_.begin(); input != messages_.end(); ++input) {
     // Several tasks may have received the same message.
@@ -233,6 +270,7 @@ void PatchExecution::settle_tokens() {
     if (has_merge_target_)
       throw_error("the patch became a merge target in or after the stage in which it used sends_to_merge_target");
     output_token_ += input->token;
+    declarations_.add_merge_edge({graph_.get_receives()[input - messages_.begin()].peer, state_.get_id()});
   }
 }
 
@@ -243,9 +281,29 @@ std::span<const double> PatchExecution::find_reduction(ReductionKey key, IndexRa
   throw_error("undeclared access: reduction round {} of step {} was not declared with awaits", key.round, key.step);
 }
 
-void PatchExecution::throw_stage_error(const char* function_name, const std::exception& error) const {
-  throw_error("{} of patch {} in step {}, stage {} failed: {}", function_name, state_.get_id(), step_, stage_index_,
-              error.what());
+void PatchExecution::verify_large_inputs(const Application& application) {
+  for (BlockId count = 0; count < state_.get_block_count() && verified_bytes_ < kMaxVerifiedBytesPerStep; ++count) {
+    const auto block = static_cast<BlockId>((step_.value + count) % state_.get_block_count());
+    const auto is_read = [block](const StageGraph::Access& access) {
+      return access.block == block && access.mode == AccessMode::kRead;
+    };
+    if (state_.read_block(block).size() <= InputGuard::kSampleBytes ||
+        std::ranges::none_of(graph_.get_accesses(), is_read))
+      continue;
+    if (const auto hashed_bytes =
+            state_.verify_unchanged_chunks(block, kMaxVerifiedChunksPerBlock, get_sample_seed())) {
+      verified_bytes_ += *hashed_bytes;
+      continue;
+    }
+    std::set<std::string> kernel_names;
+    for (const StageGraph::Access& access : graph_.get_accesses()) {
+      if (is_read(access)) kernel_names.insert(application.get_kernel_name(graph_.get_tasks()[access.task].kernel));
+    }
+    throw_error(
+        "write to an input: {} changed without a declared write, in or before {}. `reference --check` names the task",
+        describe_block(application, block),
+        describe_call(application, fmt::format("kernel {}", fmt::join(kernel_names, " or "))));
+  }
 }
 
 std::string describe_waits(const Application& application, std::vector<const PatchExecution*> executions) {

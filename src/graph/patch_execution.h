@@ -11,6 +11,7 @@
 #include "base/patch_message.h"
 #include "graph/patch_state.h"
 #include "graph/stage_graph.h"
+#include "graph/step_declarations.h"
 
 namespace nudge {
 
@@ -54,6 +55,8 @@ class PatchExecution {
   void prepare_writes();
   /// Returns nothing if another stage follows.
   [[nodiscard]] std::optional<StepEnd> finish_stage(const Application& application);
+  /// After finish_stage has returned `step_end`. `token` is the patch's at the start of the step.
+  void add_to_summary(const Token& token, const StepEnd& step_end, StepSummary& summary) const;
 
   /// Returns false if no task of this stage receives `message`. Appends the tasks that become ready.
   /// A duplicate is ignored, but throws Error if it differs from an original that is still held.
@@ -77,6 +80,8 @@ class PatchExecution {
   /// Hashes what `task` declared as written, and its outputs.
   [[nodiscard]] Hash128 hash_task_effects(TaskIndex task, const TaskOutputs& outputs) const;
   [[nodiscard]] std::string describe_task(const Application& application, TaskIndex task) const;
+  /// Appends the patch, step and stage to `function_name`.
+  [[nodiscard]] std::string describe_call(const Application& application, std::string_view function_name) const;
   /// Says which messages and reductions the first waiting task lacks. Empty if no task lacks any.
   [[nodiscard]] std::string describe_missing_inputs(const Application& application) const;
   [[nodiscard]] bool is_awaiting_message() const;
@@ -84,7 +89,7 @@ class PatchExecution {
   [[nodiscard]] std::uint64_t count_input_bytes() const;
 
   NUDGE_FIELDS(state_, step_, stage_index_, output_token_, has_merge_target_, has_stage_, is_task_done_,
-               is_scratch_allocated_, messages_, reductions_)
+               is_scratch_allocated_, messages_, reductions_, declarations_, verified_bytes_)
 
  private:
   friend class RunningTask;
@@ -109,7 +114,12 @@ class PatchExecution {
   void release_blocker(TaskIndex task, std::vector<TaskIndex>& ready_tasks);
   void settle_tokens();
   [[nodiscard]] std::span<const double> find_reduction(ReductionKey key, IndexRange awaits) const;
-  [[noreturn]] void throw_stage_error(const char* function_name, const std::exception& error) const;
+  /// Throws Error if a block that the stage read differs from its stored hashes. Complements the sample of InputGuard.
+  void verify_large_inputs(const Application& application);
+  /// Differs between patches and stages, and increases by 1 with each step.
+  [[nodiscard]] std::uint64_t get_sample_seed() const {
+    return mix_bits(state_.get_id().value + mix_bits(stage_index_)) + step_.value;
+  }
 
   PatchState state_;
   Step step_;
@@ -122,6 +132,8 @@ class PatchExecution {
   SmallVector<std::uint8_t, 16> is_scratch_allocated_;
   SmallVector<Input, 4> messages_;    ///< By index in StageGraph::get_receives.
   SmallVector<Input, 4> reductions_;  ///< By index in StageGraph::get_awaits.
+  StepDeclarations declarations_;
+  std::uint64_t verified_bytes_ = 0;  ///< By verify_large_inputs in this step.
 
   StageGraph graph_;
   SmallVector<std::uint32_t, 4> blocker_counts_;  ///< Unfinished predecessors and missing inputs.

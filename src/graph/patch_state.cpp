@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "graph/application_scope.h"
+
 namespace nudge {
 namespace {
 
@@ -11,6 +13,12 @@ constexpr std::size_t kBlockAlignment = 16;
 constexpr std::uint64_t kHashedBytesPerNanosecond = 20;
 
 }  // namespace
+
+std::uint64_t count_initial_patches(const Application& application) {
+  const std::uint64_t patch_count = application.get_initial_patch_count();
+  if (patch_count == 0) throw_error("the application has no initial patch");
+  return patch_count;
+}
 
 ByteRange resolve_range(BlockId block, ByteRange range, std::uint64_t size_bytes) {
   if (range.size == ByteRange{}.size && range.offset <= size_bytes) range.size = size_bytes - range.offset;
@@ -45,9 +53,10 @@ PatchState PatchState::create_initial(const Application& application, std::uint6
     if (index > 0 && application.get_initial_patch_id(index - 1) >= state.id_) {
       throw_error("get_initial_patch_id does not increase at index {}", index);
     }
+    const ApplicationScope scope;
     application.initialize_patch(state);
-  } catch (const std::exception& error) {
-    throw_error("the initialization of patch {} failed: {}", state.id_, error.what());
+  } catch (...) {
+    rethrow_application_error(fmt::format("the initialization of patch {}", state.id_));
   }
   state.discard_step_blocks();
   return state;
@@ -150,6 +159,21 @@ std::optional<Hash128> PatchState::find_chunk_hash(BlockId block, std::uint64_t 
   const auto& chunks = blocks_[block].chunks;
   if (chunk_index >= chunks.size() || chunks[chunk_index].status == ChunkStatus::kChanged) return std::nullopt;
   return chunks[chunk_index].hash;
+}
+
+std::optional<std::uint64_t> PatchState::verify_unchanged_chunks(BlockId block_id, std::uint64_t max_chunk_count,
+                                                                 std::uint64_t seed) const {
+  const Block& block = blocks_[block_id];
+  const std::uint64_t chunk_count = std::min(max_chunk_count, block.chunks.size());
+  std::uint64_t hashed_bytes = 0;
+  for (std::uint64_t count = 0; count < chunk_count; ++count) {
+    const std::uint64_t index = (seed % block.chunks.size() * chunk_count + count) % block.chunks.size();
+    if (block.chunks[index].status == ChunkStatus::kChanged) continue;
+    const ConstBytes bytes = get_chunk_bytes(block.data.get_bytes(), index);
+    if (hash_bytes(bytes) != block.chunks[index].hash) return std::nullopt;
+    hashed_bytes += bytes.size();
+  }
+  return hashed_bytes;
 }
 
 void PatchState::adopt_decoded() {

@@ -48,6 +48,10 @@ class PatchState final : public PatchEditor {
   [[nodiscard]] BlockId get_block_count() const { return static_cast<BlockId>(blocks_.size()); }
   /// Nothing if the chunk has changed since it was hashed, or may be changing.
   [[nodiscard]] std::optional<Hash128> find_chunk_hash(BlockId block, std::uint64_t chunk_index) const;
+  /// Hashes up to `max_chunk_count` chunks of `block` again that no write was declared for since they were hashed.
+  /// `seed` selects them. Returns how many bytes it hashed, or nothing if a hash differs.
+  [[nodiscard]] std::optional<std::uint64_t> verify_unchanged_chunks(BlockId block, std::uint64_t max_chunk_count,
+                                                                     std::uint64_t seed) const;
   /// Replaces the bytes of a block without marking any chunk as changed, and returns the old ones.
   Buffer exchange_block_data(BlockId block, Buffer data) {
     return std::exchange(blocks_.at(block).data, std::move(data));
@@ -82,6 +86,9 @@ class PatchState final : public PatchEditor {
   Buffer descriptor_;
   SmallVector<Block, 8> blocks_;
 };
+
+/// Throws Error if there is none.
+[[nodiscard]] std::uint64_t count_initial_patches(const Application& application);
 
 /// Throws Error if `range` exceeds a block of `size_bytes`. Resolves the default size.
 [[nodiscard]] ByteRange resolve_range(BlockId block, ByteRange range, std::uint64_t size_bytes);

@@ -53,7 +53,7 @@ RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs&
                                 {}});
   }
   for (std::uint32_t index = task_.contributions.begin; index < task_.contributions.end; ++index) {
-    const StageGraph::ContributionSpec& spec = execution.graph_.get_contributions()[index];
+    const ContributionSpec& spec = execution.graph_.get_contributions()[index];
     Contribution& contribution = outputs.contributions.emplace_back();
     contribution.key = {stage_.step, spec.round};
     contribution.op = spec.op;
@@ -92,6 +92,8 @@ ConstBytes RunningTask::receive(PatchId source, MessageTag tag) const {
 MutableBytes RunningTask::send(PatchId destination, MessageTag tag, std::uint64_t size_bytes) {
   for (PatchMessage& message : messages_) {
     if (message.destination.patch != destination || message.tag != tag) continue;
+    if (!message.payload.empty())
+      throw_error("it calls send twice for the message with tag {} to patch {}", tag, destination);
     message.payload = allocate_payload(size_bytes);
     if (poison_) std::ranges::fill(message.payload.get_mutable_bytes(), *poison_);
     return message.payload.get_mutable_bytes();
@@ -105,9 +107,54 @@ std::span<const double> RunningTask::get_reduction(ReductionKey key) const {
 
 void RunningTask::contribute(std::uint64_t round, std::span<const double> values) {
   for (Contribution& contribution : contributions_) {
-    if (contribution.key.round == round) return contribution.values.assign(values.begin(), values.end());
+    if (contribution.key.round != round) continue;
+    if (!contribution.values.empty()) {
+      throw_error("it contributes twice to reduction round {} of step {}. Combine the values, and call contribute once",
+                  round, stage_.step);
+    }
+    return contribution.values.assign(values.begin(), values.end());
   }
   throw_error("undeclared access: reduction round {} was not declared with contributes", round);
+}
+
+InputGuard RunningTask::guard_inputs() const {
+  using Kind = InputName::Kind;
+  const bool is_exhaustive = poison_.has_value();
+  InputGuard guard(is_exhaustive, mix_bits(execution_.get_sample_seed()) + task_.argument);
+  guard.add_input({Kind::kDescriptor}, stage_.descriptor);
+  for (std::uint32_t index = task_.awaits.begin; index < task_.awaits.end; ++index) {
+    guard.add_input({Kind::kReduction, execution_.graph_.get_awaits()[index].key.round},
+                    execution_.reductions_[index].payload.get_bytes());
+  }
+  for (std::uint32_t index = task_.receives.begin; index < task_.receives.end; ++index) {
+    guard.add_input({Kind::kMessage, execution_.graph_.get_receives()[index].tag},
+                    execution_.messages_[index].payload.get_bytes());
+  }
+  for (const StageGraph::Access& access : accesses_) {
+    // Except in a replay, other tasks may be writing the bytes outside the declared range.
+    if (is_exhaustive || access.mode == AccessMode::kRead) {
+      guard_unwritten_bytes(guard, access.block, is_exhaustive ? ByteRange{} : access.range, accesses_);
+    }
+  }
+  return guard;
+}
+
+void RunningTask::guard_unwritten_bytes(const InputGuard& guard, BlockId block, ByteRange range,
+                                        std::span<const StageGraph::Access> accesses) const {
+  std::uint64_t begin = range.offset;
+  const std::uint64_t end = get_range_end(range);
+  for (std::size_t index = 0; index < accesses.size() && begin < end; ++index) {
+    const StageGraph::Access& access = accesses[index];
+    if (access.block != block || access.mode == AccessMode::kRead || access.range.offset >= end) continue;
+    if (access.range.offset > begin) {
+      guard_unwritten_bytes(guard, block, {begin, access.range.offset - begin}, accesses.subspan(index + 1));
+    }
+    begin = std::max(begin, get_range_end(access.range));
+  }
+  if (begin >= end) return;
+  const ConstBytes bytes = execution_.state_.read_block(block);
+  if (begin >= bytes.size()) return;
+  guard.add_input({InputName::Kind::kBlock, block}, bytes.subspan(begin, std::min(end, bytes.size()) - begin));
 }
 
 ByteRange RunningTask::require_access(BlockId block, ByteRange range, bool is_write) const {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "graph/input_guard.h"
 #include "graph/patch_execution.h"
 
 namespace nudge {
@@ -24,7 +25,13 @@ class RunningTask final : public TaskContext {
   [[nodiscard]] std::span<const double> get_reduction(ReductionKey key) const override;
   void contribute(std::uint64_t round, std::span<const double> values) override;
 
+  /// Before the task runs. With `poison`, the guard covers every byte of the task's blocks that it may not write.
+  [[nodiscard]] InputGuard guard_inputs() const;
+
  private:
+  /// Adds the part of `range` that none of `accesses` writes.
+  void guard_unwritten_bytes(const InputGuard& guard, BlockId block, ByteRange range,
+                             std::span<const StageGraph::Access> accesses) const;
   /// Returns `range` with its default size resolved.
   [[nodiscard]] ByteRange require_access(BlockId block, ByteRange range, bool is_write) const;
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/partial_reduction.h"
 #include "base/prefetch.h"
 #include "base/small_vector.h"
 #include "nudge/core.h"
@@ -52,11 +53,6 @@ class StageGraph final : public StageBuilder {
   struct Await {
     TaskIndex task;
     ReductionKey key;
-  };
-  struct ContributionSpec {
-    std::uint64_t round;
-    ReductionOperator op;
-    Lifetime lifetime;
   };
   struct Scratch {
     BlockId block;

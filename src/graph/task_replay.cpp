@@ -3,15 +3,12 @@
 #include <array>
 
 namespace nudge {
-namespace {
 
 [[gnu::noinline]] void poison_stack(std::byte poison) {
   std::array<std::byte, 128 * 1024> stack_bytes;
   stack_bytes.fill(poison);
   asm volatile("" : : "r"(stack_bytes.data()) : "memory");
 }
-
-}  // namespace
 
 Hash128 replay_task(const Application& application, const BufferChain& encoded_execution, TaskIndex task,
                     std::byte poison) {

@@ -8,8 +8,9 @@
 #include "base/overhead_time.h"
 #include "base/parallel.h"
 #include "graph/patch_execution.h"
-#include "graph/task_replay.h"
 #include "platform/cpu_clock.h"
+#include "reference/determinism_checker.h"
+#include "reference/disjoint_write_checker.h"
 
 namespace nudge {
 namespace {
@@ -22,14 +23,16 @@ struct ReferencePatch {
   TaskOutputs outputs;
   AppliedWork work;
   bool has_progressed = false;
+  DisjointWriteChecker disjoint_writes;
 };
 
 class ReferenceRun {
  public:
   ReferenceRun(const Application& application, const ReferenceOptions& options)
-      : application_(application), options_(options), patches_(application.get_initial_patch_count()) {
-    if (patches_.empty()) throw_error("the application has no initial patch");
+      : application_(application), options_(options), patches_(count_initial_patches(application)) {
+    if (options.check_determinism) checker_ = std::make_unique<DeterminismChecker>(application);
     visit_patches([&](ReferencePatch& patch) {
+      if (checker_) checker_->check_initializer(&patch - patches_.data());
       patch.execution = PatchExecution(PatchState::create_initial(application, &patch - patches_.data()));
     });
   }
@@ -37,7 +40,8 @@ class ReferenceRun {
   AppliedWork run_steps() {
     for (Step step{1}; step <= options_.final_step; step = step + 1) {
       compute_step(step);
-      replace_patches(step);
+      verify_step();
+      replace_patches();
       if (is_commit_step(step, options_.commit_interval, options_.final_step)) report_step(step);
       std::erase_if(results_, [&](const auto& entry) {
         return entry.second.lifetime == Lifetime::kStep || entry.first.step + kMaxReductionLag <= step;
@@ -72,7 +76,23 @@ class ReferenceRun {
       if (std::ranges::none_of(patches_, &ReferencePatch::has_progressed)) throw_deadlock_error(step);
       for (std::size_t index = 0; index < patches_.size(); ++index) distribute_outputs(index);
     }
-    if (!open_reductions_.empty()) throw_error("step {} ended, but {}", step, describe_open_reduction());
+  }
+
+  void verify_step() const {
+    StepSummary summary;
+    for (const ReferencePatch& patch : patches_)
+      patch.execution.add_to_summary(patch.token, patch.step_end.value(), summary);
+    if (const auto violation = summary.find_violation()) throw Error(*violation);
+    std::vector<PatchReference> matches;
+    for (const PatchReference& reference : summary.get_references()) summary.append_matches(reference, matches);
+    if (const auto violation = find_reference_violation(summary.get_references(), matches)) throw Error(*violation);
+    NUDGE_CHECK(open_reductions_.empty());
+  }
+
+  /// True for one patch per step and stage.
+  [[nodiscard]] bool is_sampled(const ReferencePatch& patch) const {
+    const StageInfo stage = patch.execution.get_stage_info();
+    return &patch == &patches_[mix_bits(mix_bits(stage.step.value) + stage.stage_index) % patches_.size()];
   }
 
   /// Runs every task whose inputs are present, in the order of declaration.
@@ -81,7 +101,11 @@ class ReferenceRun {
     std::vector<TaskIndex> ready_tasks;
     patch.has_progressed = false;
     while (!patch.step_end) {
-      if (!execution.has_stage()) execution.begin_stage(application_);
+      if (!execution.has_stage()) {
+        if (checker_) checker_->check_stage_function(execution, is_sampled(patch));
+        execution.begin_stage(application_);
+        patch.disjoint_writes = {};
+      }
       std::erase_if(patch.inbox, [&](const auto& message) { return execution.deliver_message(message, ready_tasks); });
       const std::span<const StageGraph::Await> awaits = execution.get_graph().get_awaits();
       for (std::size_t index = 0; index < awaits.size(); ++index) {
@@ -96,6 +120,7 @@ class ReferenceRun {
         patch.has_progressed = true;
       }
       if (!execution.is_stage_done()) return;
+      if (checker_) checker_->check_stage_function(execution, is_sampled(patch));
       patch.step_end = execution.finish_stage(application_);
       patch.has_progressed = true;
     }
@@ -103,33 +128,26 @@ class ReferenceRun {
 
   void run_task(ReferencePatch& patch, TaskIndex task) const {
     PatchExecution& execution = patch.execution;
-    if (options_.check_determinism) {
-      const BufferChain encoded = encode(execution);
-      if (replay_task(application_, encoded, task, std::byte{0x00}) !=
-          replay_task(application_, encoded, task, std::byte{0x7f})) {
-        throw_error("{} is nondeterministic: two executions with the same inputs gave different bytes",
-                    execution.describe_task(application_, task));
-      }
-    }
+    if (checker_) checker_->check_task(execution, task, is_sampled(patch));
     execution.prepare_task(task);
+    if (checker_) patch.disjoint_writes.begin_task(execution, task);
     const bool is_compute = execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
     take_overhead_time();  // Discards that of replays and communication tasks.
     const Duration start_time = is_compute ? read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) : Duration{};
     execution.run_task(application_, task, patch.outputs);
-    if (!is_compute) return;
-    const Duration cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time - take_overhead_time();
-    patch.work += {.task_count = 1, .task_cpu_time = std::max(cpu_time, Duration{})};
+    if (is_compute) {
+      const Duration cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time - take_overhead_time();
+      patch.work += {.task_count = 1, .task_cpu_time = std::max(cpu_time, Duration{})};
+    }
+    if (checker_) patch.disjoint_writes.finish_task(application_, execution, task);
   }
 
   void distribute_outputs(std::size_t patch_index) {
     ReferencePatch& patch = patches_[patch_index];
     for (PatchMessage& message : patch.outputs.messages) {
       const auto found = std::ranges::lower_bound(ids_, message.destination.patch);
-      if (found == ids_.end() || *found != message.destination.patch) {
-        throw_error("patch {} sends to patch {}, which does not exist in step {}", message.source,
-                    message.destination.patch, message.destination.step);
-      }
       work_.halo_bytes += message.payload.size();
+      if (found == ids_.end() || *found != message.destination.patch) continue;  // verify_step reports it.
       patches_[found - ids_.begin()].inbox.push_back(std::move(message));
     }
     for (const Contribution& contribution : patch.outputs.contributions) add_contribution(patch_index, contribution);
@@ -142,10 +160,7 @@ class ReferenceRun {
     const auto [entry, is_new] = open_reductions_.try_emplace(key);
     OpenReduction& reduction = entry->second;
     if (is_new) reduction = {PartialReduction(contribution), std::vector<bool>(patches_.size())};
-    if (results_.contains(key) || reduction.has_contributed[patch_index]) {
-      throw_error("patch {} contributes twice to reduction round {} of step {}", ids_[patch_index], key.round,
-                  key.step);
-    }
+    NUDGE_CHECK(!results_.contains(key) && !reduction.has_contributed[patch_index]);
     reduction.has_contributed[patch_index] = true;
     reduction.partial.add_contribution(contribution, patches_[patch_index].token);
     if (!reduction.partial.is_complete()) return;
@@ -155,7 +170,7 @@ class ReferenceRun {
     open_reductions_.erase(entry);
   }
 
-  void replace_patches(Step step) {
+  void replace_patches() {
     std::vector<ReferencePatch> successors;
     successors.reserve(patches_.size());
     Token token_sum;
@@ -166,12 +181,8 @@ class ReferenceRun {
     }
     const auto get_id = [](const ReferencePatch& patch) { return patch.execution.get_id().patch; };
     if (!std::ranges::is_sorted(successors, {}, get_id)) std::ranges::sort(successors, {}, get_id);
-    if (const auto twin = std::ranges::adjacent_find(successors, {}, get_id); twin != successors.end()) {
-      throw_error("two patches have the id {} after step {}", get_id(*twin), step);
-    }
     for (const ReferencePatch& patch : successors) token_sum += patch.execution.get_state().get_token();
-    if (token_sum != kTotalToken)
-      throw_error("a merge target did not receive a sends_to_merge_target message in step {}", step);
+    NUDGE_CHECK(token_sum == kTotalToken);
     patches_ = std::move(successors);
   }
 
@@ -197,8 +208,7 @@ class ReferenceRun {
   [[nodiscard]] std::string describe_open_reduction() const {
     const auto& [key, reduction] = *open_reductions_.begin();
     const auto missing = std::find(reduction.has_contributed.begin(), reduction.has_contributed.end(), false);
-    return fmt::format("patch {} has not contributed to reduction round {} of step {}",
-                       ids_.at(missing - reduction.has_contributed.begin()), key.round, key.step);
+    return describe_missing_contribution(ids_.at(missing - reduction.has_contributed.begin()), key);
   }
 
   [[noreturn]] void throw_deadlock_error(Step step) const {
@@ -213,7 +223,8 @@ class ReferenceRun {
 
   const Application& application_;
   const ReferenceOptions& options_;
-  std::vector<ReferencePatch> patches_;  ///< In id order.
+  std::unique_ptr<DeterminismChecker> checker_;  ///< Null without check_determinism.
+  std::vector<ReferencePatch> patches_;          ///< In id order.
   std::vector<PatchId> ids_;
   std::map<ReductionKey, OpenReduction> open_reductions_;
   std::map<ReductionKey, Result> results_;

@@ -16,7 +16,7 @@ struct ReferenceOptions {
   Step final_step;
   std::uint64_t commit_interval = 1;
   std::size_t thread_count = 1;
-  /// Runs each task twice, with different garbage in its message payloads and stack, and compares the effects.
+  /// Also checks the rules that need repeated calls or copies of whole blocks. Forks the process.
   bool check_determinism = false;
   /// True for the steps whose records are passed to on_step. By default none.
   std::function<bool(Step)> needs_records;

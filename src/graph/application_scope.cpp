@@ -1,0 +1,65 @@
+#include "graph/application_scope.h"
+
+#include <cstdint>
+#include <cstdlib>
+
+#include "base/check.h"
+
+// Null unless the application links the library.
+extern "C" {
+[[gnu::weak]] int omp_get_max_threads();
+[[gnu::weak]] void omp_set_num_threads(int count);
+[[gnu::weak]] void openblas_set_num_threads(int count);
+[[gnu::weak]] void flexiblas_set_num_threads(int count);
+[[gnu::weak]] void bli_thread_set_num_threads(std::int64_t count);
+[[gnu::weak]] void MKL_Set_Num_Threads(int count);  // NOLINT(readability-identifier-naming)
+}
+
+namespace nudge {
+namespace {
+
+/// OpenMP keeps its count per thread, and a new thread starts with the value that the library read when it was loaded.
+int openmp_thread_count = 1;
+
+bool is_variable_set(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr && *value != '\0';
+}
+
+void limit_threads(auto* set_thread_count, auto... variable_names) {
+  if (set_thread_count != nullptr && !(is_variable_set(variable_names) || ...)) set_thread_count(1);
+}
+
+}  // namespace
+
+void limit_library_threads() {
+  // Each of the BLAS libraries falls back to this variable.
+  if (is_variable_set("OMP_NUM_THREADS")) {
+    if (omp_get_max_threads != nullptr) openmp_thread_count = omp_get_max_threads();
+    return;
+  }
+  setenv("OMP_NUM_THREADS", "1", 1);
+  limit_threads(openblas_set_num_threads, "OPENBLAS_NUM_THREADS", "GOTO_NUM_THREADS");
+  limit_threads(bli_thread_set_num_threads, "BLIS_NUM_THREADS");
+  limit_threads(MKL_Set_Num_Threads, "MKL_NUM_THREADS");
+  limit_threads(flexiblas_set_num_threads, "OPENBLAS_NUM_THREADS", "BLIS_NUM_THREADS", "MKL_NUM_THREADS");
+}
+
+ApplicationScope::ApplicationScope() {
+  fegetmode(&floating_point_mode_);
+  if (omp_set_num_threads != nullptr) omp_set_num_threads(openmp_thread_count);
+}
+
+ApplicationScope::~ApplicationScope() { fesetmode(&floating_point_mode_); }
+
+void rethrow_application_error(const std::string& call) {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    throw_error("{} failed: {}", call, error.what());
+  } catch (...) {
+    throw_error("{} threw an exception that is not a std::exception", call);
+  }
+}
+
+}  // namespace nudge

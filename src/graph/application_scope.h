@@ -1,0 +1,29 @@
+// The thread state in which application code runs.
+#pragma once
+
+#include <cfenv>
+#include <string>
+
+namespace nudge {
+
+/// Limits OpenMP and the BLAS libraries to one thread, unless their environment variables set a count. Also applies to
+/// child processes and to libraries that are loaded later. Call it before any thread starts.
+void limit_library_threads();
+
+/// Encloses one call of application code, so that neither its floating-point mode (rounding, flush to zero, traps) nor
+/// its OpenMP thread count reaches the runtime or a later call.
+class ApplicationScope {
+ public:
+  ApplicationScope();
+  ApplicationScope(const ApplicationScope&) = delete;
+  ApplicationScope& operator=(const ApplicationScope&) = delete;
+  ~ApplicationScope();
+
+ private:
+  femode_t floating_point_mode_{};
+};
+
+/// In a handler of an exception from application code: throws Error that names `call` and the cause.
+[[noreturn]] void rethrow_application_error(const std::string& call);
+
+}  // namespace nudge

@@ -1,0 +1,31 @@
+// The messages and reduction rounds that one patch has declared in one step. Each may be used once.
+#pragma once
+
+#include "base/step_summary.h"
+#include "graph/stage_graph.h"
+
+namespace nudge {
+
+class StepDeclarations {
+ public:
+  void clear();
+  /// Throws Error if the stage uses a message or a round again.
+  void add_stage(const StageGraph& graph, Step step);
+  void add_merge_edge(MergeEdge edge) { merge_edges_.push_back(edge); }
+  /// After the last stage. `token` is the patch's at the start of the step.
+  void add_to_summary(ActivationId id, const Token& token, StepSummary& summary) const;
+
+  NUDGE_FIELDS(sends_, receives_, rounds_, merge_edges_)
+
+ private:
+  /// The tag comes first: it tends to increase with the stage, so that insertions are near the end.
+  using MessageName = std::pair<MessageTag, PatchId>;
+
+  // These three are sorted.
+  SmallVector<MessageName, 4> sends_;
+  SmallVector<MessageName, 4> receives_;
+  SmallVector<ContributionSpec, 2> rounds_;
+  std::vector<MergeEdge> merge_edges_;
+};
+
+}  // namespace nudge
