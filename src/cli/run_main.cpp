@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "cli/commands.h"
+#include "graph/application_scope.h"
 #include "nudge/main.h"
 #include "platform/inherited_state.h"
 
@@ -9,6 +10,7 @@ namespace nudge {
 
 int run_main(int argc, char** argv, const ApplicationFactory& create_application) {
   normalize_inherited_state();
+  limit_library_threads();
   CommandLine command_line(create_application);
   add_run_command(command_line);
   add_node_command(command_line);

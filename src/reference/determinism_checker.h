@@ -12,7 +12,7 @@ namespace nudge {
 
 /// Repeats each call on copies of its patch, with different garbage in payloads and on the stack. A value that the code
 /// cached at its first call is the same in those repetitions. So some calls are also made as the first call of a new
-/// process: the first of each function on each patch, and all calls of one patch per step and stage.
+/// process: the first of each function on each patch, and those with `is_sampled`.
 ///
 /// The methods are thread-safe, and throw Error that names the call.
 class DeterminismChecker {
@@ -21,7 +21,7 @@ class DeterminismChecker {
   explicit DeterminismChecker(const Application& application);
 
   void check_initializer(std::uint64_t patch_index);
-  /// Before the next of build_stage and finish_stage. `is_sampled` is true for one patch per step and stage.
+  /// Before the next of build_stage and finish_stage.
   void check_stage_function(PatchExecution& execution, bool is_sampled);
   /// Before `task` runs.
   void check_task(PatchExecution& execution, TaskIndex task, bool is_sampled);

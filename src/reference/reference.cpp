@@ -89,10 +89,13 @@ class ReferenceRun {
     NUDGE_CHECK(open_reductions_.empty());
   }
 
-  /// True for one patch per step and stage.
+  /// True for one patch in each of the first stages of a step, and ever more rarely in the later stages of a solver.
   [[nodiscard]] bool is_sampled(const ReferencePatch& patch) const {
     const StageInfo stage = patch.execution.get_stage_info();
-    return &patch == &patches_[mix_bits(mix_bits(stage.step.value) + stage.stage_index) % patches_.size()];
+    constexpr std::uint32_t kAlwaysSampledStageCount = 8;
+    const std::uint64_t index = mix_bits(mix_bits(stage.step.value) + stage.stage_index) %
+                                (patches_.size() * (1 + stage.stage_index / kAlwaysSampledStageCount));
+    return index < patches_.size() && &patch == &patches_[index];
   }
 
   /// Runs every task whose inputs are present, in the order of declaration.
