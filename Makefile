@@ -6,7 +6,7 @@ UNITY_BUILD ?= ON
 DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
 DEMO_DIRECTORY = build/demo
 
-.PHONY: build run test lint test-asan test-tsan test-packaging package benchmark
+.PHONY: build run test lint test-asan test-tsan test-packaging test-planted-faults package benchmark
 
 # $(call build_preset,PRESET,BUILD_DIRECTORY,TARGET)
 build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) && \
@@ -58,6 +58,11 @@ test-packaging:
 	scripts/install-dependencies ci
 	$(call build_preset,release,build,nudge_program)
 	$(call run_pytest,build) tests/outside_project/check_packages.py tests/check_slurm.py
+
+# Plants one-line faults in a copy of the tree, and checks that each fails its test. See docs/testing.md.
+test-planted-faults:
+	scripts/install-dependencies test
+	tests/planted_faults.py --jobs $(JOBS)
 
 # The program with all its libraries, and the library with its headers. See docs/packaging.md.
 package: build

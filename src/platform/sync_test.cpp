@@ -1,12 +1,14 @@
 // The system calls that make files durable. Only a power loss would show their absence otherwise, so this file
-// replaces the C library's wrappers, for the whole test program, by ones that also record each call.
+// replaces the C library's wrappers, for the whole test program, by ones that also record each call, or fail.
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
+#include <functional>
 
 #include "base/testing/temporary_directory.h"
 #include "platform/directory.h"
@@ -99,6 +101,97 @@ TEST_F(FileSyncTest, SyncsAnOutputTreeBeforeItsRename) {
   EXPECT_TRUE(fs::exists(root / "plotfile" / "level" / "cells"));
 }
 
+/// Fails one sync of any thread with EIO. Later ones succeed, as they do after Linux has dropped the dirty pages.
+class FailedSyncTest : public testing::Test {
+ public:
+  static int call_sync(long system_call, int descriptor) {
+    if (sync_count++ != failing_sync_index) return static_cast<int>(syscall(system_call, descriptor));
+    errno = EIO;
+    return -1;
+  }
+
+ protected:
+  /// Takes a new directory. Calls `start_counting` after its set-up, and returns true if it succeeded.
+  using Attempt = std::function<bool(const fs::path& directory, const std::function<void()>& start_counting)>;
+
+  /// Fails each sync of `attempt` in turn, and at last none.
+  static void expect_every_failure_reported(const Attempt& attempt) {
+    for (std::int64_t index = 0;; ++index) {
+      const TemporaryDirectory directory;
+      std::ofstream(directory.get_path() / "old") << "bytes";
+      const bool has_succeeded = attempt(directory.get_path(), [index] { failing_sync_index = sync_count + index; });
+      const bool has_sync_failed = sync_count > failing_sync_index.exchange(-1);
+      EXPECT_NE(has_succeeded, has_sync_failed) << "sync " << index;
+      if (has_sync_failed) continue;
+      EXPECT_GT(index, 0) << "nothing was synced";
+      return;
+    }
+  }
+
+  static void expect_every_disk_failure_reported(
+      const std::function<void(Disk&, Disk::WriteCallback)>& start_operation) {
+    expect_every_failure_reported([&](const fs::path& directory, const auto& start_counting) {
+      EventLoop loop;
+      const auto disk = open_data_directory(loop, directory);
+      start_counting();
+      std::error_code result;
+      start_operation(*disk, [&](std::error_code error) {
+        result = error;
+        loop.stop();
+      });
+      loop.run();
+      return !result;
+    });
+  }
+
+  const BufferChain data{Buffer::copy_from(std::vector<std::byte>(1))};
+  static inline std::atomic<std::int64_t> sync_count = 0;
+  static inline std::atomic<std::int64_t> failing_sync_index = -1;
+};
+
+TEST_F(FailedSyncTest, FailsAWrite) {
+  expect_every_disk_failure_reported([&](Disk& disk, const auto& callback) { disk.write("new", 0, data, callback); });
+}
+
+TEST_F(FailedSyncTest, FailsEveryWriteThatSharesIt) {
+  expect_every_disk_failure_reported([&](Disk& disk, const auto& callback) {
+    disk.write("new", 0, data, [](std::error_code) {});
+    disk.write("new", 1, data, callback);
+  });
+}
+
+TEST_F(FailedSyncTest, FailsAReplacement) {
+  expect_every_disk_failure_reported([&](Disk& disk, const auto& callback) { disk.replace("old", data, callback); });
+}
+
+TEST_F(FailedSyncTest, FailsARemoval) {
+  expect_every_disk_failure_reported([](Disk& disk, const auto& callback) { disk.remove("old", callback); });
+}
+
+TEST_F(FailedSyncTest, FailsAnExport) {
+  expect_every_failure_reported([](const fs::path& directory, const auto& start_counting) {
+    start_counting();
+    return !capture_error([&] { publish_output(directory / "old", directory / "new"); });
+  });
+}
+
+TEST_F(FailedSyncTest, FailsTheOpeningOfADataDirectory) {
+  expect_every_failure_reported([](const fs::path& directory, const auto& start_counting) {
+    EventLoop loop;
+    // The syncs of the existing parent directories come first, and may fail.
+    const std::int64_t previous_count = sync_count;
+    create_private_directory(directory);
+    const std::int64_t parent_sync_count = sync_count - previous_count;
+    start_counting();
+    failing_sync_index += parent_sync_count;
+    try {
+      return open_data_directory(loop, directory) != nullptr;
+    } catch (const Error&) {
+      return false;
+    }
+  });
+}
+
 }  // namespace
 }  // namespace nudge
 
@@ -106,12 +199,12 @@ extern "C" {
 
 int fsync(int descriptor) {
   nudge::FileSyncTest::record_call("sync", descriptor);
-  return static_cast<int>(syscall(SYS_fsync, descriptor));
+  return nudge::FailedSyncTest::call_sync(SYS_fsync, descriptor);
 }
 
 int fdatasync(int descriptor) {
   nudge::FileSyncTest::record_call("sync", descriptor);
-  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  return nudge::FailedSyncTest::call_sync(SYS_fdatasync, descriptor);
 }
 
 int posix_fadvise(int descriptor, off_t offset, off_t size_bytes, int advice) noexcept {

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "base/check.h"
+
 namespace nudge {
 namespace {
 
@@ -81,6 +83,7 @@ void Census::on_view(const ViewPointer& view) {
 }
 
 void Census::on_commit(const CommitRecord& commit) {
+  NUDGE_CHECK(commit.step >= last_commit_.step);
   last_commit_ = commit;
   if (has_paused_run_) check_tally();
   if (has_all_reports_ && commit.step >= extent_.last_step) directory_.clear();
@@ -134,6 +137,7 @@ void Census::add_own_entries(const std::vector<CensusEntry>& entries) {
 }
 
 void Census::add_reports(OutboundReports message) {
+  NUDGE_CHECK(missing_report_count_ > 0);  // Each child reports once per epoch.
   outbound_.extent.merge_extent(message.extent);
   for (CensusReport& report : message.reports) {
     const bool is_for_subtree = tree_.rank <= report.home && report.home < tree_.subtree_end;
@@ -141,6 +145,7 @@ void Census::add_reports(OutboundReports message) {
   }
   if (--missing_report_count_ > 0) return;
   if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(outbound_, {}));
+  NUDGE_CHECK(outbound_.reports.empty());  // Every home is in the root's subtree.
   order_wave_.start_wave({outbound_.extent}, [this](const CensusTally& tally) {
     tally_ = tally;
     check_tally();
@@ -175,6 +180,8 @@ void Census::fill_directory(const InboundReports& inbound) {
 }
 
 void Census::order_reruns(const InboundReports& inbound, OrderWave::ResultCallback on_tally) {
+  // An order that precedes a report, or is repeated, would give an activation two holders.
+  NUDGE_CHECK(missing_report_count_ == 0 && !has_all_reports_);
   try {
     fill_directory(inbound);
   } catch (const Error& error) {
@@ -197,15 +204,18 @@ void Census::order_reruns(const InboundReports& inbound, OrderWave::ResultCallba
 bool Census::starts_new_run() const { return view_->get_epoch() == Epoch{1} && view_->get_base_step() == Step{}; }
 
 void Census::send_order(NodeId node, const RerunOrder& order) {
+  NUDGE_CHECK(!order.entries.empty());  // Its last load acknowledges an order.
   context_.messenger.send(node, order);
   ++missing_order_count_;
 }
 
 void Census::count_order() {
+  NUDGE_CHECK(missing_order_count_ > (has_all_reports_ ? 0U : 1U));
   if (--missing_order_count_ == 0) on_orders_done_();
 }
 
 void Census::check_tally() {
+  NUDGE_CHECK(!tree_.parent && missing_order_count_ == 0);
   const Step base_step = view_->get_base_step();
   // A later commit has already proved the base step's successor complete.
   const bool needs_check = last_commit_.step <= base_step && base_step < engine_.get_window().get_final_step();
@@ -219,6 +229,7 @@ void Census::check_tally() {
                     tally_.patch_count, last_commit_.patch_count, base_step, view_->get_size(),
                     format_gaps(tally_.gaps, context_.application)));
   }
+  NUDGE_CHECK(!needs_check || last_commit_.step == base_step);
   if (needs_check && tally_.input_digest != last_commit_.digest) {
     return engine_.fail_run(fmt::format(
         "two executions of step {} disagree: its stored records do not have the committed digest", base_step));
@@ -234,6 +245,7 @@ void Census::complete_census() {
 }
 
 void Census::answer_claims(NodeId claimant, const ClaimRequest& request) {
+  NUDGE_CHECK(has_all_reports_);  // An incomplete directory would grant what a survivor holds.
   ClaimReply reply;
   try {
     for (const ActivationSummary& claim : request.claims) {

@@ -1,5 +1,7 @@
 #include "recovery/rerun_loader.h"
 
+#include "base/check.h"
+
 namespace nudge {
 namespace {
 
@@ -50,6 +52,7 @@ void RerunLoader::start_loads() {
 }
 
 void RerunLoader::start_load(const Load& load) {
+  NUDGE_CHECK(is_current(load) && !load.entry.is_held());
   const ActivationId id = load.entry.summary.id;
   if (id.step <= engine_.get_window().get_committed_step()) return finish_load(load, std::nullopt);
   if (load.entry.evidence == Evidence::kRecord) return read_record(load);
@@ -69,6 +72,7 @@ void RerunLoader::read_record(const Load& load) {
   const ActivationId id = load.entry.summary.id;
   context_.storage.read_record(id.step - 1, id.patch, [this, load, id](std::optional<PatchRecord> record) {
     if (!is_current(load)) return;
+    NUDGE_CHECK(!record || (record->patch == id.patch && record->step + 1 == id.step));
     if (record) return submit_creation(load, [record = std::move(*record)] { return PatchState(record); });
     if (!has_paused_run_) {
       set_pause_reason(
@@ -95,7 +99,9 @@ void RerunLoader::submit_creation(const Load& load, std::function<PatchState()> 
 }
 
 void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> state) {
+  NUDGE_CHECK(is_current(load) && running_count_ > 0 && load.order->remaining_count > 0);
   if (state) {
+    NUDGE_CHECK(state->id == load.entry.summary.id);
     if (repeats_lost_work(load)) state->last_repeated_step = last_begun_step_;
     state->may_have_successors = true;
     engine_.resume_activation(std::move(*state));

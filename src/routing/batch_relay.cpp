@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "transport/link_limits.h"
 
 namespace nudge {
@@ -29,6 +30,7 @@ double estimate_hop_cost(const RouteBatch& batch) {
 }  // namespace
 
 Rank find_next_hop(Rank source, Rank destination, Rank node_count, const std::function<bool(Rank)>& is_connected) {
+  NUDGE_CHECK(source < node_count && destination < node_count);
   const Rank distance = std::max(source, destination) - std::min(source, destination);
   for (Rank offset = 0; offset <= distance / 2; ++offset) {
     if (offset <= destination && is_connected(destination - offset)) return destination - offset;

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "base/check.h"
+
 namespace nudge {
 
 HomeMap::HomeMap(const Application& application, ViewPointer view, NodeId self)
@@ -11,6 +13,7 @@ HomeMap::HomeMap(const Application& application, ViewPointer view, NodeId self)
       patch_count_(application.get_initial_patch_count()) {
   begin_index_ = get_begin_index(rank_);
   end_index_ = get_begin_index(rank_ + 1);
+  NUDGE_CHECK(begin_index_ <= end_index_ && end_index_ <= patch_count_);
   first_id_ = get_first_id(begin_index_);
   last_id_ =
       end_index_ == patch_count_ ? PatchId{std::numeric_limits<std::uint64_t>::max()} : get_first_id(end_index_) - 1;
@@ -26,6 +29,8 @@ Rank HomeMap::get_home_rank(PatchId patch) const {
     if (is_new) first_id->second = get_first_id(get_begin_index(middle));
     (first_id->second <= patch ? low : high) = middle;
   }
+  // The search agrees with is_own. Otherwise a home would pass its own messages on.
+  NUDGE_CHECK(low != rank_);
   return low;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace nudge {
 namespace {
 
@@ -64,6 +66,8 @@ RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable) {
 void RouteBatcher::flush_batches(bool includes_deferrable) {
   const auto peer_count = std::erase_if(batches_, [&](const auto& entry) {
     if (entry.second.is_deferrable && !includes_deferrable) return false;
+    // A batch to this node would be routed again without end.
+    NUDGE_CHECK(entry.first != NodeId{} && entry.first != platform_.process.get_node_id());
     relay_.send_batch(entry.first, entry.second.batch);
     return true;
   });

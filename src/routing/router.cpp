@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace nudge {
 namespace {
 
@@ -28,6 +30,7 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
 }
 
 void Router::on_view(const ViewPointer& view) {
+  NUDGE_CHECK(view_ == nullptr || view->get_epoch() > view_->get_epoch());
   homes_ = HomeMap(application_, view, self_);
   view_ = view;
   for (auto& [patch, entry] : std::exchange(entries_, {})) {
@@ -38,6 +41,8 @@ void Router::on_view(const ViewPointer& view) {
 }
 
 void Router::on_commit(Step step) {
+  // The messages and locations of committed steps are gone.
+  NUDGE_CHECK(step >= committed_step_);
   committed_step_ = step;
   absl::erase_if(entries_, [this](auto& entry) { return trim_entry(entry.first, entry.second); });
   absl::erase_if(hints_,
@@ -56,11 +61,15 @@ void Router::resend_message(const PatchMessage& message) { route_message({.messa
 
 void Router::deliver_early_messages(PatchId patch) {
   if (const auto found = entries_.find(patch); found != entries_.end()) {
+    const std::size_t entry_count = entries_.size();
     std::erase_if(found->second.waiting_messages, [this](RoutedMessage& routed) { return deliver_(routed.message); });
+    NUDGE_CHECK(entries_.size() == entry_count);  // An insertion by deliver_ would invalidate `found`.
   }
 }
 
 void Router::record_location(const PatchLocation& location, bool notifies_home) {
+  // Version zero stands for an unknown location, so no message would follow it.
+  NUDGE_CHECK(view_ != nullptr && location.version != LocationVersion{});
   if (notifies_home && !homes_.is_own(location.patch)) {
     // After a migration or an end, the former holder still knows. After a birth, messages wait at the home.
     batcher_.add_location(homes_.get_home(location.patch), location, location.version.move_count > 0);
@@ -153,9 +162,12 @@ NodeId Router::find_hint(const RoutedMessage& routed) const {
 }
 
 void Router::reroute_waiting_messages(Entry& entry) {
-  // route_message inserts no other entry, and does not call this function.
+  // route_message does not call this function, and inserts no other entry, which would invalidate `entry`.
+  NUDGE_CHECK(rerouted_messages_.empty());
+  const std::size_t entry_count = entries_.size();
   std::swap(rerouted_messages_, entry.waiting_messages);
   for (RoutedMessage& routed : rerouted_messages_) route_message(std::move(routed));
+  NUDGE_CHECK(entries_.size() == entry_count);
   rerouted_messages_.clear();
 }
 
@@ -163,6 +175,10 @@ void Router::reroute_waiting_messages(Entry& entry) {
 bool Router::trim_entry(PatchId patch, Entry& entry) const {
   std::erase_if(entry.waiting_messages,
                 [this](const RoutedMessage& routed) { return routed.message.destination.step <= committed_step_; });
+  // find_pointer needs strictly ascending steps.
+  NUDGE_CHECK(std::ranges::adjacent_find(entry.pointers, std::greater_equal(), [](const Pointer& pointer) {
+                return pointer.version.step;
+              }) == entry.pointers.end());
   if (const Pointer* current = entry.find_pointer(committed_step_ + 1)) {
     entry.pointers.erase(entry.pointers.begin(), current);
   }

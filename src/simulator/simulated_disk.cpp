@@ -85,11 +85,14 @@ void SimulatedDisk::finish_read(Operation& operation) {
   });
 }
 
-std::error_code SimulatedDisk::apply_mutation(const Operation& operation) {
+std::error_code SimulatedDisk::apply_mutation(Operation& operation) {
   if (volume_.is_failing) return std::make_error_code(std::errc::io_error);
   if (operation.kind == Kind::kRemove) {
     volume_.files.erase(operation.name);
     return {};
+  }
+  if (volume_.intercept_write) {
+    if (const auto error = volume_.intercept_write(operation.name, operation.offset, operation.data)) return error;
   }
   const std::uint64_t free_bytes = volume_.get_free_bytes();
   if (operation.kind == Kind::kReplace) {

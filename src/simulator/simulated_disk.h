@@ -41,7 +41,7 @@ class SimulatedDisk final : public VolumeReader {
   void start_batch();
   void finish_batch();
   void finish_read(Operation& operation);
-  std::error_code apply_mutation(const Operation& operation);
+  std::error_code apply_mutation(Operation& operation);
 
   Timeline& timeline_;
   const HardwareProfile& profile_;

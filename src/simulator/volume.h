@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
+#include <system_error>
 
 #include "base/buffer.h"
 
@@ -32,6 +34,8 @@ struct Volume {
   std::uint64_t capacity_bytes = std::uint64_t{1} << 40U;  ///< A write beyond it fails with no_space_on_device.
   double slowdown = 1;                                     ///< Multiplies the duration of every operation.
   bool is_failing = false;                                 ///< Writes fail with io_error.
+  /// If set, is called before each write or replacement takes effect. It may change `data`, or fail the operation.
+  std::function<std::error_code(const std::string& name, std::uint64_t offset, BufferChain& data)> intercept_write;
 
   [[nodiscard]] std::uint64_t get_used_bytes() const;
   [[nodiscard]] std::uint64_t get_free_bytes() const;
