@@ -3,15 +3,31 @@
 #include <algorithm>
 #include <charconv>
 
-#include "storage/retention.h"
+#include "base/history_gap.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
-constexpr std::uint32_t kManifestVersion = 1;
+constexpr std::uint32_t kManifestVersion = 2;
+constexpr std::array kArchivedVariablePrefixes{"setting/", kPruneVariablePrefix, "storage/commit_intervals"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
+
+/// Nothing if the manifest is corrupt or cannot be read. Throws Error if that of `last_step` cannot be read either,
+/// which indicates an outage and no damage.
+std::optional<ArchiveManifest> read_manifest_if_intact(Disk& archive, Step step, Step last_step) {
+  // The second attempt follows a successful read, so an outage that has just ended does not count as damage.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    try {
+      return read_manifest(archive, step);
+    } catch (const Error&) {
+      if (step == last_step) throw;
+      static_cast<void>(archive.read_blocking(format_manifest_name(last_step), 0, 1));
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -22,7 +38,8 @@ std::string format_part_name(Step step, const SegmentId& segment) {
 }
 
 BufferChain encode_manifest(const ArchiveManifest& manifest) {
-  const Buffer body = flatten_chain(encode(manifest));
+  const Buffer body =
+      flatten_chain(encode(manifest.run_identity, manifest.parts, manifest.commits, manifest.variables));
   return encode(kManifestMagic, kManifestVersion, hash_bytes(body.get_bytes()), body);
 }
 
@@ -34,17 +51,32 @@ ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file
     std::uint32_t version = 0;
     decoder(magic, version);
     if (magic != kManifestMagic) throw_error("it is not a manifest");
-    if (version != kManifestVersion) {
-      throw_error("it has format version {}, and this build reads version {}", version, kManifestVersion);
+    if (version == 0 || version > kManifestVersion) {
+      throw_error("it has format version {}, and this build reads versions 1 to {}", version, kManifestVersion);
     }
     Hash128 checksum;
     Buffer body;
     decoder(checksum, body);
     if (hash_bytes(body.get_bytes()) != checksum) throw_error("its checksum is wrong");
-    return decode<ArchiveManifest>({body});
+    const BufferChain body_chain{body};
+    Decoder body_decoder(body_chain);
+    ArchiveManifest manifest;
+    body_decoder(manifest.run_identity, manifest.parts, manifest.commits);
+    if (version >= 2) body_decoder(manifest.variables);
+    body_decoder.require_end();
+    return manifest;
   } catch (const Error& error) {
     throw_error("the archive file {} is unreadable: {}", file_name, error.what());
   }
+}
+
+Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps) {
+  Variables selected{{kArchiveVariable, format_archive_state({kept_steps})}};
+  std::ranges::copy_if(variables, std::inserter(selected, selected.end()), [](const auto& entry) {
+    return std::ranges::any_of(kArchivedVariablePrefixes,
+                               [&](const char* prefix) { return entry.first.starts_with(prefix); });
+  });
+  return selected;
 }
 
 std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range) {
@@ -78,20 +110,51 @@ std::optional<ArchivedRun> find_archived_run(Disk& archive) {
   const std::vector<Step> steps = list_archived_steps(archive);
   if (steps.empty()) return std::nullopt;
   const Step last_step = steps.back();
-  return ArchivedRun{
-      .identity = read_manifest(archive, last_step).run_identity,
-      .base_step = last_step,
-      .variables = {{kRetentionVariable, format_retention_state({.horizon = last_step, .archived = last_step})}},
-      .read_commits = [&archive, steps](Step first_step) { return read_archived_commits(archive, steps, first_step); }};
+  ArchivedRun run{read_manifest(archive, last_step).run_identity, last_step, read_archived_variables(archive, steps)};
+  run.variables[kRetentionVariable] = format_retention_state({.horizon = last_step, .archived = last_step});
+  run.read_commits = [&archive, steps](Step first_step) {
+    std::vector<CommitRecord> commits = read_archived_commits(archive, steps, first_step);
+    // The steps after the base step may await the reductions of the last commits.
+    if (is_history_gap(commits.front()) && commits.front().step + kMaxReductionLag > steps.back()) {
+      throw_error("cannot resume from step {}, which needs the reductions of the {} steps before it: {}", steps.back(),
+                  kMaxReductionLag, describe_history_gap(commits.front()));
+    }
+    return commits;
+  };
+  return run;
 }
 
 std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps, Step first_step) {
+  first_step = std::max(first_step, Step{1});
   for (auto step = std::ranges::lower_bound(steps, first_step); step != steps.end(); ++step) {
-    std::vector<CommitRecord> commits = read_manifest(archive, *step).commits;
+    std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, *step, steps.back());
+    if (!manifest) continue;
+    std::vector<CommitRecord>& commits = manifest->commits;
     std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step < first_step; });
-    if (!commits.empty() && commits.front().previous_step < std::max(first_step, Step{1})) return commits;
+    if (commits.empty()) continue;
+    if (const Step gap_end = commits.front().previous_step; gap_end >= first_step) {
+      commits.insert(commits.begin(), create_history_gap(first_step - 1, gap_end));
+    }
+    return std::move(commits);
   }
   throw_error("the archive has no manifest with the commit of step {}", first_step);
+}
+
+Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps) {
+  Variables variables;
+  StepSet kept_steps;
+  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
+    try {
+      variables = read_manifest(archive, *step).variables;
+      kept_steps = parse_archive_state(variables).kept_steps;
+      break;
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  for (const Step step : steps) kept_steps.append_step(step);
+  variables[kArchiveVariable] = format_archive_state({kept_steps});
+  return variables;
 }
 
 RunIdentity read_archive_identity(Disk& archive, Step step) {

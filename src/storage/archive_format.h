@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/archive_state.h"
 #include "storage/step_catalog.h"
 
 namespace nudge {
@@ -27,12 +28,15 @@ struct ArchivePart {
 struct ArchiveManifest {
   RunIdentity run_identity;
   std::vector<ArchivePart> parts;
-  std::vector<CommitRecord> commits;  ///< Those after the previous manifest. The last is this step's.
-  NUDGE_FIELDS(run_identity, parts, commits)
+  /// At least those after the previous manifest. The last is this step's.
+  std::vector<CommitRecord> commits;
+  Variables variables;  ///< From select_archived_variables. Empty in format version 1.
 };
 
 /// A manifest without parts or commits, which reserves the directory for one run.
 inline constexpr const char* kArchiveIdentityName = "run.identity";
+/// A text file. While it exists, the directory may not be the run's real archive, so the nodes keep their copies.
+inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 
 [[nodiscard]] std::string format_manifest_name(Step step);
 [[nodiscard]] std::string format_part_name(Step step, const SegmentId& segment);
@@ -40,6 +44,8 @@ inline constexpr const char* kArchiveIdentityName = "run.identity";
 /// Throws Error if `file` is corrupt or has a newer format.
 [[nodiscard]] ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file);
 
+/// The variables that outlive the nodes' disks. `kept_steps` are those up to the manifest's step.
+[[nodiscard]] Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps);
 /// The parts of `manifest` that may hold patches of `range`.
 [[nodiscard]] std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range);
 
@@ -51,9 +57,11 @@ inline constexpr const char* kArchiveIdentityName = "run.identity";
 /// For ControlOptions::open_archive. Nothing if the archive has no step. `archive` must outlive the result.
 [[nodiscard]] std::optional<ArchivedRun> find_archived_run(Disk& archive);
 /// One or more consecutive commits, from the first at or after `first_step`. `steps` is from list_archived_steps.
-/// Reads no earlier manifest, so a damaged one does not affect later steps.
+/// Reads no earlier manifest. The first result is a history gap if only damaged or missing manifests had that commit.
 [[nodiscard]] std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps,
                                                               Step first_step);
+/// Of the newest intact manifest of `steps`, with all `steps` among the kept steps of kArchiveVariable. Never throws.
+[[nodiscard]] Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps);
 /// From the manifest of `step`, or from the identity file if that manifest is corrupt.
 [[nodiscard]] RunIdentity read_archive_identity(Disk& archive, Step step);
 

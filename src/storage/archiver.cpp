@@ -57,7 +57,8 @@ void Archiver::archive_due_step() {
   is_busy_ = true;
   retry_timer_.cancel();
   current_step_ = handled_step_ + 1;
-  manifest_ = {context_.control.get_run_identity()};
+  manifest_ = {.run_identity = context_.control.get_run_identity(),
+               .variables = select_archived_variables(context_.control.get_variables(), {})};
   claim_directory([this] {
     read_manifest_file(format_manifest_name(archived_step_), [this](const std::optional<ArchiveManifest>& previous) {
       collect_commits(previous ? archived_step_ + 1 : Step{1});
