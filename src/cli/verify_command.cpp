@@ -1,19 +1,24 @@
 // `verify`: checks the checksums and counts the copies of every saved step, without a cluster.
 #include <algorithm>
+#include <set>
 
+#include "base/history_gap.h"
 #include "cli/commands.h"
 #include "client/stored_cluster.h"
-#include "storage/segment_format.h"
+#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {
 
 struct VerifyOptions {
   std::vector<std::filesystem::path> directories;
+  std::vector<std::filesystem::path> archive_directories;
 };
 
 void bind_options(CLI::App& command, VerifyOptions& options) {
-  command.add_option("--data-dir,--archive", options.directories, "Data directories, or an archive")->required();
+  command.add_option("--data-dir", options.directories, "Data directories");
+  command.add_option("--archive", options.archive_directories, "An archive, which must hold every kept step");
+  command.require_option();
 }
 
 /// Prints one line. Returns false if the step has a corrupt copy or too few copies.
@@ -26,20 +31,45 @@ bool print_verification(Step step, const char* location, const StepVerification&
   return problems.empty();
 }
 
+/// Prints one line for each. Returns those that count as damage.
+std::set<Step> print_absent_steps(const StoredCluster& stored) {
+  std::set<Step> damaged_steps;
+  for (const auto& [step, is_on_nodes, is_pending] : stored.list_absent_steps()) {
+    if (is_pending) {
+      fmt::print("step {}: not in the archive yet\n", step);
+      continue;
+    }
+    fmt::print("step {}: 0 copies in the archive, expected 1{}: {} is missing\n", step, is_on_nodes ? "" : ", lost",
+               format_manifest_name(step));
+    damaged_steps.insert(step);
+  }
+  return damaged_steps;
+}
+
 ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& /*create_application*/) {
-  StoredCluster stored(options.directories);
+  std::vector<std::filesystem::path> directories = options.directories;
+  std::ranges::copy(options.archive_directories, std::back_inserter(directories));
+  StoredCluster stored(directories);
   const std::vector<std::string> corrupt_files = stored.list_corrupt_control_files();
   for (const std::string& path : corrupt_files) fmt::print("{}: corrupt control file\n", path);
-  std::uint64_t saved_count = 0;
-  std::uint64_t damaged_count = 0;
+  const bool has_archive = stored.has_archive() || !options.archive_directories.empty();
+  std::set<Step> damaged_steps = has_archive ? print_absent_steps(stored) : std::set<Step>{};
+  std::set<Step> saved_steps = damaged_steps;
+  const auto count_step = [&](Step step, bool is_intact) {
+    saved_steps.insert(step);
+    if (!is_intact) damaged_steps.insert(step);
+  };
   Step next_step{1};
   const auto verify_commit = [&](const CommitRecord& commit) {
+    if (is_history_gap(commit)) {
+      fmt::print("step {}: {}\n", commit.step, describe_history_gap(commit));
+      count_step(commit.step, false);
+    }
     const std::optional<StepVerification> on_nodes = stored.verify_on_nodes(commit);
     const std::optional<StepVerification> in_archive = stored.verify_in_archive(commit);
     bool is_intact = !on_nodes || print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount);
     is_intact &= !in_archive || print_verification(commit.step, "in the archive", *in_archive, 1);
-    saved_count += on_nodes || in_archive ? 1 : 0;
-    damaged_count += is_intact ? 0 : 1;
+    if (on_nodes || in_archive) count_step(commit.step, is_intact);
     next_step = commit.step + 1;
     return true;
   };
@@ -51,14 +81,18 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
       const auto damaged_step = std::ranges::lower_bound(stored.get_archived_steps(), next_step);
       if (damaged_step == stored.get_archived_steps().end()) throw;
       fmt::print("step {}: 0 copies in the archive, lost: {}\n", *damaged_step, error.what());
-      ++saved_count;
-      ++damaged_count;
+      count_step(*damaged_step, false);
       next_step = *damaged_step + 1;
     }
   }
-  if (damaged_count > 0) {
-    throw_error("{} of {} saved steps have corrupt or missing copies. A running cluster repairs them from intact ones",
-                damaged_count, saved_count);
+  const std::size_t saved_count = saved_steps.size();
+  if (!damaged_steps.empty()) {
+    throw_error(
+        "{} of {} saved steps have corrupt or missing copies: {}. A running cluster repairs them from intact ones",
+        damaged_steps.size(), saved_count, StepSet(damaged_steps).format_steps());
+  }
+  if (!has_archive && !stored.list_absent_steps().empty()) {
+    fmt::print(stderr, "the steps in the run's archive were not checked: add --archive DIR\n");
   }
   if (!corrupt_files.empty()) {
     throw_error("all {} saved steps are intact, but {} control files are corrupt", saved_count, corrupt_files.size());

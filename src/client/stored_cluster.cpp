@@ -1,6 +1,7 @@
 #include "client/stored_cluster.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
@@ -45,11 +46,17 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   if (run_) {
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
+    logged_archive_state_ = parse_archive_state(run_->variables);
   }
   if (archive_ == nullptr) return;
   const Step archived_step = archived_steps_.back();
   const RunIdentity identity = read_archive_identity(*archive_, archived_step);
-  if (!run_) run_ = {.identity = identity, .settings = {.final_step = archived_step}, .is_finished = true};
+  const Variables variables = read_archived_variables(*archive_, archived_steps_);
+  manifest_kept_steps_ = parse_archive_state(variables).kept_steps;
+  if (!run_) {
+    run_ = {
+        .identity = identity, .settings = {.final_step = archived_step}, .variables = variables, .is_finished = true};
+  }
   const std::string difference = describe_identity_difference(run_->identity, identity);
   if (!difference.empty()) throw_error("the archive is of another run than the data directories: {}", difference);
   // A later invocation may have continued from the archive in other data directories.
@@ -61,6 +68,7 @@ void StoredCluster::add_directory(const std::filesystem::path& directory) {
   if (std::vector<Step> steps = list_archived_steps(disk); !steps.empty()) {
     if (archive_ != nullptr) throw_error("{} is a second archive: give one at a time", directory.string());
     archive_ = &disk;
+    archive_directory_ = directory;
     archived_steps_ = std::move(steps);
     return;
   }
@@ -107,6 +115,10 @@ void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_
 void StoredCluster::read_step(const CommitRecord& commit,
                               const std::function<void(const PatchRecord&)>& consume_record) {
   if (!is_saved_on_nodes(commit.step) && !is_archived(commit.step)) {
+    const std::vector<AbsentStep> absent_steps = has_archive() ? list_absent_steps() : std::vector<AbsentStep>{};
+    if (std::ranges::count(absent_steps, commit.step, &AbsentStep::step) > 0) {
+      throw_error("the kept step {} is lost: the archive lacks {}", commit.step, format_manifest_name(commit.step));
+    }
     if (retention_ && commit.step <= node_step_)
       throw Error(retention_->explain_drop(commit.step).value_or("the step is not saved"));
     throw_error("step {} was dropped by retention: the archive has only its digest", commit.step);
@@ -128,7 +140,65 @@ std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecor
 
 std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRecord& commit) {
   if (!is_archived(commit.step)) return std::nullopt;
+  try {
+    static_cast<void>(read_manifest(*archive_, commit.step));
+  } catch (const Error& error) {
+    return StepVerification{.loss = error.what()};
+  }
   return open_reader(archive_reader_, {archive_}).verify_step(commit);
+}
+
+bool StoredCluster::has_archive() const {
+  return archive_ != nullptr || std::ranges::any_of(node_directories_, [](const std::filesystem::path& directory) {
+           return std::filesystem::exists(directory / kArchiveIdentityName);
+         });
+}
+
+std::vector<AbsentStep> StoredCluster::list_absent_steps() const {
+  const RetentionState retention = parse_retention_state(get_run().variables);
+  StepSet logged_steps = logged_archive_state_.kept_steps;
+  // The retention state is logged separately, and release 0.1 logged nothing else.
+  if (logged_steps.get_last_step() < retention.archived) {
+    read_commits(logged_steps.get_last_step() + 1, [&](const CommitRecord& commit) {
+      if (retention.is_periodic(commit.step) || commit.step == retention.archived)
+        logged_steps.append_step(commit.step);
+      return commit.step < retention.archived;
+    });
+  }
+  std::vector<Step> kept_steps;
+  std::ranges::set_union(logged_steps.list_steps(), manifest_kept_steps_.list_steps(), std::back_inserter(kept_steps));
+  std::vector<AbsentStep> absent_steps;
+  for (const Step step : kept_steps) {
+    if (is_archived(step) || retention.is_pruned(step)) continue;
+    const bool is_on_nodes = is_saved_on_nodes(step);
+    absent_steps.push_back({step, is_on_nodes, is_on_nodes && step > logged_archive_state_.stored_step});
+  }
+  return absent_steps;
+}
+
+std::vector<std::string> StoredCluster::list_archive_warnings() const {
+  // An unmounted archive is an empty directory.
+  const auto is_empty = [](const std::filesystem::path& directory) { return std::filesystem::is_empty(directory); };
+  if (!has_archive() && std::ranges::none_of(directories_, is_empty)) {
+    return nudge::list_archive_warnings(logged_archive_state_);
+  }
+  std::set<Step> steps;
+  for (const AbsentStep& absent : list_absent_steps()) steps.insert(absent.step);
+  const RetentionState retention = parse_retention_state(get_run().variables);
+  for (const Step step : archived_steps_) {
+    std::error_code error;
+    const bool lacks_parts =
+        std::filesystem::is_empty(archive_directory_ / format_step_directory_name(step), error) || error;
+    if (lacks_parts && !retention.is_pruned(step)) steps.insert(step);
+  }
+  ArchiveState state;
+  StepSet steps_on_nodes;
+  for (const Step step : steps) (is_saved_on_nodes(step) ? steps_on_nodes : state.lost_steps).append_step(step);
+  if (!steps_on_nodes.is_empty()) {
+    state.failures.push_back(fmt::format("the archive lacks the kept {}, which a resume copies from the nodes' disks",
+                                         steps_on_nodes.format_steps()));
+  }
+  return nudge::list_archive_warnings(state);
 }
 
 std::vector<std::string> StoredCluster::list_corrupt_control_files() const {

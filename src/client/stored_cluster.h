@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "consensus/stored_run.h"
+#include "storage/archive_state.h"
 #include "storage/offline_reader.h"
 #include "storage/retention.h"
 
@@ -15,6 +16,12 @@ namespace nudge {
 
 /// Returns false to end the enumeration.
 using CommitConsumer = std::function<bool(const CommitRecord&)>;
+
+struct AbsentStep {
+  Step step;
+  bool is_on_nodes = false;
+  bool is_pending = false;  ///< It is on the nodes, which have not archived it yet.
+};
 
 class StoredCluster {
  public:
@@ -38,6 +45,12 @@ class StoredCluster {
   /// Nothing if the step is not archived.
   [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit);
   [[nodiscard]] const std::vector<Step>& get_archived_steps() const { return archived_steps_; }
+  /// True if one of the directories is an archive, with or without steps.
+  [[nodiscard]] bool has_archive() const;
+  /// The kept steps that have no manifest in the archive, in ascending order.
+  [[nodiscard]] std::vector<AbsentStep> list_absent_steps() const;
+  /// Names the absent steps, and those whose parts were deleted. Reads no part.
+  [[nodiscard]] std::vector<std::string> list_archive_warnings() const;
   [[nodiscard]] std::vector<std::string> list_corrupt_control_files() const;
 
  private:
@@ -51,7 +64,10 @@ class StoredCluster {
   std::vector<std::filesystem::path> node_directories_;  ///< Parallel to node_disks_.
   Step node_step_;                                       ///< The newest commit on the nodes' disks.
   Disk* archive_ = nullptr;
+  std::filesystem::path archive_directory_;
   std::vector<Step> archived_steps_;
+  ArchiveState logged_archive_state_;  ///< From the nodes' disks.
+  StepSet manifest_kept_steps_;        ///< From the archive's newest intact manifest.
   std::optional<StoredRun> run_;
   std::optional<Retention> retention_;  ///< Absent if no node's disk holds the run.
   std::optional<OfflineReader> node_reader_;

@@ -4,13 +4,15 @@
 #include <charconv>
 
 #include "base/history_gap.h"
+#include "consensus/stored_settings.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
-constexpr std::array kArchivedVariablePrefixes{"setting/", kPruneVariablePrefix, "storage/commit_intervals"};
+constexpr std::array kArchivedVariablePrefixes{kSettingVariablePrefix, kPruneVariablePrefix,
+                                               "storage/commit_intervals"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 
@@ -31,10 +33,12 @@ std::optional<ArchiveManifest> read_manifest_if_intact(Disk& archive, Step step,
 
 }  // namespace
 
-std::string format_manifest_name(Step step) { return fmt::format("{}{:010}.manifest", kManifestPrefix, step); }
+std::string format_step_directory_name(Step step) { return fmt::format("{}{:010}", kManifestPrefix, step); }
+
+std::string format_manifest_name(Step step) { return format_step_directory_name(step) + ".manifest"; }
 
 std::string format_part_name(Step step, const SegmentId& segment) {
-  return fmt::format("{}{:010}/{}", kManifestPrefix, step, format_segment_name(segment));
+  return format_step_directory_name(step) + "/" + format_segment_name(segment);
 }
 
 BufferChain encode_manifest(const ArchiveManifest& manifest) {
@@ -77,6 +81,15 @@ Variables select_archived_variables(const Variables& variables, const StepSet& k
                                [&](const char* prefix) { return entry.first.starts_with(prefix); });
   });
   return selected;
+}
+
+std::vector<CommitRecord> select_repeated_commits(const ArchiveManifest& previous, const StepSet& kept_steps) {
+  std::vector<CommitRecord> commits;
+  std::ranges::copy_if(previous.commits, std::back_inserter(commits), [&](const CommitRecord& commit) {
+    const Step last_step = previous.commits.back().step;
+    return commit.step > kept_steps.find_floor(last_step - 1) || commit.step + kMaxReductionLag > last_step;
+  });
+  return commits;
 }
 
 std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range) {

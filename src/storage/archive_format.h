@@ -21,6 +21,8 @@ struct ArchivePart {
   SegmentId segment;
   std::vector<BatchLocation> batches;  ///< Those with records.
   PatchRange patches;
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return batches.empty() ? 0 : batches.back().get_end_offset(); }
   NUDGE_FIELDS(file_name, segment, batches, patches)
 };
 
@@ -39,6 +41,7 @@ inline constexpr const char* kArchiveIdentityName = "run.identity";
 inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 
 [[nodiscard]] std::string format_manifest_name(Step step);
+[[nodiscard]] std::string format_step_directory_name(Step step);
 [[nodiscard]] std::string format_part_name(Step step, const SegmentId& segment);
 [[nodiscard]] BufferChain encode_manifest(const ArchiveManifest& manifest);
 /// Throws Error if `file` is corrupt or has a newer format.
@@ -46,6 +49,10 @@ inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 
 /// The variables that outlive the nodes' disks. `kept_steps` are those up to the manifest's step.
 [[nodiscard]] Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps);
+/// The commits of `previous` that the next manifest repeats: those after the kept step before it, so that one damaged
+/// manifest loses no commit, and those whose reductions a resume needs.
+[[nodiscard]] std::vector<CommitRecord> select_repeated_commits(const ArchiveManifest& previous,
+                                                                const StepSet& kept_steps);
 /// The parts of `manifest` that may hold patches of `range`.
 [[nodiscard]] std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range);
 

@@ -35,6 +35,23 @@ Step StepSet::find_floor(Step step) const {
   return {std::min(last, step.value - (step.value - first) % stride)};
 }
 
+void StepSet::erase_after(Step step) {
+  std::erase_if(ranges_, [step](const StridedRange& range) { return range.first > step.value; });
+  if (!ranges_.empty()) ranges_.back().last = find_floor(step).value;
+}
+
+Step StepSet::find_successor(Step step) const {
+  const auto range = std::ranges::upper_bound(ranges_, step.value, {}, &StridedRange::last);
+  if (range == ranges_.end()) return {};
+  return step.value < range->first ? Step{range->first} : find_floor(step) + range->stride;
+}
+
+std::uint64_t StepSet::count_steps() const {
+  std::uint64_t step_count = 0;
+  for (const auto& [first, last, stride] : ranges_) step_count += (last - first) / stride + 1;
+  return step_count;
+}
+
 std::vector<Step> StepSet::list_steps() const {
   std::vector<Step> steps;
   for (const auto& [first, last, stride] : ranges_) {

@@ -21,12 +21,16 @@ class StepSet {
 
   /// Ignores a `step` that is not above get_last_step().
   void append_step(Step step);
+  void erase_after(Step step);
 
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
   /// Zero if the set is empty.
   [[nodiscard]] Step get_last_step() const { return ranges_.empty() ? Step{} : Step{ranges_.back().last}; }
   /// The highest element that is not above `step`, or zero.
   [[nodiscard]] Step find_floor(Step step) const;
+  /// The lowest element above `step`, or zero.
+  [[nodiscard]] Step find_successor(Step step) const;
+  [[nodiscard]] std::uint64_t count_steps() const;
   [[nodiscard]] bool contains(Step step) const { return step != Step{} && find_floor(step) == step; }
   /// In ascending order.
   [[nodiscard]] std::vector<Step> list_steps() const;
