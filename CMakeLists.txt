@@ -28,9 +28,12 @@ set_source_files_properties(src/transport/tcp_options.cpp PROPERTIES SKIP_UNITY_
 target_include_directories(nudge PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> PRIVATE src)
 target_compile_features(nudge PUBLIC cxx_std_20)
 # Contraction into FMA would make results depend on inlining decisions.
-target_compile_options(nudge PUBLIC -ffp-contract=off)
-# Without it gfortran makes large local arrays static, and concurrent tasks would share them.
-target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive>)
+target_compile_options(nudge PUBLIC $<$<NOT:$<COMPILE_LANGUAGE:Fortran>>:-ffp-contract=off>)
+include(cmake/fortran_flags.cmake)
+foreach(compiler_id ${NUDGE_FORTRAN_COMPILER_IDS})
+  target_compile_options(nudge INTERFACE
+                         "$<$<COMPILE_LANG_AND_ID:Fortran,${compiler_id}>:${NUDGE_FORTRAN_FLAGS_${compiler_id}}>")
+endforeach()
 target_link_libraries(nudge PRIVATE ${NUDGE_DEPENDENCIES})
 # The build id is part of the run identity.
 target_link_options(nudge INTERFACE LINKER:--build-id LINKER:--gc-sections)

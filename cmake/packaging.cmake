@@ -16,7 +16,7 @@ configure_package_config_file(cmake/nudgeConfig.cmake.in nudgeConfig.cmake
     INSTALL_DESTINATION ${config_directory} PATH_VARS CMAKE_INSTALL_INCLUDEDIR)
 write_basic_package_version_file(nudgeConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/nudgeConfig.cmake ${PROJECT_BINARY_DIR}/nudgeConfigVersion.cmake
-    cmake/dependencies.cmake cmake/fortran.cmake DESTINATION ${config_directory})
+    cmake/dependencies.cmake cmake/fortran.cmake cmake/fortran_flags.cmake DESTINATION ${config_directory})
 
 set(CPACK_GENERATOR TGZ)
 set(CPACK_PACKAGE_FILE_NAME nudge-${PROJECT_VERSION}-sdk)
