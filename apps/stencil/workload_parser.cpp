@@ -8,6 +8,7 @@
 #include <sstream>
 #include <system_error>
 
+#include "nudge/input_number.h"
 #include "nudge/types.h"
 #include "stencil/workload.h"
 #include "stencil/workload_keys.h"
@@ -31,11 +32,9 @@ std::string format_node(const toml::node& node) {
   return text.str();
 }
 
-/// Accepts 2 for 2.0 and the reverse, but no boolean. NaN is outside every range.
 template <typename Number>
 std::optional<Number> convert_number(const toml::node& node, Range<Number> range) {
-  const std::optional<Number> value = node.is_number() ? node.value<Number>() : std::nullopt;
-  return value && *value >= range.min && *value <= range.max ? value : std::nullopt;
+  return detail::read_input_number(node, range.min, range.max);
 }
 
 /// Reads the keys of one table into their members, and reports the keys that no call asked for.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include "nudge/file_hash.h"
+#include "nudge/input_number.h"
 #include "nudge/types.h"
 
 namespace nudge {
@@ -43,16 +45,14 @@ Parameters::Parameters(const std::filesystem::path& path) {
   document_ = std::move(document);
 }
 
-template <typename Value, typename Predicate>
-Value Parameters::get_value(const std::string& key, Value default_value, const Predicate& is_allowed,
+template <typename Value, typename Reader>
+Value Parameters::get_value(const std::string& key, Value default_value, const Reader& read_value,
                             const std::string& allowed) {
   Value value = std::move(default_value);
   if (const auto entry = document_->values.find(key); entry != document_->values.end()) {
     const toml::node& node = *entry->second;
-    std::optional<Value> given = std::is_same_v<Value, double> ? node.value<Value>() : node.value_exact<Value>();
-    if (!given || !is_allowed(*given)) {
-      throw Error(fmt::format("{}: {} must be {}", document_->describe_location(node), key, allowed));
-    }
+    std::optional<Value> given = read_value(node);
+    if (!given) throw Error(fmt::format("{}: {} must be {}", document_->describe_location(node), key, allowed));
     value = std::move(*given);
   }
   used_values_[key] = fmt::to_string(value);
@@ -60,24 +60,36 @@ Value Parameters::get_value(const std::string& key, Value default_value, const P
 }
 
 double Parameters::get_number(const std::string& key, double default_value, double min_value, double max_value) {
-  const auto is_in_range = [=](double value) { return value >= min_value && value <= max_value; };
-  return get_value(key, default_value, is_in_range, fmt::format("a number from {:g} to {:g}", min_value, max_value));
+  const auto read_value = [=](const toml::node& node) { return detail::read_input_number(node, min_value, max_value); };
+  return get_value(key, default_value, read_value, fmt::format("a number from {:g} to {:g}", min_value, max_value));
 }
 
 int Parameters::get_integer(const std::string& key, int default_value, int min_value, int max_value) {
-  const auto is_in_range = [=](std::int64_t value) { return value >= min_value && value <= max_value; };
-  return static_cast<int>(get_value<std::int64_t>(key, default_value, is_in_range,
+  const auto read_value = [=](const toml::node& node) {
+    return detail::read_input_number<std::int64_t>(node, min_value, max_value);
+  };
+  return static_cast<int>(get_value<std::int64_t>(key, default_value, read_value,
                                                   fmt::format("an integer from {} to {}", min_value, max_value)));
 }
 
 bool Parameters::get_boolean(const std::string& key, bool default_value) {
-  return get_value(
-      key, default_value, [](bool) { return true; }, "true or false");
+  const auto read_value = [](const toml::node& node) { return node.value_exact<bool>(); };
+  return get_value(key, default_value, read_value, "true or false");
 }
 
 std::string Parameters::get_string(const std::string& key, const std::string& default_value) {
-  return get_value(
-      key, default_value, [](const std::string&) { return true; }, "a string");
+  const auto read_value = [](const toml::node& node) { return node.value_exact<std::string>(); };
+  return get_value(key, default_value, read_value, "a string");
+}
+
+std::filesystem::path Parameters::get_file(const std::string& key, const std::filesystem::path& default_path) {
+  std::filesystem::path path = get_string(key, default_path);
+  try {
+    if (!path.empty()) used_values_[key] = hash_file(std::filesystem::absolute(path));
+  } catch (const Error& error) {
+    throw Error(fmt::format("{} must name a data file: {}", key, error.what()));
+  }
+  return path;
 }
 
 void Parameters::refuse_unknown_keys() const {

@@ -43,6 +43,33 @@ TEST(Parameters, RefusesBadValuesWithTheKeyLineAndRange) {
   EXPECT_THROW(parameters.get_string("d", ""), Error);
 }
 
+TEST(Parameters, AcceptsEveryNotationOfNumberInRange) {
+  for (const std::string text : {"1000", "1000.0", "1e3", "+1E+03", "1_000", "0x3e8"}) {
+    EXPECT_EQ(parse_text("a = " + text).get_integer("a", 0, 1, 1000), 1000) << text;
+    EXPECT_EQ(parse_text("a = " + text).get_number("a", 0, 1, 1000), 1000) << text;
+    EXPECT_THROW(parse_text("a = " + text).get_integer("a", 0, 1, 999), Error) << text;
+  }
+  EXPECT_EQ(parse_text("density = 3000000000000000001").get_number("density", 0), 3e18);
+  for (const std::string text : {"1e-3", "3e9", "1e300", "inf", "nan", "true"}) {
+    EXPECT_THROW(parse_text("a = " + text).get_integer("a", 0), Error) << text;
+  }
+}
+
+TEST(Parameters, IdentifiesFileByContent) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "rates.dat";
+  std::ofstream(path) << "abc";
+  Parameters parameters = parse_text("rates = '" + path.string() + "'");
+  EXPECT_EQ(parameters.get_file("rates", "unused.dat"), path);
+  EXPECT_EQ(parameters.get_file("optional"), "");
+  const std::map<std::string, std::string> expected{
+      {"rates", "sha256:ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"}, {"optional", ""}};
+  EXPECT_EQ(parameters.get_used_values(), expected);
+  EXPECT_THAT([&] { parameters.get_file("grid", "missing.dat"); },
+              ThrowsMessage<Error>(testing::AllOf(HasSubstr("grid"), HasSubstr("missing.dat: No such file"))));
+  EXPECT_THROW(parameters.get_file("grid", directory.get_path()), Error);
+}
+
 TEST(Parameters, RefusesUnknownKeysAndInvalidFiles) {
   Parameters parameters = parse_text("[blob]\nradus = 2\n");
   parameters.get_number("blob.radius", 1);
