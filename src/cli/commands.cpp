@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "cli/classic_locale.h"
+#include "cli/setting_options.h"
 #include "client/protocol.h"
 
 namespace nudge {
@@ -50,11 +51,21 @@ std::string convert_to_seconds(const std::string& text) {
   }
 }
 
-/// Only committed steps are stored, so otherwise some of the steps that the user asked to keep would be missing.
-void check_period_is_committed(std::uint64_t keep_every, std::uint64_t commit_interval) {
-  if (keep_every % commit_interval == 0 || commit_interval % keep_every == 0) return;
-  throw CLI::ValidationError(fmt::format("step {} is not stored with --commit-interval {}; use a multiple of {}",
-                                         keep_every, commit_interval, commit_interval));
+/// Records which settings the command line names, since a resume keeps the others.
+void track_named_settings(CLI::App& command, RunOptions& options) {
+  const auto add_name = [&options](const std::string& name) {
+    if (!options.settings.named.emplace(name, "").second) throw CLI::ValidationError(name + " is already given");
+  };
+  std::vector<std::string> names;
+  for (const auto& entry : format_settings({})) {
+    const std::string& name = names.emplace_back(entry.first);
+    command.get_option("--" + name)->each([add_name, name](const std::string&) { add_name(name); });
+  }
+  command.add_option("--reset", "Return a stored setting, such as archive, to its default")
+      ->expected(1)
+      ->take_all()
+      ->check(CLI::IsMember(names))
+      ->each(add_name);
 }
 
 }  // namespace
@@ -126,7 +137,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--keep-every", options.keep_every, "Keep every Mth step")
       ->check(require_integer(1))
       ->each([&options](const std::string& period) {
-        check_period_is_committed(std::stoull(period), options.workload.commit_interval);
+        const std::string error = describe_uncommitted_period(std::stoull(period), options.workload.commit_interval);
+        if (!error.empty()) throw CLI::ValidationError(error);
       });
   command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
   command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
@@ -135,6 +147,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       .add_option("--memory-budget-mib", options.memory_budget_mib,
                   "A node steals no patches beyond this total size; by default a third of its share of memory")
       ->check(require_integer(1, 1U << 30U));
+  track_named_settings(command, options);
 }
 
 void add_cluster_options(CLI::App& command, ClusterLocation& location) {

@@ -9,6 +9,7 @@
 #include "cli/node_supervisor.h"
 #include "cli/output.h"
 #include "cli/run_identity.h"
+#include "cli/setting_options.h"
 #include "cli/slurm.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
@@ -54,15 +55,24 @@ void bind_options(CLI::App& command, NodeConfig& config) {
       ->needs("--pin");
 }
 
-/// Takes the options of the invocation from a node that has them. Returns false if none answers.
-bool inherit_options(ClientConnection& connection, const std::vector<Address>& addresses, RunOptions& options) {
+/// Takes the options of the invocation from a node that has them. Returns false if none answers. A founding node keeps
+/// its own settings until the invocation has begun, so that a disagreement is refused.
+bool inherit_options(ClientConnection& connection, const std::vector<Address>& addresses, bool is_founding,
+                     RunOptions& options) {
   const auto is_usable = [](const StatusReply& reply) { return !has_ended(reply.status.state); };
   for (const auto& reply : connection.call_all(addresses, StatusRequest{}, kQueryTimeout, is_usable)) {
     if (!reply || !is_usable(*reply)) continue;
-    const std::optional<std::uint64_t> requested_scale = options.workload.scale;
-    decode_shared_options(reply->shared_options, options);
+    RunOptions shared;
+    decode_shared_options(reply->shared_options, shared);
+    options.node_count = shared.node_count;
+    options.workload.cost_scale = shared.workload.cost_scale;
     // A conflicting --scale must be refused, not ignored.
-    if (requested_scale) options.workload.scale = requested_scale;
+    if (!options.workload.scale) options.workload.scale = shared.workload.scale;
+    if (reply->epoch != Epoch{}) {
+      adopt_settings({.assumed = shared.settings.merge_values(), .is_resume = true}, options);
+    } else if (!is_founding) {
+      adopt_settings(shared.settings, options);
+    }
     return true;
   }
   return false;
@@ -86,8 +96,9 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
     std::ranges::sample(peers, std::back_inserter(chosen), static_cast<std::ptrdiff_t>(query_count), random);
     return chosen;
   };
+  const bool is_founding = is_listed || options.node_count > 0;
   ClientConnection connection(secret);
-  for (int attempt = 1; !inherit_options(connection, choose_peers(), options); ++attempt) {
+  for (int attempt = 1; !inherit_options(connection, choose_peers(), is_founding, options); ++attempt) {
     if (is_listed) break;
     if (signal_latch.poll_signal()) return false;
     if (attempt % 100 == 10) {
@@ -105,8 +116,8 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
   return true;
 }
 
-HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, const std::string& secret,
-                            ProcessState& state) {
+HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity,
+                            const std::string& secret, ProcessState& state) {
   Host host({.listen_address = config.listen_address,
              .secret = secret,
              .uses_unix_sockets = config.uses_unix_sockets,
@@ -122,7 +133,14 @@ HostOutcome run_incarnation(const NodeConfig& config, const Workload& workload, 
   }
   const Platform platform = host.get_platform(*disk, archive.get());
 
-  NodeOptions options = build_node_options(config.run, workload);
+  NodeOptions options = build_node_options(config.run, workload, identity);
+  options.control.settings_request = config.run.settings;
+  options.adopt_settings = [&](const SettingMap& settings) {
+    const bool needs_restart = adopt_settings({.assumed = settings, .is_resume = true}, config.run);
+    workload.final_step.value = config.run.workload.step_count.value_or(workload.application->get_step_count());
+    config.run.workload.step_count = workload.final_step.value;
+    return needs_restart;
+  };
   options.control.name = config.name;
   options.control.address = config.advertised_address;
   options.control.failure_domain = config.failure_domain;
@@ -170,7 +188,10 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   resolve_addresses(config, secret);
   endpoint_file.publish({{config.advertised_address}, config.secret_file});
   check_output_path(config.run.workload.report_path);
+  initialize_settings(config.run, config.process.consumers);
+  keep_stored_settings(config.data_directory, config.run);
   prepare_archive_directory(config.run.archive_directory);
+  keep_stored_settings(config.run.archive_directory, config.run);
   if (std::error_code error; std::filesystem::equivalent(config.run.archive_directory, config.data_directory, error)) {
     throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
   }
@@ -191,9 +212,11 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
 
   std::filesystem::remove(config.data_directory / kDrainedFileName);
   std::filesystem::remove(config.data_directory / kTimelineFileName);
+  // Hashed once: a later incarnation still computes with what this process has loaded.
+  const NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
-    outcome = run_incarnation(config, workload, secret, state);
+    outcome = run_incarnation(config, workload, identity, secret, state);
     config.is_new_run = false;
   }
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);

@@ -4,18 +4,14 @@
 
 #include <algorithm>
 
-#include "cli/run_identity.h"
+#include "cli/setting_options.h"
 
 namespace nudge {
 namespace {
 
 template <typename Archive>
 void serialize_shared_options(Archive& archive, RunOptions& options) {
-  std::string archive_directory = options.archive_directory;
-  WorkloadOptions& workload = options.workload;
-  archive(workload.scale, workload.step_count, workload.cost_scale, workload.commit_interval, options.node_count,
-          options.policy, options.keep_last, options.keep_every, options.audit_fraction, archive_directory);
-  options.archive_directory = archive_directory;
+  archive(options.workload.scale, options.workload.cost_scale, options.node_count, options.settings);
 }
 
 void check_input_file(const WorkloadOptions& options) {
@@ -63,31 +59,27 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
   const WorkloadOptions& workload = options.workload;
   std::vector<std::string> arguments;
   if (!workload.path.empty()) arguments.push_back(std::filesystem::absolute(workload.path));
-  const auto add_option = [&](const char* name, const auto& value, bool is_present = true) {
+  const auto add_option = [&](const std::string& name, const auto& value, bool is_present = true) {
     if (is_present) arguments.insert(arguments.end(), {name, fmt::format("{}", value)});
   };
   add_option("--scale", workload.scale.value_or(0), workload.scale.has_value());
-  add_option("--steps", workload.step_count.value_or(0), workload.step_count.has_value());
   add_option("--cost-scale", workload.cost_scale);
-  add_option("--commit-interval", workload.commit_interval);
   add_option("--nodes", options.node_count);
   add_option("--workers", options.worker_count);
-  add_option("--policy", options.policy);
-  add_option("--keep-last", options.keep_last, options.keep_last > 0);
-  add_option("--keep-every", options.keep_every, options.keep_every > 0);
-  add_option("--audit-fraction", options.audit_fraction, options.audit_fraction > 0);
   add_option("--memory-budget-mib", options.memory_budget_mib, options.memory_budget_mib > 0);
-  if (!options.archive_directory.empty()) {
-    add_option("--archive", std::filesystem::absolute(options.archive_directory).string());
+  for (const auto& [name, value] : format_settings(options)) {
+    add_option("--" + name, value, !value.empty());
+    add_option("--reset", name, value.empty() && options.settings.named.contains(name));
   }
   return arguments;
 }
 
-NodeOptions build_node_options(const RunOptions& options, const Workload& workload) {
+NodeOptions build_node_options(const RunOptions& options, const Workload& workload, const NodeIdentity& identity) {
   NodeOptions node{.policy = options.policy, .audit_fraction = options.audit_fraction};
   if (options.memory_budget_mib > 0) node.memory_budget_bytes = options.memory_budget_mib << 20U;
   node.control.expected_node_count = options.node_count;
-  node.control.run_identity = build_run_identity(*workload.application, workload.scale);
+  node.control.run_identity = identity.run;
+  node.control.invocation_identity = identity.invocation;
   node.control.settings = {.final_step = workload.final_step,
                            .commit_interval = options.workload.commit_interval,
                            .keep_last = options.keep_last,

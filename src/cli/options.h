@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/run_identity.h"
 #include "node/node.h"
 #include "nudge/main.h"
 
@@ -34,6 +35,7 @@ struct RunOptions {
   std::filesystem::path archive_directory;
   double audit_fraction = 0;
   std::uint64_t memory_budget_mib = 0;  ///< Zero is no limit.
+  SettingsRequest settings;             ///< The members above that the run stores. See setting_options.h.
 };
 
 /// An application and the values it was created from.
@@ -50,8 +52,7 @@ struct Workload {
 /// Without --memory-budget-mib, the `local_node_count` nodes of this host share a third of its memory.
 void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count);
 
-/// The options that all nodes of an invocation share, for nodes that join without them. The report path, the worker
-/// count and the workload path are each node's own.
+/// The scale, the cost scale, the node count and the settings, for nodes that join without them.
 [[nodiscard]] Buffer encode_shared_options(RunOptions options);
 void decode_shared_options(const Buffer& encoded, RunOptions& options);
 
@@ -59,6 +60,7 @@ void decode_shared_options(const Buffer& encoded, RunOptions& options);
 [[nodiscard]] std::vector<std::string> format_run_arguments(const RunOptions& options);
 
 /// Sets everything but the node's name, address, failure domain and join addresses.
-[[nodiscard]] NodeOptions build_node_options(const RunOptions& options, const Workload& workload);
+[[nodiscard]] NodeOptions build_node_options(const RunOptions& options, const Workload& workload,
+                                             const NodeIdentity& identity);
 
 }  // namespace nudge

@@ -8,6 +8,7 @@
 #include "cli/progress.h"
 #include "cli/resume.h"
 #include "cli/run_follower.h"
+#include "cli/setting_options.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
 #include "observability/snapshot_collector.h"
@@ -72,7 +73,10 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   const std::filesystem::path& report_path = options.run.workload.report_path;
   check_output_path(report_path);
   check_output_path(options.dashboard_path);
+  initialize_settings(options.run, options.process.consumers);
+  keep_stored_settings(options.directory, options.run);
   prepare_archive_directory(options.run.archive_directory);
+  keep_stored_settings(options.run.archive_directory, options.run);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);
   const std::filesystem::path secret_file = options.directory / "secret";
   create_secret_file(secret_file);
@@ -80,6 +84,8 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   std::filesystem::permissions(secret_file, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   apply_default_memory_budget(options.run, options.run.node_count);
   raise_descriptor_limit();
+  if (options.run.settings.is_resume)
+    fmt::print(stderr, "settings: {}\n", format_settings_text(format_settings(options.run)));
 
   install_stop_handlers();
   LocalCluster nodes(options.directory, secret_file, options.run, options.process);

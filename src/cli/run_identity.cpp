@@ -1,15 +1,16 @@
 #include "cli/run_identity.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <link.h>
 
 #include <cmath>
 #include <cstring>
 #include <limits>
 #include <vector>
 
-#include "base/check.h"
 #include "base/hash.h"
+#include "cli/loaded_objects.h"
+#include "nudge/file_hash.h"
 
 namespace nudge {
 namespace {
@@ -19,35 +20,6 @@ constexpr const char* kConfigurationPrefix = "workload ";
 
 /// libm variants differ in about one result of a thousand, so a fingerprint needs many arguments.
 constexpr std::uint64_t kFingerprintArgumentCount = 8192;
-
-std::string find_build_id_note(const std::byte* notes, std::size_t size_bytes) {
-  const auto align = [](std::size_t size) { return (size + 3) / 4 * 4; };
-  for (std::size_t offset = 0; offset + sizeof(ElfW(Nhdr)) <= size_bytes;) {
-    ElfW(Nhdr) header;
-    std::memcpy(&header, notes + offset, sizeof(header));
-    const auto* value = reinterpret_cast<const std::uint8_t*>(notes + offset + sizeof(header) + align(header.n_namesz));
-    if (header.n_type == NT_GNU_BUILD_ID) return fmt::format("{:02x}", fmt::join(value, value + header.n_descsz, ""));
-    offset += sizeof(header) + align(header.n_namesz) + align(header.n_descsz);
-  }
-  return {};
-}
-
-std::string read_build_id() {
-  std::string build_id;
-  dl_iterate_phdr(
-      [](dl_phdr_info* object, std::size_t, void* output) {
-        std::string& result = *static_cast<std::string*>(output);
-        for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-          if (segment.p_type != PT_NOTE || !result.empty()) continue;
-          result =
-              find_build_id_note(reinterpret_cast<std::byte*>(object->dlpi_addr + segment.p_vaddr), segment.p_memsz);
-        }
-        return 1;  // The first object is the executable.
-      },
-      &build_id);
-  if (build_id.empty()) throw_error("the executable has no GNU build id: link it with -Wl,--build-id");
-  return build_id;
-}
 
 template <typename Real>
 Hash128 hash_math_results() {
@@ -72,14 +44,39 @@ std::string compute_numerical_fingerprint() {
   return format_hex(hash);
 }
 
+/// Numbers, booleans and the mesh library's own entries are not file names, even if a stray file has such a name.
+bool is_file_parameter(const std::string& name, const std::string& value) {
+  double number = 0;
+  if (name.starts_with("amr.") || value == "true" || value == "false" || absl::SimpleAtod(value, &number)) return false;
+  std::error_code error;
+  return std::filesystem::is_regular_file(value, error);
+}
+
+RunIdentity hash_libraries(bool is_system) {
+  RunIdentity hashes;
+  for (const ApplicationLibrary& library : list_application_libraries()) {
+    if (library.is_system == is_system) hashes["library " + library.name] += hash_file(library.path);
+  }
+  return hashes;
+}
+
 }  // namespace
 
 RunIdentity build_run_identity(const Application& application, std::uint64_t scale) {
-  static const RunIdentity kProcessIdentity{{"build id", read_build_id()},
-                                            {"numerical fingerprint", compute_numerical_fingerprint()}};
-  RunIdentity identity = kProcessIdentity;
+  RunIdentity identity = hash_libraries(false);
+  identity["build id"] = read_build_id();
+  identity["numerical fingerprint"] = compute_numerical_fingerprint();
   identity[kScaleKey] = std::to_string(scale);
   for (const auto& [name, value] : application.get_configuration()) identity[kConfigurationPrefix + name] = value;
+  return identity;
+}
+
+NodeIdentity build_node_identity(const Application& application, std::uint64_t scale) {
+  NodeIdentity identity{build_run_identity(application, scale), hash_libraries(true)};
+  for (const auto& [name, value] : application.get_configuration()) {
+    if (is_file_parameter(name, value))
+      identity.invocation[fmt::format("the file {} of {}", value, name)] = hash_file(value);
+  }
   return identity;
 }
 

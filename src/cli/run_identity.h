@@ -1,4 +1,4 @@
-// Everything that can change a run's output bytes. All nodes of a run, and every resume, must agree on it.
+// Everything that can change a run's output bytes.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +9,17 @@
 
 namespace nudge {
 
-/// The executable's build id, the numerical fingerprint, the scale and the application's configuration.
+struct NodeIdentity {
+  /// The executable's build id, the application's own libraries, the numerical fingerprint, the scale and the
+  /// application's configuration. All nodes, and every resume, must agree on it.
+  RunIdentity run;
+  /// The application's system libraries, and the files that its configuration names. Only the nodes must agree on it.
+  RunIdentity invocation;
+};
+
+/// Reads and hashes those files.
+[[nodiscard]] NodeIdentity build_node_identity(const Application& application, std::uint64_t scale);
+/// Only NodeIdentity::run.
 [[nodiscard]] RunIdentity build_run_identity(const Application& application, std::uint64_t scale);
 /// The application's configuration within `identity`.
 [[nodiscard]] std::map<std::string, std::string> extract_configuration(const RunIdentity& identity);

@@ -169,7 +169,7 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
       .speed_ratio = options.speed_ratio,
       .link_delay = from_seconds(options.link_delay_ms / 1000),
       .discards_chunk_data = are_machines_isolated(options) && options.run.node_count >= kMinDiscardingNodeCount,
-      .node = build_node_options(options.run, workload)};
+      .node = build_node_options(options.run, workload, build_node_identity(*workload.application, workload.scale))};
   if (options.link_megabytes_per_second) {
     simulation.cluster.simulator.profile.link_bytes_per_second = *options.link_megabytes_per_second * 1e6;
   }

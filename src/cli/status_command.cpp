@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/run_identity.h"
+#include "cli/setting_options.h"
 #include "client/operations.h"
 #include "telemetry/report.h"
 
@@ -46,6 +47,7 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
                        {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
                        {"nodes", nodes},
                        {"min_copies", status.min_copies ? Json(*status.min_copies) : Json()},
+                       {"settings", format_settings_json(reply.settings)},
                        {"consumers", status.consumers},
                        {"waiting_tasks", status.waiting_tasks},
                        {"warnings", list_warnings(status)},
@@ -58,6 +60,7 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   fmt::print("state: {}\n", status.state);
   if (!status.reason.empty()) fmt::print("reason: {}\n", status.reason);
   fmt::print("committed_step: {}\nfinal_step: {}\n", status.committed_step, status.final_step);
+  if (!reply.settings.empty()) fmt::print("settings: {}\n", format_settings_text(reply.settings));
   fmt::print("coordinator: {}\n", status.coordinator.empty() ? "none" : status.coordinator);
   fmt::print("min_copies: {}\n", status.min_copies ? std::to_string(*status.min_copies) : "unknown");
   if (reply.totals.step_count > 0) {

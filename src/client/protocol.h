@@ -35,9 +35,10 @@ struct StatusReply {
   std::string waiting_tasks;  ///< Empty unless the run is stuck.
   RunTotals totals;
   RunIdentity identity;
+  SettingMap settings;    ///< Of the run. Empty before the node's first view.
   Buffer shared_options;  ///< See ClientService.
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, consumers, waiting_tasks,
-               totals, identity, shared_options)
+               totals, identity, settings, shared_options)
 };
 
 struct StatusRequest {

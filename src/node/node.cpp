@@ -4,6 +4,7 @@
 
 #include "engine/migrator.h"
 #include "engine/task_auditor.h"
+#include "node/invocation_settings.h"
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
 #include "storage/archive_format.h"
@@ -11,7 +12,8 @@
 namespace nudge {
 namespace {
 
-ControlOptions add_archive(ControlOptions options, Disk* archive) {
+ControlOptions add_callbacks(ControlOptions options, Disk* archive) {
+  options.begin_invocation = std::bind_front(resolve_invocation_settings, options.settings_request);
   if (archive != nullptr) options.open_archive = [archive] { return find_archived_run(*archive); };
   return options;
 }
@@ -22,8 +24,9 @@ class Node::Components final : public ControlObserver {
  public:
   Components(const Platform& node_platform, const Application& application, const NodeOptions& options)
       : platform(node_platform),
+        adopt_settings(options.adopt_settings),
         messenger(platform.clock, platform.network, platform.process),
-        control(create_control_plane(platform, messenger, add_archive(options.control, platform.archive))),
+        control(create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive))),
         storage(create_storage(platform, messenger, *control, counters,
                                {.on_congestion_change = [this] { engine.open_window(); }})),
         trace(application),
@@ -39,6 +42,10 @@ class Node::Components final : public ControlObserver {
   }
 
   void on_view(const ViewPointer& new_view) override {
+    if (!view && adopt_settings &&
+        adopt_settings(read_stored_settings(control->get_settings(), control->get_variables()))) {
+      return platform.process.restart();
+    }
     view = new_view;
     if (engine.get_policy() != nullptr) policy->on_view_end();
     engine.set_policy(nullptr);
@@ -78,6 +85,7 @@ class Node::Components final : public ControlObserver {
   }
 
   Platform platform;
+  std::function<bool(const SettingMap&)> adopt_settings;
   NodeCounters counters;
   Messenger messenger;
   std::unique_ptr<ControlPlane> control;

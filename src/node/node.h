@@ -23,6 +23,8 @@ struct NodeOptions {
   std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();  ///< See PolicyContext.
   /// Off only to reproduce a starved boundary in the simulator. See journal/simulated-comparison.md.
   bool has_task_priorities = true;
+  /// Optional. Gets the run's settings before the first view. If it returns true, the node restarts to apply them.
+  std::function<bool(const SettingMap&)> adopt_settings;
 };
 
 /// For the services that run beside a node, and the simulator's checkers.

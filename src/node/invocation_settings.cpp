@@ -1,0 +1,19 @@
+#include "node/invocation_settings.h"
+
+#include "storage/retention.h"
+
+namespace nudge {
+
+void resolve_invocation_settings(SettingsRequest request, const RunSettings& former_settings, ReplicatedState& state) {
+  request.assumed.merge(read_stored_settings(state.settings, {}));
+  // The log decides, because this node's own disk may be empty or stale.
+  const SettingMap stored = read_stored_settings(former_settings, state.variables);
+  const bool is_new_run = former_settings == RunSettings{} && state.committed_step == Step{};
+  if (!is_new_run) resume_settings(stored, state.committed_step, request);
+  const SettingMap values = request.merge_values();
+  state.settings = apply_settings(state.settings, values);
+  write_stored_settings(values, state.variables);
+  preserve_kept_steps(apply_settings({}, stored), state.settings, state.committed_step, state.variables);
+}
+
+}  // namespace nudge
