@@ -146,7 +146,7 @@ def check_fault(tree: TreeCopy, fault: Fault) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", default=["*"], metavar="NAME", help="faults to check; may have wildcards")
+    parser.add_argument("patterns", nargs="*", default=["*"], metavar="NAME", help="fault names, with wildcards")
     parser.add_argument("--repository", type=Path, default=REPOSITORY, help="the tree to copy")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="parallel compiler processes")
     parser.add_argument("--timeout", type=float, default=600, help="seconds after which a test counts as failed")
