@@ -55,3 +55,36 @@ The blob, with hundreds of solver rounds a step:
 Stealing does not win here. All patches cost the same, so a partition by patch count is already balanced, and each
 reduction is a barrier under any policy. Both real runs lost 54 to 61%, mostly as overhead: in a profile a quarter of the
 CPU time was in the operating system, and prolongation was the library's largest function.
+
+# Operations behind one interface
+
+**Problem.** A new operation edited three enums and three dispatch functions, and 7 of 8 tag purposes and 245 of 256 blocks
+were taken. Now an `Operation` has `compile`, `has_tasks`, `declare_tasks` and `finish_stage`. It reserves task types and blocks by
+name when it is compiled, and its index is part of its message tags. The regrid became five such operations at the end of
+every program. Output blocks are numbered by slot in the kernel, not by field, so they are shared by all kernels.
+
+## Several contributors to one reduction
+
+A second kernel replaced the first one's contribution: limits of 0.001 and 0.1 gave 0.1.
+
+| option | why not |
+|---|---|
+| Combine all contributions of a step. | A solver reuses one reduction in each iteration, and each Runge-Kutta stage may await its own timestep. |
+| Combine since the last await, at run time. | A retry's condition awaits, so the second attempt would lose a limit from before the retry. |
+| Group by position in the program. | The last kernel of one `add_while` and the first after it would merge, since the condition is at the top. |
+
+Chosen: a kernel joins the group of an earlier one that reaches it in the control-flow graph without an await. Members keep
+their latest values in a step block, and only one that an await can follow starts a global round. The same block stores the
+results of loops and retries, by one more round at the end of the step that nobody waits for.
+
+## Lagged timesteps
+
+After a refinement a lag-2 timestep was 4 times too large, and a tracer in [0, 1] reached 4.3. The library cannot know that a
+minimum is a timestep, or its power of the cell size. Scaling every minimum would corrupt a minimum density. A global "somebody
+refined" flag would be set in nearly every regrid of a large mesh. So without `cell_size_exponent` the steps after a regrid use
+their own result, and a program in which that does not exist yet is refused.
+
+## Partly written outputs
+
+A zero fill with -0.0 as the marker was the first idea, because kernels that accumulate would compute the same. But
+`out += -k * 0` leaves it unchanged. The check instead runs the kernel again with a signaling NaN wherever the first run left a zero.

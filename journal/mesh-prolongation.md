@@ -35,3 +35,30 @@ side, gave the same bits. Share of `reference` CPU time in prolongation, two run
 |---|---|---|
 | blob, 64 x 64 patches | 6.3%, 5.3% | 3.7%, 3.5% |
 | `campaign.toml`, `--cost-scale 0` | 4.4%, 3.5% | 2.8%, 2.9% |
+
+# The default prolongation, second design
+
+**Problem.** The choice above made the default wrong for diffusion. With no slope along the normal, a ghost value is off by
+a quarter of a coarse difference, so the flux is off by 50% at any resolution. A decaying Fourier mode kept an error of 5e-2,
+against 2.6e-5 without refinement. Limiting one axis after another also made u(i, j) and u(j, i) differ by 0.0068.
+
+| option | result |
+|---|---|
+| Make `kQuadratic` the default. | Rejected without a run: it overshoots at every shock. |
+| Two rounds: the coarse patch gets its own ghosts, then prolongs. | Rejected: twice the latency at every level boundary, and a subcycle's midpoint has no neighbour data. |
+| The sender extrapolates a limited slope. | Cannot be strict: a ramp that ends at the patch's edge looks linear from inside. |
+| The receiver prolongs, with its own cells as the missing neighbour. | Chosen. Strict along the normal, and messages hold coarse values. |
+
+Each coarse cell gets central slopes and mixed terms at once. A slope may use half of the difference to a coarse neighbour,
+and all of that to the adjacent fine cells; one factor then keeps all children within the face neighbours' range. The
+adjacent fine layer, not the mean of two, must be the bound: at a crest that lies on the interface the mean equals the coarse
+value, and the whole interface would be clipped to first order.
+
+**What failed.** Using the receiver's cells for fields with `corner_ghosts` too. Two fine siblings then got different values
+for the same ghost cell, so MUSCL-Hancock gave them different fluxes through their common face. The shock tube lost 2.5e-6 of
+its energy in 160 steps, where its test allows 1e-14. A shared ghost value must not depend on who reads it. Those fields, walls
+and the tangential slope at a coarse patch's corner use the sender's extrapolation: the quadratic prediction of the next
+difference, shrunk by twice its largest error on the last 6 cells. With 4 cells, quantized data such as 2, 1, 1, 2 would pass as smooth.
+
+A refining patch gets one layer of real ghost cells in an extra stage, which only it and its face neighbours run. So stored
+values are strictly bounded away from walls.

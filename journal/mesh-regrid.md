@@ -38,3 +38,16 @@ An id is a Hilbert index in the enclosing power-of-two cube. The n-th root is fo
 the roots in each sub-cube, so a node needs no table of 150,000 roots. The price is that the curve jumps where it leaves a
 grid that is not a power of two. The id order is also depth-first, which lets the plotfile writer restrict children to
 their parents while it streams.
+
+# The refinement buffer
+
+**Problem.** A front at Courant number 1 with 3 subcycled levels crosses 40 finest cells between the tag and the next mesh,
+and a criterion sees at most 8. It fell to level 2.
+
+Spreading tags by a number of neighbour hops fails on paper: a patch gains one level per regrid, and beyond the fine region
+2:1 balance leaves only one patch of each level. So a patch that lacks k levels must refine within k buffer widths. Forwarding
+only the nearest tagged patch per link is inexact under the maximum norm, where ties are common, and would break symmetry.
+Chosen: forward every tagged patch that is in reach, only away from it, and not through a patch that is tagged itself. Only
+the rim of the tagged region travels, and rounds need no state.
+
+It is off by default, because only the application knows the speed of its features, and a prescribed mesh must stay as it is.

@@ -70,12 +70,12 @@ class StencilProgram {
     state_ = simulation_.add_field(
         "state", {.halo_width = settings.halo_width, .repeats_last_ghost = true, .component_count = settings.fields});
     if (has_dt_reduction()) {
-      const mesh::ReductionOptions options{.lag = static_cast<int>(steps_.dt_reduction)};
+      const mesh::ReductionOptions options{.lag = static_cast<int>(steps_.dt_reduction), .cell_size_exponent = 0};
       lagged_min_ = simulation_.add_reduction("state_min", Min{}, options);
       lagged_sum_ = simulation_.add_reduction("state_sum", Sum{}, options);
     }
     if (has_decisions()) {
-      decision_sum_ = simulation_.add_reduction("decision_sum", Sum{});
+      decision_sum_ = simulation_.add_reduction("decision_sum", Sum{}, {.lifetime = Lifetime::kStep});
       decision_history_ = simulation_.add_scalar("decision_history");
     }
   }

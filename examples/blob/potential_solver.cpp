@@ -63,8 +63,10 @@ PotentialSolver::PotentialSolver(SimulationBase& simulation, Field potential, do
       shadow_(simulation.add_field("solver_shadow", {.lifetime = nudge::Lifetime::kStep})),
       first_(add_half_step(simulation, "solver_first", 2)),
       second_(add_half_step(simulation, "solver_second", 1)),
-      direction_product_(simulation.add_reduction("direction_product", nudge::Sum{})),
-      residual_products_(simulation.add_reduction("residual_products", nudge::Sum{}, {.size = kProductCount})),
+      direction_product_(
+          simulation.add_reduction("direction_product", nudge::Sum{}, {.lifetime = nudge::Lifetime::kStep})),
+      residual_products_(simulation.add_reduction("residual_products", nudge::Sum{},
+                                                  {.size = kProductCount, .lifetime = nudge::Lifetime::kStep})),
       rho_(simulation.add_scalar("solver_rho")),
       alpha_(simulation.add_scalar("solver_alpha")),
       beta_(simulation.add_scalar("solver_beta")),

@@ -4,12 +4,16 @@
 #include <cmath>
 
 using nudge::mesh::Index;
+using nudge::mesh::OutputView;
 using nudge::mesh::Refinement;
 using nudge::mesh::Region;
 
 int main(int argc, char** argv) {
-  nudge::mesh::Simulation<2> simulation(
-      {.root_patches = {8, 8}, .patch_cells = 16, .max_level = 2, .refine_initial_state = true});
+  nudge::mesh::Simulation<2> simulation({.root_patches = {8, 8},
+                                         .patch_cells = 16,
+                                         .max_level = 2,
+                                         .refine_initial_state = true,
+                                         .refinement_buffer = 1});
   const auto temperature = simulation.add_field("temperature", {.halo_width = 1});
   const auto dt = simulation.add_reduction("dt", nudge::Min{});
 
@@ -27,17 +31,13 @@ int main(int argc, char** argv) {
   };
   simulation.add_kernel("estimate_dt", estimate_dt).contributes(dt);
 
-  const auto diffuse_region = [=](Region& region) {
-    const double dx = region.get_geometry().cell_size[0];
-    const double factor = region.get_reduction(dt) / (dx * dx);
+  const auto compute_flux = [=](Region& region, auto axis, const OutputView& flux) {
+    const double dx = region.get_geometry().cell_size[axis];
     const auto u = region.read(temperature);
-    const auto next = region.write(temperature);
-    region.for_each_cell([&](const Index& cell) {
-      const auto [i, j, k] = cell;
-      next(i, j) = u(i, j) + factor * (u(i - 1, j) + u(i + 1, j) + u(i, j - 1) + u(i, j + 1) - 4 * u(i, j));
-    });
+    region.for_each_face(
+        axis, [&](const Index& face) { flux(face) = (u(nudge::mesh::shift_index(face, axis, -1)) - u(face)) / dx; });
   };
-  simulation.add_kernel("diffuse", diffuse_region).reads(temperature).writes(temperature).awaits(dt);
+  simulation.add_flux_update("diffuse", temperature, dt, compute_flux);
 
   const auto tag_steep_gradient = [=](const Region& region) {
     const auto u = region.read(temperature);

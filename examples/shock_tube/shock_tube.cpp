@@ -38,34 +38,15 @@ struct Model {
     return std::clamp(settings.end_time - globals.get_scalar(time), 0.0, globals.get_reduction(stable_dt));
   }
 
-  void compute_fluxes(Region& region) const {
+  void compute_fluxes(Region& region, int axis, const OutputView& output) const {
     const double dt = get_dt(region) * region.get_step_fraction();
     const InputView input = region.read(state);
-    for (int axis = 0; axis < 2; ++axis) {
-      const OutputView output = region.write(fluxes[axis]);
-      region.for_each_face(axis, [&](const Index& face) {
-        const GasState flux = compute_face_flux(input, face, axis, region.get_geometry().cell_size, dt);
-        for (int index = 0; index < kComponentCount; ++index) output(face, index) = dt * flux[index];
-      });
-    }
+    region.for_each_face(axis, [&](const Index& face) {
+      const GasState flux = compute_face_flux(input, face, axis, region.get_geometry().cell_size, dt);
+      for (int index = 0; index < kComponentCount; ++index) output(face, index) = flux[index];
+    });
   }
 
-  void update_state(Region& region) const {
-    const InputView input = region.read(state);
-    const InputView x_flux = region.read(fluxes[0]);
-    const InputView y_flux = region.read(fluxes[1]);
-    const OutputView output = region.write(state);
-    const Point cell_size = region.get_geometry().cell_size;
-    for (int index = 0; index < kComponentCount; ++index) {
-      region.for_each_cell([&](const Index& cell) {
-        output(cell, index) = input(cell, index) +
-                              (x_flux(cell, index) - x_flux(shift_index(cell, 0, 1), index)) / cell_size[0] +
-                              (y_flux(cell, index) - y_flux(shift_index(cell, 1, 1), index)) / cell_size[1];
-      });
-    }
-  }
-
-  /// Includes the ghost cells, so that a patch refines before a wave enters it.
   [[nodiscard]] Refinement tag_patch(const Region& region) const {
     const InputView input = region.read(state);
     double jump = 0;
@@ -79,18 +60,21 @@ struct Model {
     return jump < settings.refinement_threshold / 4 ? Refinement::kCoarsen : Refinement::kKeep;
   }
 
-  /// The scheme needs 2; the criterion uses the rest.
-  static constexpr int kHaloWidth = 4;
+  static constexpr int kHaloWidth = 2;
 
   Settings settings;
   Field state;
-  std::array<Field, 2> fluxes;
   Reduction stable_dt;
   Scalar time;
 };
 
 double reflect_gas(const WallGhost& ghost) {
   return ghost.component == kMomentum + ghost.axis ? reflect_odd(ghost) : reflect_even(ghost);
+}
+
+bool has_positive_pressure(std::span<const double> gas) {
+  const double momentum_squared = gas[kMomentum] * gas[kMomentum] + gas[kMomentum + 1] * gas[kMomentum + 1];
+  return gas[kDensity] > 0 && 2 * gas[kDensity] * gas[kEnergy] > momentum_squared;
 }
 
 }  // namespace
@@ -102,17 +86,15 @@ Simulation<2> create_simulation(const Settings& settings) {
                             .refine_initial_state = true,
                             .boundaries = {Boundary::kWall, Boundary::kPeriodic},
                             .upper = {1, 1.0 / settings.root_patch_count},
-                            .step_count = 150});
-  const auto add_flux = [&](const char* name, int axis) {
-    return simulation.add_field(
-        name, {.component_count = kComponentCount, .face_axis = axis, .lifetime = nudge::Lifetime::kStep});
-  };
+                            .step_count = 150,
+                            // A wave crosses less than a root cell in two steps.
+                            .refinement_buffer = std::min(1 << settings.max_level, settings.patch_cells)});
   const Model model{.settings = settings,
                     .state = simulation.add_field("state", {.halo_width = Model::kHaloWidth,
                                                             .corner_ghosts = true,
                                                             .component_count = kComponentCount,
-                                                            .wall = reflect_gas}),
-                    .fluxes = {add_flux("x_flux", 0), add_flux("y_flux", 1)},
+                                                            .wall = reflect_gas,
+                                                            .is_admissible = has_positive_pressure}),
                     .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
                     .time = simulation.add_scalar("time")};
 
@@ -122,17 +104,10 @@ Simulation<2> create_simulation(const Settings& settings) {
       .reads_local(model.state)
       .contributes(model.stable_dt);
   simulation.add_subcycle([&] {
-    simulation.add_kernel("compute_fluxes", std::bind_front(&Model::compute_fluxes, model))
-        .reads(model.state)
-        .writes(model.fluxes[0])
-        .writes(model.fluxes[1])
+    simulation
+        .add_flux_update("advance_gas", model.state, std::bind_front(&Model::get_dt, model),
+                         std::bind_front(&Model::compute_fluxes, model))
         .awaits(model.stable_dt);
-    simulation.add_kernel("update_state", std::bind_front(&Model::update_state, model))
-        .reads_local(model.state)
-        .reads(model.fluxes[0])
-        .reads(model.fluxes[1])
-        .writes(model.state);
-    simulation.add_flux_correction(model.state, {model.fluxes[0], model.fluxes[1]});
   });
   const auto advance_time = [model](Control& control) {
     control.set_scalar(model.time, control.get_scalar(model.time) + model.get_dt(control));

@@ -11,10 +11,12 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "nudge/core.h"
 #include "nudge/mesh_kernel.h"
+#include "nudge/mesh_options.h"
 #include "nudge/mesh_types.h"
 #include "nudge/parameters.h"
 
@@ -31,67 +33,6 @@ using Max = ReductionOperatorConstant<ReductionOperator::kMax>;
 
 namespace nudge::mesh {
 
-enum class Boundary : std::uint8_t { kPeriodic, kWall };
-
-/// Entries for axis 2 are ignored in 2D.
-struct MeshOptions {
-  Index root_patches{};  ///< Along each axis, at least 1.
-  int patch_cells = 32;  ///< Cells per patch side at every level. Even.
-  int max_level = 0;
-  /// The criterion is evaluated at the start of each step that is a multiple of this, and applied at its end.
-  int regrid_interval = 1;
-  /// If set, steps 1 to max_level run no kernels: they only refine, and call the initializer on each new patch.
-  bool refine_initial_state = false;
-  std::array<Boundary, 3> boundaries{};
-  Point lower{0, 0, 0};  ///< The domain's corners.
-  Point upper{1, 1, 1};
-  std::uint64_t step_count = 100;  ///< Unless --steps is given.
-};
-
-/// How a coarse cell is divided into fine ghost cells or children. All three conserve the cell's average.
-enum class Prolongation : std::uint8_t {
-  kLimited,    ///< Minmod slopes, and none across the patch's edge: creates no new extrema.
-  kQuadratic,  ///< Third order, for smooth fields.
-  kConstant,
-};
-
-/// A ghost value beyond a wall.
-struct WallGhost {
-  int axis = 0;
-  bool is_upper = false;
-  int component = 0;
-  Point coordinates{};
-  Point cell_size{};
-  double mirror_value = 0;  ///< At the same distance inside the wall.
-};
-
-/// Zero normal gradient, and zero value, at the wall.
-[[nodiscard]] inline double reflect_even(const WallGhost& ghost) { return ghost.mirror_value; }
-[[nodiscard]] inline double reflect_odd(const WallGhost& ghost) { return -ghost.mirror_value; }
-
-struct FieldOptions {
-  int halo_width = 0;  ///< At most patch_cells. If max_level is above 0, at most half of it unless repeats_last_ghost.
-  /// A finer neighbor covers only patch_cells / 2 ghost layers. If set, further layers repeat the last of those.
-  /// Not with corner_ghosts.
-  bool repeats_last_ghost = false;
-  /// If set, edge and corner ghost cells are filled, and the mesh is also balanced across corners. Otherwise they must
-  /// not be read, and the field is exchanged only with face neighbors.
-  bool corner_ghosts = false;
-  int component_count = 1;
-  std::optional<int> face_axis;               ///< If set, values lie on the faces normal to this axis.
-  Lifetime lifetime = Lifetime::kPersistent;  ///< A kStep field is not stored, and is written before it is read.
-  Prolongation prolongation = Prolongation::kLimited;
-  std::function<double(const WallGhost&)> wall = reflect_even;
-};
-
-struct ReductionOptions {
-  int size = 1;  ///< The number of elements, each reduced separately.
-  /// 0: awaits gives the latest contribution of this step. n > 0: that of n steps ago, up to kMaxReductionLag; then
-  /// exactly one kernel, outside any loop or retry, must contribute.
-  int lag = 0;
-  double initial_value = 0;  ///< The result during the first `lag` steps.
-};
-
 enum class Refinement : std::uint8_t { kCoarsen, kKeep, kRefine };
 
 using KernelFunction = std::function<void(Region&)>;
@@ -99,14 +40,19 @@ using RefinementCriterion = std::function<Refinement(const Region&)>;
 /// Returns the bytes that `step` rewrites in a payload of `size_bytes` > 0. May be empty.
 using PayloadWindow = std::function<ByteRange(Step step, std::uint64_t size_bytes)>;
 
-struct Operation;
+/// Sets `flux` at the faces that Region::for_each_face visits for `axis`.
+using FluxFunction = std::function<void(Region&, int axis, const OutputView& flux)>;
+/// The length of a whole step. A reduction is awaited; those that a function reads need awaits.
+using TimestepSource = std::variant<double, Scalar, Reduction, std::function<double(const GlobalState&)>>;
+
+class KernelOperation;
+class Operation;
 struct Program;
 
-/// Declares what a kernel accesses. A kernel that reads ghost cells runs as one boundary task, which waits for the
-/// halos, and independent interior tasks, which do not. Any other kernel runs as one task.
+/// Declares what a kernel accesses.
 class KernelBuilder {
  public:
-  explicit KernelBuilder(Operation& operation) : operation_(&operation) {}
+  explicit KernelBuilder(KernelOperation& operation) : operation_(&operation) {}
 
   /// With its ghost cells, if it has a halo_width.
   KernelBuilder& reads(Field field);
@@ -118,13 +64,14 @@ class KernelBuilder {
   KernelBuilder& reads_payload();
   /// May be repeated. Only for kernels that read no ghost cells, outside add_retry.
   KernelBuilder& writes_payload(PayloadWindow window);
-  /// 0 or more; 1 by default. With 0, the boundary task updates the whole patch.
+  /// With 0, the default, one task updates the whole patch. Otherwise a kernel that reads ghost cells runs as a
+  /// boundary task, which waits for the halos, and this many independent interior tasks, which do not.
   KernelBuilder& set_interior_task_count(int task_count);
   /// kCommunication marks microseconds of bookkeeping, which run ahead of compute tasks.
   KernelBuilder& set_task_kind(TaskKind kind);
 
  private:
-  Operation* operation_;
+  KernelOperation* operation_;
 };
 
 /// Declares the reductions that a control function or a condition reads.
@@ -159,8 +106,23 @@ class SimulationBase : public Application {
   /// The criterion may read every persistent field, and the ghost cells of `halo_fields`. A patch changes by at most
   /// one level per regrid. 2:1 balance may refine it or prevent its coarsening; coarsening needs all its siblings.
   void set_refinement_criterion(RefinementCriterion criterion, const std::vector<Field>& halo_fields = {});
+  /// Called for each patch that a regrid creates, after its fields have been prolonged or restricted. It may change
+  /// them in place, for example to evaluate a metric or an equilibrium at the new resolution.
+  void set_regrid_hook(KernelFunction hook);
 
   KernelBuilder add_kernel(std::string name, KernelFunction kernel);
+  /// Advances `state` by -dt div flux, and conserves its integral across levels. compute_flux(region, axis, flux) is a
+  /// FluxFunction, and may read `state` with ghost cells. With `auto axis`, the axis is a compile-time constant.
+  template <typename Function>
+  KernelBuilder add_flux_update(std::string name, Field state, TimestepSource dt, Function compute_flux,
+                                const RungeKuttaOptions& stage = {}) {
+    const auto dispatch_axis = [compute_flux](Region& region, int axis, const OutputView& flux) {
+      if (axis == 0) compute_flux(region, std::integral_constant<int, 0>{}, flux);
+      if (axis == 1) compute_flux(region, std::integral_constant<int, 1>{}, flux);
+      if (axis == 2) compute_flux(region, std::integral_constant<int, 2>{}, flux);
+    };
+    return add_flux_operations(std::move(name), state, std::move(dt), dispatch_axis, stage);
+  }
   ControlBuilder add_control(std::function<void(Control&)> function);
   ControlBuilder add_while(Condition should_continue, const Body& body);
   ControlBuilder add_do_while(const Body& body, Condition should_continue);
@@ -170,12 +132,14 @@ class SimulationBase : public Application {
   /// the first may read ghost cells, then any flux corrections. Coarse ghost values are interpolated in time.
   void add_subcycle(const Body& body);
   /// Restores conservation at coarse-fine faces. `fluxes` has one face field per axis, holding the time-integrated
-  /// fluxes F with which the preceding kernels changed `state` by (F(i) - F(i + 1)) / cell_size.
+  /// fluxes F with which the preceding kernels changed `state` by (F(i) - F(i + 1)) / (cell_size volume_weight).
   void add_flux_correction(Field state, const std::vector<Field>& fluxes);
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override;
   [[nodiscard]] std::uint64_t get_step_count() const override;
   [[nodiscard]] std::string get_kernel_name(std::uint32_t kernel) const override;
+  [[nodiscard]] std::string get_block_name(BlockId block) const override;
+  [[nodiscard]] std::string describe_patch(PatchId patch, ConstBytes descriptor) const override;
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override;
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override;
   void initialize_patch(PatchEditor& patch) const override;
@@ -185,6 +149,8 @@ class SimulationBase : public Application {
 
  private:
   [[nodiscard]] const Program& get_compiled_program() const;
+  KernelBuilder add_flux_operations(std::string name, Field state, TimestepSource dt, FluxFunction compute_flux,
+                                    const RungeKuttaOptions& stage);
 
   std::shared_ptr<Program> program_;
 };

@@ -44,6 +44,9 @@ class Region : public GlobalState {
   [[nodiscard]] virtual int get_task_index() const = 0;
   /// The share of the step that this call advances: 2^-level inside add_subcycle, otherwise 1.
   [[nodiscard]] virtual double get_step_fraction() const = 0;
+  /// The share of the step that earlier substeps have advanced; 0 outside add_subcycle. A substep starts at the time
+  /// `time + dt * get_substep_start()`.
+  [[nodiscard]] virtual double get_substep_start() const = 0;
 
   /// The values from before this kernel. Valid up to halo_width cells around the boxes if declared with reads.
   [[nodiscard]] virtual InputView read(Field field) const = 0;
@@ -78,13 +81,18 @@ class Region : public GlobalState {
   [[gnu::flatten]] void for_each_face(int axis, Function&& function) const {
     const int patch_cells = get_geometry().patch_cells;
     for (Box box : get_boxes()) {
-      if (box.upper.at(axis) == patch_cells) ++box.upper[axis];
+      if (box.upper.at(axis) == patch_cells || has_all_upper_faces_) ++box.upper[axis];
       box.for_each_index(function);
     }
   }
 
  protected:
   ~Region() = default;
+  /// Makes for_each_face visit the upper faces of every box.
+  void include_upper_faces() { has_all_upper_faces_ = true; }
+
+ private:
+  bool has_all_upper_faces_ = false;
 };
 
 }  // namespace nudge::mesh

@@ -109,11 +109,15 @@ struct PatchGeometry {
   Index position{};   ///< In patches of this level, from the domain's lower corner.
   Point lower{};      ///< The coordinates of the patch's lower corner.
   Point cell_size{};  ///< 1 along axis 2 of a 2D mesh.
+  Point domain_center{};
+  Point center_offset{};  ///< From domain_center to the center of cell {0, 0, 0}, in cells.
 
   [[nodiscard]] double get_cell_volume() const { return cell_size[0] * cell_size[1] * cell_size[2]; }
+  /// Measured from the domain's center, so that mirrored cells have exactly opposite distances from it.
   [[nodiscard]] Point get_cell_center(const Index& cell) const {
-    return {lower[0] + (cell[0] + 0.5) * cell_size[0], lower[1] + (cell[1] + 0.5) * cell_size[1],
-            lower[2] + (cell[2] + 0.5) * cell_size[2]};
+    return {domain_center[0] + (center_offset[0] + cell[0]) * cell_size[0],
+            domain_center[1] + (center_offset[1] + cell[1]) * cell_size[1],
+            domain_center[2] + (center_offset[2] + cell[2]) * cell_size[2]};
   }
 };
 

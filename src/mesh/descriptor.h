@@ -11,6 +11,12 @@ namespace nudge::mesh {
 
 inline constexpr std::uint32_t kDescriptorVersion = 1;
 
+/// What the last stages of a step need to know of its regrid.
+struct RegridSummary {
+  Refinement change{};
+  std::uint64_t refining_links = 0;  ///< One bit per link, set for the face neighbors that refine.
+};
+
 /// A patch's position in the step's program. All zero between steps.
 struct Cursor {
   std::uint16_t operation = 0;
@@ -22,6 +28,15 @@ struct Cursor {
   std::uint32_t substep = 0;
   std::uint32_t attempt = 0;
   std::array<std::uint32_t, kMaxLoopDepth> iterations{};  ///< By loop depth - 1.
+
+  /// All loops have ended by then, so the summary takes the place of `iterations`.
+  void set_regrid_summary(const RegridSummary& summary) {
+    iterations = {static_cast<std::uint32_t>(summary.change), static_cast<std::uint32_t>(summary.refining_links),
+                  static_cast<std::uint32_t>(summary.refining_links >> 32U)};
+  }
+  [[nodiscard]] RegridSummary get_regrid_summary() const {
+    return {static_cast<Refinement>(iterations[0]), iterations[1] | std::uint64_t{iterations[2]} << 32U};
+  }
 };
 
 struct DescriptorHeader {

@@ -10,84 +10,163 @@ namespace {
 bool is_finer_face(const Link& link) { return link.is_finer() && link.is_face(); }
 bool is_coarser_face(const Link& link) { return link.is_coarser() && link.is_face(); }
 
-/// In a subcycle a fine patch sends the fluxes of each substep separately, so it needs no flux register.
-MessageChannel get_flux_channel(const PatchStage& stage, int fine_substep) {
-  return MessageChannel(MessagePurpose::kFlux, stage.get_sequence(), stage.get_substep_time(fine_substep == 1));
-}
-
-int count_fine_substeps(const PatchStage& stage) { return stage.get_operation().is_in_subcycle ? 2 : 1; }
-
-void declare_flux_reads(const PatchStage& stage, StageBuilder& builder) {
-  for (const Field flux : stage.get_operation().read_fields) builder.reads(get_current_block(flux));
-}
-
-void correct_face(const PatchStage& stage, TaskContext& task, const Link& link, const OutputView& state) {
-  const Topology& topology = stage.program.topology;
-  const int axis = link.get_face_axis();
-  const Field flux = stage.get_operation().read_fields[axis];
-  const FieldSpec& spec = stage.program.fields[flux.index];
-  const Box faces = get_ghost_box(topology, spec, link, 0);
-  const InputView coarse_flux = view_field(spec, task.read_block(get_current_block(flux)));
-  const int substep_count = count_fine_substeps(stage);
-  std::array<InputView, 2> fine_fluxes;
-  for (int substep = 0; substep < substep_count; ++substep) {
-    const ConstBytes message = task.receive(link.id, get_flux_channel(stage, substep).get_receive_tag(link));
-    fine_fluxes[substep] = make_view(view_as<double>(message).data(), faces, spec.component_count);
+/// Takes the fluxes from face fields.
+class FieldFluxCorrection final : public FluxCorrection {
+ public:
+  FieldFluxCorrection(const Program& program, Field state, const std::vector<Field>& fluxes)
+      : FluxCorrection(program, state), fields_(program.fields) {
+    accesses.read_fields = fluxes;
   }
-  const double factor = -link.direction[axis] / topology.get_geometry(stage.id, stage.get_location()).cell_size[axis];
-  for (int component = 0; component < spec.component_count; ++component) {
-    faces.for_each_index([&](const Index& face) {
-      double excess = -coarse_flux(face, component);
-      for (int substep = 0; substep < substep_count; ++substep) excess += fine_fluxes[substep](face, component);
-      state(shift_index(face, axis, link.direction[axis] > 0 ? -1 : 0), component) += factor * excess;
-    });
+
+  void compile(Program& program) override {
+    for (const Field flux : accesses.read_fields) check_last_writer(program, flux);
+    FluxCorrection::compile(program);
   }
-}
+
+ private:
+  /// A loop or subcycle that ends before the correction leaves only its last fluxes, unless its kernel sums them.
+  void check_last_writer(const Program& program, Field flux) const {
+    for (int writer_index = index - 1; writer_index > scope.repeat_start; --writer_index) {
+      const Operation& writer = *program.operations[writer_index];
+      if (!contains_handle(writer.accesses.written_fields, flux)) continue;
+      if (writer.scope.repeat_start == scope.repeat_start || contains_handle(writer.accesses.read_fields, flux)) return;
+      throw Error(fmt::format(
+          "kernel '{}' replaces the fluxes '{}' in each {}, so add_flux_correction must be inside the same body, not "
+          "after it",
+          writer.name, fields_[flux.index].name,
+          writer.scope.is_in_subcycle ? "substep of add_subcycle" : "iteration of a loop"));
+    }
+  }
+
+  void declare_flux_reads(StageBuilder& builder) const override {
+    for (const Field flux : accesses.read_fields) builder.reads(get_current_block(flux));
+  }
+
+  [[nodiscard]] InputView read_fluxes(const TaskContext& task, const FieldSpec& flux,
+                                      bool /*is_upper*/) const override {
+    const Field field = accesses.read_fields[*flux.face_axis];
+    return view_field(fields_[field.index], task.read_block(get_current_block(field)));
+  }
+
+  const std::vector<FieldSpec>& fields_;
+};
 
 }  // namespace
+
+void SimulationBase::add_flux_correction(Field state, const std::vector<Field>& fluxes) {
+  const FieldSpec& state_spec = program_->fields.at(state.index);
+  bool is_valid = !state_spec.face_axis && std::cmp_equal(fluxes.size(), state_spec.dimension_count);
+  for (int axis = 0; is_valid && axis < state_spec.dimension_count; ++axis) {
+    const FieldSpec& flux = program_->fields.at(fluxes[axis].index);
+    is_valid = flux.face_axis == axis && flux.component_count == state_spec.component_count;
+  }
+  if (!is_valid) {
+    throw Error(
+        fmt::format("the flux correction of '{}' needs a cell field and {} face fields in axis order, each "
+                    "with {} components",
+                    state_spec.name, state_spec.dimension_count, state_spec.component_count));
+  }
+  append_flux_correction(*program_, std::make_unique<FieldFluxCorrection>(*program_, state, fluxes));
+}
+
+void append_flux_correction(Program& program, std::unique_ptr<FluxCorrection> correction) {
+  if (program.open_scope.is_in_subcycle) {
+    // It needs the finer neighbors' second substep, whose ghost values need all kernels of this one.
+    program.substep_epilogue.push_back(std::move(correction));
+  } else {
+    program.append_operation(std::move(correction));
+  }
+}
+
+std::vector<FieldSpec> create_flux_specs(const Program& program, Field state) {
+  const FieldSpec& spec = program.fields.at(state.index);
+  std::vector<FieldSpec> fluxes(spec.dimension_count);
+  for (int axis = 0; axis < spec.dimension_count; ++axis) {
+    fluxes[axis] = create_field_spec(program.topology, "flux of " + spec.name,
+                                     {.component_count = spec.component_count, .face_axis = axis});
+  }
+  return fluxes;
+}
 
 bool needs_flux_correction(const PatchStage& stage) {
   return std::ranges::any_of(stage.get_links(), is_finer_face) ||
          std::ranges::any_of(stage.get_links(), is_coarser_face);
 }
 
-void declare_flux_tasks(const PatchStage& stage, StageBuilder& builder) {
-  builder.add_task(kSendFluxes, 0, TaskKind::kCommunication);
-  declare_flux_reads(stage, builder);
-  for (const Link& link : stage.get_links()) {
-    if (is_coarser_face(link)) builder.sends(link.id, get_flux_channel(stage, 0).get_send_tag(link));
+FluxCorrection::FluxCorrection(const Program& program, Field state)
+    : Operation("flux_correction"), state_(state), fluxes_(create_flux_specs(program, state)) {
+  accesses.written_fields = {state};
+}
+
+void FluxCorrection::compile(Program& program) {
+  send_task_ = program.add_task_type("send_fluxes", std::bind_front(&FluxCorrection::send_fluxes, this));
+  apply_task_ = program.add_task_type("apply_fluxes", [this](const PatchStage& stage, TaskContext& task) {
+    for (const Link& link : stage.get_links()) {
+      if (is_finer_face(link)) correct_face(stage, task, link);
+    }
+  });
+}
+
+/// In a subcycle a fine patch sends the fluxes of each substep separately, so it needs no flux register.
+MessageChannel FluxCorrection::get_channel(const PatchStage& stage, int fine_substep) const {
+  return {index, stage.get_cursor().branch_count, stage.get_substep_time(fine_substep == 1)};
+}
+
+void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  if (std::ranges::any_of(stage.get_links(), is_coarser_face)) {
+    declare_flux_reads(builder.add_task(send_task_, 0, TaskKind::kCommunication));
+    for (const Link& link : stage.get_links()) {
+      if (is_coarser_face(link)) builder.sends(link.id, get_channel(stage, 0).get_send_tag(link));
+    }
   }
   if (std::ranges::none_of(stage.get_links(), is_finer_face)) return;
-  builder.add_task(kApplyFluxes, 0, TaskKind::kCommunication);
-  builder.writes(get_current_block(stage.get_operation().written_fields.front()));
-  declare_flux_reads(stage, builder);
+  declare_flux_reads(builder.add_task(apply_task_, 0, TaskKind::kCommunication).writes(get_current_block(state_)));
   for (const Link& link : stage.get_links()) {
-    for (int substep = 0; is_finer_face(link) && substep < count_fine_substeps(stage); ++substep) {
-      builder.receives(link.id, get_flux_channel(stage, substep).get_receive_tag(link));
+    for (int substep = 0; is_finer_face(link) && substep < count_fine_substeps(); ++substep) {
+      builder.receives(link.id, get_channel(stage, substep).get_receive_tag(link));
     }
   }
 }
 
-void send_fluxes(const PatchStage& stage, TaskContext& task) {
+void FluxCorrection::send_fluxes(const PatchStage& stage, TaskContext& task) const {
   const Topology& topology = stage.program.topology;
   for (const Link& link : stage.get_links()) {
     if (!is_coarser_face(link)) continue;
-    const Field flux = stage.get_operation().read_fields[link.get_face_axis()];
-    const FieldSpec& spec = stage.program.fields[flux.index];
-    const std::size_t value_count = spec.count_values(get_ghost_box(topology, spec, link.get_reverse(), 0));
+    const int axis = link.get_face_axis();
+    const FieldSpec& flux = fluxes_[axis];
+    const Box faces = get_sent_box(topology, flux, link.get_reverse());
     const MutableBytes message =
-        task.send(link.id, get_flux_channel(stage, 0).get_send_tag(link), value_count * sizeof(double));
-    pack_ghost_box(topology, spec, link, 0, view_field(spec, task.read_block(get_current_block(flux))),
-                   view_as<double>(message).data());
+        task.send(link.id, get_channel(stage, 0).get_send_tag(link), flux.count_values(faces) * sizeof(double));
+    restrict_values(flux, read_fluxes(task, flux, link.direction[axis] > 0),
+                    make_view(view_as<double>(message).data(), faces), faces);
   }
 }
 
-void apply_fluxes(const PatchStage& stage, TaskContext& task) {
-  const Field field = stage.get_operation().written_fields.front();
-  const OutputView state = view_field(stage.program.fields[field.index], task.write_block(get_current_block(field)));
-  for (const Link& link : stage.get_links()) {
-    if (is_finer_face(link)) correct_face(stage, task, link, state);
+void FluxCorrection::correct_face(const PatchStage& stage, TaskContext& task, const Link& link) const {
+  const int axis = link.get_face_axis();
+  const bool is_upper = link.direction[axis] > 0;
+  const FieldSpec& spec = stage.program.fields[state_.index];
+  const OutputView state = view_field(spec, task.write_block(get_current_block(state_)));
+  const Box faces = get_ghost_box(stage.program.topology, fluxes_[axis], link);
+  const InputView coarse_flux = read_fluxes(task, fluxes_[axis], is_upper);
+  std::array<InputView, 2> fine_fluxes;
+  for (int substep = 0; substep < count_fine_substeps(); ++substep) {
+    const ConstBytes message = task.receive(link.id, get_channel(stage, substep).get_receive_tag(link));
+    fine_fluxes[substep] = make_view(view_as<double>(message).data(), faces);
   }
+  const PatchGeometry geometry = stage.get_geometry();
+  faces.for_each_index([&](const Index& face) {
+    const Index cell = shift_index(face, axis, is_upper ? -1 : 0);
+    const double weight = spec.volume_weight ? get_volume_weight(spec, geometry, cell) : 1;
+    const double factor = -link.direction[axis] / (geometry.cell_size[axis] * weight);
+    for (int component = 0; component < spec.component_count; ++component) {
+      double excess = -*coarse_flux.get_address(face, component);
+      for (int substep = 0; substep < count_fine_substeps(); ++substep) {
+        excess += *fine_fluxes[substep].get_address(face, component);
+      }
+      *state.get_address(cell, component) += factor * excess;
+    }
+  });
 }
 
 }  // namespace nudge::mesh

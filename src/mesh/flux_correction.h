@@ -1,14 +1,44 @@
 // Replaces the flux through a coarse patch's face by the average of its finer neighbors' fluxes.
 #pragma once
 
+#include <array>
+#include <memory>
+
 #include "mesh/patch_stage.h"
 
 namespace nudge::mesh {
 
-/// False if the patch shares no face with another level, and can skip the stage.
+/// The shapes of the fluxes of `state`, by axis.
+[[nodiscard]] std::vector<FieldSpec> create_flux_specs(const Program& program, Field state);
+/// False if the patch shares no face with another level.
 [[nodiscard]] bool needs_flux_correction(const PatchStage& stage);
-void declare_flux_tasks(const PatchStage& stage, StageBuilder& builder);
-void send_fluxes(const PatchStage& stage, TaskContext& task);
-void apply_fluxes(const PatchStage& stage, TaskContext& task);
+
+class FluxCorrection : public Operation {
+ public:
+  FluxCorrection(const Program& program, Field state);
+
+  void compile(Program& program) override;
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const final { return needs_flux_correction(stage); }
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const final;
+  [[nodiscard]] bool can_prefetch() const final { return false; }
+
+ private:
+  virtual void declare_flux_reads(StageBuilder& builder) const = 0;
+  /// The time-integrated fluxes, valid at least on that face of the patch.
+  [[nodiscard]] virtual InputView read_fluxes(const TaskContext& task, const FieldSpec& flux, bool is_upper) const = 0;
+
+  [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int fine_substep) const;
+  [[nodiscard]] int count_fine_substeps() const { return scope.is_in_subcycle ? 2 : 1; }
+  void send_fluxes(const PatchStage& stage, TaskContext& task) const;
+  void correct_face(const PatchStage& stage, TaskContext& task, const Link& link) const;
+
+  Field state_;
+  std::vector<FieldSpec> fluxes_;
+  TaskType send_task_ = 0;
+  TaskType apply_task_ = 0;
+};
+
+/// Appends `correction`. Inside a subcycle it follows the substep's last kernel.
+void append_flux_correction(Program& program, std::unique_ptr<FluxCorrection> correction);
 
 }  // namespace nudge::mesh

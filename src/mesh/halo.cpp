@@ -4,6 +4,8 @@
 #include <limits>
 #include <tuple>
 
+#include "mesh/prolongation.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -54,15 +56,21 @@ void repeat_last_ghost(const FieldSpec& field, const Link& link, const Box& cove
 
 void fill_wall(const PatchStage& stage, const FieldSpec& field, int axis, bool is_upper, const OutputView& padded) {
   const Topology& topology = stage.program.topology;
-  const PatchGeometry geometry = topology.get_geometry(stage.id, stage.get_location());
+  const PatchGeometry geometry = stage.get_geometry();
   const Box padded_box = field.get_padded_box();
   Box ghosts = field.corner_ghosts ? padded_box : field.owned_box;
+  // The corners beyond the wall of a later axis are filled with that wall, from the values that this one sets.
+  for (int later_axis = axis + 1; later_axis < field.dimension_count; ++later_axis) {
+    if (topology.touches_wall(stage.get_location(), later_axis, false)) ghosts.lower[later_axis] = 0;
+    if (topology.touches_wall(stage.get_location(), later_axis, true)) {
+      ghosts.upper[later_axis] = field.owned_box.upper[later_axis];
+    }
+  }
   ghosts.lower[axis] = is_upper ? field.owned_box.upper[axis] : padded_box.lower[axis];
   ghosts.upper[axis] = is_upper ? padded_box.upper[axis] : 0;
   const int index_sum = (is_upper ? 2 * geometry.patch_cells : 0) - (field.face_axis == axis ? 0 : 1);
   ghosts.for_each_index([&](const Index& index) {
-    WallGhost ghost{axis, is_upper, 0, geometry.get_cell_center(index), geometry.cell_size};
-    if (field.face_axis) ghost.coordinates[*field.face_axis] -= 0.5 * geometry.cell_size[*field.face_axis];
+    WallGhost ghost{axis, is_upper, 0, get_coordinates(field, geometry, index), geometry.cell_size};
     const Index mirror = shift_index(index, axis, index_sum - 2 * index[axis]);
     for (; ghost.component < field.component_count; ++ghost.component) {
       ghost.mirror_value = padded(mirror, ghost.component);
@@ -81,12 +89,66 @@ void fill_walls(const PatchStage& stage, const FieldSpec& field, const OutputVie
   }
 }
 
+/// The owner's lower corner, in its own cells from that of the neighbor.
+Index get_origin_in_neighbor(const Topology& topology, const Link& link) {
+  const int half_patch = topology.get_options().patch_cells / 2;
+  return {-link.offset[0] * half_patch, -link.offset[1] * half_patch, -link.offset[2] * half_patch};
+}
+
+/// True if the fine patch's own cells enter its ghost values. Not with corner ghosts, which several patches share: they
+/// must get equal values, or their fluxes through a common face would differ.
+bool uses_fine_cells(const FieldSpec& field, const Link& link) { return link.is_face() && !field.corner_ghosts; }
+
+/// Fills `box` of the message for the finer neighbor at `link`.
+void pack_coarse_values(const FieldSpec& field, const Link& link, const InputView& source, const OutputView& message,
+                        const Box& box) {
+  Box owned = box;
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    owned.lower[axis] = std::max(box.lower[axis], 0);
+    owned.upper[axis] = std::min(box.upper[axis], field.owned_box.upper[axis]);
+  }
+  if (owned != box) std::fill_n(message.get_address(box.lower), field.count_values(box), 0.0);
+  copy_values(field, source, message, owned);
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    const int shared_side = uses_fine_cells(field, link) ? link.direction[axis] : 0;
+    if (box.lower[axis] < 0 && shared_side >= 0) {
+      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, -1));
+    }
+    if (box.upper[axis] > owned.upper[axis] && shared_side <= 0) {
+      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, owned.upper[axis]));
+    }
+  }
+}
+
+/// Fills the ghost cells of `padded` that `link` covers. Returns the end of the values that it has used.
+const double* unpack_ghosts(const Topology& topology, const FieldSpec& field, const Link& link, const double* values,
+                            const InputView& owned, const OutputView& padded) {
+  const Box ghosts = get_ghost_box(topology, field, link);
+  if (ghosts.is_empty()) return values;
+  if (!link.is_coarser()) {
+    copy_values(field, make_view(values, ghosts), padded, ghosts);
+    if (field.repeats_last_ghost && link.is_finer()) repeat_last_ghost(field, link, ghosts, padded);
+    return values + field.count_values(ghosts);
+  }
+  const Box sent_box = get_sent_box(topology, field, link);
+  const Index origin = get_origin_in_neighbor(topology, link);
+  const Index neighbor_origin{-origin[0], -origin[1], -origin[2]};
+  CoarsePatch coarse{make_view(values, sent_box)};
+  if (const int axis = link.get_face_axis(); uses_fine_cells(field, link)) {
+    coarse.fine_neighbor = {move_origin(owned, neighbor_origin), axis, link.direction[axis] < 0};
+  }
+  prolong_values(field, coarse, move_origin(padded, neighbor_origin), shift_box(ghosts, origin));
+  return values + field.count_values(sent_box);
+}
+
 }  // namespace
 
-Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width) {
+Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   if (!field.corner_ghosts && !link.is_face()) return {};
   const int patch_cells = topology.get_options().patch_cells;
-  const auto get_margin = [&](int axis) { return link.direction[axis] != 0 || field.corner_ghosts ? width : 0; };
+  const auto get_margin = [&](int axis) {
+    return link.direction[axis] != 0 || field.corner_ghosts ? field.halo_width : 0;
+  };
   const auto get_lower = [&](int axis) { return std::max(link.offset[axis] * (patch_cells / 2), -get_margin(axis)); };
   const auto get_upper = [&](int axis) {
     return std::min((link.offset[axis] + link.size) * (patch_cells / 2), patch_cells + get_margin(axis)) +
@@ -97,19 +159,9 @@ Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& 
           {get_upper(0), get_upper(1), is_3d ? get_upper(2) : 1}};
 }
 
-double* pack_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width,
-                       const InputView& source, double* values) {
-  const Link reverse = link.get_reverse();
-  Box box = get_ghost_box(topology, field, reverse, width);
-  if (box.is_empty()) return values;
-  for (int axis = 0; axis < field.dimension_count; ++axis) {
-    const int origin = reverse.offset[axis] * (topology.get_options().patch_cells / 2);
-    box.lower[axis] -= origin;
-    box.upper[axis] -= origin;
-  }
-  const auto transfer = link.is_finer() ? prolong_values : link.is_coarser() ? restrict_values : copy_values;
-  transfer(field, source, make_view(values, box), box);
-  return values + field.count_values(box);
+Box get_sent_box(const Topology& topology, const FieldSpec& field, const Link& link) {
+  const Box box = shift_box(get_ghost_box(topology, field, link), get_origin_in_neighbor(topology, link));
+  return link.is_coarser() && !box.is_empty() ? get_prolongation_stencil(field, box) : box;
 }
 
 std::vector<InputView>& get_source_list() {
@@ -119,14 +171,12 @@ std::vector<InputView>& get_source_list() {
 }
 
 bool HaloExchange::uses_link(const Link& link) const {
-  const auto has_corner_ghosts = [this](Field field) { return stage_.program.fields[field.index].corner_ghosts; };
+  const auto has_corner_ghosts = [this](Field field) { return specs_[field.index].corner_ghosts; };
   return link.is_face() || std::ranges::any_of(fields_, has_corner_ghosts);
 }
 
 bool HaloExchange::is_receiver(const Link& link) const {
-  if (!uses_link(link)) return false;
-  return receivers_ == HaloReceivers::kAll || link.is_finer() ||
-         (receivers_ == HaloReceivers::kNotCoarser && !link.is_coarser());
+  return uses_link(link) && receivers_[&link - stage_.get_links().data()];
 }
 
 void HaloExchange::declare_sends(StageBuilder& builder) const {
@@ -149,14 +199,21 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
     const Link reverse = link.get_reverse();
     std::size_t value_count = 0;
     for (const Field field : fields_) {
-      const FieldSpec& spec = program.fields[field.index];
-      value_count += spec.count_values(get_ghost_box(program.topology, spec, reverse, spec.halo_width));
+      const FieldSpec& spec = specs_[field.index];
+      value_count += spec.count_values(get_sent_box(program.topology, spec, reverse));
     }
     double* values =
         view_as<double>(task.send(link.id, channel_.get_send_tag(link), value_count * sizeof(double))).data();
     for (std::size_t index = 0; index < fields_.size(); ++index) {
-      const FieldSpec& spec = program.fields[fields_[index].index];
-      values = pack_ghost_box(program.topology, spec, link, spec.halo_width, sources[index], values);
+      const FieldSpec& spec = specs_[fields_[index].index];
+      const Box box = get_sent_box(program.topology, spec, reverse);
+      if (box.is_empty()) continue;
+      if (link.is_finer()) {
+        pack_coarse_values(spec, link, sources[index], make_view(values, box), box);
+      } else {
+        (link.is_coarser() ? restrict_values : copy_values)(spec, sources[index], make_view(values, box), box);
+      }
+      values += spec.count_values(box);
     }
   }
 }
@@ -164,7 +221,7 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
 void HaloExchange::send_current_halos(TaskContext& task) const {
   std::vector<InputView>& sources = get_source_list();
   for (const Field field : fields_) {
-    sources.push_back(view_field(stage_.program.fields[field.index], task.read_block(get_current_block(field))));
+    sources.push_back(view_field(specs_[field.index], task.read_block(get_current_block(field))));
   }
   send_halos(task, sources);
 }
@@ -177,27 +234,24 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
   const Program& program = stage_.program;
   const std::span<const Link> links = stage_.get_links();
   for (std::size_t index = 0; index < fields_.size(); ++index) {
-    views[index] = view_field(program.fields[fields_[index].index], task.read_block(get_current_block(fields_[index])));
+    views[index] = view_field(specs_[fields_[index].index], task.read_block(get_current_block(fields_[index])));
   }
-  std::array<const double*, kMaxLinkCount> unread_values;
+  std::array<const double*, kMaxLinkCount> unread_values{};
   for (std::size_t index = 0; index < links.size(); ++index) {
     if (!uses_link(links[index])) continue;
     unread_values[index] =
         view_as<double>(task.receive(links[index].id, channel_.get_receive_tag(links[index]))).data();
   }
   for (std::size_t field_index = 0; field_index < fields_.size(); ++field_index) {
-    const FieldSpec& field = program.fields[fields_[field_index].index];
+    const FieldSpec& field = specs_[fields_[field_index].index];
     const OutputView padded = arrays[fields_[field_index].index].get_view(field);
     for (std::size_t index = 0; index < links.size(); ++index) {
-      const Box box = get_ghost_box(program.topology, field, links[index], field.halo_width);
-      if (box.is_empty()) continue;
-      copy_values(field, make_view(unread_values[index], box), padded, box);
-      unread_values[index] += field.count_values(box);
-      if (field.repeats_last_ghost && links[index].is_finer()) repeat_last_ghost(field, links[index], box, padded);
+      unread_values[index] =
+          unpack_ghosts(program.topology, field, links[index], unread_values[index], views[field_index], padded);
     }
     // After the halos, so that the patch keeps its own values on the faces that it shares.
     copy_values(field, views[field_index], padded, field.owned_box);
-    fill_walls(stage_, field, padded);
+    if (field.wall) fill_walls(stage_, field, padded);
     views[field_index] = make_input_view(padded);
   }
   return std::span(views).first(fields_.size());

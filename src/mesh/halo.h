@@ -1,6 +1,8 @@
-// Halo exchange: the sender converts its cells to the receiver's resolution, in one message per link for all fields.
+// Halo exchange, in one message per link for all fields. Messages between levels hold coarse values: a finer sender
+// restricts, and a finer receiver prolongs.
 #pragma once
 
+#include <bitset>
 #include <span>
 #include <vector>
 
@@ -8,21 +10,32 @@
 
 namespace nudge::mesh {
 
-/// The owner's indices of `field` that `link` covers, up to `width` cells beyond the owner's edge.
-[[nodiscard]] Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width);
+/// The owner's indices of `field` that `link` covers, up to halo_width cells beyond the owner's edge.
+[[nodiscard]] Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link);
+/// What the owner receives over `link`, at the coarser resolution, with index 0 at the sender's lower corner.
+[[nodiscard]] Box get_sent_box(const Topology& topology, const FieldSpec& field, const Link& link);
 
-/// Writes the neighbor's get_ghost_box from the owner's `source` to `values`, densely. Returns the end of the values.
-double* pack_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link, int width,
-                       const InputView& source, double* values);
+/// By index into a patch's links.
+using LinkSet = std::bitset<kMaxLinkCount>;
+inline constexpr LinkSet kAllLinks{~0ULL};
 
-enum class HaloReceivers : std::uint8_t { kAll, kFiner, kNotCoarser };
+template <typename Predicate>
+[[nodiscard]] LinkSet select_links(const PatchStage& stage, const Predicate& predicate) {
+  LinkSet selection;
+  for (std::size_t index = 0; const Link& link : stage.get_links()) selection[index++] = std::invoke(predicate, link);
+  return selection;
+}
 
 class HaloExchange {
  public:
-  /// `fields` must outlive the exchange.
+  /// `fields` must outlive the exchange. `specs`, by field index, replaces the program's if it is not empty.
   HaloExchange(const PatchStage& stage, std::span<const Field> fields, MessageChannel channel,
-               HaloReceivers receivers = HaloReceivers::kAll)
-      : stage_(stage), fields_(fields), channel_(channel), receivers_(receivers) {}
+               LinkSet receivers = kAllLinks, std::span<const FieldSpec> specs = {})
+      : stage_(stage),
+        fields_(fields),
+        specs_(specs.empty() ? stage.program.fields : specs),
+        channel_(channel),
+        receivers_(receivers) {}
 
   void declare_sends(StageBuilder& builder) const;
   void declare_receives(StageBuilder& builder) const;
@@ -40,8 +53,9 @@ class HaloExchange {
 
   const PatchStage& stage_;
   std::span<const Field> fields_;
+  std::span<const FieldSpec> specs_;
   MessageChannel channel_;
-  HaloReceivers receivers_;
+  LinkSet receivers_;
 };
 
 /// Returns an empty per-thread list for the argument of send_halos, so that sending does not allocate.

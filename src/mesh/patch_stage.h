@@ -10,43 +10,18 @@
 
 namespace nudge::mesh {
 
-/// The core kernel numbers of the library's own tasks. The kernel of operation i is kFirstOperation + i.
-enum LibraryKernel : std::uint32_t {
-  kSendHalos,
-  kPrefetchHalos,
-  kSendMidpointHalos,
-  kSendCriterionHalos,
-  kCombineContributions,
-  kAwaitReductions,
-  kSendFluxes,
-  kApplyFluxes,
-  kAgreeRegrid,
-  kSendToParent,
-  kAssembleParent,
-  kFirstOperation,
-};
-
-enum class MessagePurpose : std::uint8_t {
-  kHalo,
-  kCriterionHalo,
-  kFlux,
-  kRefineFlag,
-  kCoarsenVote,
-  kCoarsenFlag,
-  kChildData,
-};
-
-/// The tags of one exchange between neighbors.
+/// The tags of one exchange between patches. Each operation has its own.
 class MessageChannel {
  public:
-  /// `substep_time` is in substeps of the finest level.
-  explicit MessageChannel(MessagePurpose purpose, std::uint64_t sequence = 0, std::uint64_t substep_time = 0)
-      : base_(((sequence << kMaxLevel | substep_time) << 3 | static_cast<std::uint64_t>(purpose)) << 5) {}
+  /// `sequence` distinguishes the exchanges of `operation` within a step. `substep_time` is in substeps of the finest
+  /// level.
+  MessageChannel(int operation, std::uint32_t sequence, std::uint64_t substep_time = 0)
+      : base_(((std::uint64_t{sequence} << kMaxLevel | substep_time) << kOperationBitCount | operation) << 5) {}
 
   [[nodiscard]] MessageTag get_send_tag(const Link& link) const { return base_ + link.get_direction_code(); }
   [[nodiscard]] MessageTag get_receive_tag(const Link& link) const { return base_ + 26 - link.get_direction_code(); }
   /// For a message that does not follow a link.
-  [[nodiscard]] MessageTag get_tag() const { return base_; }
+  [[nodiscard]] MessageTag get_tag() const { return base_ + 27; }
 
  private:
   MessageTag base_;
@@ -54,7 +29,11 @@ class MessageChannel {
 
 struct PatchStage {
   PatchStage(const Program& stage_program, const StageInfo& info)
-      : program(stage_program), id(info.patch), step(info.step), descriptor(info.descriptor) {}
+      : program(stage_program), id(info.patch), step(info.step), descriptor(info.descriptor) {
+    if (is_setup_step() && get_cursor().operation == 0) {
+      get_cursor().operation = static_cast<std::uint16_t>(program.agreement_operation);
+    }
+  }
   /// A root patch at step 0, without links.
   PatchStage(const Program& stage_program, PatchId root_id, const PatchLocation& location)
       : program(stage_program), id(root_id), descriptor(stage_program, location) {}
@@ -62,44 +41,14 @@ struct PatchStage {
   [[nodiscard]] Cursor& get_cursor() { return descriptor.header.cursor; }
   [[nodiscard]] const Cursor& get_cursor() const { return descriptor.header.cursor; }
   [[nodiscard]] const PatchLocation& get_location() const { return descriptor.header.location; }
+  [[nodiscard]] PatchGeometry get_geometry() const { return program.topology.get_geometry(id, get_location()); }
   [[nodiscard]] std::span<const Link> get_links() const { return descriptor.get_links(); }
   [[nodiscard]] const Operation& get_operation() const { return *program.operations[get_cursor().operation]; }
   [[nodiscard]] bool is_setup_step() const { return step.value <= program.count_setup_steps(); }
-  /// False once only regridding remains.
-  [[nodiscard]] bool has_operation() const {
-    return get_cursor().operation < program.count_operations() && !is_setup_step();
-  }
-  /// Identifies this execution of the current operation on all patches.
-  [[nodiscard]] std::uint64_t get_sequence() const {
-    return std::uint64_t{get_cursor().branch_count} << kOperationBitCount | get_cursor().operation;
-  }
   /// The start of the current substep, or its midpoint, in substeps of the finest level.
   [[nodiscard]] std::uint64_t get_substep_time(bool is_midpoint = false) const {
     const int finer_level_count = program.topology.get_options().max_level - get_location().level;
     return ((2 * std::uint64_t{get_cursor().substep} + (is_midpoint ? 1 : 0)) << finer_level_count) / 2;
-  }
-
-  /// The round under which the current operation contributes.
-  [[nodiscard]] std::uint64_t get_contribution_round(Reduction reduction) const {
-    if (program.reductions[reduction.index].lifetime == Lifetime::kPersistent) return reduction.index;
-    return (get_sequence() + 1) * kMaxReductionCount + reduction.index;
-  }
-  /// The result that awaits gives. Empty while a lagged reduction has its initial value.
-  [[nodiscard]] std::optional<ReductionKey> get_awaited_key(Reduction reduction) const {
-    const ReductionSpec& spec = program.reductions[reduction.index];
-    if (spec.lag > 0) {
-      if (step.value <= program.count_setup_steps() + spec.lag) return std::nullopt;
-      return ReductionKey{step - spec.lag, reduction.index};
-    }
-    if (descriptor.reduction_rounds[reduction.index] == 0) {
-      throw Error(fmt::format("reduction '{}' is awaited before any kernel of this step contributed", spec.name));
-    }
-    return ReductionKey{step, descriptor.reduction_rounds[reduction.index] - 1};
-  }
-  void declare_awaits(StageBuilder& builder) const {
-    for (const Reduction reduction : get_operation().awaited_reductions) {
-      if (const std::optional<ReductionKey> key = get_awaited_key(reduction)) builder.awaits(*key);
-    }
   }
 
   const Program& program;
@@ -118,13 +67,14 @@ class StageGlobals : public Interface {
 
   [[nodiscard]] Step get_step() const final { return stage_.step; }
   [[nodiscard]] int get_iteration() const final {
-    return operation_.loop_depth == 0 ? 0 : static_cast<int>(stage_.get_cursor().iterations[operation_.loop_depth - 1]);
+    const int depth = operation_.scope.loop_depth;
+    return depth == 0 ? 0 : static_cast<int>(stage_.get_cursor().iterations[depth - 1]);
   }
   [[nodiscard]] int get_attempt() const final { return static_cast<int>(stage_.get_cursor().attempt); }
   [[nodiscard]] double get_scalar(Scalar scalar) const final { return stage_.descriptor.scalars[check_scalar(scalar)]; }
   [[nodiscard]] double get_reduction(Reduction reduction, int index) const final {
-    const ReductionSpec& spec = check_reduction(operation_.awaited_reductions, "awaits", reduction, index);
-    const std::optional<ReductionKey> key = stage_.get_awaited_key(reduction);
+    const ReductionSpec& spec = check_reduction(operation_.accesses.awaited_reductions, "awaits", reduction, index);
+    const std::optional<ReductionKey> key = get_awaited_key(stage_, reduction);
     return key ? source_->get_reduction(*key)[index] : spec.initial_value;
   }
 

@@ -4,13 +4,12 @@
 
 #include <algorithm>
 
+#include "mesh/halo_prefetch.h"
+#include "mesh/plotfile_names.h"
+#include "mesh/regrid.h"
+
 namespace nudge::mesh {
 namespace {
-
-static_assert(1 + 4 * kMaxFieldCount + static_cast<int>(AuxiliaryBlock::kCount) <= kMaxBlockCount);
-
-/// Prolongation reads this many coarse cells at a patch's edge.
-constexpr int kProlongationDepth = 3;
 
 template <typename Handle>
 void check_handles(const Operation& operation, const std::vector<Handle>& handles, std::size_t count) {
@@ -19,136 +18,84 @@ void check_handles(const Operation& operation, const std::vector<Handle>& handle
   }
 }
 
-void check_accesses(const Program& program, Operation& operation) {
-  check_handles(operation, operation.read_fields, program.fields.size());
-  check_handles(operation, operation.written_fields, program.fields.size());
-  check_handles(operation, operation.awaited_reductions, program.reductions.size());
-  check_handles(operation, operation.contributed_reductions, program.reductions.size());
-  std::erase_if(operation.halo_fields, [&](Field field) { return program.fields.at(field.index).halo_width == 0; });
-  if (!operation.payload_windows.empty() && (!operation.halo_fields.empty() || operation.is_in_retry)) {
-    throw Error(fmt::format("kernel '{}' writes the payload, so it must not read ghost cells or be inside add_retry",
-                            operation.name));
-  }
-}
-
-/// Gives the substep operations that enclose the kernels from `first_index` the halo fields of the first.
-void link_subcycle(Program& program, int first_index) {
-  const std::vector<Field> halo_fields = program.operations[first_index]->halo_fields;
-  program.operations[first_index - 1]->halo_fields = halo_fields;
-  int index = first_index;
-  for (; program.operations[index]->kind == OperationKind::kKernel; ++index) {
-    const Operation& kernel = *program.operations[index];
-    if (!kernel.contributed_reductions.empty() || (index > first_index && !kernel.halo_fields.empty())) {
-      throw Error(fmt::format(
-          "kernel '{}' is inside add_subcycle, where no kernel may contribute to a reduction and only the first may "
-          "read ghost cells; use reads_local",
-          kernel.name));
-    }
-  }
-  program.operations[index]->halo_fields = halo_fields;
-}
-
-void classify_reduction(Program& program, Reduction reduction) {
-  int kernel_count = 0;
-  bool is_repeated = false;
+void reserve_field_blocks(Program& program) {
+  program.reserve_block("payload");
+  for (const FieldSpec& field : program.fields) program.reserve_block(fmt::format("field '{}'", field.name));
+  std::size_t output_count = program.is_adaptive() ? program.persistent_fields.size() : 0;
   for (const auto& operation : program.operations) {
-    if (!contains_handle(operation->contributed_reductions, reduction)) continue;
-    ++kernel_count;
-    is_repeated = is_repeated || operation->loop_depth > 0 || operation->is_in_retry;
+    output_count = std::max(output_count, operation->accesses.written_fields.size());
   }
-  ReductionSpec& spec = program.reductions[reduction.index];
-  spec.lifetime = kernel_count == 1 && !is_repeated ? Lifetime::kPersistent : Lifetime::kStep;
-  if (spec.lag > 0 && spec.lifetime != Lifetime::kPersistent) {
-    throw Error(
-        fmt::format("reduction '{}' has lag {}, so exactly one kernel, outside any loop or retry, must "
-                    "contribute to it",
-                    spec.name, spec.lag));
-  }
+  for (std::size_t slot = 0; slot < output_count; ++slot) program.reserve_block(fmt::format("output {}", slot));
 }
 
-/// The depth of the boundary task's cells: all those from which any halo is computed.
-int compute_boundary_width(const Program& program) {
-  const bool has_levels = program.topology.get_options().max_level > 0;
-  int width = 0;
-  for (const FieldSpec& field : program.fields) {
-    if (field.halo_width == 0) continue;
-    const int depth = has_levels ? std::max(2 * field.halo_width, kProlongationDepth) : field.halo_width;
-    width = std::max(width, depth + (field.face_axis ? 1 : 0));
-  }
-  return width;
-}
-
-void split_patch(const Topology& topology, int boundary_width, Operation& kernel) {
-  if (kernel.halo_fields.empty()) kernel.interior_task_count = 0;
-  kernel.boundary_boxes = {topology.get_cell_box()};
-  if (kernel.interior_task_count == 0 || 2 * boundary_width >= topology.get_options().patch_cells) return;
-  kernel.boundary_boxes.clear();
-  kernel.interior_box = topology.get_cell_box();
-  for (int axis = topology.get_dimension_count() - 1; axis >= 0; --axis) {
-    Box lower_slab = kernel.interior_box;
-    Box upper_slab = kernel.interior_box;
-    lower_slab.upper[axis] = kernel.interior_box.lower[axis] += boundary_width;
-    upper_slab.lower[axis] = kernel.interior_box.upper[axis] -= boundary_width;
-    kernel.boundary_boxes.push_back(lower_slab);
-    kernel.boundary_boxes.push_back(upper_slab);
-  }
-}
-
-int get_likely_successor(const Program& program, int index) {
-  const Operation& operation = *program.operations[index];
-  return operation.is_jump_likely ? operation.jump_target : index + 1;
-}
-
-int find_prefetch_target(const Program& program, int source_index) {
-  const Operation& source = *program.operations[source_index];
-  if (source.is_in_subcycle || source.kind == OperationKind::kCorrectFlux) return kNoOperation;
-  std::vector<Field> changed_fields;
-  int index = get_likely_successor(program, source_index);
-  // The count ends the search in a loop that has no halo exchange.
-  for (int count = 0; count < program.count_operations() && index < program.count_operations(); ++count) {
-    const Operation& operation = *program.operations[index];
-    if (operation.is_in_subcycle) break;
-    if (!operation.halo_fields.empty()) {
-      const auto is_changed = [&](Field field) { return contains_handle(changed_fields, field); };
-      return std::ranges::any_of(operation.halo_fields, is_changed) ? kNoOperation : index;
-    }
-    std::ranges::copy(operation.written_fields, std::back_inserter(changed_fields));
-    index = get_likely_successor(program, index);
-  }
-  return kNoOperation;
+void compile_operations(Program& program) {
+  if (program.operations.empty()) throw Error("the simulation has no kernel; call add_kernel");
+  if (!program.initializer) throw Error("the simulation has no initializer; call set_initializer");
+  check_variable_names(program.fields);
+  for (const auto& operation : program.operations) check_accesses(program, *operation);
+  reserve_field_blocks(program);
+  compile_reductions(program);
+  add_regrid_operations(program);
+  for (const auto& operation : program.operations) operation->compile(program);
+  compile_prefetches(program);
 }
 
 }  // namespace
 
-Operation& Program::add_operation(OperationKind kind, std::string name) {
-  if (is_compiled) throw Error("a simulation cannot be changed after its first use");
+void check_range(std::string_view owner, std::string_view name, int value, int min_value, int max_value) {
+  if (value < min_value || value > max_value) {
+    throw Error(fmt::format("{} of '{}' is {}, but must be from {} to {}", name, owner, value, min_value, max_value));
+  }
+}
+
+void check_accesses(const Program& program, Operation& operation) {
+  Accesses& accesses = operation.accesses;
+  check_handles(operation, accesses.read_fields, program.fields.size());
+  check_handles(operation, accesses.written_fields, program.fields.size());
+  check_handles(operation, accesses.awaited_reductions, program.reductions.size());
+  check_handles(operation, accesses.contributed_reductions, program.reductions.size());
+  std::erase_if(accesses.halo_fields, [&](Field field) { return program.fields.at(field.index).halo_width == 0; });
+}
+
+Operation& Program::append_operation(std::unique_ptr<Operation> operation) {
+  check_changeable();
   if (count_operations() + 1 >= 1 << kOperationBitCount) {
     throw Error(fmt::format("a step has more than {} kernels and control operations", count_operations()));
   }
-  return *operations.emplace_back(
-      std::make_unique<Operation>(Operation{kind, std::move(name), loop_depth, is_in_retry, is_in_subcycle}));
+  operation->index = count_operations();
+  operation->scope = open_scope;
+  return *operations.emplace_back(std::move(operation));
+}
+
+void Program::check_changeable() const {
+  if (is_compiled || !compile_error.empty()) throw Error("a simulation cannot be changed after its first use");
 }
 
 void Program::compile() {
   const std::lock_guard lock(compile_mutex);
   if (is_compiled) return;
-  if (operations.empty()) throw Error("the simulation has no kernel; call add_kernel");
-  if (!initializer) throw Error("the simulation has no initializer; call set_initializer");
-  for (const Field field : persistent_fields) {
-    if (!contains_handle(criterion_accesses.read_fields, field)) criterion_accesses.read_fields.push_back(field);
-  }
-  check_accesses(*this, criterion_accesses);
-  split_patch(topology, topology.get_options().patch_cells, criterion_accesses);
-  split_patch(topology, topology.get_options().patch_cells, initializer_accesses);
-  for (const auto& operation : operations) check_accesses(*this, *operation);
-  for (std::uint32_t index = 0; index < reductions.size(); ++index) classify_reduction(*this, {index});
-  for (int index = 0; index < count_operations(); ++index) {
-    Operation& operation = *operations[index];
-    if (operation.kind == OperationKind::kKernel) split_patch(topology, compute_boundary_width(*this), operation);
-    if (operation.kind == OperationKind::kBeginSubstep) link_subcycle(*this, index + 1);
-    operation.prefetch_target = find_prefetch_target(*this, index);
+  if (!compile_error.empty()) throw Error(compile_error);
+  try {
+    compile_operations(*this);
+  } catch (const Error& error) {
+    compile_error = error.what();
+    throw;
   }
   is_compiled = true;
+}
+
+TaskType Program::add_task_type(std::string name, TaskFunction function) {
+  task_types.emplace_back(std::move(name), std::move(function));
+  return static_cast<TaskType>(task_types.size() - 1);
+}
+
+BlockId Program::reserve_block(const std::string& name) {
+  const auto block = static_cast<BlockId>(std::ranges::find(block_names, name) - block_names.begin());
+  if (block == kMaxBlockCount) {
+    throw Error(fmt::format("a patch needs more than {} blocks; make some fields components of one", kMaxBlockCount));
+  }
+  if (block == block_names.size()) block_names.push_back(name);
+  return block;
 }
 
 std::uint64_t Program::count_setup_steps() const {
@@ -156,9 +103,8 @@ std::uint64_t Program::count_setup_steps() const {
 }
 
 bool Program::is_regrid_step(Step step) const {
-  const MeshOptions& options = topology.get_options();
-  return criterion && options.max_level > 0 &&
-         (step.value <= count_setup_steps() || step.value % options.regrid_interval == 0);
+  return is_adaptive() &&
+         (step.value <= count_setup_steps() || step.value % topology.get_options().regrid_interval == 0);
 }
 
 }  // namespace nudge::mesh

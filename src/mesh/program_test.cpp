@@ -80,7 +80,8 @@ TEST_F(CounterProgram, NestedLoopsCountTheirOwnIterations) {
 TEST_F(CounterProgram, RetryRestoresFieldsButNotScalars) {
   const Scalar attempt_total = simulation.add_scalar("attempt_total", 10);
   const auto should_reject = [&](Control& control) {
-    EXPECT_EQ(get_count(control), 3.0 * static_cast<double>(control.get_step().value) - 1);
+    // The sum of both kernels of the latest attempt: 3 step - 2 and 3 step - 1.
+    EXPECT_EQ(get_count(control), 6.0 * static_cast<double>(control.get_step().value) - 3);
     control.set_scalar(attempt_total, control.get_scalar(attempt_total) + 1);
     return std::cmp_less(control.get_attempt(), control.get_step().value - 1);
   };
@@ -166,12 +167,6 @@ TEST_F(CounterProgram, DoesNotNeedTheHalosOfALoopThatNeverRuns) {
   add_increment();
   simulation.add_while([](Control&) { return false; }, [&] { add_increment().reads(temporary); });
   EXPECT_THAT(list_counts(1), ElementsAre(1));
-}
-
-TEST_F(CounterProgram, RefusesALaggedReductionInsideALoop) {
-  const Reduction lagged = simulation.add_reduction("lagged", Min{}, {.lag = 1});
-  simulation.add_do_while([&] { add_increment().contributes(lagged); }, [](Control&) { return false; });
-  expect_error("reduction 'lagged' has lag 1");
 }
 
 TEST_F(CounterProgram, RefusesAReductionInsideASubcycle) {

@@ -1,26 +1,19 @@
 #include "mesh/region.h"
 
-#include <cmath>
-#include <limits>
-
 #include "mesh/index_check.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// The `index`-th of `count` slabs of `box` along `axis`.
-Box get_slab(Box box, int axis, std::int64_t index, std::int64_t count) {
-  const int lower = box.lower[axis];
-  const int extent = box.get_extent(axis);
-  box.lower[axis] = lower + static_cast<int>(extent * index / count);
-  box.upper[axis] = lower + static_cast<int>(extent * (index + 1) / count);
-  return box;
+const Operation& get_empty_operation() {
+  static const Operation kOperation("initializer");
+  return kOperation;
 }
 
 class InitialRegion final : public PatchRegion {
  public:
   InitialRegion(PatchStage& stage, PatchEditor& patch)
-      : PatchRegion(stage, stage.program.initializer_accesses, nullptr, 0),
+      : PatchRegion(stage, get_empty_operation(), nullptr, get_whole_patch(stage)),
         header_(stage.descriptor.header),
         patch_(patch) {}
 
@@ -32,7 +25,7 @@ class InitialRegion final : public PatchRegion {
     return attach_checks(view_field(spec, patch_.write_block(get_current_block(field))), field);
   }
   void contribute(Reduction /*reduction*/, double /*value*/, int /*index*/) override {
-    throw Error("the initializer cannot contribute to a reduction");
+    throw Error("the initializer and the regrid hook cannot contribute to a reduction");
   }
   [[nodiscard]] ConstBytes read_payload() const override { return patch_.read_block(kPayloadBlock); }
   [[nodiscard]] MutableBytes write_payload(ByteRange range) override {
@@ -55,23 +48,10 @@ class InitialRegion final : public PatchRegion {
 
 }  // namespace
 
-PatchRegion::PatchRegion(const PatchStage& stage, const Operation& operation, const TaskContext* task, int task_index)
-    : StageGlobals(stage, operation, task),
-      geometry_(stage.program.topology.get_geometry(stage.id, stage.get_location())),
-      task_index_(task_index) {
-  if (task_index > 0) {
-    interior_slab_ =
-        get_slab(operation.interior_box, geometry_.dimension_count - 1, task_index - 1, operation.interior_task_count);
-  }
-}
-
-std::span<const Box> PatchRegion::get_boxes() const {
-  if (task_index_ == 0) return get_operation().boundary_boxes;
-  return {&interior_slab_, interior_slab_.is_empty() ? 0U : 1U};
-}
+double PatchRegion::get_substep_start() const { return get_stage().get_cursor().substep * get_step_fraction(); }
 
 double PatchRegion::get_step_fraction() const {
-  return get_operation().is_in_subcycle ? 1.0 / (1 << geometry_.level) : 1.0;
+  return get_operation().scope.is_in_subcycle ? 1.0 / (1 << geometry_.level) : 1.0;
 }
 
 template <typename Value>
@@ -80,10 +60,10 @@ ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field) 
   thread_local constinit std::array<AccessRule, kMaxFieldCount> rules;
   AccessRule& rule = rules[field.index];
   rule = {.field = &get_stage().program.fields[field.index],
-          .interior_box = task_index_ > 0 ? interior_slab_ : get_operation().interior_box,
+          .interior_box = shape_.interior_box,
           .is_output = !std::is_const_v<Value>,
-          .has_ghosts = contains_handle(get_operation().halo_fields, field),
-          .is_interior_task = task_index_ > 0};
+          .has_ghosts = contains_handle(get_operation().accesses.halo_fields, field),
+          .is_interior_task = shape_.task_index > 0};
   view.limits = rule.get_limits();
   return view;
 }
@@ -99,20 +79,19 @@ const FieldSpec& PatchRegion::check_field(const std::vector<Field>& declared, co
 
 InputView TaskRegion::read(Field field) const {
   for (std::size_t index = 0; index < padded_views_.size(); ++index) {
-    if (get_operation().halo_fields[index] == field) return attach_checks(padded_views_[index], field);
+    if (get_operation().accesses.halo_fields[index] == field) return attach_checks(padded_views_[index], field);
   }
-  const FieldSpec& spec = check_field(get_operation().read_fields, "reads", field);
+  const FieldSpec& spec = check_field(get_operation().accesses.read_fields, "reads", field);
   return attach_checks(view_field(spec, task_.read_block(get_current_block(field))), field);
 }
 
 OutputView TaskRegion::write(Field field) {
-  const FieldSpec& spec = check_field(get_operation().written_fields, "writes", field);
-  const BlockId block = get_stage().program.get_block(field, FieldCopy::kOutput);
-  return attach_checks(view_field(spec, task_.write_block(block)), field);
+  const FieldSpec& spec = check_field(get_operation().accesses.written_fields, "writes", field);
+  return attach_checks(view_field(spec, outputs_[find_handle(get_operation().accesses.written_fields, field)]), field);
 }
 
 void TaskRegion::contribute(Reduction reduction, double value, int index) {
-  const std::vector<Reduction>& declared = get_operation().contributed_reductions;
+  const std::vector<Reduction>& declared = get_operation().accesses.contributed_reductions;
   const ReductionSpec& spec = check_reduction(declared, "contributes", reduction, index);
   for (auto earlier = declared.begin(); *earlier != reduction; ++earlier) {
     index += get_stage().program.reductions[earlier->index].size;
@@ -121,7 +100,8 @@ void TaskRegion::contribute(Reduction reduction, double value, int index) {
 }
 
 ConstBytes TaskRegion::read_payload() const {
-  if (!get_operation().reads_payload) throw Error("undeclared access: the payload was not declared with reads_payload");
+  if (!get_operation().accesses.reads_payload)
+    throw Error("undeclared access: the payload was not declared with reads_payload");
   return get_stage().descriptor.header.payload_size_bytes == 0 ? ConstBytes{} : task_.read_block(kPayloadBlock);
 }
 
@@ -138,20 +118,12 @@ void run_initializer(PatchStage& stage, PatchEditor& patch) {
     patch.resize_block(get_current_block(field), stage.program.fields[field.index].get_size_bytes(),
                        Lifetime::kPersistent);
   }
+  edit_new_patch(stage, patch, stage.program.initializer);
+}
+
+void edit_new_patch(PatchStage& stage, PatchEditor& patch, const KernelFunction& function) {
   InitialRegion region(stage, patch);
-  stage.program.initializer(region);
-}
-
-double get_identity(ReductionOperator op) {
-  if (op == ReductionOperator::kSum) return 0;
-  return (op == ReductionOperator::kMin ? 1 : -1) * std::numeric_limits<double>::infinity();
-}
-
-double combine_values(ReductionOperator op, double left, double right) {
-  if (op == ReductionOperator::kSum) return left + right;
-  if (std::isnan(left) || std::isnan(right)) return std::numeric_limits<double>::quiet_NaN();
-  const bool is_left_smaller = left == right ? std::signbit(left) : left < right;
-  return is_left_smaller == (op == ReductionOperator::kMin) ? left : right;
+  function(region);
 }
 
 }  // namespace nudge::mesh

@@ -8,15 +8,34 @@
 
 namespace nudge::mesh {
 
+/// The cells of one task.
+struct RegionShape {
+  std::span<const Box> boxes;
+  Box interior_box;  ///< See AccessRule.
+  int task_index = 0;
+};
+
+[[nodiscard]] inline RegionShape get_whole_patch(const PatchStage& stage) {
+  return {{&stage.program.topology.get_cell_box(), 1}};
+}
+
 /// What the regions of kernels and of the initializer share.
 class PatchRegion : public StageGlobals<Region, TaskContext> {
  public:
-  PatchRegion(const PatchStage& stage, const Operation& operation, const TaskContext* task, int task_index);
+  PatchRegion(const PatchStage& stage, const Operation& operation, const TaskContext* task, const RegionShape& shape)
+      : StageGlobals(stage, operation, task), geometry_(stage.get_geometry()), shape_(shape) {}
 
   [[nodiscard]] const PatchGeometry& get_geometry() const final { return geometry_; }
-  [[nodiscard]] std::span<const Box> get_boxes() const final;
-  [[nodiscard]] int get_task_index() const final { return task_index_; }
+  [[nodiscard]] std::span<const Box> get_boxes() const final { return shape_.boxes; }
+  [[nodiscard]] int get_task_index() const final { return shape_.task_index; }
   [[nodiscard]] double get_step_fraction() const final;
+  [[nodiscard]] double get_substep_start() const final;
+
+  /// Makes the loops visit only `box`, which is a part of the region, with all its faces. It must stay valid.
+  void select_box(const Box& box) {
+    shape_.boxes = {&box, 1};
+    include_upper_faces();
+  }
 
  protected:
   ~PatchRegion() = default;
@@ -31,20 +50,21 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
 
  private:
   PatchGeometry geometry_;
-  int task_index_;
-  Box interior_slab_;
+  RegionShape shape_;
 };
 
 /// The region of one task of a kernel, or of the refinement criterion.
 class TaskRegion final : public PatchRegion {
  public:
-  /// `padded_views` is empty, or has the operation's halo_fields with ghost cells. `contributions` holds the elements
-  /// of its contributed_reductions, in order.
-  TaskRegion(const PatchStage& stage, const Operation& operation, TaskContext& task, int task_index,
-             std::span<const InputView> padded_views, std::span<double> contributions)
-      : PatchRegion(stage, operation, &task, task_index),
+  /// `padded_views` is empty, or has the operation's halo_fields with ghost cells. `outputs` has its written_fields,
+  /// and `contributions` the elements of its contributed_reductions, in order.
+  TaskRegion(const PatchStage& stage, const Operation& operation, TaskContext& task, const RegionShape& shape,
+             std::span<const InputView> padded_views, std::span<const MutableBytes> outputs = {},
+             std::span<double> contributions = {})
+      : PatchRegion(stage, operation, &task, shape),
         task_(task),
         padded_views_(padded_views),
+        outputs_(outputs),
         contributions_(contributions) {}
 
   [[nodiscard]] InputView read(Field field) const override;
@@ -57,15 +77,14 @@ class TaskRegion final : public PatchRegion {
  private:
   TaskContext& task_;
   std::span<const InputView> padded_views_;
+  std::span<const MutableBytes> outputs_;
   std::span<double> contributions_;
 };
 
 /// Creates the persistent fields of `patch` and calls the initializer. `stage` describes that patch, and gets the size
 /// of a payload that is created.
 void run_initializer(PatchStage& stage, PatchEditor& patch);
-
-[[nodiscard]] double get_identity(ReductionOperator op);
-/// Treats NaN and signed zeros as the core's reductions do.
-[[nodiscard]] double combine_values(ReductionOperator op, double left, double right);
+/// Calls `function` with access in place to the persistent fields of `patch`.
+void edit_new_patch(PatchStage& stage, PatchEditor& patch, const KernelFunction& function);
 
 }  // namespace nudge::mesh

@@ -1,28 +1,17 @@
 #include "mesh/regrid.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "mesh/halo.h"
+#include "mesh/prolongation.h"
 #include "mesh/region.h"
 #include "mesh/regrid_agreement.h"
+#include "mesh/state_checks.h"
 
 namespace nudge::mesh {
 namespace {
-
-const MessageTag kChildDataTag = MessageChannel(MessagePurpose::kChildData).get_tag();
-
-template <typename BlockSource>
-const RegridPlan& read_plan(const PatchStage& stage, const BlockSource& source) {
-  return view_as<RegridPlan>(source.read_block(stage.program.get_block(AuxiliaryBlock::kRegridPlan)))[0];
-}
-
-std::vector<PatchLocation> list_successors(const PatchStage& stage, const RegridPlan& plan) {
-  return stage.program.topology.list_successors(stage.get_location(), plan.change, stage.get_links(),
-                                                plan.link_changes);
-}
-
-std::vector<PatchLocation> list_siblings(const PatchStage& stage) {
-  return stage.program.topology.list_children(get_parent(stage.get_location()));
-}
 
 bool is_first_child(const PatchLocation& location) {
   return std::ranges::all_of(location.position, [](int position) { return position % 2 == 0; });
@@ -40,141 +29,353 @@ PatchStage create_successor(const PatchStage& stage, const PatchLocation& locati
   return successor;
 }
 
-void prolong_fields(const PatchStage& stage, const PatchEditor& parent, const PatchLocation& location,
-                    PatchEditor& child) {
-  for (const Field field : stage.program.persistent_fields) {
-    const FieldSpec& spec = stage.program.fields[field.index];
+void complete_successor(PatchStage& successor, PatchEditor& patch) {
+  if (successor.program.regrid_hook) edit_new_patch(successor, patch, successor.program.regrid_hook);
+  check_finite_fields(successor, patch, successor.program.persistent_fields,
+                      successor.is_setup_step() ? "the initializer of a child" : "a regrid");
+  successor.descriptor.store_to(patch);
+}
+
+/// Refuses to store a state that is not finite.
+class CheckStateOperation final : public Operation {
+ public:
+  CheckStateOperation() : Operation("check_state") {}
+
+  void compile(Program& program) override {
+    for (const Field field : program.persistent_fields) {
+      std::vector<std::string> writers;
+      for (const auto& operation : program.operations) {
+        if (contains_handle(operation->accesses.written_fields, field)) add_handle(writers, operation->name);
+      }
+      if (!writers.empty()) origins_.emplace_back(field, fmt::format("'{}'", fmt::join(writers, "', '")));
+    }
+  }
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    for (const auto& [field, origin] : origins_) check_finite_fields(stage, outcome.get_patch(), {&field, 1}, origin);
+    check_scalars(stage);
+    return index + 1;
+  }
+
+ private:
+  std::vector<std::pair<Field, std::string>> origins_;  ///< The fields that a step writes, and by which kernels.
+};
+
+/// Ends the step if the plan has one kind of change.
+class ApplyPlanOperation : public Operation {
+ public:
+  using Operation::Operation;
+
+  void compile(Program& program) override { plan_block_ = reserve_plan_block(program); }
+  [[nodiscard]] bool can_prefetch() const final { return false; }
+
+ protected:
+  [[nodiscard]] BlockId get_plan_block() const { return plan_block_; }
+  template <typename BlockSource>
+  [[nodiscard]] const RegridPlan& read_plan(const BlockSource& source) const {
+    return view_as<RegridPlan>(source.read_block(plan_block_))[0];
+  }
+  template <typename BlockSource>
+  [[nodiscard]] std::vector<PatchLocation> list_new_neighborhood(const PatchStage& stage,
+                                                                 const BlockSource& source) const {
+    const RegridPlan& plan = read_plan(source);
+    return stage.program.topology.list_successors(stage.get_location(), plan.change, stage.get_links(),
+                                                  plan.link_changes);
+  }
+
+ private:
+  BlockId plan_block_ = 0;
+};
+
+/// Copies what later stages are built from to the cursor, because build_stage reads no block.
+class PublishPlanOperation final : public ApplyPlanOperation {
+ public:
+  PublishPlanOperation() : ApplyPlanOperation("publish_plan") {}
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    Cursor& cursor = stage.get_cursor();
+    if (cursor.has_regrid_plan == 0) return stage.program.count_operations() - 1;
+    const RegridPlan& plan = read_plan(outcome.get_patch());
+    const LinkSet refining_links = select_links(stage, [&](const Link& link) {
+      return link.is_face() && plan.link_changes[&link - stage.get_links().data()] == Refinement::kRefine;
+    });
+    cursor.set_regrid_summary({plan.change, refining_links.to_ullong()});
+    return index + 1;
+  }
+};
+
+/// A patch that refines first gets one layer of ghost cells, so that its children do not depend on where patches end.
+class RefineOperation final : public ApplyPlanOperation {
+ public:
+  RefineOperation() : ApplyPlanOperation("refine") {}
+
+  void compile(Program& program) override {
+    ApplyPlanOperation::compile(program);
+    specs_ = program.fields;
+    for (const Field field : program.persistent_fields) {
+      FieldSpec& spec = specs_[field.index];
+      if (spec.prolongation == Prolongation::kLimited) padded_fields_.push_back(field);
+      spec.halo_width = 1;
+      spec.corner_ghosts = spec.repeats_last_ghost = false;
+      spec.wall = {};
+    }
+    send_task_ = program.add_task_type("send_regrid_halos", [this](const PatchStage& stage, TaskContext& task) {
+      get_exchange(stage).send_current_halos(task);
+    });
+    pad_task_ = program.add_task_type("receive_regrid_halos", std::bind_front(&RefineOperation::pad_fields, this));
+  }
+
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
+    const RegridSummary regrid = stage.get_cursor().get_regrid_summary();
+    return !stage.is_setup_step() && !padded_fields_.empty() &&
+           (regrid.change == Refinement::kRefine || regrid.refining_links != 0);
+  }
+
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
+    const HaloExchange exchange = get_exchange(stage);
+    builder.add_task(send_task_, 0, TaskKind::kCommunication);
+    for (const Field field : padded_fields_) builder.reads(get_current_block(field));
+    exchange.declare_sends(builder);
+    if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return;
+    builder.add_task(pad_task_, 0, TaskKind::kCommunication);
+    for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
+      builder.reads(get_current_block(padded_fields_[slot])).writes(stage.program.get_output_block(slot));
+    }
+    exchange.declare_receives(builder);
+  }
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return index + 1;
+    PatchEditor& parent = outcome.get_patch();
+    const std::vector<PatchLocation> neighborhood = list_new_neighborhood(stage, parent);
+    for (const PatchLocation& location : stage.program.topology.list_children(stage.get_location())) {
+      PatchStage successor = create_successor(stage, location, neighborhood);
+      PatchEditor& child = outcome.spawn(successor.id);
+      if (is_first_child(location)) {
+        child.move_block(kPayloadBlock, Lifetime::kPersistent, parent, kPayloadBlock);
+      } else {
+        successor.descriptor.header.payload_size_bytes = 0;
+      }
+      if (stage.is_setup_step()) {
+        run_initializer(successor, child);
+      } else {
+        for (const Field field : stage.program.persistent_fields) prolong_field(stage, parent, field, location, child);
+      }
+      complete_successor(successor, child);
+    }
+    outcome.retire();
+    return kNoOperation;
+  }
+
+ private:
+  [[nodiscard]] HaloExchange get_exchange(const PatchStage& stage) const {
+    return {stage, padded_fields_, MessageChannel(index, 0), stage.get_cursor().get_regrid_summary().refining_links,
+            specs_};
+  }
+
+  void pad_fields(const PatchStage& stage, TaskContext& task) const {
+    const std::span<const InputView> views = get_exchange(stage).receive_halos(task);
+    for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
+      const FieldSpec& spec = specs_[padded_fields_[slot].index];
+      const Box padded_box = spec.get_padded_box();
+      const MutableBytes bytes = task.resize_block(stage.program.get_output_block(slot),
+                                                   spec.count_values(padded_box) * sizeof(double), Lifetime::kStep);
+      const OutputView padded = make_view(view_as<double>(bytes).data(), padded_box);
+      copy_values(spec, views[slot], padded, spec.owned_box);
+      for (int axis = 0; axis < spec.dimension_count; ++axis) {
+        for (const bool is_upper : {false, true}) {
+          const Box layer = get_layer(spec.owned_box, axis, is_upper ? spec.owned_box.upper[axis] : -1);
+          // The wall function is the condition of a stencil, which a field without a halo does not have.
+          if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) {
+            extrapolate_layer(spec, views[slot], padded, axis, layer);
+          } else {
+            copy_values(spec, views[slot], padded, layer);
+          }
+        }
+      }
+    }
+  }
+
+  void prolong_field(const PatchStage& stage, const PatchEditor& parent, Field field, const PatchLocation& location,
+                     PatchEditor& child) const {
+    const FieldSpec& spec = specs_[field.index];
     const BlockId block = get_current_block(field);
+    CoarsePatch coarse{.values = view_field(spec, parent.read_block(block)), .geometry = stage.get_geometry()};
+    if (const std::size_t slot = find_handle(padded_fields_, field); slot < padded_fields_.size()) {
+      const ConstBytes padded = parent.read_block(stage.program.get_output_block(slot));
+      coarse.values = make_view(view_as<double>(padded).data(), spec.get_padded_box());
+    }
     const Box box = get_child_box(spec, location, stage.program.topology.get_options().patch_cells);
     const auto values = view_as<double>(child.resize_block(block, spec.get_size_bytes(), Lifetime::kPersistent));
-    prolong_values(spec, view_field(spec, parent.read_block(block)), make_view(values.data(), box), box);
+    prolong_values(spec, coarse, make_view(values.data(), box), box);
   }
-}
 
-void refine_patch(const PatchStage& stage, StageOutcome& outcome, std::span<const PatchLocation> neighborhood) {
-  for (const PatchLocation& location : stage.program.topology.list_children(stage.get_location())) {
-    PatchStage successor = create_successor(stage, location, neighborhood);
-    PatchEditor& child = outcome.spawn(successor.id);
-    if (is_first_child(location)) {
-      child.move_block(kPayloadBlock, Lifetime::kPersistent, outcome.get_patch(), kPayloadBlock);
-    } else {
-      successor.descriptor.header.payload_size_bytes = 0;
+  std::vector<FieldSpec> specs_;
+  std::vector<Field> padded_fields_;
+  TaskType send_task_ = 0;
+  TaskType pad_task_ = 0;
+};
+
+void scale_by_volume_weight(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& values,
+                            bool divides) {
+  field.owned_box.for_each_index([&](const Index& cell) {
+    const double weight = get_volume_weight(field, geometry, cell);
+    for (int component = 0; component < field.component_count; ++component) {
+      double& value = *values.get_address(cell, component);
+      value = divides ? value / weight : value * weight;
     }
-    if (stage.is_setup_step()) {
-      run_initializer(successor, child);
-    } else {
-      prolong_fields(stage, outcome.get_patch(), location, child);
+  });
+}
+
+/// Siblings that coarsen send their data to the first of them, which spawns the parent.
+class CoarsenOperation final : public ApplyPlanOperation {
+ public:
+  CoarsenOperation() : ApplyPlanOperation("coarsen") {}
+
+  void compile(Program& program) override {
+    ApplyPlanOperation::compile(program);
+    send_task_ = program.add_task_type("send_to_parent", [this](const PatchStage& stage, TaskContext& task) {
+      const std::vector<std::byte> bytes = encode_child_data(stage, task);
+      std::ranges::copy(bytes, task.send(get_id(stage, list_siblings(stage).front()), get_tag(), bytes.size()).begin());
+    });
+    assemble_task_ =
+        program.add_task_type("assemble_parent", std::bind_front(&CoarsenOperation::assemble_parent, this));
+  }
+
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
+    return stage.get_cursor().get_regrid_summary().change == Refinement::kCoarsen;
+  }
+
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
+    const Program& program = stage.program;
+    const std::vector<PatchLocation> siblings = list_siblings(stage);
+    const bool is_merge_target = is_first_child(stage.get_location());
+    builder.add_task(is_merge_target ? assemble_task_ : send_task_, 0, TaskKind::kCommunication)
+        .writes(get_plan_block());
+    for (const Field field : program.persistent_fields) builder.reads(get_current_block(field));
+    if (!is_merge_target) {
+      builder.sends_to_merge_target(get_id(stage, siblings.front()), get_tag());
+      return;
     }
-    successor.descriptor.store_to(child);
+    for (std::size_t slot = 0; const Field field : program.persistent_fields) {
+      const BlockId block = program.get_output_block(slot++);
+      builder.writes(block).allocate_scratch(block, program.fields[field.index].get_size_bytes());
+    }
+    for (const PatchLocation& sibling : std::span(siblings).subspan(1))
+      builder.receives(get_id(stage, sibling), get_tag());
   }
-  outcome.retire();
-}
 
-/// Returns the patch's restricted persistent fields, followed by the successors of its neighbors.
-std::vector<std::byte> encode_child_data(const PatchStage& stage, const TaskContext& task) {
-  const int half_patch = stage.program.topology.get_options().patch_cells / 2;
-  std::vector<std::byte> bytes;
-  for (const Field field : stage.program.persistent_fields) {
-    const FieldSpec& spec = stage.program.fields[field.index];
-    const Box box = get_child_box(spec, {}, half_patch);
-    const std::size_t offset = bytes.size();
-    bytes.resize(offset + spec.count_values(box) * sizeof(double));
-    restrict_values(spec, view_field(spec, task.read_block(get_current_block(field))),
-                    make_view(view_as<double>(std::span(bytes).subspan(offset)).data(), box), box);
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    if (!has_tasks(stage)) return index + 1;
+    if (is_first_child(stage.get_location())) {
+      PatchEditor& child = outcome.get_patch();
+      PatchStage successor = create_successor(stage, get_parent(stage.get_location()),
+                                              view_as<PatchLocation>(child.read_block(get_plan_block())));
+      PatchEditor& parent = outcome.spawn(successor.id);
+      parent.move_block(kPayloadBlock, Lifetime::kPersistent, child, kPayloadBlock);
+      for (std::size_t slot = 0; const Field field : stage.program.persistent_fields) {
+        parent.move_block(get_current_block(field), Lifetime::kPersistent, child,
+                          stage.program.get_output_block(slot++));
+      }
+      complete_successor(successor, parent);
+    }
+    outcome.retire();
+    return kNoOperation;
   }
-  const std::vector<PatchLocation> neighborhood = list_successors(stage, read_plan(stage, task));
-  std::ranges::copy(as_bytes(std::span(neighborhood)), std::back_inserter(bytes));
-  return bytes;
-}
 
-/// Copies a child's fields into the parent's, and returns the rest of its data.
-ConstBytes insert_child_fields(const PatchStage& stage, TaskContext& task, const PatchLocation& child,
-                               ConstBytes bytes) {
-  for (const Field field : stage.program.persistent_fields) {
-    const FieldSpec& spec = stage.program.fields[field.index];
-    const Box box = get_child_box(spec, child, stage.program.topology.get_options().patch_cells / 2);
-    copy_values(spec, make_view(view_as<double>(bytes).data(), box),
-                view_field(spec, task.write_block(stage.program.get_block(field, FieldCopy::kOutput))), box);
-    bytes = bytes.subspan(spec.count_values(box) * sizeof(double));
+ private:
+  [[nodiscard]] static std::vector<PatchLocation> list_siblings(const PatchStage& stage) {
+    return stage.program.topology.list_children(get_parent(stage.get_location()));
   }
-  return bytes;
-}
+  [[nodiscard]] static PatchId get_id(const PatchStage& stage, const PatchLocation& location) {
+    return stage.program.topology.get_numbering().get_id(location);
+  }
+  [[nodiscard]] MessageTag get_tag() const { return MessageChannel(index, 0).get_tag(); }
+
+  /// Returns the patch's restricted persistent fields, times their volume_weight, followed by its new neighborhood.
+  [[nodiscard]] std::vector<std::byte> encode_child_data(const PatchStage& stage, const TaskContext& task) const {
+    const int half_patch = stage.program.topology.get_options().patch_cells / 2;
+    std::vector<std::byte> bytes;
+    for (const Field field : stage.program.persistent_fields) {
+      const FieldSpec& spec = stage.program.fields[field.index];
+      InputView values = view_field(spec, task.read_block(get_current_block(field)));
+      std::vector<double> storage;
+      if (spec.volume_weight) {
+        const OutputView weighted = make_scratch_view(storage, spec, spec.owned_box);
+        copy_values(spec, values, weighted, spec.owned_box);
+        scale_by_volume_weight(spec, stage.get_geometry(), weighted, false);
+        values = make_input_view(weighted);
+      }
+      const Box box = get_child_box(spec, {}, half_patch);
+      const std::size_t offset = bytes.size();
+      bytes.resize(offset + spec.count_values(box) * sizeof(double));
+      restrict_values(spec, values, make_view(view_as<double>(std::span(bytes).subspan(offset)).data(), box), box);
+    }
+    const std::vector<PatchLocation> neighborhood = list_new_neighborhood(stage, task);
+    std::ranges::copy(as_bytes(std::span(neighborhood)), std::back_inserter(bytes));
+    return bytes;
+  }
+
+  /// Leaves the parent's fields in the output blocks, and its neighborhood in place of the plan.
+  void assemble_parent(const PatchStage& stage, TaskContext& task) const {
+    const Program& program = stage.program;
+    const std::vector<std::byte> own_data = encode_child_data(stage, task);
+    std::vector<std::byte> neighborhood;
+    const auto for_each_output = [&](const auto& function) {
+      for (std::size_t slot = 0; const Field field : program.persistent_fields) {
+        const FieldSpec& spec = program.fields[field.index];
+        function(spec, view_field(spec, task.write_block(program.get_output_block(slot++))));
+      }
+    };
+    for (const PatchLocation& child : list_siblings(stage)) {
+      const PatchId id = get_id(stage, child);
+      ConstBytes data = id == stage.id ? ConstBytes(own_data) : task.receive(id, get_tag());
+      for_each_output([&](const FieldSpec& spec, const OutputView& output) {
+        const Box box = get_child_box(spec, child, program.topology.get_options().patch_cells / 2);
+        copy_values(spec, make_view(view_as<double>(data).data(), box), output, box);
+        data = data.subspan(spec.count_values(box) * sizeof(double));
+      });
+      std::ranges::copy(data, std::back_inserter(neighborhood));
+    }
+    const PatchLocation parent = get_parent(stage.get_location());
+    for_each_output([&](const FieldSpec& spec, const OutputView& output) {
+      if (!spec.volume_weight) return;
+      scale_by_volume_weight(spec, program.topology.get_geometry(get_id(stage, parent), parent), output, true);
+    });
+    std::ranges::copy(neighborhood, task.resize_block(get_plan_block(), neighborhood.size(), Lifetime::kStep).begin());
+  }
+
+  TaskType send_task_ = 0;
+  TaskType assemble_task_ = 0;
+};
+
+class ContinuePatchOperation final : public ApplyPlanOperation {
+ public:
+  ContinuePatchOperation() : ApplyPlanOperation("continue_patch") {}
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    PatchEditor& patch = outcome.get_patch();
+    if (stage.get_cursor().has_regrid_plan != 0 &&
+        std::ranges::count(read_plan(patch).link_changes, Refinement::kKeep) < kMaxLinkCount) {
+      stage.descriptor.set_links(
+          stage.program.topology.create_links(stage.get_location(), list_new_neighborhood(stage, patch)));
+    }
+    stage.descriptor.reset_step_state();
+    stage.descriptor.store_to(patch);
+    outcome.end_step();
+    return kNoOperation;
+  }
+};
 
 }  // namespace
 
-void end_step(PatchStage& stage, StageOutcome& outcome) {
-  PatchEditor& patch = outcome.get_patch();
-  if (stage.get_cursor().has_regrid_plan != 0) {
-    const RegridPlan& plan = read_plan(stage, patch);
-    if (plan.change == Refinement::kCoarsen) return stage.descriptor.store_to(patch);
-    if (plan.change == Refinement::kRefine) return refine_patch(stage, outcome, list_successors(stage, plan));
-    if (std::ranges::count(plan.link_changes, Refinement::kKeep) < kMaxLinkCount) {
-      stage.descriptor.set_links(
-          stage.program.topology.create_links(stage.get_location(), list_successors(stage, plan)));
-    }
-  }
-  stage.descriptor.reset_step_state();
-  stage.descriptor.store_to(patch);
-  outcome.end_step();
-}
-
-void declare_coarsening_task(const PatchStage& stage, StageBuilder& builder) {
-  const Program& program = stage.program;
-  const PatchNumbering& numbering = program.topology.get_numbering();
-  const std::vector<PatchLocation> siblings = list_siblings(stage);
-  const bool is_merge_target = is_first_child(stage.get_location());
-  builder.add_task(is_merge_target ? kAssembleParent : kSendToParent, 0, TaskKind::kCommunication);
-  builder.reads(program.get_block(AuxiliaryBlock::kRegridPlan));
-  for (const Field field : program.persistent_fields) builder.reads(get_current_block(field));
-  if (!is_merge_target) {
-    builder.sends_to_merge_target(numbering.get_id(siblings.front()), kChildDataTag);
-    return;
-  }
-  builder.writes(program.get_block(AuxiliaryBlock::kParentNeighborhood));
-  for (const Field field : program.persistent_fields) {
-    builder.writes(program.get_block(field, FieldCopy::kOutput));
-    builder.allocate_scratch(program.get_block(field, FieldCopy::kOutput),
-                             program.fields[field.index].get_size_bytes());
-  }
-  for (const PatchLocation& sibling : std::span(siblings).subspan(1)) {
-    builder.receives(numbering.get_id(sibling), kChildDataTag);
-  }
-}
-
-void send_to_parent(const PatchStage& stage, TaskContext& task) {
-  const std::vector<std::byte> bytes = encode_child_data(stage, task);
-  const PatchId merge_target = stage.program.topology.get_numbering().get_id(list_siblings(stage).front());
-  std::ranges::copy(bytes, task.send(merge_target, kChildDataTag, bytes.size()).begin());
-}
-
-void assemble_parent(const PatchStage& stage, TaskContext& task) {
-  const std::vector<std::byte> own_data = encode_child_data(stage, task);
-  std::vector<std::byte> neighborhood;
-  for (const PatchLocation& child : list_siblings(stage)) {
-    const PatchId id = stage.program.topology.get_numbering().get_id(child);
-    const ConstBytes data = id == stage.id ? ConstBytes(own_data) : task.receive(id, kChildDataTag);
-    std::ranges::copy(insert_child_fields(stage, task, child, data), std::back_inserter(neighborhood));
-  }
-  const BlockId block = stage.program.get_block(AuxiliaryBlock::kParentNeighborhood);
-  std::ranges::copy(neighborhood, task.resize_block(block, neighborhood.size(), Lifetime::kStep).begin());
-}
-
-void finish_coarsening(PatchStage& stage, StageOutcome& outcome) {
-  if (is_first_child(stage.get_location())) {
-    const Program& program = stage.program;
-    PatchEditor& child = outcome.get_patch();
-    const ConstBytes neighborhood = child.read_block(program.get_block(AuxiliaryBlock::kParentNeighborhood));
-    const PatchStage successor =
-        create_successor(stage, get_parent(stage.get_location()), view_as<PatchLocation>(neighborhood));
-    PatchEditor& parent = outcome.spawn(successor.id);
-    parent.move_block(kPayloadBlock, Lifetime::kPersistent, child, kPayloadBlock);
-    for (const Field field : program.persistent_fields) {
-      parent.move_block(get_current_block(field), Lifetime::kPersistent, child,
-                        program.get_block(field, FieldCopy::kOutput));
-    }
-    successor.descriptor.store_to(parent);
-  }
-  outcome.retire();
+void add_regrid_operations(Program& program) {
+  program.add_operation<CheckStateOperation>();
+  add_agreement_operation(program);
+  program.add_operation<PublishPlanOperation>();
+  program.add_operation<RefineOperation>();
+  program.add_operation<CoarsenOperation>();
+  program.add_operation<ContinuePatchOperation>();
 }
 
 }  // namespace nudge::mesh

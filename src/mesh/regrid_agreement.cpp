@@ -3,13 +3,22 @@
 #include <algorithm>
 
 #include "mesh/halo.h"
+#include "mesh/refinement_buffer.h"
 #include "mesh/region.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// The argument of a kAgreeRegrid task. The round kFirstVote + a receives the vote along axis a.
-enum Round : int { kDecideRefinement, kCollectRefinements, kFirstVote, kCollectCoarsenings = kFirstVote + 3 };
+/// The argument of an agreement task, and the sequence of its messages. The round kFirstVote + a receives the vote
+/// along axis a. The rounds of the buffer run first.
+enum Round : int {
+  kDecideRefinement,
+  kCollectRefinements,
+  kFirstVote,
+  kCollectCoarsenings = kFirstVote + 3,
+  kCriterionHalos,
+  kFirstBufferRound,
+};
 
 /// The links over which one round receives or sends a flag.
 class FlagRoute {
@@ -26,9 +35,7 @@ class FlagRoute {
   /// Calls function(link_index, peer, tag) for each message.
   template <typename Function>
   void for_each_message(Function&& function) const {
-    const MessageChannel channel(round_ <= kCollectRefinements  ? MessagePurpose::kRefineFlag
-                                 : round_ < kCollectCoarsenings ? MessagePurpose::kCoarsenVote
-                                                                : MessagePurpose::kCoarsenFlag);
+    const MessageChannel channel(stage_.program.agreement_operation, std::max<int>(round_, kCollectRefinements));
     const std::span<const Link> links = stage_.get_links();
     for (std::size_t index = 0; index < links.size(); ++index) {
       const Link& link = links[index];
@@ -61,28 +68,10 @@ class FlagRoute {
   bool is_incoming_;
 };
 
-HaloExchange get_criterion_exchange(const PatchStage& stage) {
-  return {stage, stage.program.criterion_accesses.halo_fields, MessageChannel(MessagePurpose::kCriterionHalo)};
-}
-
-void declare_round(const PatchStage& stage, StageBuilder& builder, int round) {
-  builder.add_task(kAgreeRegrid, round, TaskKind::kCommunication);
-  builder.writes(stage.program.get_block(AuxiliaryBlock::kRegridPlan));
-  FlagRoute::get_incoming(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {
-    builder.receives(peer, tag);
-  });
-  FlagRoute::get_outgoing(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {
-    builder.sends(peer, tag);
-  });
-}
-
-Refinement evaluate_criterion(const PatchStage& stage, TaskContext& task) {
-  const Program& program = stage.program;
-  TaskRegion region(stage, program.criterion_accesses, task, 0, get_criterion_exchange(stage).receive_halos(task), {});
-  const Refinement change = program.criterion(region);
+Refinement limit_to_possible(const PatchStage& stage, Refinement change) {
   const int level = stage.get_location().level;
   const bool is_possible = change == Refinement::kRefine
-                               ? level < program.topology.get_options().max_level
+                               ? level < stage.program.topology.get_options().max_level
                                : level > 0 && std::ranges::none_of(stage.get_links(), &Link::is_finer);
   return is_possible ? change : Refinement::kKeep;
 }
@@ -103,48 +92,112 @@ void apply_flag(const PatchStage& stage, int round, std::size_t link_index, bool
   if (prevents_coarsening && plan.change == Refinement::kCoarsen) plan.change = Refinement::kKeep;
 }
 
+class AgreementOperation final : public Operation {
+ public:
+  AgreementOperation() : Operation("refinement_criterion") {}
+
+  void compile(Program& program) override {
+    accesses.read_fields = program.persistent_fields;
+    for (const Field field : program.criterion_halo_fields) {
+      add_handle(accesses.read_fields, field);
+      add_handle(accesses.halo_fields, field);
+    }
+    check_accesses(program, *this);
+    plan_block_ = reserve_plan_block(program);
+    round_task_ = program.add_task_type("agree_regrid", std::bind_front(&AgreementOperation::run_round, this));
+    halo_task_ = program.add_task_type("send_criterion_halos", [this](const PatchStage& stage, TaskContext& task) {
+      get_exchange(stage).send_current_halos(task);
+    });
+  }
+
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
+    return stage.get_cursor().has_regrid_plan == 0 && stage.program.is_regrid_step(stage.step);
+  }
+
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
+    if (!accesses.halo_fields.empty()) {
+      builder.add_task(halo_task_, 0, TaskKind::kCommunication);
+      for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
+      get_exchange(stage).declare_sends(builder);
+    }
+    builder.allocate_scratch(plan_block_, sizeof(RegridPlan));
+    const int buffer_round_count = RefinementBuffer(stage, kFirstBufferRound).count_rounds();
+    for (int round = 0; round < buffer_round_count; ++round) declare_round(stage, builder, kFirstBufferRound + round);
+    declare_round(stage, builder, kDecideRefinement);
+    declare_round(stage, builder, kCollectRefinements);
+    for (int axis = 0; stage.get_location().level > 0 && axis < stage.program.topology.get_dimension_count(); ++axis) {
+      declare_round(stage, builder, kFirstVote + axis);
+    }
+    if (std::ranges::any_of(stage.get_links(), [](const Link& link) { return link.level > 0; })) {
+      declare_round(stage, builder, kCollectCoarsenings);
+    }
+  }
+
+  int finish_stage(PatchStage& stage, StageOutcome& /*outcome*/) const override {
+    if (has_tasks(stage)) stage.get_cursor().has_regrid_plan = 1;
+    return index + 1;
+  }
+
+ private:
+  [[nodiscard]] HaloExchange get_exchange(const PatchStage& stage) const {
+    return {stage, accesses.halo_fields, MessageChannel(index, kCriterionHalos)};
+  }
+
+  [[nodiscard]] static bool evaluates_criterion(const PatchStage& stage, int round) {
+    return round ==
+           (stage.program.topology.get_options().refinement_buffer > 0 ? kFirstBufferRound : kDecideRefinement);
+  }
+
+  void declare_round(const PatchStage& stage, StageBuilder& builder, int round) const {
+    builder.add_task(round_task_, round, TaskKind::kCommunication).writes(plan_block_);
+    if (evaluates_criterion(stage, round)) {
+      for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
+      get_exchange(stage).declare_receives(builder);
+    }
+    if (round >= kFirstBufferRound) {
+      return RefinementBuffer(stage, kFirstBufferRound).declare_messages(round - kFirstBufferRound, builder);
+    }
+    FlagRoute::get_incoming(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {
+      builder.receives(peer, tag);
+    });
+    FlagRoute::get_outgoing(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {
+      builder.sends(peer, tag);
+    });
+  }
+
+  void run_round(const PatchStage& stage, TaskContext& task) const {
+    const auto round = static_cast<int>(task.get_argument());
+    RegridPlan& plan = view_as<RegridPlan>(task.write_block(plan_block_))[0];
+    if (evaluates_criterion(stage, round)) {
+      const TaskRegion region(stage, *this, task, get_whole_patch(stage), get_exchange(stage).receive_halos(task));
+      plan.change = plan.tag = stage.program.criterion(region);
+      plan.link_changes.fill(Refinement::kKeep);
+    }
+    if (round >= kFirstBufferRound) {
+      plan.change =
+          RefinementBuffer(stage, kFirstBufferRound).run_round(round - kFirstBufferRound, task, plan.tag, plan.change);
+      return;
+    }
+    if (round == kDecideRefinement) plan.change = limit_to_possible(stage, plan.change);
+    FlagRoute::get_incoming(stage, round).for_each_message([&](std::size_t link_index, PatchId peer, MessageTag tag) {
+      apply_flag(stage, round, link_index, !task.receive(peer, tag).empty(), plan);
+    });
+    // A false flag is an empty message, which needs no allocation.
+    if (plan.change != (round == kDecideRefinement ? Refinement::kRefine : Refinement::kCoarsen)) return;
+    FlagRoute::get_outgoing(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {
+      task.send(peer, tag, 1)[0] = std::byte{1};
+    });
+  }
+
+  BlockId plan_block_ = 0;
+  TaskType round_task_ = 0;
+  TaskType halo_task_ = 0;
+};
+
 }  // namespace
 
-void declare_agreement_tasks(const PatchStage& stage, StageBuilder& builder) {
-  const Operation& accesses = stage.program.criterion_accesses;
-  const HaloExchange exchange = get_criterion_exchange(stage);
-  if (!accesses.halo_fields.empty()) {
-    builder.add_task(kSendCriterionHalos, 0, TaskKind::kCommunication);
-    for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
-    exchange.declare_sends(builder);
-  }
-  builder.allocate_scratch(stage.program.get_block(AuxiliaryBlock::kRegridPlan), sizeof(RegridPlan));
-  declare_round(stage, builder, kDecideRefinement);
-  for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
-  exchange.declare_receives(builder);
-  declare_round(stage, builder, kCollectRefinements);
-  for (int axis = 0; stage.get_location().level > 0 && axis < stage.program.topology.get_dimension_count(); ++axis) {
-    declare_round(stage, builder, kFirstVote + axis);
-  }
-  if (std::ranges::any_of(stage.get_links(), [](const Link& link) { return link.level > 0; })) {
-    declare_round(stage, builder, kCollectCoarsenings);
-  }
-}
-
-void send_criterion_halos(const PatchStage& stage, TaskContext& task) {
-  get_criterion_exchange(stage).send_current_halos(task);
-}
-
-void run_agreement_round(const PatchStage& stage, TaskContext& task) {
-  const auto round = static_cast<int>(task.get_argument());
-  RegridPlan& plan = view_as<RegridPlan>(task.write_block(stage.program.get_block(AuxiliaryBlock::kRegridPlan)))[0];
-  if (round == kDecideRefinement) {
-    plan.change = evaluate_criterion(stage, task);
-    plan.link_changes.fill(Refinement::kKeep);
-  }
-  FlagRoute::get_incoming(stage, round).for_each_message([&](std::size_t link_index, PatchId peer, MessageTag tag) {
-    apply_flag(stage, round, link_index, !task.receive(peer, tag).empty(), plan);
-  });
-  // A false flag is an empty message, which needs no allocation.
-  if (plan.change != (round == kDecideRefinement ? Refinement::kRefine : Refinement::kCoarsen)) return;
-  FlagRoute::get_outgoing(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {
-    task.send(peer, tag, 1)[0] = std::byte{1};
-  });
+void add_agreement_operation(Program& program) {
+  program.agreement_operation = program.add_operation<AgreementOperation>().index;
 }
 
 }  // namespace nudge::mesh

@@ -1,5 +1,6 @@
 // Neighbors agree on a 2:1 balanced regrid, by one-byte messages that overlap the step's first compute stage.
 //
+// 0. With a refinement_buffer, the tags first spread to the patches around them.
 // 1. A patch refines if its criterion says so or a finer neighbor refines. Only finer patches are waited for, so the
 //    flags travel from fine to coarse without iteration. Each patch sends its flag to all neighbors.
 // 2. A patch may coarsen if its criterion says so and no neighbor is or becomes finer. Siblings combine these votes
@@ -12,14 +13,16 @@
 
 namespace nudge::mesh {
 
-/// The content of AuxiliaryBlock::kRegridPlan.
 struct RegridPlan {
+  Refinement tag;  ///< The criterion's result.
   Refinement change;
   std::array<Refinement, kMaxLinkCount> link_changes;
 };
 
-void declare_agreement_tasks(const PatchStage& stage, StageBuilder& builder);
-void send_criterion_halos(const PatchStage& stage, TaskContext& task);
-void run_agreement_round(const PatchStage& stage, TaskContext& task);
+/// The block that holds the RegridPlan while the cursor has_regrid_plan.
+[[nodiscard]] inline BlockId reserve_plan_block(Program& program) { return program.reserve_block("regrid plan"); }
+
+/// Appends the program's agreement_operation. It has tasks unless an earlier stage has included them.
+void add_agreement_operation(Program& program);
 
 }  // namespace nudge::mesh

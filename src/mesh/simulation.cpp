@@ -1,4 +1,4 @@
-// Builds a Program from the calls of the public API.
+// The declarations of a simulation's fields, reductions and scalars, and its configuration.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,24 +10,11 @@
 namespace nudge::mesh {
 namespace {
 
-constexpr int kMaxInteriorTaskCount = 1'000'000;
-
-template <typename Handle>
-void add_handle(std::vector<Handle>& handles, Handle handle) {
-  if (!contains_handle(handles, handle)) handles.push_back(handle);
-}
-
-void check_range(std::string_view owner, std::string_view name, int value, int min_value, int max_value) {
-  if (value < min_value || value > max_value) {
-    throw Error(fmt::format("{} of '{}' is {}, but must be from {} to {}", name, owner, value, min_value, max_value));
-  }
-}
-
 /// Appends `spec` and returns its index.
 template <typename Spec>
 std::uint32_t add_spec(const Program& program, std::vector<Spec>& specs, Spec spec, std::size_t max_count,
                        std::string_view kind) {
-  if (program.is_compiled) throw Error("a simulation cannot be changed after its first use");
+  program.check_changeable();
   if (specs.size() == max_count) throw Error(fmt::format("a simulation has at most {} {}s", max_count, kind));
   if (std::ranges::count(specs, spec.name, &Spec::name) > 0) {
     throw Error(fmt::format("two {}s have the name '{}'", kind, spec.name));
@@ -36,91 +23,12 @@ std::uint32_t add_spec(const Program& program, std::vector<Spec>& specs, Spec sp
   return static_cast<std::uint32_t>(specs.size() - 1);
 }
 
-void check_outside_subcycle(const Program& program, std::string_view function) {
-  if (program.is_in_subcycle) throw Error(fmt::format("{} cannot be used inside add_subcycle", function));
-}
-
-/// Adds a branch that jumps to `target` if `condition` returns `jumps_if`, or always if it is empty.
-Operation& add_branch(Program& program, SimulationBase::Condition condition, bool jumps_if, bool is_jump_likely,
-                      int target = kNoOperation) {
-  Operation& branch = program.add_operation(OperationKind::kBranch, "control");
-  branch.condition = std::move(condition);
-  branch.jumps_if = jumps_if;
-  branch.is_jump_likely = is_jump_likely;
-  branch.jump_target = target;
-  return branch;
-}
-
-void enter_loop(Program& program) {
-  check_outside_subcycle(program, "a loop");
-  if (++program.loop_depth > kMaxLoopDepth) throw Error(fmt::format("at most {} loops can be nested", kMaxLoopDepth));
-  program.add_operation(OperationKind::kEnterLoop);
-}
-
-/// Ends the kernels of the open subcycle, unless a flux correction has already done so.
-void end_subcycle_kernels(Program& program) {
-  if (program.operations.back()->kind != OperationKind::kCorrectFlux) {
-    program.add_operation(OperationKind::kSendMidpoint);
-  }
-}
-
 template <typename Range>
 std::string join_axes(const Topology& topology, const Range& values) {
   return fmt::format("{}", fmt::join(std::span(values).first(topology.get_dimension_count()), " "));
 }
 
 }  // namespace
-
-KernelBuilder& KernelBuilder::reads(Field field) {
-  add_handle(operation_->halo_fields, field);
-  return reads_local(field);
-}
-
-KernelBuilder& KernelBuilder::reads_local(Field field) {
-  add_handle(operation_->read_fields, field);
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::writes(Field field) {
-  add_handle(operation_->written_fields, field);
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::awaits(Reduction reduction) {
-  add_handle(operation_->awaited_reductions, reduction);
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::contributes(Reduction reduction) {
-  add_handle(operation_->contributed_reductions, reduction);
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::reads_payload() {
-  operation_->reads_payload = true;
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::writes_payload(PayloadWindow window) {
-  operation_->payload_windows.push_back(std::move(window));
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::set_interior_task_count(int task_count) {
-  check_range(operation_->name, "the interior task count", task_count, 0, kMaxInteriorTaskCount);
-  operation_->interior_task_count = task_count;
-  return *this;
-}
-
-KernelBuilder& KernelBuilder::set_task_kind(TaskKind kind) {
-  operation_->task_kind = kind;
-  return *this;
-}
-
-ControlBuilder& ControlBuilder::awaits(Reduction reduction) {
-  add_handle(operation_->awaited_reductions, reduction);
-  return *this;
-}
 
 SimulationBase::SimulationBase(int dimension_count, const MeshOptions& options)
     : program_(std::make_shared<Program>(dimension_count, options)) {}
@@ -131,6 +39,10 @@ Field SimulationBase::add_field(std::string name, FieldOptions options) {
   if (options.repeats_last_ghost && options.corner_ghosts) {
     throw Error(fmt::format("field '{}' cannot have both repeats_last_ghost and corner_ghosts", name));
   }
+  if (options.face_axis && (options.is_admissible || options.volume_weight)) {
+    throw Error(fmt::format("field '{}' has a face_axis, so it cannot have is_admissible or volume_weight", name));
+  }
+  if (!options.wall) throw Error(fmt::format("field '{}' has an empty wall function", name));
   const bool is_limited_by_finer_patches = mesh.max_level > 0 && !options.repeats_last_ghost;
   check_range(name, "halo_width", options.halo_width, 0, mesh.patch_cells / (is_limited_by_finer_patches ? 2 : 1));
   check_range(name, "component_count", options.component_count, 1, std::numeric_limits<int>::max());
@@ -145,6 +57,13 @@ Field SimulationBase::add_field(std::string name, FieldOptions options) {
 Reduction SimulationBase::add_reduction(std::string name, ReductionOperator op, ReductionOptions options) {
   check_range(name, "size", options.size, 1, 1 << 20);
   check_range(name, "lag", options.lag, 0, kMaxReductionLag);
+  check_range(name, "cell_size_exponent", options.cell_size_exponent.value_or(0), -8, 8);
+  if (options.lag > 0 && options.lifetime != Lifetime::kPersistent) {
+    throw Error(fmt::format("reduction '{}' has lag {}, so its lifetime must be kPersistent", name, options.lag));
+  }
+  if (op == ReductionOperator::kSum && options.cell_size_exponent.value_or(0) != 0) {
+    throw Error(fmt::format("reduction '{}' is a sum, so it cannot have a cell_size_exponent", name));
+  }
   return {add_spec(*program_, program_->reductions, {options, std::move(name), op}, kMaxReductionCount, "reduction")};
 }
 
@@ -160,93 +79,10 @@ void SimulationBase::set_initializer(KernelFunction initializer) { program_->ini
 
 void SimulationBase::set_refinement_criterion(RefinementCriterion criterion, const std::vector<Field>& halo_fields) {
   program_->criterion = std::move(criterion);
-  for (const Field field : halo_fields) KernelBuilder(program_->criterion_accesses).reads(field);
+  program_->criterion_halo_fields = halo_fields;
 }
 
-KernelBuilder SimulationBase::add_kernel(std::string name, KernelFunction kernel) {
-  if (program_->is_in_subcycle && program_->operations.back()->kind == OperationKind::kCorrectFlux) {
-    throw Error(fmt::format("kernel '{}' follows a flux correction inside add_subcycle", name));
-  }
-  Operation& operation = program_->add_operation(OperationKind::kKernel, std::move(name));
-  operation.kernel = std::move(kernel);
-  return KernelBuilder(operation);
-}
-
-ControlBuilder SimulationBase::add_control(std::function<void(Control&)> function) {
-  check_outside_subcycle(*program_, "add_control");
-  const auto call_function = [function = std::move(function)](Control& control) {
-    function(control);
-    return false;
-  };
-  return ControlBuilder(add_branch(*program_, call_function, true, false));
-}
-
-ControlBuilder SimulationBase::add_while(Condition should_continue, const Body& body) {
-  enter_loop(*program_);
-  const int condition_index = program_->count_operations();
-  Operation& exit_branch = add_branch(*program_, std::move(should_continue), false, false);
-  body();
-  program_->add_operation(OperationKind::kCountIteration);
-  add_branch(*program_, {}, true, true, condition_index);
-  exit_branch.jump_target = program_->count_operations();
-  --program_->loop_depth;
-  return ControlBuilder(exit_branch);
-}
-
-ControlBuilder SimulationBase::add_do_while(const Body& body, Condition should_continue) {
-  enter_loop(*program_);
-  const int body_index = program_->count_operations();
-  body();
-  program_->add_operation(OperationKind::kCountIteration);
-  Operation& repeat_branch = add_branch(*program_, std::move(should_continue), true, true, body_index);
-  --program_->loop_depth;
-  return ControlBuilder(repeat_branch);
-}
-
-ControlBuilder SimulationBase::add_retry(const Body& body, Condition should_reject) {
-  check_outside_subcycle(*program_, "add_retry");
-  if (program_->is_in_retry) throw Error("add_retry cannot be nested");
-  program_->is_in_retry = true;
-  program_->add_operation(OperationKind::kSaveFields);
-  const int body_index = program_->count_operations();
-  body();
-  Operation& accept_branch = add_branch(*program_, std::move(should_reject), false, true);
-  program_->add_operation(OperationKind::kRestoreFields);
-  add_branch(*program_, {}, true, true, body_index);
-  accept_branch.jump_target = program_->count_operations();
-  program_->is_in_retry = false;
-  return ControlBuilder(accept_branch);
-}
-
-void SimulationBase::add_subcycle(const Body& body) {
-  check_outside_subcycle(*program_, "add_subcycle");
-  program_->is_in_subcycle = true;
-  const int begin_index = program_->count_operations();
-  program_->add_operation(OperationKind::kBeginSubstep);
-  body();
-  end_subcycle_kernels(*program_);
-  program_->add_operation(OperationKind::kEndSubstep).jump_target = begin_index;
-  program_->is_in_subcycle = false;
-}
-
-void SimulationBase::add_flux_correction(Field state, const std::vector<Field>& fluxes) {
-  const FieldSpec& state_spec = program_->fields.at(state.index);
-  bool is_valid = !state_spec.face_axis && std::cmp_equal(fluxes.size(), state_spec.dimension_count);
-  for (int axis = 0; is_valid && axis < state_spec.dimension_count; ++axis) {
-    const FieldSpec& flux = program_->fields.at(fluxes[axis].index);
-    is_valid = flux.face_axis == axis && flux.component_count == state_spec.component_count;
-  }
-  if (!is_valid) {
-    throw Error(
-        fmt::format("the flux correction of '{}' needs a cell field and {} face fields in axis order, each "
-                    "with {} components",
-                    state_spec.name, state_spec.dimension_count, state_spec.component_count));
-  }
-  if (program_->is_in_subcycle) end_subcycle_kernels(*program_);
-  Operation& operation = program_->add_operation(OperationKind::kCorrectFlux, "flux_correction");
-  operation.read_fields = fluxes;
-  operation.written_fields = {state};
-}
+void SimulationBase::set_regrid_hook(KernelFunction hook) { program_->regrid_hook = std::move(hook); }
 
 std::map<std::string, std::string> SimulationBase::get_configuration() const {
   const Program& program = get_compiled_program();

@@ -10,6 +10,8 @@ namespace {
 
 /// Keeps a patch's cell indices and value counts far from overflow.
 constexpr int kMaxPatchCells = 1 << 14;
+/// Each patch width of a refinement buffer costs rounds of messages in every regrid.
+constexpr int kMaxBufferPatchCount = 16;
 
 MeshOptions validate_options(int dimension_count, MeshOptions options) {
   const auto require = [](bool condition, std::string_view name, auto value, std::string_view expected) {
@@ -34,8 +36,13 @@ MeshOptions validate_options(int dimension_count, MeshOptions options) {
   require(options.max_level >= 0 && options.max_level <= kMaxLevel, "max_level", options.max_level,
           fmt::format("from 0 to {}", kMaxLevel));
   require(options.regrid_interval >= 1, "regrid_interval", options.regrid_interval, "at least 1");
+  const int max_buffer = kMaxBufferPatchCount * options.patch_cells;
+  require(options.refinement_buffer >= 0 && options.refinement_buffer <= max_buffer, "refinement_buffer",
+          options.refinement_buffer, fmt::format("from 0 to {}", max_buffer));
   return options;
 }
+
+}  // namespace
 
 PatchLocation get_neighbor_location(const PatchLocation& location, const Link& link) {
   PatchLocation neighbor{.level = link.level};
@@ -44,8 +51,6 @@ PatchLocation get_neighbor_location(const PatchLocation& location, const Link& l
   }
   return neighbor;
 }
-
-}  // namespace
 
 PatchLocation get_parent(const PatchLocation& location) {
   const Index& position = location.position;
@@ -69,9 +74,14 @@ Topology::Topology(int dimension_count, const MeshOptions& options)
 PatchGeometry Topology::get_geometry(PatchId id, const PatchLocation& location) const {
   PatchGeometry geometry{id, dimension_count_,           options_.patch_cells, location.level, location.position,
                          {}, cell_sizes_[location.level]};
+  for (int axis = 0; axis < 3; ++axis) {
+    geometry.domain_center[axis] = 0.5 * options_.lower[axis] + 0.5 * options_.upper[axis];
+  }
   for (int axis = 0; axis < dimension_count_; ++axis) {
     const double cell_index = static_cast<double>(location.position[axis]) * options_.patch_cells;
     geometry.lower[axis] = options_.lower[axis] + cell_index * geometry.cell_size[axis];
+    const int patch_count = options_.root_patches[axis] << location.level;
+    geometry.center_offset[axis] = cell_index + 0.5 - 0.5 * patch_count * options_.patch_cells;
   }
   return geometry;
 }

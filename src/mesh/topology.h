@@ -83,5 +83,7 @@ class Topology {
 };
 
 [[nodiscard]] PatchLocation get_parent(const PatchLocation& location);
+/// The unwrapped location of the patch that `link` of `location` leads to.
+[[nodiscard]] PatchLocation get_neighbor_location(const PatchLocation& location, const Link& link);
 
 }  // namespace nudge::mesh

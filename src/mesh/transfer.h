@@ -1,10 +1,11 @@
-// Copies, restricts and prolongs boxes of field values.
+// Views, copies and restricts boxes of field values.
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "mesh/topology.h"
-#include "nudge/mesh.h"
+#include "nudge/mesh_options.h"
 
 namespace nudge::mesh {
 
@@ -53,10 +54,43 @@ template <typename Value>
   return {view.origin, {1, view.strides[1], view.strides[2]}, view.component_stride, view.component_count, view.limits};
 }
 
+[[nodiscard]] inline Box shift_box(Box box, const Index& distance) {
+  for (int axis = 0; axis < 3; ++axis) {
+    box.lower[axis] += distance[axis];
+    box.upper[axis] += distance[axis];
+  }
+  return box;
+}
+
+/// The indices of `box` with `layer` in place of those along `axis`.
+[[nodiscard]] inline Box get_layer(Box box, int axis, int layer) {
+  box.lower[axis] = layer;
+  box.upper[axis] = layer + 1;
+  return box;
+}
+
+/// A view, for get_address alone, whose index 0 is `origin` of `view`.
+template <typename Value>
+[[nodiscard]] ArrayView<Value> move_origin(ArrayView<Value> view, const Index& origin) {
+  view.origin = view.get_address(origin);
+  return view;
+}
+
+/// Views `storage`, which grows as needed, as a dense array of `field` over `box`.
+[[nodiscard]] inline OutputView make_scratch_view(std::vector<double>& storage, const FieldSpec& field,
+                                                  const Box& box) {
+  storage.resize(std::max(storage.size(), field.count_values(box)));
+  return make_view(storage.data(), box, field.component_count);
+}
+
 /// Views a block that holds `field`. Throws Error if no kernel has written it.
 [[nodiscard]] InputView view_field(const FieldSpec& field, ConstBytes block);
-[[nodiscard]] inline OutputView view_field(const FieldSpec& field, MutableBytes block) {
-  return make_view(view_as<double>(block).data(), field.owned_box, field.component_count);
+[[nodiscard]] OutputView view_field(const FieldSpec& field, MutableBytes block);
+
+/// The center of the cell or face `index`.
+[[nodiscard]] inline Point get_coordinates(const FieldSpec& field, PatchGeometry geometry, const Index& index) {
+  if (field.face_axis) geometry.center_offset[*field.face_axis] -= 0.5;
+  return geometry.get_cell_center(index);
 }
 
 // Each function fills `box` of `target`. Index 0 of both views is the source patch's lower corner.
@@ -64,8 +98,8 @@ template <typename Value>
 void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
 /// The target has half the resolution.
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
-/// The target has twice the resolution. Reads only the source's owned_box: the coarse cells under `box`, one more on
-/// each side, and three at the patch's edge.
-void prolong_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+
+/// Calls the field's volume_weight. Throws Error unless it is positive and finite.
+[[nodiscard]] double get_volume_weight(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell);
 
 }  // namespace nudge::mesh

@@ -1,0 +1,98 @@
+// The options of a mesh, and of its fields, reductions and flux updates.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "nudge/core.h"
+#include "nudge/mesh_types.h"
+
+namespace nudge::mesh {
+
+enum class Boundary : std::uint8_t { kPeriodic, kWall };
+
+/// Entries for axis 2 are ignored in 2D.
+struct MeshOptions {
+  Index root_patches{};  ///< Along each axis, at least 1.
+  int patch_cells = 32;  ///< Cells per patch side at every level. Even.
+  int max_level = 0;
+  /// The criterion is evaluated at the start of each step that is a multiple of this, and applied at its end.
+  int regrid_interval = 1;
+  /// If set, steps 1 to max_level run no kernels: they only refine, and call the initializer on each new patch.
+  bool refine_initial_state = false;
+  std::array<Boundary, 3> boundaries{};
+  Point lower{0, 0, 0};  ///< The domain's corners.
+  Point upper{1, 1, 1};
+  std::uint64_t step_count = 100;  ///< Unless --steps is given.
+  /// How far, in cells of max_level, a feature can move in regrid_interval + 1 steps. The patches around one that is
+  /// tagged kRefine then refine early enough that the feature does not leave its level.
+  int refinement_buffer = 0;
+};
+
+/// How a coarse cell is divided into fine ghost cells or children. All three conserve the cell's average.
+enum class Prolongation : std::uint8_t {
+  kLimited,    ///< Third order where the field is smooth and monotone, and limited so that a shock gets no new extrema.
+  kQuadratic,  ///< Third order and linear in the data, as a Krylov solver needs.
+  kConstant,
+};
+
+/// A ghost value beyond a wall.
+struct WallGhost {
+  int axis = 0;
+  bool is_upper = false;
+  int component = 0;
+  Point coordinates{};
+  Point cell_size{};
+  double mirror_value = 0;  ///< At the same distance inside the wall.
+};
+
+/// Zero normal gradient, and zero value, at the wall.
+[[nodiscard]] inline double reflect_even(const WallGhost& ghost) { return ghost.mirror_value; }
+[[nodiscard]] inline double reflect_odd(const WallGhost& ghost) { return -ghost.mirror_value; }
+
+struct FieldOptions {
+  int halo_width = 0;  ///< At most patch_cells. If max_level is above 0, at most half of it unless repeats_last_ghost.
+  /// A finer neighbor covers only patch_cells / 2 ghost layers. If set, further layers repeat the last of those.
+  /// Not with corner_ghosts.
+  bool repeats_last_ghost = false;
+  /// If set, edge and corner ghost cells are filled, and the mesh is also balanced across corners. Otherwise they must
+  /// not be read, and the field is exchanged only with face neighbors.
+  bool corner_ghosts = false;
+  int component_count = 1;
+  std::optional<int> face_axis;               ///< If set, values lie on the faces normal to this axis.
+  Lifetime lifetime = Lifetime::kPersistent;  ///< A kStep field is not stored, and is written before it is read.
+  Prolongation prolongation = Prolongation::kLimited;
+  std::function<double(const WallGhost&)> wall = reflect_even;
+  /// Gets the components of one cell. If it rejects a prolonged cell, all parts of that coarse cell get its values.
+  std::function<bool(std::span<const double> components)> is_admissible;
+  /// The positive metric factor of a cell, such as the radius in cylindrical coordinates. Regrids and flux updates then
+  /// conserve the sum of value * volume_weight * cell volume.
+  std::function<double(const Point& center, const Point& cell_size)> volume_weight;
+  /// Otherwise a step fails if it would store a NaN or an infinity in this field.
+  bool allows_non_finite = false;
+};
+
+struct ReductionOptions {
+  int size = 1;  ///< The number of elements, each reduced separately.
+  /// 0: awaits gives the latest result of this step. n > 0: the last result of n steps ago, up to kMaxReductionLag.
+  int lag = 0;
+  double initial_value = 0;  ///< The result during the first `lag` steps.
+  /// For a lagged minimum or maximum on an adaptive mesh: a contribution is proportional to the cell size to this
+  /// power, such as 1 for a CFL timestep, 2 for a diffusive one, or 0. Each patch then allows for the refinements that
+  /// can precede the result's use. Without it, the `lag` steps after a regrid wait for their own result.
+  std::optional<int> cell_size_exponent;
+  /// With kPersistent, the step's last result is stored in its commit.
+  Lifetime lifetime = Lifetime::kPersistent;
+};
+
+/// Makes a flux update a Runge-Kutta stage: output = (1 - weight) state + weight (input - dt div flux).
+struct RungeKuttaOptions {
+  std::optional<Field> input;   ///< The state by default.
+  std::optional<Field> output;  ///< The state by default.
+  double weight = 1;
+};
+
+}  // namespace nudge::mesh

@@ -1,0 +1,161 @@
+// Control functions, loops and retries.
+#include "mesh/halo_prefetch.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// Turns a loop that runs no kernel and never ends into an error.
+constexpr std::uint32_t kMaxBranchCount = 1 << 24;
+
+class BranchControl final : public StageGlobals<Control, StageOutcome> {
+ public:
+  BranchControl(PatchStage& stage, const StageOutcome& outcome)
+      : StageGlobals(stage, stage.get_operation(), &outcome), descriptor_(stage.descriptor) {}
+
+  void set_scalar(Scalar scalar, double value) override { descriptor_.scalars[check_scalar(scalar)] = value; }
+
+ private:
+  Descriptor& descriptor_;
+};
+
+/// Jumps to `jump_target` if the condition returns `jumps_if`, or always if it is empty.
+class BranchOperation final : public Operation {
+ public:
+  BranchOperation(SimulationBase::Condition condition, bool jumps_if, bool is_jump_likely, int target = kNoOperation)
+      : Operation("control"),
+        jump_target(target),
+        condition_(std::move(condition)),
+        jumps_if_(jumps_if),
+        is_jump_likely_(is_jump_likely) {}
+  explicit BranchOperation(int target) : BranchOperation({}, true, true, target) {}
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    BranchControl control(stage, outcome);
+    const bool jumps = !condition_ || condition_(control) == jumps_if_;
+    if (++stage.get_cursor().branch_count >= kMaxBranchCount) {
+      throw Error(fmt::format("a loop has not ended after {} conditions", kMaxBranchCount));
+    }
+    if (jumps != is_jump_likely_) abandon_prefetch(stage);
+    return jumps ? jump_target : index + 1;
+  }
+
+  [[nodiscard]] std::vector<int> list_successors() const override {
+    if (jump_target == kNoOperation) return {index + 1};
+    if (!condition_) return {jump_target};
+    return is_jump_likely_ ? std::vector{jump_target, index + 1} : std::vector{index + 1, jump_target};
+  }
+
+  int jump_target;
+
+ private:
+  SimulationBase::Condition condition_;
+  bool jumps_if_;
+  bool is_jump_likely_;
+};
+
+/// Saves the persistent fields before the first attempt of a retry, or restores them before a later one.
+class RetryBackupOperation final : public Operation {
+ public:
+  explicit RetryBackupOperation(bool restores) : Operation("retry"), restores_(restores) {}
+
+  void compile(Program& program) override {
+    for (const Field field : program.persistent_fields) {
+      backups_.push_back(program.reserve_block(fmt::format("backup of field '{}'", program.fields[field.index].name)));
+    }
+  }
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    for (std::size_t slot = 0; slot < backups_.size(); ++slot) {
+      const BlockId current = get_current_block(stage.program.persistent_fields[slot]);
+      if (restores_) {
+        copy_block(outcome.get_patch(), backups_[slot], current, Lifetime::kPersistent);
+      } else {
+        copy_block(outcome.get_patch(), current, backups_[slot], Lifetime::kStep);
+      }
+    }
+    if (restores_) ++stage.get_cursor().attempt;
+    return index + 1;
+  }
+
+ private:
+  bool restores_;
+  std::vector<BlockId> backups_;
+};
+
+void check_outside_subcycle(const Program& program, std::string_view function) {
+  if (program.open_scope.is_in_subcycle) throw Error(fmt::format("{} cannot be used inside add_subcycle", function));
+}
+
+/// Returns the scope around the loop.
+Scope enter_loop(Program& program) {
+  check_outside_subcycle(program, "a loop");
+  const Scope outer_scope = program.open_scope;
+  if (++program.open_scope.loop_depth > kMaxLoopDepth) {
+    throw Error(fmt::format("at most {} loops can be nested", kMaxLoopDepth));
+  }
+  program.open_scope.repeat_start = program.count_operations();
+  program.add_operation<ActionOperation>("enter_loop", [outer_scope](PatchStage& stage, PatchEditor& /*patch*/) {
+    stage.get_cursor().iterations[outer_scope.loop_depth] = 0;
+  });
+  return outer_scope;
+}
+
+void add_loop_body(Program& program, const SimulationBase::Body& body) {
+  body();
+  const int depth = program.open_scope.loop_depth;
+  program.add_operation<ActionOperation>("count_iteration", [depth](PatchStage& stage, PatchEditor& /*patch*/) {
+    ++stage.get_cursor().iterations[depth - 1];
+  });
+}
+
+}  // namespace
+
+ControlBuilder& ControlBuilder::awaits(Reduction reduction) {
+  add_handle(operation_->accesses.awaited_reductions, reduction);
+  return *this;
+}
+
+ControlBuilder SimulationBase::add_control(std::function<void(Control&)> function) {
+  check_outside_subcycle(*program_, "add_control");
+  const auto call_function = [function = std::move(function)](Control& control) {
+    function(control);
+    return false;
+  };
+  return ControlBuilder(program_->add_operation<BranchOperation>(call_function, true, false));
+}
+
+ControlBuilder SimulationBase::add_while(Condition should_continue, const Body& body) {
+  const Scope outer_scope = enter_loop(*program_);
+  auto& exit_branch = program_->add_operation<BranchOperation>(std::move(should_continue), false, false);
+  add_loop_body(*program_, body);
+  program_->add_operation<BranchOperation>(exit_branch.index);
+  exit_branch.jump_target = program_->count_operations();
+  program_->open_scope = outer_scope;
+  return ControlBuilder(exit_branch);
+}
+
+ControlBuilder SimulationBase::add_do_while(const Body& body, Condition should_continue) {
+  const Scope outer_scope = enter_loop(*program_);
+  const int body_index = program_->count_operations();
+  add_loop_body(*program_, body);
+  auto& repeat_branch = program_->add_operation<BranchOperation>(std::move(should_continue), true, true, body_index);
+  program_->open_scope = outer_scope;
+  return ControlBuilder(repeat_branch);
+}
+
+ControlBuilder SimulationBase::add_retry(const Body& body, Condition should_reject) {
+  check_outside_subcycle(*program_, "add_retry");
+  if (program_->open_scope.is_in_retry) throw Error("add_retry cannot be nested");
+  program_->open_scope.is_in_retry = true;
+  program_->add_operation<RetryBackupOperation>(false);
+  const int body_index = program_->count_operations();
+  body();
+  auto& accept_branch = program_->add_operation<BranchOperation>(std::move(should_reject), false, true);
+  program_->add_operation<RetryBackupOperation>(true);
+  program_->add_operation<BranchOperation>(body_index);
+  accept_branch.jump_target = program_->count_operations();
+  program_->open_scope.is_in_retry = false;
+  return ControlBuilder(accept_branch);
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,262 @@
+#include "mesh/kernel_operation.h"
+
+#include <algorithm>
+
+#include "mesh/halo.h"
+#include "mesh/halo_prefetch.h"
+#include "mesh/limited_prolongation.h"
+#include "mesh/state_checks.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// Prolongation reads this many coarse cells at a patch's edge.
+constexpr int kProlongationDepth = 3;
+constexpr int kMaxInteriorTaskCount = 1'000'000;
+
+class FunctionKernel final : public KernelOperation {
+ public:
+  FunctionKernel(std::string kernel_name, KernelFunction function)
+      : KernelOperation(std::move(kernel_name)), function_(std::move(function)) {}
+
+ private:
+  void update_region(const PatchStage& /*stage*/, TaskContext& /*task*/, TaskRegion& region) const override {
+    function_(region);
+  }
+
+  KernelFunction function_;
+};
+
+/// The depth of the boundary task's cells: all those from which any halo is computed.
+int compute_boundary_width(const Program& program) {
+  const bool has_levels = program.topology.get_options().max_level > 0;
+  int width = 0;
+  for (const FieldSpec& field : program.fields) {
+    if (field.halo_width == 0) continue;
+    const int coarse_depth = field.corner_ghosts ? kSmoothnessCellCount : kProlongationDepth;
+    const int depth = has_levels ? std::max(2 * field.halo_width, coarse_depth) : field.halo_width;
+    width = std::max(width, depth + (field.face_axis ? 1 : 0));
+  }
+  return width;
+}
+
+/// The `index`-th of `count` slabs of `box` along `axis`.
+Box get_slab(Box box, int axis, std::int64_t index, std::int64_t count) {
+  const int lower = box.lower[axis];
+  const int extent = box.get_extent(axis);
+  box.lower[axis] = lower + static_cast<int>(extent * index / count);
+  box.upper[axis] = lower + static_cast<int>(extent * (index + 1) / count);
+  return box;
+}
+
+HaloExchange get_kernel_exchange(const PatchStage& stage) {
+  const Cursor& cursor = stage.get_cursor();
+  // A coarser neighbor has no substep that starts with an odd one of this patch.
+  return {stage, stage.get_operation().accesses.halo_fields,
+          MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
+          cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser)};
+}
+
+/// Where one task of a split kernel leaves its contributions.
+ByteRange get_partial_range(const PatchStage& stage, std::uint64_t task_index) {
+  const std::uint64_t size_bytes = count_contributed_values(stage) * sizeof(double);
+  return {task_index * size_bytes, size_bytes};
+}
+
+}  // namespace
+
+KernelBuilder SimulationBase::add_kernel(std::string name, KernelFunction kernel) {
+  return KernelBuilder(program_->add_operation<FunctionKernel>(std::move(name), std::move(kernel)));
+}
+
+KernelBuilder& KernelBuilder::reads(Field field) {
+  add_handle(operation_->accesses.halo_fields, field);
+  return reads_local(field);
+}
+
+KernelBuilder& KernelBuilder::reads_local(Field field) {
+  add_handle(operation_->accesses.read_fields, field);
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::writes(Field field) {
+  add_handle(operation_->accesses.written_fields, field);
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::awaits(Reduction reduction) {
+  add_handle(operation_->accesses.awaited_reductions, reduction);
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::contributes(Reduction reduction) {
+  add_handle(operation_->accesses.contributed_reductions, reduction);
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::reads_payload() {
+  operation_->accesses.reads_payload = true;
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::writes_payload(PayloadWindow window) {
+  operation_->payload_windows.push_back(std::move(window));
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::set_interior_task_count(int task_count) {
+  check_range(operation_->name, "the interior task count", task_count, 0, kMaxInteriorTaskCount);
+  operation_->interior_task_count = task_count;
+  return *this;
+}
+
+KernelBuilder& KernelBuilder::set_task_kind(TaskKind kind) {
+  operation_->task_kind = kind;
+  return *this;
+}
+
+void KernelOperation::compile(Program& program) {
+  if (!payload_windows.empty() && (!accesses.halo_fields.empty() || scope.is_in_retry)) {
+    throw Error(
+        fmt::format("kernel '{}' writes the payload, so it must not read ghost cells or be inside add_retry", name));
+  }
+  split_patch(program);
+  compute_task_ = program.add_task_type(name, std::bind_front(&KernelOperation::run_compute_task, this));
+  send_task_ = program.add_task_type("send_halos", [](const PatchStage& stage, TaskContext& task) {
+    get_kernel_exchange(stage).send_current_halos(task);
+  });
+  if (interior_task_count == 0 || accesses.contributed_reductions.empty()) return;
+  partial_contributions_ = program.reserve_block("partial contributions");
+  combine_task_ = program.add_task_type("combine_contributions",
+                                        std::bind_front(&KernelOperation::combine_partial_contributions, this));
+}
+
+void KernelOperation::split_patch(const Program& program) {
+  const Topology& topology = program.topology;
+  const int boundary_width = compute_boundary_width(program);
+  if (accesses.halo_fields.empty()) interior_task_count = 0;
+  boundary_boxes_ = {topology.get_cell_box()};
+  if (interior_task_count == 0 || 2 * boundary_width >= topology.get_options().patch_cells) return;
+  boundary_boxes_.clear();
+  interior_box_ = topology.get_cell_box();
+  for (int axis = topology.get_dimension_count() - 1; axis >= 0; --axis) {
+    Box lower_slab = interior_box_;
+    Box upper_slab = interior_box_;
+    lower_slab.upper[axis] = interior_box_.lower[axis] += boundary_width;
+    upper_slab.lower[axis] = interior_box_.upper[axis] -= boundary_width;
+    boundary_boxes_.push_back(lower_slab);
+    boundary_boxes_.push_back(upper_slab);
+  }
+}
+
+/// The agreement on a regrid runs beside the step's first compute kernel.
+const Operation* KernelOperation::find_overlapped_agreement(const PatchStage& stage) const {
+  const Operation& agreement = *stage.program.operations[stage.program.agreement_operation];
+  return task_kind == TaskKind::kCompute && agreement.has_tasks(stage) ? &agreement : nullptr;
+}
+
+void KernelOperation::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  const Program& program = stage.program;
+  if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->declare_tasks(stage, builder);
+  const HaloExchange exchange = get_kernel_exchange(stage);
+  if (!accesses.halo_fields.empty() && stage.get_cursor().has_prefetched == 0) {
+    builder.add_task(send_task_, 0, TaskKind::kCommunication);
+    for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
+    exchange.declare_sends(builder);
+  }
+  declare_compute_task(stage, builder, 0);
+  exchange.declare_receives(builder);
+  declare_boundary_accesses(stage, builder);
+  if (should_prefetch(stage)) {
+    builder.writes(program.ordering_block);
+    declare_prefetch_task(stage, builder);
+  }
+  for (int task_index = 1; task_index <= interior_task_count; ++task_index) {
+    declare_compute_task(stage, builder, task_index);
+  }
+  for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
+    builder.allocate_scratch(program.get_output_block(slot),
+                             program.fields[accesses.written_fields[slot].index].get_size_bytes());
+  }
+  if (interior_task_count > 0 && !accesses.contributed_reductions.empty()) {
+    builder.allocate_scratch(partial_contributions_, get_partial_range(stage, interior_task_count + 1).offset);
+    builder.add_task(combine_task_, 0, TaskKind::kCommunication).reads(partial_contributions_);
+    declare_contributions(stage, builder);
+  }
+}
+
+void KernelOperation::declare_compute_task(const PatchStage& stage, StageBuilder& builder, int task_index) const {
+  builder.add_task(compute_task_, task_index, task_kind);
+  for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
+  for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
+    builder.writes_disjoint(stage.program.get_output_block(slot));
+  }
+  if (const std::uint64_t size_bytes = stage.descriptor.header.payload_size_bytes; size_bytes > 0) {
+    if (accesses.reads_payload) builder.reads(kPayloadBlock);
+    for (const PayloadWindow& get_window : payload_windows) {
+      const ByteRange range = get_window(stage.step, size_bytes);
+      if (range.size > 0) builder.writes(kPayloadBlock, range);
+    }
+  }
+  declare_awaits(stage, builder);
+  if (interior_task_count == 0) {
+    declare_contributions(stage, builder);
+  } else if (!accesses.contributed_reductions.empty()) {
+    builder.writes_disjoint(partial_contributions_, get_partial_range(stage, task_index));
+  }
+}
+
+void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& task) const {
+  RegionShape shape{boundary_boxes_, interior_box_, static_cast<int>(task.get_argument())};
+  Box slab;
+  if (shape.task_index > 0) {
+    const int last_axis = stage.program.topology.get_dimension_count() - 1;
+    shape.interior_box = slab = get_slab(interior_box_, last_axis, shape.task_index - 1, interior_task_count);
+    shape.boxes = {&slab, slab.is_empty() ? 0U : 1U};
+  }
+  const std::span<const InputView> padded_views =
+      shape.task_index == 0 ? get_kernel_exchange(stage).receive_halos(task) : std::span<const InputView>{};
+  thread_local std::vector<double> contributions;
+  const auto run_kernel = [&](std::span<const MutableBytes> outputs) {
+    reset_contributions(stage, contributions);
+    TaskRegion region(stage, *this, task, shape, padded_views, outputs, contributions);
+    update_region(stage, task, region);
+  };
+  thread_local std::vector<MutableBytes> outputs;
+  outputs.clear();
+  for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
+    outputs.push_back(task.write_block(stage.program.get_output_block(slot)));
+  }
+  run_kernel(outputs);
+  if (interior_task_count == 0) {
+    submit_contributions(stage, task, contributions);
+  } else if (!contributions.empty()) {
+    std::ranges::copy(as_bytes(std::span(contributions)),
+                      task.write_block(partial_contributions_, get_partial_range(stage, shape.task_index)).begin());
+  }
+  if (is_check_mode() && payload_windows.empty()) check_written_cells(stage, shape, outputs, run_kernel);
+}
+
+void KernelOperation::combine_partial_contributions(const PatchStage& stage, TaskContext& task) const {
+  thread_local std::vector<double> totals;
+  reset_contributions(stage, totals);
+  const auto partials = view_as<double>(task.read_block(partial_contributions_));
+  for (std::size_t offset = 0; offset < partials.size(); offset += totals.size()) {
+    combine_contributions(stage, partials.subspan(offset), totals);
+  }
+  submit_contributions(stage, task, totals);
+}
+
+int KernelOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
+  if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->finish_stage(stage, outcome);
+  PatchEditor& patch = outcome.get_patch();
+  for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
+    const Field field = accesses.written_fields[slot];
+    patch.move_block(get_current_block(field), stage.program.fields[field.index].lifetime, patch,
+                     stage.program.get_output_block(slot));
+  }
+  record_contributions(stage);
+  return index + 1;
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,198 @@
+#include "mesh/prolongation.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace nudge::mesh {
+namespace {
+
+/// Doubles the resolution along `axis`, for the fine indices of `box` from `lower` to `upper` along it.
+/// compute_value(coarse, is_odd) gets the address of the coarse value at half the fine index.
+template <typename Function>
+void prolong_range(const FieldSpec& field, int axis, const InputView& source, const OutputView& target, Box box,
+                   int lower, int upper, const Function& compute_value) {
+  box.lower[axis] = std::max(box.lower[axis], lower);
+  box.upper[axis] = std::min(box.upper[axis], upper);
+  if (box.is_empty()) return;
+  // A halo is thin along one axis, so the inner loop follows the longer of the first two.
+  const int line_axis = box.get_extent(0) >= box.get_extent(1) ? 0 : 1;
+  const int line_shift = line_axis == axis ? 1 : 0;
+  Box lines = box;
+  lines.lower[line_axis] = 0;
+  lines.upper[line_axis] = 1;
+  for (int component = 0; component < field.component_count; ++component) {
+    lines.for_each_index([&](const Index& line) {
+      const double* coarse = source.get_address(line, component) + (line[axis] / 2 - line[axis]) * source.strides[axis];
+      double* fine = target.get_address(line, component);
+      for (int index = box.lower[line_axis]; index < box.upper[line_axis]; ++index) {
+        const bool is_odd = ((line[axis] | (index & line_shift)) & 1) != 0;
+        fine[index * target.strides[line_axis]] =
+            compute_value(coarse + (index >> line_shift) * source.strides[line_axis], is_odd);
+      }
+    });
+  }
+}
+
+/// Doubles the resolution along one axis. `box` is fine along `axis`.
+void prolong_axis(const FieldSpec& field, int axis, const InputView& source, const OutputView& target, const Box& box) {
+  const std::ptrdiff_t stride = source.strides[axis];
+  const int count = field.owned_box.upper[axis];
+  if (field.face_axis == axis) {
+    return prolong_range(field, axis, source, target, box, 0, 2 * count, [=](const double* face, bool is_odd) {
+      return is_odd ? 0.5 * (face[0] + face[stride]) : face[0];
+    });
+  }
+  // compute_slope(cell) returns the change across a coarse cell.
+  const auto prolong_cells = [&](int lower_cell, int upper_cell, const auto& compute_slope) {
+    prolong_range(
+        field, axis, source, target, box, 2 * lower_cell, 2 * upper_cell,
+        [&](const double* cell, bool is_odd) { return cell[0] + (is_odd ? 0.25 : -0.25) * compute_slope(cell); });
+  };
+  const auto compute_edge_slope = [&](const double* cell, int inward) {
+    if (field.prolongation != Prolongation::kQuadratic) return 0.0;
+    const double difference = cell[inward * stride] - cell[0];
+    const double curvature = count > 2 ? cell[2 * inward * stride] - cell[inward * stride] - difference : 0.0;
+    return inward * (difference - 0.5 * curvature);
+  };
+  prolong_cells(0, 1, [&](const double* cell) { return compute_edge_slope(cell, 1); });
+  prolong_cells(count - 1, count, [&](const double* cell) { return compute_edge_slope(cell, -1); });
+  if (field.prolongation == Prolongation::kQuadratic) {
+    prolong_cells(1, count - 1, [=](const double* cell) { return 0.5 * (cell[stride] - cell[-stride]); });
+  } else {
+    prolong_cells(1, count - 1, [](const double* /*cell*/) { return 0.0; });
+  }
+}
+
+/// Prolongs along one axis after another, which is symmetric because it is linear in the data.
+void prolong_tensor_product(const FieldSpec& field, InputView source, const OutputView& target, const Box& box) {
+  thread_local std::array<std::vector<double>, 2> buffers;
+  Box partial_box = get_prolongation_stencil(field, box);
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    partial_box.lower[axis] = box.lower[axis];
+    partial_box.upper[axis] = box.upper[axis];
+    const OutputView output =
+        axis + 1 < field.dimension_count ? make_scratch_view(buffers[axis], field, partial_box) : target;
+    prolong_axis(field, axis, source, output, partial_box);
+    source = make_input_view(output);
+  }
+}
+
+void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
+  if (field.prolongation != Prolongation::kLimited) return prolong_tensor_product(field, coarse.values, target, box);
+  if (!field.face_axis) return prolong_limited(field, coarse.values, coarse.fine_neighbor, target, box);
+  const int axis = *field.face_axis;
+  Box coarse_faces = box;
+  coarse_faces.lower[axis] = box.lower[axis] / 2;
+  coarse_faces.upper[axis] = box.upper[axis] / 2 + 1;
+  thread_local std::vector<double> buffer;
+  const OutputView divided_faces = make_scratch_view(buffer, field, coarse_faces);
+  prolong_limited(field, coarse.values, coarse.fine_neighbor, divided_faces, coarse_faces);
+  prolong_axis(field, axis, make_input_view(divided_faces), target, box);
+}
+
+/// The fine cells of one coarse cell.
+class ChildCells {
+ public:
+  ChildCells(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& fine, const Index& cell)
+      : field_(field), parent_(move_origin(coarse.values, cell)), component_stride_(fine.component_stride) {
+    const bool is_weighted = field.volume_weight && coarse.geometry;
+    PatchGeometry fine_geometry;
+    if (is_weighted) {
+      fine_geometry = *coarse.geometry;
+      for (int axis = 0; axis < field.dimension_count; ++axis) {
+        fine_geometry.cell_size[axis] /= 2;
+        fine_geometry.center_offset[axis] = 2 * fine_geometry.center_offset[axis] - 0.5;
+      }
+    }
+    const Box box = shift_box({{}, {2, 2, field.dimension_count - 1}}, {2 * cell[0], 2 * cell[1], 2 * cell[2]});
+    box.for_each_index([&](const Index& child) {
+      addresses_[count_] = fine.get_address(child);
+      total_weight_ += weights_[count_++] = is_weighted ? get_volume_weight(field, fine_geometry, child) : 1;
+    });
+    if (is_weighted) mean_factor_ = count_ * get_volume_weight(field, *coarse.geometry, cell) / total_weight_;
+  }
+
+  /// Shifts the values so that they have the coarse cell's weighted integral.
+  void restore_integral() const {
+    for (int component = 0; component < field_.component_count; ++component) {
+      const double mean = get_mean(component);
+      double excess = 0;
+      for (int child = 0; child < count_; ++child) excess += weights_[child] * (get_value(child, component) - mean);
+      for (int child = 0; child < count_; ++child) get_value(child, component) -= excess / total_weight_;
+    }
+  }
+
+  [[nodiscard]] bool are_admissible() const {
+    thread_local std::vector<double> components;
+    components.resize(field_.component_count);
+    for (int child = 0; child < count_; ++child) {
+      for (int index = 0; index < field_.component_count; ++index) components[index] = get_value(child, index);
+      if (!field_.is_admissible(components)) return false;
+    }
+    return true;
+  }
+
+  void set_to_mean() const {
+    for (int component = 0; component < field_.component_count; ++component) {
+      for (int child = 0; child < count_; ++child) get_value(child, component) = get_mean(component);
+    }
+  }
+
+ private:
+  [[nodiscard]] double get_mean(int component) const { return mean_factor_ * *parent_.get_address({}, component); }
+  [[nodiscard]] double& get_value(int child, int component) const {
+    return addresses_[child][component * component_stride_];
+  }
+
+  const FieldSpec& field_;
+  InputView parent_;
+  std::ptrdiff_t component_stride_;
+  int count_ = 0;
+  std::array<double*, 8> addresses_{};
+  std::array<double, 8> weights_{};
+  double total_weight_ = 0;
+  /// Differs from 1 where the coarse cell's weight is not the mean of its children's.
+  double mean_factor_ = 1;
+};
+
+}  // namespace
+
+Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
+  Box stencil = coarsen_box(field, box);
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    const int count = field.owned_box.upper[axis];
+    if (field.face_axis == axis) {
+      stencil.lower[axis] = box.lower[axis] / 2;
+      stencil.upper[axis] = box.upper[axis] / 2 + 1;
+    } else if (field.prolongation == Prolongation::kLimited) {
+      --stencil.lower[axis];
+      ++stencil.upper[axis];
+    } else if (field.prolongation == Prolongation::kQuadratic) {
+      stencil.lower[axis] = std::max(std::min(stencil.lower[axis] - 1, count - 3), 0);
+      stencil.upper[axis] = std::min(std::max(stencil.upper[axis] + 1, 3), count);
+    }
+  }
+  return stencil;
+}
+
+void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
+  const bool is_weighted = field.volume_weight && coarse.geometry;
+  if (!is_weighted && !field.is_admissible) return interpolate_values(field, coarse, target, box);
+  const Box cells = coarsen_box(field, box);
+  Box children = cells;
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    children.lower[axis] *= 2;
+    children.upper[axis] *= 2;
+  }
+  thread_local std::vector<double> buffer;
+  const OutputView fine = make_scratch_view(buffer, field, children);
+  interpolate_values(field, coarse, fine, children);
+  cells.for_each_index([&](const Index& cell) {
+    const ChildCells child_cells(field, coarse, fine, cell);
+    if (is_weighted) child_cells.restore_integral();
+    if (field.is_admissible && !child_cells.are_admissible()) child_cells.set_to_mean();
+  });
+  copy_values(field, make_input_view(fine), target, box);
+}
+
+}  // namespace nudge::mesh

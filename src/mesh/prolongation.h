@@ -1,0 +1,25 @@
+// Divides coarse values into fine ones, for ghost cells and for the children of a refined patch.
+#pragma once
+
+#include <optional>
+
+#include "mesh/limited_prolongation.h"
+#include "mesh/transfer.h"
+
+namespace nudge::mesh {
+
+/// The source of a prolongation. Index 0 of every view is the coarse patch's lower corner.
+struct CoarsePatch {
+  InputView values;  ///< Covers get_prolongation_stencil.
+  std::optional<FineNeighbor> fine_neighbor;
+  std::optional<PatchGeometry> geometry;  ///< If set, the integral with the field's volume_weight is conserved.
+};
+
+/// The coarse indices that prolong_values reads for the fine `box`. For Prolongation::kLimited they include one layer
+/// beyond the patch's faces.
+[[nodiscard]] Box get_prolongation_stencil(const FieldSpec& field, const Box& box);
+
+/// Fills `box` of `target`, which has twice the resolution.
+void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box);
+
+}  // namespace nudge::mesh

@@ -1,0 +1,268 @@
+#include "mesh/reductions.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <set>
+
+#include "mesh/patch_stage.h"
+
+namespace nudge::mesh {
+namespace {
+
+double get_identity(ReductionOperator op) {
+  if (op == ReductionOperator::kSum) return 0;
+  return (op == ReductionOperator::kMin ? 1 : -1) * std::numeric_limits<double>::infinity();
+}
+
+void combine_elements(const ReductionSpec& spec, const double* values, double* totals) {
+  for (int index = 0; index < spec.size; ++index) totals[index] = combine_values(spec.op, totals[index], values[index]);
+}
+
+int count_regrids(const Program& program, Step first_step, int step_count) {
+  int regrid_count = 0;
+  for (int offset = 0; offset < step_count; ++offset)
+    regrid_count += program.is_regrid_step(first_step + offset) ? 1 : 0;
+  return regrid_count;
+}
+
+/// Contributes the step's last `values`, with allowance for the patch's refinements before a later step uses them.
+void submit_stored_round(const PatchStage& stage, TaskContext& task, Reduction reduction, std::span<double> values) {
+  const ReductionSpec& spec = stage.program.reductions[reduction.index];
+  if (spec.cell_size_exponent.value_or(0) != 0) {
+    const int level_count = std::min(stage.program.topology.get_options().max_level - stage.get_location().level,
+                                     count_regrids(stage.program, stage.step, spec.lag));
+    for (double& value : values) {
+      value = combine_values(spec.op, value, std::ldexp(value, -*spec.cell_size_exponent * level_count));
+    }
+  }
+  task.contribute(reduction.index, values);
+}
+
+std::span<double> open_history(const ReductionSpec& spec, TaskContext& task) {
+  if (!task.read_block(*spec.history_block).empty()) return view_as<double>(task.write_block(*spec.history_block));
+  const std::size_t size_bytes = (1 + spec.contributors.size()) * spec.size * sizeof(double);
+  const auto history = view_as<double>(task.resize_block(*spec.history_block, size_bytes, Lifetime::kStep));
+  std::ranges::fill(history, get_identity(spec.op));
+  return history;
+}
+
+/// Repeats the last contribution of a loop or retry, which was not known to be the last, as the stored round.
+class StoreReductionsOperation final : public Operation {
+ public:
+  explicit StoreReductionsOperation(std::vector<Reduction> reductions)
+      : Operation("store_reductions"), reductions_(std::move(reductions)) {}
+
+  void compile(Program& program) override {
+    task_type_ = program.add_task_type(name, [this](const PatchStage& stage, TaskContext& task) {
+      for (const Reduction reduction : reductions_) {
+        const ReductionSpec& spec = stage.program.reductions[reduction.index];
+        submit_stored_round(stage, task, reduction, open_history(spec, task).first(spec.size));
+      }
+    });
+  }
+  [[nodiscard]] bool has_tasks(const PatchStage& /*stage*/) const override { return true; }
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
+    builder.add_task(task_type_, 0, TaskKind::kCommunication);
+    for (const Reduction reduction : reductions_) {
+      const ReductionSpec& spec = stage.program.reductions[reduction.index];
+      builder.writes(*spec.history_block).contributes(reduction.index, spec.op, Lifetime::kPersistent);
+    }
+  }
+
+ private:
+  std::vector<Reduction> reductions_;
+  TaskType task_type_ = 0;
+};
+
+/// The operations that can be the next to await or contribute to `reduction` after `source`.
+std::set<int> find_next_uses(const Program& program, int source, Reduction reduction) {
+  std::set<int> uses;
+  std::set<int> visited;
+  std::vector<int> pending = program.operations[source]->list_successors();
+  while (!pending.empty()) {
+    const int index = pending.back();
+    pending.pop_back();
+    if (index == program.count_operations() || !visited.insert(index).second) continue;
+    const Operation& operation = *program.operations[index];
+    if (contains_handle(operation.accesses.awaited_reductions, reduction) ||
+        contains_handle(operation.accesses.contributed_reductions, reduction)) {
+      uses.insert(index);
+    } else {
+      std::ranges::copy(operation.list_successors(), std::back_inserter(pending));
+    }
+  }
+  return uses;
+}
+
+/// An await of a lagged reduction reads an earlier step, so all its contributors stay one group.
+void split_groups_at_awaits(const Program& program, Reduction reduction, std::vector<Contributor>& contributors) {
+  for (std::size_t index = 0; index < contributors.size(); ++index) contributors[index].group_start = index;
+  for (Contributor& contributor : contributors) {
+    for (const int use : find_next_uses(program, contributor.operation, reduction)) {
+      if (contains_handle(program.operations[use]->accesses.awaited_reductions, reduction)) {
+        contributor.is_awaited = true;
+      } else if (use > contributor.operation) {
+        std::size_t& group_start = std::ranges::find(contributors, use, &Contributor::operation)->group_start;
+        group_start = std::min(group_start, contributor.group_start);
+      }
+    }
+  }
+}
+
+/// A timestep limit of coarse cells is too large for their children.
+void plan_lag_across_regrids(const Program& program, Reduction reduction, ReductionSpec& spec) {
+  if (spec.op == ReductionOperator::kSum || spec.cell_size_exponent || !program.is_adaptive()) return;
+  spec.is_refreshed_after_regrid = true;
+  const Contributor& last = spec.contributors.back();
+  for (const auto& operation : program.operations) {
+    if (!contains_handle(operation->accesses.awaited_reductions, reduction)) continue;
+    if (last.is_stored && operation->index > last.operation) continue;
+    throw Error(fmt::format(
+        "reduction '{}' has lag {}, so after a refinement '{}' would get the result of coarser cells; set its "
+        "cell_size_exponent: 1 for a CFL timestep, 2 for a diffusive one, or 0 if it does not depend on the cell size",
+        spec.name, spec.lag, operation->name));
+  }
+}
+
+const Contributor& get_contributor(const PatchStage& stage, const ReductionSpec& spec) {
+  return *std::ranges::find(spec.contributors, stage.get_cursor().operation, &Contributor::operation);
+}
+
+std::uint64_t get_round(const PatchStage& stage, Reduction reduction, const Contributor& contributor) {
+  if (contributor.is_stored) return reduction.index;
+  const std::uint64_t sequence = std::uint64_t{stage.get_cursor().branch_count} << kOperationBitCount;
+  return (sequence + contributor.operation + 1) * kMaxReductionCount + reduction.index;
+}
+
+}  // namespace
+
+void compile_reductions(Program& program) {
+  program.await_task = program.add_task_type("await_reductions", [](const PatchStage&, TaskContext&) {});
+  std::vector<Reduction> stored_at_end;
+  for (Reduction reduction; reduction.index < program.reductions.size(); ++reduction.index) {
+    ReductionSpec& spec = program.reductions[reduction.index];
+    for (const auto& operation : program.operations) {
+      if (contains_handle(operation->accesses.contributed_reductions, reduction)) {
+        spec.contributors.push_back({operation->index});
+      }
+    }
+    if (spec.contributors.empty() && spec.lag > 0) {
+      throw Error(fmt::format("reduction '{}' has lag {}, but no kernel contributes to it", spec.name, spec.lag));
+    }
+    if (spec.contributors.empty()) continue;
+    const bool is_persistent = spec.lifetime == Lifetime::kPersistent;
+    Contributor& last = spec.contributors.back();
+    const Scope& scope = program.operations[last.operation]->scope;
+    last.is_stored = is_persistent && scope.loop_depth == 0 && !scope.is_in_retry;
+    if (is_persistent != last.is_stored) stored_at_end.push_back(reduction);
+    if (spec.lag == 0) {
+      split_groups_at_awaits(program, reduction, spec.contributors);
+    } else {
+      plan_lag_across_regrids(program, reduction, spec);
+    }
+    bool needs_history = is_persistent != last.is_stored;
+    for (std::size_t index = 0; index < spec.contributors.size(); ++index) {
+      needs_history = needs_history || spec.contributors[index].group_start < index;
+    }
+    if (needs_history) spec.history_block = program.reserve_block(fmt::format("reduction '{}'", spec.name));
+  }
+  if (!stored_at_end.empty()) program.add_operation<StoreReductionsOperation>(std::move(stored_at_end));
+}
+
+std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction) {
+  const ReductionSpec& spec = stage.program.reductions[reduction.index];
+  if (spec.lag > 0) {
+    if (stage.step.value <= stage.program.count_setup_steps() + spec.lag) return std::nullopt;
+    const Step lagged_step = stage.step - spec.lag;
+    const bool is_stale = spec.is_refreshed_after_regrid && count_regrids(stage.program, lagged_step, spec.lag) > 0;
+    return ReductionKey{is_stale ? stage.step : lagged_step, reduction.index};
+  }
+  if (stage.descriptor.reduction_rounds[reduction.index] == 0) {
+    throw Error(fmt::format("reduction '{}' is awaited before any kernel of this step contributed", spec.name));
+  }
+  return ReductionKey{stage.step, stage.descriptor.reduction_rounds[reduction.index] - 1};
+}
+
+void declare_awaits(const PatchStage& stage, StageBuilder& builder) {
+  for (const Reduction reduction : stage.get_operation().accesses.awaited_reductions) {
+    if (const std::optional<ReductionKey> key = get_awaited_key(stage, reduction)) builder.awaits(*key);
+  }
+}
+
+std::size_t count_contributed_values(const PatchStage& stage) {
+  std::size_t value_count = 0;
+  for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
+    value_count += stage.program.reductions[reduction.index].size;
+  }
+  return value_count;
+}
+
+void reset_contributions(const PatchStage& stage, std::vector<double>& values) {
+  values.clear();
+  for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
+    const ReductionSpec& spec = stage.program.reductions[reduction.index];
+    values.insert(values.end(), spec.size, get_identity(spec.op));
+  }
+}
+
+void combine_contributions(const PatchStage& stage, std::span<const double> values, std::span<double> totals) {
+  std::size_t offset = 0;
+  for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
+    const ReductionSpec& spec = stage.program.reductions[reduction.index];
+    combine_elements(spec, &values[offset], &totals[offset]);
+    offset += spec.size;
+  }
+}
+
+void declare_contributions(const PatchStage& stage, StageBuilder& builder) {
+  for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
+    const ReductionSpec& spec = stage.program.reductions[reduction.index];
+    const Contributor& contributor = get_contributor(stage, spec);
+    if (spec.history_block) builder.writes(*spec.history_block);
+    if (!contributor.starts_round()) continue;
+    builder.contributes(get_round(stage, reduction, contributor), spec.op,
+                        contributor.is_stored ? Lifetime::kPersistent : Lifetime::kStep);
+  }
+}
+
+void submit_contributions(const PatchStage& stage, TaskContext& task, std::span<double> values) {
+  for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
+    const ReductionSpec& spec = stage.program.reductions[reduction.index];
+    const Contributor& contributor = get_contributor(stage, spec);
+    const std::span<double> elements = values.first(spec.size);
+    values = values.subspan(spec.size);
+    if (spec.history_block) {
+      const std::span<double> history = open_history(spec, task);
+      const auto own_index = static_cast<std::size_t>(&contributor - spec.contributors.data());
+      std::ranges::copy(elements, &history[(1 + own_index) * spec.size]);
+      for (std::size_t index = contributor.group_start; index < own_index; ++index) {
+        if (spec.contributors[index].group_start != contributor.group_start) continue;
+        combine_elements(spec, &history[(1 + index) * spec.size], elements.data());
+      }
+      std::ranges::copy(elements, history.begin());
+    }
+    if (contributor.is_stored) {
+      submit_stored_round(stage, task, reduction, elements);
+    } else if (contributor.is_awaited) {
+      task.contribute(get_round(stage, reduction, contributor), elements);
+    }
+  }
+}
+
+void record_contributions(PatchStage& stage) {
+  for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
+    const Contributor& contributor = get_contributor(stage, stage.program.reductions[reduction.index]);
+    if (!contributor.starts_round()) continue;
+    stage.descriptor.reduction_rounds[reduction.index] = 1 + get_round(stage, reduction, contributor);
+  }
+}
+
+double combine_values(ReductionOperator op, double left, double right) {
+  if (op == ReductionOperator::kSum) return left + right;
+  if (std::isnan(left) || std::isnan(right)) return std::numeric_limits<double>::quiet_NaN();
+  const bool is_left_smaller = left == right ? std::signbit(left) : left < right;
+  return is_left_smaller == (op == ReductionOperator::kMin) ? left : right;
+}
+
+}  // namespace nudge::mesh

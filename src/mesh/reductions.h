@@ -1,0 +1,59 @@
+// Maps a simulation's reductions to rounds of the core API: which contributions are combined, and which are stored.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "mesh/operation.h"
+
+namespace nudge::mesh {
+
+/// A kernel that contributes to a reduction. Kernels with no await between them form a group, whose members count with
+/// their latest contribution.
+struct Contributor {
+  int operation = kNoOperation;
+  std::size_t group_start = 0;  ///< The first contributor of its group.
+  bool is_awaited = false;      ///< An await can follow before the next contribution.
+  bool is_stored = false;       ///< It is the step's last contribution, so its round is the reduction's index.
+
+  [[nodiscard]] bool starts_round() const { return is_awaited || is_stored; }
+};
+
+struct ReductionSpec : ReductionOptions {
+  std::string name;
+  ReductionOperator op{};
+
+  // Set by compile_reductions.
+  std::vector<Contributor> contributors;
+  /// The patch's latest combined values, then those of each contributor. Only if a later task needs them.
+  std::optional<BlockId> history_block;
+  /// The `lag` steps after a regrid await their own result.
+  bool is_refreshed_after_regrid = false;
+};
+
+/// Plans each reduction, and appends an operation for the results that no kernel can store. Throws Error.
+void compile_reductions(Program& program);
+
+// These apply to the stage's current operation.
+
+/// The result that awaits gives. Empty while a lagged reduction has its initial value.
+[[nodiscard]] std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction);
+void declare_awaits(const PatchStage& stage, StageBuilder& builder);
+
+[[nodiscard]] std::size_t count_contributed_values(const PatchStage& stage);
+/// Sets `values` to the identities of the elements of all contributed reductions, in order.
+void reset_contributions(const PatchStage& stage, std::vector<double>& values);
+void combine_contributions(const PatchStage& stage, std::span<const double> values, std::span<double> totals);
+/// For the task that calls submit_contributions.
+void declare_contributions(const PatchStage& stage, StageBuilder& builder);
+/// Overwrites `values`.
+void submit_contributions(const PatchStage& stage, TaskContext& task, std::span<double> values);
+/// Makes the submitted rounds those that awaits gives.
+void record_contributions(PatchStage& stage);
+
+/// Treats NaN and signed zeros as the core's reductions do.
+[[nodiscard]] double combine_values(ReductionOperator op, double left, double right);
+
+}  // namespace nudge::mesh

@@ -1,0 +1,127 @@
+// Which contributions a reduction combines, what it stores, and what a lagged one gives across regrids.
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "mesh/testing/snapshot.h"
+
+namespace nudge::mesh {
+namespace {
+
+class Reductions : public testing::Test {
+ protected:
+  Reductions() {
+    simulation.set_initializer([](Region&) {});
+  }
+
+  /// Each of the 2 root patches contributes `value`, plus 100 per attempt and 1000 per iteration.
+  void add_contributor(Reduction reduction, double value) {
+    const auto contribute = [=](Region& region) {
+      region.contribute(reduction, value + 100 * region.get_attempt() + 1000 * region.get_iteration());
+    };
+    simulation.add_kernel("contribute", contribute).contributes(reduction);
+  }
+
+  void add_cell_size_contributor(Reduction reduction) {
+    const auto contribute = [=](Region& region) { region.contribute(reduction, region.get_geometry().cell_size[0]); };
+    simulation.add_kernel("contribute", contribute).contributes(reduction);
+  }
+
+  void add_reader(Reduction reduction) {
+    const Scalar result = simulation.add_scalar("result" + std::to_string(reader_count++));
+    simulation.add_control([=](Control& control) { control.set_scalar(result, control.get_reduction(reduction)); })
+        .awaits(reduction);
+  }
+
+  void refine_in_step_3() {
+    simulation.set_refinement_criterion(
+        [](const Region& region) { return region.get_step() == Step{3} ? Refinement::kRefine : Refinement::kKeep; });
+  }
+
+  /// By step, then by reader.
+  [[nodiscard]] std::vector<double> list_results(int step_count = 1) const {
+    std::vector<double> results;
+    for (const StepSnapshot& step : run_simulation(simulation, step_count, true)) {
+      std::copy_n(step.patches[0].descriptor.scalars.begin(), reader_count, std::back_inserter(results));
+    }
+    return results;
+  }
+
+  [[nodiscard]] std::vector<double> list_stored_values() const {
+    std::vector<double> values;
+    const std::vector<StepSnapshot> steps = run_simulation(simulation, 1);
+    for (const ReductionResult& result : steps[0].commit.reductions) values.push_back(result.values.at(0));
+    return values;
+  }
+
+  Simulation<2> simulation{
+      {.root_patches = {2, 1}, .patch_cells = 4, .max_level = 2, .regrid_interval = 3, .upper = {8, 4}}};
+  int reader_count = 0;
+};
+
+TEST_F(Reductions, CombinesKernelsUpToTheNextAwait) {
+  const Reduction dt = simulation.add_reduction("dt", Min{});
+  for (const double limit : {0.5, 0.001, 0.1}) add_contributor(dt, limit);
+  add_reader(dt);
+  for (const double limit : {0.3, 0.4}) add_contributor(dt, limit);
+  add_reader(dt);
+  EXPECT_THAT(list_results(), testing::ElementsAre(0.001, 0.3));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(0.3));
+}
+
+TEST_F(Reductions, StoresTheAcceptedAttemptOfARetry) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{});
+  add_contributor(sum, 1);
+  simulation.add_retry([&] { add_contributor(sum, 2); }, [](Control& control) { return control.get_attempt() < 2; })
+      .awaits(sum);
+  add_reader(sum);
+  EXPECT_THAT(list_results(), testing::ElementsAre(2 * 203));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(2 * 203));
+}
+
+TEST_F(Reductions, LagGivesTheLastIterationOfALoop) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{}, {.lag = 1, .initial_value = -1});
+  const Reduction unstored = simulation.add_reduction("unstored", Sum{}, {.lifetime = Lifetime::kStep});
+  add_reader(sum);
+  simulation.add_do_while([&] { add_contributor(sum, 1); },
+                          [](Control& control) { return control.get_iteration() < 3; });
+  add_contributor(unstored, 5);
+  EXPECT_THAT(list_results(2), testing::ElementsAre(-1, 2 * 2001));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(2 * 2001));
+}
+
+TEST_F(Reductions, KeepsTheContributionBeforeALoopThatNeverRuns) {
+  const Reduction dt = simulation.add_reduction("dt", Min{});
+  add_contributor(dt, 7);
+  simulation.add_while([](Control& control) { return control.get_step() == Step{2} && control.get_iteration() == 0; },
+                       [&] { add_contributor(dt, 9); });
+  add_reader(dt);
+  EXPECT_THAT(list_results(2), testing::ElementsAre(7, 7));
+}
+
+TEST_F(Reductions, LaggedMinimumIsRefreshedAfterARegrid) {
+  const Reduction dt = simulation.add_reduction("dt", Min{}, {.lag = 2});
+  refine_in_step_3();
+  add_cell_size_contributor(dt);
+  add_reader(dt);
+  EXPECT_THAT(list_results(6), testing::ElementsAre(0, 0, 1, 0.5, 0.5, 0.5));
+}
+
+TEST_F(Reductions, CellSizeExponentAllowsForEachPossibleRefinement) {
+  const Reduction dt = simulation.add_reduction("dt", Min{}, {.lag = 2, .cell_size_exponent = 1});
+  refine_in_step_3();
+  add_reader(dt);
+  add_cell_size_contributor(dt);
+  EXPECT_THAT(list_results(7), testing::ElementsAre(0, 0, 1, 0.5, 0.5, 0.5, 0.25));
+}
+
+TEST_F(Reductions, RefusesALaggedMinimumThatCannotFollowRefinement) {
+  const Reduction dt = simulation.add_reduction("dt", Min{}, {.lag = 1});
+  refine_in_step_3();
+  add_reader(dt);
+  add_cell_size_contributor(dt);
+  EXPECT_THAT([&] { return list_results(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("cell_size_exponent")));
+}
+
+}  // namespace
+}  // namespace nudge::mesh

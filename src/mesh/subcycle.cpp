@@ -1,0 +1,109 @@
+// add_subcycle: each level takes two substeps for one of the next coarser level.
+#include <algorithm>
+
+#include "mesh/halo.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// Follows the kernels of a substep. Sends finer neighbors the ghost values of their second substep.
+class MidpointOperation final : public Operation {
+ public:
+  MidpointOperation() : Operation("send_midpoint_halos") {}
+
+  void compile(Program& program) override {
+    const int first_kernel = scope.repeat_start + 1;
+    for (int kernel_index = first_kernel; kernel_index < index; ++kernel_index) {
+      const Operation& kernel = *program.operations[kernel_index];
+      if (!kernel.accesses.contributed_reductions.empty() ||
+          (kernel_index > first_kernel && !kernel.accesses.halo_fields.empty())) {
+        throw Error(fmt::format(
+            "kernel '{}' is inside add_subcycle, where no kernel may contribute to a reduction and only the first may "
+            "read ghost cells; use reads_local",
+            kernel.name));
+      }
+    }
+    fields_ = program.operations[first_kernel]->accesses.halo_fields;
+    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
+      backups_.push_back(program.reserve_block(fmt::format("substep backup {}", slot)));
+    }
+    task_type_ = program.add_task_type(name, std::bind_front(&MidpointOperation::send_halos, this));
+  }
+
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
+    return !fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
+  }
+
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
+    builder.add_task(task_type_, 0, TaskKind::kCommunication);
+    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
+      builder.reads(get_current_block(fields_[slot])).writes(backups_[slot]);
+    }
+    get_exchange(stage).declare_sends(builder);
+  }
+
+  /// Saves the values at the start of the substep.
+  void save_fields(const PatchStage& stage, PatchEditor& patch) const {
+    if (!has_tasks(stage)) return;
+    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
+      copy_block(patch, get_current_block(fields_[slot]), backups_[slot], Lifetime::kStep);
+    }
+  }
+
+ private:
+  [[nodiscard]] HaloExchange get_exchange(const PatchStage& stage) const {
+    const MessageChannel channel(scope.repeat_start + 1, stage.get_cursor().exchange_count,
+                                 stage.get_substep_time(true));
+    return {stage, fields_, channel, select_links(stage, &Link::is_finer)};
+  }
+
+  void send_halos(const PatchStage& stage, TaskContext& task) const {
+    std::vector<InputView>& sources = get_source_list();
+    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
+      const MutableBytes backup = task.write_block(backups_[slot]);
+      const std::span<double> values = view_as<double>(backup);
+      std::ranges::transform(values, view_as<double>(task.read_block(get_current_block(fields_[slot]))), values.begin(),
+                             [](double initial, double final) { return 0.5 * (initial + final); });
+      sources.push_back(view_field(stage.program.fields[fields_[slot].index], ConstBytes(backup)));
+    }
+    get_exchange(stage).send_halos(task, sources);
+  }
+
+  std::vector<Field> fields_;
+  std::vector<BlockId> backups_;
+  TaskType task_type_ = 0;
+};
+
+class EndSubstepOperation final : public Operation {
+ public:
+  EndSubstepOperation() : Operation("end_substep") {}
+
+  int finish_stage(PatchStage& stage, StageOutcome& /*outcome*/) const override {
+    Cursor& cursor = stage.get_cursor();
+    if (++cursor.substep < 1U << stage.get_location().level) return scope.repeat_start;
+    cursor.substep = 0;
+    ++cursor.exchange_count;
+    return index + 1;
+  }
+};
+
+}  // namespace
+
+void SimulationBase::add_subcycle(const Body& body) {
+  const Scope outer_scope = program_->open_scope;
+  if (outer_scope.is_in_subcycle) throw Error("add_subcycle cannot be nested");
+  program_->open_scope.is_in_subcycle = true;
+  program_->open_scope.repeat_start = program_->count_operations();
+  auto midpoint = std::make_unique<MidpointOperation>();
+  program_->add_operation<ActionOperation>("begin_substep",
+                                           std::bind_front(&MidpointOperation::save_fields, midpoint.get()));
+  body();
+  program_->append_operation(std::move(midpoint));
+  for (auto& operation : std::exchange(program_->substep_epilogue, {})) {
+    program_->append_operation(std::move(operation));
+  }
+  program_->add_operation<EndSubstepOperation>();
+  program_->open_scope = outer_scope;
+}
+
+}  // namespace nudge::mesh
