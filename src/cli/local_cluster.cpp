@@ -14,6 +14,7 @@
 #include <set>
 
 #include "cli/output.h"
+#include "cli/recovery_mark.h"
 #include "client/endpoint_file.h"
 #include "client/stored_cluster.h"
 #include "consensus/disk_label.h"
@@ -131,6 +132,11 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::fi
   }
   for (const LocalNode& node : nodes_) prepare_node_directory(node.data_directory);
   check_disk_ids_differ(nodes_);
+  if (options.node_count >= kMinNodeCount) {
+    std::vector<std::filesystem::path> directories(nodes_.size());
+    std::ranges::transform(nodes_, directories.begin(), &LocalNode::data_directory);
+    recover_complete_cluster(directories);
+  }
 
   const bool is_new_run = !StoredCluster({directory}).has_run();
   RunOptions node_options = options;

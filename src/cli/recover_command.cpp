@@ -1,7 +1,7 @@
 // `recover`: lets a run continue from the surviving disks when its voters are lost for good.
 #include "cli/commands.h"
+#include "cli/recovery_mark.h"
 #include "client/endpoint_file.h"
-#include "membership/recover.h"
 #include "platform/linux_disk.h"
 
 namespace nudge {
@@ -16,30 +16,17 @@ void bind_options(CLI::App& command, RecoverOptions& options) {
       ->required();
 }
 
-StoredRun mark_directory(const std::filesystem::path& directory) {
-  EventLoop loop;
-  const std::unique_ptr<Disk> disk = open_data_directory(loop, directory);
-  std::error_code write_error;
-  StoredRun run = abandon_stored_voters(*disk, [&](std::error_code error) {
-    write_error = error;
-    loop.stop();
-  });
-  loop.run();
-  if (write_error) throw_error("can't write to {}: {}", directory.string(), write_error.message());
-  return run;
-}
-
 ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory& /*create_application*/) {
   std::optional<Step> committed_step;
   for (const std::filesystem::path& directory : expand_directories(options.directories)) {
     if (!read_stored_run(*open_directory_read_only(directory))) continue;
-    const Step step = mark_directory(directory).committed_step;
+    const Step step = mark_for_recovery(directory).committed_step;
     fmt::print("{}: commits up to step {}\n", directory.string(), step);
     committed_step = std::max(step, committed_step.value_or(step));
   }
   if (!committed_step) throw_error("{} holds no run", options.directories.front().string());
   fmt::print(
-      "Start all surviving nodes. They rebuild the log from the disk with the most commits, and continue after step {} "
+      "Start all surviving nodes. They restart the log from the latest one on their disks, and continue after step {} "
       "or later.\n",
       *committed_step);
   return ExitCode::kFinished;

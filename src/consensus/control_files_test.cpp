@@ -46,7 +46,7 @@ class ControlFilesTest : public testing::Test {
   /// A log of steps 1 to 3, whose last entry is overwritten by a later term's barrier, and a history of 1 and 2.
   ControlFilesTest() : machine_(simulator_.add_machine()) {
     machine_.start([](const Platform& /*platform*/) { return std::make_shared<int>(); });
-    LogFile log(get_disk(), {});
+    LogFile log(get_disk(), {}, false);
     const auto expect_synced = [](bool is_synced) { EXPECT_TRUE(is_synced); };
     log.replace_contents(encode_state(make_state(), false), {}, {}, expect_synced);
     for (std::uint64_t step = 1; step <= 3; ++step) {
@@ -66,7 +66,7 @@ class ControlFilesTest : public testing::Test {
 };
 
 TEST_F(ControlFilesTest, LaterRecordSupersedesAnEntry) {
-  const ReplicatedState state = read_log_file(get_disk()).value_or(ReplicatedState{});
+  const ReplicatedState state = read_log_file(get_disk()).state.value_or(ReplicatedState{});
   EXPECT_EQ(state.position, (LogPosition{{1}, 3, 5}));
   EXPECT_EQ(state.committed_step, Step{2});
 }
@@ -96,10 +96,12 @@ TEST_F(ControlFilesTest, MutatedPayloadWithAValidChecksumIsReadOrRefusedWithAnEr
   auto& files = machine_.get_volume().files;
   files[kLabelFileName].write(0, {encode_file_header(), frame_record(encode(DiskLabel{{1}}))});
   for (const auto& [name, original] : std::map(files)) {
-    const std::vector<Buffer> payloads = read_record_file(get_disk(), name).payloads;
+    RecordReader reader(original.read(0, original.get_size_bytes()));
+    const Buffer header = frame_record({reader.read_record().value_or(Buffer{})});
+    const std::vector<Buffer> payloads = reader.read_records();
     int error_count = 0;
     for (int iteration = 0; iteration < 3000; ++iteration) {
-      BufferChain contents{encode_file_header()};
+      BufferChain contents{header};
       const Buffer* target = &payloads[random() % payloads.size()];
       for (const Buffer& payload : payloads) {
         const std::size_t size_bytes = iteration % 5 == 0 ? random() % payload.size() : payload.size();
@@ -147,12 +149,12 @@ TEST(StoredRunTest, LatestRunOmitsSupersededCommitsButNoAcknowledgedOne) {
 }
 
 TEST_F(ControlFilesTest, RefusesANewerFormat) {
-  const std::uint32_t version = 2;
+  const std::uint32_t version = 3;
   BufferChain header{encode_file_header().slice(16, 8)};
   header.push_back(flatten_chain(encode(version)));
   machine_.get_volume().files["control.log"].write(0, {frame_record(header)});
   EXPECT_THAT([&] { return read_stored_run(get_disk()); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
 }
 
 TEST_F(ControlFilesTest, NamesAFileWhoseIntactRecordHasAnotherLayout) {

@@ -3,14 +3,34 @@
 #include "consensus/record_file.h"
 
 namespace nudge {
+namespace {
 
-std::optional<ReplicatedState> read_log_file(Disk& disk) {
-  const RecordFile file = read_record_file(disk, kControlLogFileName);
-  if (file.payloads.empty()) return std::nullopt;
+/// Version 1 has no lineage and no sync marks.
+constexpr std::uint32_t kLogFormatVersion = 2;
+constexpr std::uint64_t kSyncMarkCount = 2;
+constexpr std::uint64_t kSyncMarkBytes = kRecordHeaderBytes + sizeof(std::uint64_t);
+
+struct StateOfVersion1 {
+  ReplicatedState state;
+  Buffer members;
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    state.serialize_version_1(archive);
+    archive(members);
+  }
+};
+
+Buffer encode_sync_mark(std::uint64_t synced_bytes) { return frame_record(encode(synced_bytes)); }
+
+std::optional<ReplicatedState> replay_log(std::uint32_t version, const Buffer& state_payload,
+                                          std::span<const Buffer> entry_payloads) {
+  if (state_payload.empty()) return std::nullopt;
   ReplicatedState state =
-      decode_payload<std::pair<ReplicatedState, Buffer>>(kControlLogFileName, file.payloads.front()).first;
+      version == 1 ? decode_payload<StateOfVersion1>(kControlLogFileName, state_payload).state
+                   : decode_payload<std::pair<ReplicatedState, Buffer>>(kControlLogFileName, state_payload).first;
   std::vector<LogEntry> entries;
-  for (const Buffer& payload : std::span(file.payloads).subspan(1)) {
+  for (const Buffer& payload : entry_payloads) {
     auto [index, entry] = decode_payload<std::pair<LogIndex, LogEntry>>(kControlLogFileName, payload);
     if (index <= state.position.index || index > state.position.index + entries.size() + 1) break;
     entries.resize(index - state.position.index - 1);
@@ -22,6 +42,44 @@ std::optional<ReplicatedState> read_log_file(Disk& disk) {
   return state;
 }
 
+LogFileContents parse_log_file(const Buffer& contents) {
+  RecordReader reader(contents);
+  const std::optional<std::uint32_t> version = reader.read_file_header(kControlLogFileName, kLogFormatVersion);
+  const std::optional<Buffer> state_payload = version ? reader.read_record() : std::nullopt;
+  // The header and the state are written atomically.
+  if (!version || !state_payload) return {.is_corrupt = true};
+
+  std::vector<std::uint64_t> marks;
+  for (std::uint64_t index = 0; index<kSyncMarkCount&& * version> 1; ++index) {
+    if (const std::optional<Buffer> mark = reader.read_record()) {
+      marks.push_back(decode_payload<std::uint64_t>(kControlLogFileName, *mark));
+    } else {
+      reader.skip_bytes(kSyncMarkBytes);
+    }
+  }
+  LogFileContents log{.state = replay_log(*version, *state_payload, reader.read_records())};
+  if (*version == 1) {
+    log.is_intact = reader.get_offset() == contents.size();
+    log.is_corrupt = reader.has_wrong_checksum();
+  } else {
+    log.is_intact = !marks.empty() && std::ranges::max(marks) <= reader.get_offset();
+    log.is_corrupt = !log.is_intact || marks.size() < kSyncMarkCount;
+  }
+  return log;
+}
+
+}  // namespace
+
+LogFileContents read_log_file(Disk& disk) {
+  // A running node may append and mark after the file's size was taken, so a file that has grown is read again.
+  for (std::optional<std::size_t> former_size;;) {
+    const std::optional<Buffer> contents = read_whole_file(disk, kControlLogFileName);
+    if (!contents) return {};
+    LogFileContents log = parse_log_file(*contents);
+    if (!log.is_corrupt || std::exchange(former_size, contents->size()) == contents->size()) return log;
+  }
+}
+
 void remove_log_file(Disk& disk, Disk::WriteCallback callback) {
   disk.remove(kControlLogFileName, std::move(callback));
 }
@@ -30,28 +88,60 @@ Buffer encode_log_record(LogIndex index, const LogEntry& entry) { return frame_r
 
 void LogFile::replace_contents(const BufferChain& state, const BufferChain& records, LogPosition position,
                                Callback callback) {
-  BufferChain contents{encode_file_header(), frame_record(state)};
+  BufferChain contents{encode_file_header(kLogFormatVersion), frame_record(state)};
+  const std::uint64_t marks_offset = get_size_bytes(contents);
+  const std::uint64_t size_bytes = marks_offset + kSyncMarkCount * kSyncMarkBytes + get_size_bytes(records);
+  contents.insert(contents.end(), kSyncMarkCount, encode_sync_mark(size_bytes));
   contents.insert(contents.end(), records.begin(), records.end());
   position_ = position;
-  size_bytes_ = get_size_bytes(contents);
-  ++replacement_count_;
-  disk_.replace(kControlLogFileName, std::move(contents), wrap_callback(std::move(callback)));
+  if (replacement_) replacement_->deferred_appends.clear();
+  replacement_ = std::make_shared<Replacement>(
+      Replacement{.marks_offset = marks_offset, .size_bytes = size_bytes, .marked_bytes = size_bytes});
+  disk_.replace(kControlLogFileName, std::move(contents),
+                [this, file = replacement_, size_bytes, callback = std::move(callback)](std::error_code error) {
+                  file->has_failed = static_cast<bool>(error);
+                  file->synced_bytes = error ? 0 : size_bytes;
+                  is_intact_ |= !error;
+                  for (const auto& append : std::exchange(file->deferred_appends, {})) append();
+                  callback(!error);
+                });
 }
 
 void LogFile::append_records(BufferChain records, LogPosition position, Callback callback) {
   NUDGE_CHECK(can_append());
   position_ = position;
-  const std::uint64_t offset = std::exchange(size_bytes_, size_bytes_ + get_size_bytes(records));
-  disk_.write(kControlLogFileName, offset, std::move(records), wrap_callback(std::move(callback)));
+  const std::uint64_t offset = replacement_->size_bytes;
+  replacement_->size_bytes += get_size_bytes(records);
+  auto append = [this, offset, end_offset = replacement_->size_bytes, records = std::move(records),
+                 callback = std::move(callback)] {
+    if (replacement_->has_failed) return callback(false);
+    write_sync_mark([] {});
+    disk_.write(kControlLogFileName, offset, records,
+                [file = replacement_, end_offset, callback](std::error_code error) {
+                  // A write behind a failed one is unreadable, even if it succeeded.
+                  file->has_failed |= static_cast<bool>(error);
+                  if (!file->has_failed) file->synced_bytes = end_offset;
+                  callback(!file->has_failed);
+                });
+  };
+  if (replacement_->synced_bytes > 0) return append();
+  replacement_->deferred_appends.emplace_back(std::move(append));
 }
 
-Disk::WriteCallback LogFile::wrap_callback(Callback callback) {
-  return [this, replacement = replacement_count_, callback = std::move(callback)](std::error_code error) {
-    if (error) failed_replacement_ = replacement;
-    if (error && replacement == replacement_count_) size_bytes_ = 0;
-    // A write behind a failed one is unreadable, even if it succeeded.
-    callback(failed_replacement_ != replacement);
-  };
+void LogFile::write_sync_mark(std::function<void()> callback) {
+  if (!can_append() || replacement_->is_marking || replacement_->synced_bytes <= replacement_->marked_bytes) {
+    return callback();
+  }
+  Replacement& file = *replacement_;
+  file.is_marking = true;
+  file.marked_bytes = file.synced_bytes;
+  disk_.write(kControlLogFileName, file.marks_offset + file.mark_count++ % kSyncMarkCount * kSyncMarkBytes,
+              {encode_sync_mark(file.marked_bytes)},
+              [replacement = replacement_, callback = std::move(callback)](std::error_code error) {
+                replacement->is_marking = false;
+                replacement->has_failed |= static_cast<bool>(error);
+                callback();
+              });
 }
 
 }  // namespace nudge

@@ -1,8 +1,12 @@
-// control.log: a state, followed on a voter by the entries after it.
+// control.log: a state, two sync marks, and on a voter the entries after the state.
+//
+// A sync mark holds a size up to which the file was synced. An unreadable record below it is damage, and one above it
+// is an append that a crash has interrupted.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "consensus/replicated_state.h"
@@ -12,8 +16,15 @@ namespace nudge {
 
 inline constexpr const char* kControlLogFileName = "control.log";
 
-/// Blocking. Returns the state with every intact entry applied, committed or not. Throws Error on another format.
-[[nodiscard]] std::optional<ReplicatedState> read_log_file(Disk& disk);
+struct LogFileContents {
+  /// With the entries before the first unreadable one applied, committed or not. Empty before the run's first epoch.
+  std::optional<ReplicatedState> state;
+  bool is_intact = false;   ///< The file exists and has every entry that it had synced.
+  bool is_corrupt = false;  ///< The file exists, and has lost entries or one of its sync marks.
+};
+
+/// Blocking. Throws Error on a newer format.
+[[nodiscard]] LogFileContents read_log_file(Disk& disk);
 
 void remove_log_file(Disk& disk, Disk::WriteCallback callback);
 
@@ -23,27 +34,42 @@ class LogFile {
  public:
   using Callback = std::function<void(bool is_synced)>;
 
-  /// `position` is that of the existing file.
-  LogFile(Disk& disk, LogPosition position) : disk_(disk), position_(position) {}
+  /// `position` and `is_intact` describe the existing file.
+  LogFile(Disk& disk, LogPosition position, bool is_intact) : disk_(disk), position_(position), is_intact_(is_intact) {}
 
-  /// Replaces the file with an encoded state and the records after it, which end at `position`.
+  /// Replaces the file with an encoded state, which may be empty, and the records after it, which end at `position`.
+  /// Appends that still wait for the previous replacement are dropped, with their callbacks.
   void replace_contents(const BufferChain& state, const BufferChain& records, LogPosition position, Callback callback);
   /// A record supersedes earlier ones of the same or a higher index. Requires can_append().
   void append_records(BufferChain records, LogPosition position, Callback callback);
+  /// Writes the synced size if it has grown. Each append also does that, in the same sync. `callback` may run inside
+  /// the call.
+  void write_sync_mark(std::function<void()> callback);
 
   /// False until this incarnation has replaced the file, and after a failed write.
-  [[nodiscard]] bool can_append() const { return size_bytes_ > 0; }
+  [[nodiscard]] bool can_append() const { return replacement_ && !replacement_->has_failed; }
+  [[nodiscard]] bool is_intact() const { return is_intact_; }
   /// Of the last write that was issued.
   [[nodiscard]] const LogPosition& get_position() const { return position_; }
 
  private:
-  [[nodiscard]] Disk::WriteCallback wrap_callback(Callback callback);
+  /// The file from one call of replace_contents to the next.
+  struct Replacement {
+    std::uint64_t marks_offset = 0;
+    std::uint64_t size_bytes = 0;
+    std::uint64_t marked_bytes = 0;
+    std::uint64_t synced_bytes = 0;  ///< Zero until the file has its name.
+    std::uint64_t mark_count = 0;    ///< The marks are written in turn, one at a time, so a crash tears at most one.
+    bool is_marking = false;
+    bool has_failed = false;
+    /// If the replacement fails, an append that was queued behind it would overwrite entries of the former file.
+    std::vector<std::function<void()>> deferred_appends;
+  };
 
   Disk& disk_;
   LogPosition position_;
-  std::uint64_t size_bytes_ = 0;
-  std::uint64_t replacement_count_ = 0;
-  std::uint64_t failed_replacement_ = 0;  ///< The last replacement after which a write failed.
+  bool is_intact_;
+  std::shared_ptr<Replacement> replacement_;
 };
 
 }  // namespace nudge

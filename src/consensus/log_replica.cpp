@@ -17,13 +17,13 @@ constexpr Duration kMinTimerDelay = 2ms;
 }  // namespace
 
 LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
-                       std::optional<ReplicatedState> stored_state, std::function<void()> on_change)
+                       const StoredLog& stored, std::function<void()> on_change)
     : platform_(platform),
       messenger_(messenger),
       history_(history),
-      stored_state_(std::move(stored_state)),
+      former_log_(stored.state),
       on_change_(std::move(on_change)),
-      file_(platform.disk, stored_state_ ? stored_state_->position : LogPosition{}),
+      file_(platform.disk, stored.state ? stored.state->position : LogPosition{}, stored.is_intact),
       raft_timer_(platform.clock,
                   [this] {
                     operate_server([](RaftCore& core, TimePoint now) { core.handle_timeout(now); });
@@ -36,6 +36,11 @@ LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const Com
       [this](NodeId source, Envelope envelope) { receive_envelope(source, std::move(envelope)); });
 }
 
+void LogReplica::create_empty_log() {
+  NUDGE_CHECK(!former_log_ && !core_);
+  file_.replace_contents({}, {}, {}, [](bool /*is_synced*/) {});
+}
+
 void LogReplica::install_generation(const Snapshot& snapshot) {
   const Generation generation = snapshot.position.generation;
   if (generation < promised_generation_ || generation <= generation_) return;
@@ -46,6 +51,7 @@ void LogReplica::install_generation(const Snapshot& snapshot) {
 }
 
 void LogReplica::start_server(Generation generation, std::optional<Snapshot> snapshot) {
+  former_log_ = build_latest_state(std::nullopt);
   generation_ = generation;
   peers_.clear();
   core_ = std::make_unique<RaftCore>(messenger_.get_self(), std::move(snapshot), platform_.clock.get_time(),
@@ -141,6 +147,12 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
 
   const LogIndex last_index = core_->get_last_index();
   const LogPosition position{generation_, core_->find_term(last_index), last_index};
+  // A standby's log may lack entries that this disk has synced for an earlier incarnation, until it reaches the entry
+  // that adds the standby. So the file stays as it is. No commit depends on a standby before that entry.
+  if (!is_file_of_server_ && find_server(core_->get_configuration(), messenger_.get_self()) == nullptr) {
+    return operate_server(
+        [&](RaftCore& core, TimePoint now) { core.handle_persisted(position.index, position.term, now); });
+  }
   BufferChain records;
   for (LogIndex index = first_index.value_or(snapshot.position.index + 1); index <= last_index; ++index) {
     records.push_back(encode_log_record(index, core_->get_entry(index)));
@@ -171,8 +183,11 @@ void LogReplica::compact_log(const ReplicatedState& state, bool is_forced) {
 }
 
 void LogReplica::save_state(const ReplicatedState& state, std::function<void()> callback) {
-  const bool is_file_current = is_file_of_server_ && get_server() != nullptr;
-  if (is_file_current || state.position < file_.get_position()) return callback();
+  if (is_file_of_server_ && get_server() != nullptr) return file_.write_sync_mark(std::move(callback));
+  // A state that has this incarnation as a member has all that was committed before the incarnation started.
+  const bool is_member = state.find_member(messenger_.get_self()) != nullptr;
+  const bool is_newer = state.position >= file_.get_position();
+  if (!(is_member ? is_newer || !core_ : is_newer && file_.is_intact())) return callback();
   is_file_of_server_ = false;
   file_.replace_contents(encode_state(state, false), {}, state.position,
                          [callback = std::move(callback)](bool /*is_synced*/) { callback(); });
@@ -186,7 +201,7 @@ ReplicatedState LogReplica::build_head_state() const {
 
 std::optional<ReplicatedState> LogReplica::build_latest_state(
     const std::optional<ReplicatedState>& acknowledged) const {
-  std::optional<ReplicatedState> latest = stored_state_;
+  std::optional<ReplicatedState> latest = former_log_;
   const auto consider_state = [&](const ReplicatedState& state) {
     if (!latest || latest->position <= state.position) latest = state;
   };

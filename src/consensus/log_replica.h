@@ -9,25 +9,33 @@
 #include "consensus/commit_history.h"
 #include "consensus/log_file.h"
 #include "consensus/raft_core.h"
+#include "consensus/stored_run.h"
 #include "transport/messenger.h"
 
 namespace nudge {
 
 class LogReplica {
  public:
-  /// `stored_state` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
+  /// `stored` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
   /// inside a method of this class.
-  LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
-             std::optional<ReplicatedState> stored_state, std::function<void()> on_change);
+  LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history, const StoredLog& stored,
+             std::function<void()> on_change);
 
+  /// Gives a new data directory its log file, so that a missing one counts as lost.
+  void create_empty_log();
   /// Makes this node a founding voter of the snapshot's generation, unless it has promised a later one.
   void install_generation(const Snapshot& snapshot);
   /// Stops serving every generation before `generation`, for the rest of this incarnation.
   void promise_generation(Generation generation);
   /// Compacts a server's log up to the acknowledged `state` if enough entries precede it, or if `is_forced`.
   void compact_log(const ReplicatedState& state, bool is_forced);
-  /// Saves the acknowledged `state` unless the file holds a later position. `callback` may run inside the call.
+  /// Saves the acknowledged `state`, unless it may lack an entry that the file has or had. `callback` may run inside
+  /// the call.
   void save_state(const ReplicatedState& state, std::function<void()> callback);
+  /// Call periodically: marks the last append as synced.
+  void write_sync_mark() {
+    file_.write_sync_mark([] {});
+  }
   /// Silences a server that the acknowledged `state` shows to be removed or of an earlier generation.
   void retire_if_removed(const ReplicatedState& state);
   void handle_link_reset(NodeId peer);
@@ -36,11 +44,13 @@ class LogReplica {
   void operate_server(const std::function<void(RaftCore&, TimePoint)>& operation);
   /// Null unless this node is a Raft server.
   [[nodiscard]] const RaftCore* get_server() const { return is_retired_ ? nullptr : core_.get(); }
+  /// False from a loss of synced entries until the file has been replaced with a current log.
+  [[nodiscard]] bool is_log_intact() const { return file_.is_intact(); }
   [[nodiscard]] Generation get_generation() const { return generation_; }
   [[nodiscard]] Generation get_promised_generation() const { return promised_generation_; }
   /// The server's snapshot with its whole log applied. Requires a server that is not empty.
   [[nodiscard]] ReplicatedState build_head_state() const;
-  /// The latest of what the disk held at the start, the server's log and `acknowledged`, committed or not.
+  /// The latest of the former log, the server's log and `acknowledged`, committed or not.
   [[nodiscard]] std::optional<ReplicatedState> build_latest_state(
       const std::optional<ReplicatedState>& acknowledged) const;
   /// On the leader: the step up to which every voter has synced its history.
@@ -75,7 +85,7 @@ class LogReplica {
   Platform platform_;
   Messenger& messenger_;
   const CommitHistory& history_;
-  std::optional<ReplicatedState> stored_state_;
+  std::optional<ReplicatedState> former_log_;  ///< The latest of the disk at the start and of earlier generations.
   std::function<void()> on_change_;
   LogFile file_;
   bool is_file_of_server_ = false;

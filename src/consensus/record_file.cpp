@@ -10,7 +10,7 @@ namespace {
 
 struct FileHeader {
   std::uint64_t magic = 0x4c544345'4744554eULL;  // "NUDGECTL"
-  std::uint32_t version = 1;
+  std::uint32_t version = 0;
   NUDGE_FIELDS(magic, version)
 };
 
@@ -19,36 +19,13 @@ struct RecordHeader {
   std::uint64_t checksum = 0;
 };
 
+static_assert(sizeof(RecordHeader) == kRecordHeaderBytes);
+
 std::uint64_t compute_checksum(ConstBytes payload) { return hash_bytes(payload).low; }
-
-/// Reads the record after the intact bytes of `file`.
-std::optional<Buffer> parse_record(const Buffer& contents, RecordFile& file) {
-  const std::uint64_t offset = file.intact_bytes;
-  RecordHeader header;
-  if (contents.size() - offset < sizeof(header)) return std::nullopt;
-  std::memcpy(&header, contents.data() + offset, sizeof(header));
-  if (header.size_bytes > contents.size() - offset - sizeof(header)) return std::nullopt;
-  Buffer payload = contents.slice(offset + sizeof(header), header.size_bytes);
-  file.is_corrupt = compute_checksum(payload.get_bytes()) != header.checksum;
-  if (file.is_corrupt) return std::nullopt;
-  return payload;
-}
-
-void check_file_header(const std::string& name, const Buffer& payload) {
-  const BufferChain chain{payload};
-  FileHeader header;
-  Decoder decoder(chain);
-  decoder(header);
-  if (header.magic != FileHeader{}.magic) throw_error("{} is not a Nudge control file", name);
-  if (header.version != FileHeader{}.version) {
-    throw_error("{} has format version {}, and this build reads version {}", name, header.version,
-                FileHeader{}.version);
-  }
-}
 
 }  // namespace
 
-Buffer encode_file_header() { return frame_record(encode(FileHeader{})); }
+Buffer encode_file_header(std::uint32_t version) { return frame_record(encode(FileHeader{.version = version})); }
 
 Buffer frame_record(const BufferChain& payload) {
   const Buffer bytes = flatten_chain(payload);
@@ -56,24 +33,56 @@ Buffer frame_record(const BufferChain& payload) {
   return flatten_chain({Buffer::copy_from(std::as_bytes(std::span(&header, 1))), bytes});
 }
 
-RecordFile parse_record_file(const std::string& name, const Buffer& contents) {
-  RecordFile file;
-  while (const std::optional<Buffer> payload = parse_record(contents, file)) {
-    if (file.intact_bytes == 0) {
-      check_file_header(name, *payload);
-    } else {
-      file.payloads.push_back(*payload);
-    }
-    file.intact_bytes += sizeof(RecordHeader) + payload->size();
+std::optional<std::uint32_t> RecordReader::read_file_header(const std::string& name, std::uint32_t max_version) {
+  const std::optional<Buffer> payload = read_record();
+  if (!payload) return std::nullopt;
+  const BufferChain chain{*payload};
+  FileHeader header;
+  Decoder decoder(chain);
+  decoder(header);
+  if (header.magic != FileHeader{}.magic) throw_error("{} is not a Nudge control file", name);
+  if (header.version == 0 || header.version > max_version) {
+    throw_error("{} has format version {}, and this build reads up to version {}", name, header.version, max_version);
   }
-  return file;
+  return header.version;
+}
+
+std::optional<Buffer> RecordReader::read_record() {
+  RecordHeader header;
+  if (contents_.size() - offset_ < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, contents_.data() + offset_, sizeof(header));
+  if (header.size_bytes > contents_.size() - offset_ - sizeof(header)) return std::nullopt;
+  Buffer payload = contents_.slice(offset_ + sizeof(header), header.size_bytes);
+  if (compute_checksum(payload.get_bytes()) != header.checksum) {
+    has_wrong_checksum_ = true;
+    return std::nullopt;
+  }
+  offset_ += sizeof(header) + payload.size();
+  return payload;
+}
+
+std::vector<Buffer> RecordReader::read_records() {
+  std::vector<Buffer> payloads;
+  while (std::optional<Buffer> payload = read_record()) payloads.push_back(std::move(*payload));
+  return payloads;
+}
+
+std::optional<Buffer> read_whole_file(Disk& disk, const std::string& name) {
+  for (const FileInfo& file : disk.list_files()) {
+    if (file.name == name) return disk.read_blocking(name, 0, file.size_bytes);
+  }
+  return std::nullopt;
+}
+
+RecordFile parse_record_file(const std::string& name, const Buffer& contents) {
+  RecordReader reader(contents);
+  std::vector<Buffer> payloads;
+  if (reader.read_file_header(name, 1)) payloads = reader.read_records();
+  return {std::move(payloads), reader.get_offset(), reader.has_wrong_checksum()};
 }
 
 RecordFile read_record_file(Disk& disk, const std::string& name) {
-  for (const FileInfo& file : disk.list_files()) {
-    if (file.name == name) return parse_record_file(name, disk.read_blocking(name, 0, file.size_bytes));
-  }
-  return {};
+  return parse_record_file(name, read_whole_file(disk, name).value_or(Buffer{}));
 }
 
 }  // namespace nudge

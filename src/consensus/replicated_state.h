@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "consensus/command.h"
+#include "consensus/lineage.h"
 #include "consensus/log_entry.h"
 #include "consensus/member_table.h"
 #include "consensus/run_settings.h"
@@ -39,10 +40,20 @@ struct ReplicatedState {
   Outcome outcome = Outcome::kNone;
   std::string outcome_reason;
   std::map<std::string, std::string> variables;
+  Lineage lineage;
 
-  NUDGE_FIELDS(position, configuration, run_id, identity, settings, epoch, epoch_position, inherited_epoch,
-               commit_epoch, base_step, member_count, is_recovered, pause_reasons, committed_step, recent_commits,
-               outcome, outcome_reason, variables)
+  /// The fields of control.log in format version 1.
+  template <typename Archive>
+  void serialize_version_1(Archive& archive) {
+    archive(position, configuration, run_id, identity, settings, epoch, epoch_position, inherited_epoch, commit_epoch,
+            base_step, member_count, is_recovered, pause_reasons, committed_step, recent_commits, outcome,
+            outcome_reason, variables);
+  }
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    serialize_version_1(archive);
+    archive(lineage);
+  }
 
   /// Empty until the generation's first epoch. Null in a state from a disk: incarnations do not outlive a restart.
   MemberTablePointer members;

@@ -8,11 +8,10 @@
 #include "consensus/record_file.h"
 
 namespace nudge {
+namespace {
 
-std::optional<ReplicatedState> read_stored_state(Disk& disk) {
-  std::optional<ReplicatedState> state = read_log_file(disk);
-  if (!state) return std::nullopt;
-  // A node that is not a voter rewrites its log file only when something other than the commits changes.
+/// The last commits of the history: kMaxReductionLag + 1 or more, if it has as many.
+std::vector<CommitRecord> read_last_commits(Disk& disk) {
   const std::vector<Step> base_steps = list_history_segments(disk);
   std::vector<CommitRecord> commits;
   for (auto base = base_steps.rbegin(); base != base_steps.rend() && commits.size() <= kMaxReductionLag; ++base) {
@@ -21,18 +20,31 @@ std::optional<ReplicatedState> read_stored_state(Disk& disk) {
     const auto count = static_cast<std::ptrdiff_t>(std::min(segment.commits.size(), kMaxReductionLag + 1));
     commits.insert(commits.begin(), segment.commits.end() - count, segment.commits.end());
   }
-  if (!commits.empty() && commits.back().step > state->committed_step) {
-    state->committed_step = commits.back().step;
-    state->recent_commits = std::move(commits);
-  }
-  return state;
+  return commits;
+}
+
+}  // namespace
+
+StoredLog read_stored_log(Disk& disk) {
+  // The history is read first, so that the log of a running voter is not older.
+  std::vector<CommitRecord> commits = read_last_commits(disk);
+  LogFileContents file = read_log_file(disk);
+  StoredLog log{std::move(file.state), commits.empty() ? Step{} : commits.back().step, file.is_intact};
+  if (!log.state || log.acknowledged_step <= log.state->committed_step) return log;
+  // A node that is not a voter rewrites its log file only when something other than the commits changes.
+  log.state->committed_step = log.acknowledged_step;
+  log.state->recent_commits = std::move(commits);
+  // A voter syncs each commit before it is acknowledged, so its log is older than the rest of its directory.
+  const DiskId id = read_disk_label(disk).value_or(DiskLabel{}).id;
+  log.is_intact &= std::ranges::none_of(log.state->configuration,
+                                        [&](const Server& server) { return server.is_voter && server.disk == id; });
+  return log;
 }
 
 std::optional<StoredRun> read_stored_run(Disk& disk) {
-  const std::optional<ReplicatedState> state = read_stored_state(disk);
+  const StoredLog log = read_stored_log(disk);
+  const std::optional<ReplicatedState>& state = log.state;
   if (!state) return std::nullopt;
-  const std::vector<Step> base_steps = list_history_segments(disk);
-  const Step history_step = base_steps.empty() ? Step{} : read_history_segment(disk, base_steps.back()).get_last_step();
   return StoredRun{.run_id = state->run_id,
                    .disk = read_disk_label(disk).value_or(DiskLabel{}).id,
                    .identity = state->identity,
@@ -44,28 +56,29 @@ std::optional<StoredRun> read_stored_run(Disk& disk) {
                    .reason = state->outcome_reason,
                    .servers = state->configuration,
                    .position = state->position,
-                   .acknowledged_step = std::min(history_step, state->committed_step)};
+                   .acknowledged_step = log.acknowledged_step,
+                   .lineage = state->lineage};
 }
 
 const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {
-  const Step acknowledged_step = std::ranges::max_element(runs, {}, &StoredRun::acknowledged_step)->acknowledged_step;
-  return *std::ranges::max_element(runs, {}, [&](const StoredRun& run) {
-    return rank_stored_log(run.committed_step, run.position, acknowledged_step);
-  });
+  std::vector<const StoredRun*> logs(runs.size());
+  std::ranges::transform(runs, logs.begin(), [](const StoredRun& run) { return &run; });
+  return select_latest_log(logs);
 }
 
 std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count) {
   const HistorySegment segment = read_history_segment(disk, find_segment_base(list_history_segments(disk), first_step));
   std::vector<CommitRecord> commits = select_commits(segment.commits, first_step, max_count);
   if (!commits.empty()) return commits;
-  const std::optional<ReplicatedState> state = read_log_file(disk);
+  const std::optional<ReplicatedState> state = read_log_file(disk).state;
   return state ? select_commits(state->recent_commits, first_step, max_count) : commits;
 }
 
 std::vector<std::string> find_corrupt_control_files(Disk& disk) {
-  std::vector<std::string> names{kLabelFileName, kControlLogFileName};
+  std::vector<std::string> names{kLabelFileName};
   for (const Step base_step : list_history_segments(disk)) names.push_back(format_history_file_name(base_step));
   std::erase_if(names, [&](const std::string& name) { return !read_record_file(disk, name).is_corrupt; });
+  if (read_log_file(disk).is_corrupt) names.emplace_back(kControlLogFileName);
   return names;
 }
 

@@ -1,7 +1,6 @@
 // Offline access to the control files of one data directory. Blocking and read-only, so a node may be running on it.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -28,20 +27,22 @@ struct StoredRun {
   Configuration servers;
   LogPosition position;
   Step acknowledged_step;  ///< The last step of the commit history.
+  Lineage lineage;
 };
 
-/// The log file's state, with the commits that only the history holds. Throws Error on a newer format.
-[[nodiscard]] std::optional<ReplicatedState> read_stored_state(Disk& disk);
+/// What a node finds on its disk when it starts.
+struct StoredLog {
+  std::optional<ReplicatedState> state;  ///< The log file's, with the commits that only the history holds.
+  Step acknowledged_step;                ///< The last step of the commit history.
+  /// False if the log is missing or has lost synced entries. The disk then does not count toward a quorum.
+  bool is_intact = false;
+};
+
+/// Throws Error on a newer format.
+[[nodiscard]] StoredLog read_stored_log(Disk& disk);
 
 /// Returns nothing if the disk holds no run. Throws Error on a newer format.
 [[nodiscard]] std::optional<StoredRun> read_stored_run(Disk& disk);
-
-/// Orders the logs of one run, given the highest `acknowledged_step` of all disks. The greatest has that step and every
-/// other acknowledged commit, and no entry that a later term has superseded.
-[[nodiscard]] inline std::pair<Step, LogPosition> rank_stored_log(Step committed_step, const LogPosition& position,
-                                                                  Step acknowledged_step) {
-  return {std::min(committed_step, acknowledged_step), position};
-}
 
 /// Returns the element of `runs`, which is not empty, from which a resume with these disks continues.
 [[nodiscard]] const StoredRun& select_latest_run(const std::vector<StoredRun>& runs);
@@ -50,7 +51,7 @@ struct StoredRun {
 /// the disk holds. Returns none if this disk lacks that commit or its copy is corrupt: try another disk.
 [[nodiscard]] std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count);
 
-/// The names of the control files that have a record with a wrong checksum.
+/// The names of the control files that are damaged. An interrupted append to control.log is no damage.
 [[nodiscard]] std::vector<std::string> find_corrupt_control_files(Disk& disk);
 
 }  // namespace nudge

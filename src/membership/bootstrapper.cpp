@@ -5,21 +5,19 @@
 #include "membership/pause_reason.h"
 #include "membership/timing.h"
 #include "membership/voter_plan.h"
-#include "membership/voter_quorum.h"
 
 namespace nudge {
 namespace {
 
 using namespace std::chrono_literals;
-using Joiners = std::span<const JoinRequest* const>;
 
 /// With fewer nodes than expected, a generation starts once none has arrived for this long.
 constexpr Duration kStartupQuietTime = 10s;
 /// The same if at most 2% are missing. A few of many machines are usually late, and can join in a later epoch.
 constexpr Duration kStragglerQuietTime = 4s;
 constexpr Duration kContinuationQuietTime = 2s;
-/// Missing voters may hold a later log than stale disks do. If they don't refuse connections, they may also be
-/// running behind a partition.
+/// A disk that was restored from a backup looks intact, and only the absent voters can reveal it. The longer wait
+/// applies if they may be running behind a partition, or if the quorum has only 2 disks.
 constexpr Duration kDeadVoterWait = 5s;
 constexpr Duration kSilentVoterWait = 30s;
 /// Time for a new generation's first election.
@@ -50,12 +48,6 @@ std::vector<Member> list_members(Joiners joiners) {
   return members;
 }
 
-std::vector<std::string> list_names(const std::vector<Server>& servers) {
-  std::vector<std::string> names(servers.size());
-  std::ranges::transform(servers, names.begin(), &Server::name);
-  return names;
-}
-
 /// Keeps the empty disks and those of the most frequent run.
 std::vector<const JoinRequest*> select_main_run(std::vector<const JoinRequest*> joiners) {
   std::map<RunId, std::size_t> counts;
@@ -76,7 +68,7 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
       messenger_(messenger),
       options_(options),
       joiners_(joiners),
-      history_(history),
+      archive_(platform, options, history),
       survey_(messenger, options.join_addresses, std::move(has_run)),
       founding_time_(platform.clock.get_time() + (options.is_new_run ? Duration{} : kFoundingDelay)) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
@@ -93,7 +85,7 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   if (round_ || now < earliest_round_time_) return describe_round();
   const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
   for (const JoinRequest* joiner : joiners) {
-    if (joiner->log && joiner->log->committed_step > Step{}) run_holder_name_ = joiner->member.name;
+    if (joiner->has_commits) run_holder_name_ = joiner->member.name;
   }
   if (joiners.size() < kMinNodeCount) return {.is_paused = true, .reason = describe_shortage(joiners, former)};
   const Plan plan = plan_generation(joiners, is_founder);
@@ -111,8 +103,8 @@ bool Bootstrapper::is_unreachable(NodeId id) const { return unanswering_ids_.con
 std::vector<const JoinRequest*> Bootstrapper::select_candidates(Joiners joiners) const {
   std::vector<const JoinRequest*> reachable(joiners.begin(), joiners.end());
   std::erase_if(reachable, [this](const JoinRequest* joiner) { return is_unreachable(joiner->member.id); });
-  const JoinRequest* latest = is_abandoned(joiners) ? nullptr : find_latest_log(reachable, false);
-  if (latest != nullptr && latest->log && match_voters(latest->log->configuration, reachable).is_sufficient)
+  const std::optional<LatestLog> latest = find_latest_log(reachable);
+  if (latest && !is_abandoned(joiners) && match_voters(latest->log.configuration, reachable).is_sufficient())
     return reachable;
   return {joiners.begin(), joiners.end()};
 }
@@ -131,11 +123,11 @@ RootAnnouncement Bootstrapper::describe_round() const {
 }
 
 std::string Bootstrapper::describe_shortage(Joiners joiners, std::span<const Member> former) const {
-  const JoinRequest* latest = find_latest_log(joiners, false);
   std::string remedy = kShortageRemedy;
-  if (latest != nullptr && latest->log) {
-    if (!is_abandoned(joiners))
-      remedy = describe_quorum_remedy(list_names(match_voters(latest->log->configuration, joiners).missing_voters));
+  if (const std::optional<LatestLog> latest = find_latest_log(joiners)) {
+    const VoterQuorum quorum = match_voters(latest->log.configuration, joiners);
+    if (!quorum.is_sufficient() && !is_abandoned(joiners))
+      remedy = describe_quorum_remedy(quorum.absent_voters, latest->holder.name);
   } else if (!options_.is_new_run) {
     remedy = describe_missing_founders(joiners.size());
   }
@@ -164,11 +156,17 @@ bool Bootstrapper::is_startup_over() const {
 Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founder) {
   const bool is_forced = is_abandoned(joiners);
   const std::vector<const JoinRequest*> candidates = select_candidates(joiners);
-  const JoinRequest* latest = find_latest_log(candidates, is_forced);
-  const LogSummary* log = latest != nullptr && latest->log ? &*latest->log : nullptr;
-  Plan plan = log == nullptr ? plan_founding(joiners, is_founder)
-              : is_forced    ? Plan{.voters = choose_new_voters(joiners)}
-                             : plan_resumption(candidates, *log);
+  const std::optional<LatestLog> latest = find_latest_log(candidates);
+  const LogSummary* log = latest ? &latest->log : nullptr;
+  for (const JoinRequest* joiner : joiners) {
+    if (!latest || !joiner->log || joiner->log->acknowledged_step <= log->committed_step) continue;
+    return {.is_paused = true,
+            .reason = describe_diverged_logs(joiner->member.name, joiner->log->acknowledged_step, latest->holder.name,
+                                             log->committed_step)};
+  }
+  Plan plan = !latest     ? plan_founding(joiners, is_founder)
+              : is_forced ? Plan{.voters = choose_new_voters(joiners)}
+                          : plan_resumption(candidates, *latest);
   if (plan.voters.empty()) return plan;
 
   const bool is_continuation = log != nullptr && find_member_epoch(joiners) != Epoch{};
@@ -177,14 +175,28 @@ Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founde
   if (joiners.size() < expected_count && (is_continuation ? quiet_time < kContinuationQuietTime : !is_startup_over())) {
     return {.reason = describe_formation(joiners.size(), expected_count)};
   }
+  const bool has_all_voters = log != nullptr && !is_forced &&
+                              match_voters(log->configuration, candidates).intact_ids.size() == plan.voters.size();
+  if (!has_all_voters && platform_.clock.get_time() < founding_time_)
+    return {.reason = "listening for an existing run"};
   for (const Server& voter : plan.voters) {
     if (std::ranges::count(candidates, joiners_.find_joiner(voter.id)) > 0) plan.participants.insert(voter.id);
   }
-  if (latest != nullptr) plan.participants.insert(latest->member.id);
+  if (latest) {
+    plan.participants.insert(latest->holder.id);
+    plan.position = log->position;
+  }
   return plan;
 }
 
 Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder) {
+  if (const auto holder = std::ranges::find_if(joiners, &JoinRequest::has_commits); holder != joiners.end()) {
+    return {.is_paused = true,
+            .reason = fmt::format(
+                "{} holds committed steps, but no reachable node has a readable control.log. The run continues when "
+                "one joins. To found a new run instead, restart the nodes on empty data directories.",
+                (*holder)->member.name)};
+  }
   if (run_holder_name_) {
     return {.is_paused = true,
             .reason = fmt::format("{} holds a run with committed steps and is no longer reachable. The run continues "
@@ -212,7 +224,6 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
                                   std::max(expected_count, joiners.size() + missing_count),
                                   describe_missing_founders(joiners.size()))};
   }
-  if (platform_.clock.get_time() < founding_time_) return {.reason = "listening for an existing run"};
   std::vector<const JoinRequest*> candidates(joiners.begin(), joiners.end());
   // Links are not rerouted before the first epoch, so a second attempt relies only on those that are open.
   std::erase_if(candidates, [&](const JoinRequest* joiner) {
@@ -221,30 +232,26 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
   return {.voters = choose_new_voters(candidates.size() >= kMinNodeCount ? candidates : joiners)};
 }
 
-Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LogSummary& log) {
-  VoterQuorum quorum = match_voters(log.configuration, joiners);
-  const std::vector<std::string> missing_names = list_names(quorum.missing_voters);
+Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LatestLog& latest) {
+  VoterQuorum quorum = match_voters(latest.log.configuration, joiners);
+  if (!quorum.is_sufficient()) return {.is_paused = true, .reason = describe_lost_quorum(quorum, latest.holder.name)};
   Duration wait{};
-  for (const Server& voter : quorum.missing_voters) {
-    wait = std::max(wait, refusing_addresses_.contains(voter.address) ? kDeadVoterWait : kSilentVoterWait);
+  for (const Server& voter : quorum.absent_voters) {
+    const bool is_dead = refusing_addresses_.contains(voter.address);
+    wait = std::max(wait, is_dead && quorum.intact_ids.size() >= kMinNodeCount ? kDeadVoterWait : kSilentVoterWait);
   }
-  if (quorum.is_sufficient && platform_.clock.get_time() - joiners_.get_growth_time() >= wait) {
+  if (platform_.clock.get_time() - joiners_.get_growth_time() >= wait)
     return {.voters = std::move(quorum.configuration)};
-  }
-  for (const Server& voter : quorum.missing_voters) messenger_.send_to_address(voter.address, Heartbeat{});
-  if (quorum.is_sufficient) {
-    return {.is_paused = true,
-            .reason = fmt::format("waiting up to {} s for the voters {}, whose logs may be newer.", to_seconds(wait),
-                                  format_names(missing_names))};
-  }
+  for (const Server& voter : quorum.absent_voters) messenger_.send_to_address(voter.address, Heartbeat{});
   return {.is_paused = true,
-          .reason = fmt::format("the log has no quorum: too few of its {} voters are reachable with their disks. {}",
-                                quorum.configuration.size(), describe_quorum_remedy(missing_names))};
+          .reason = fmt::format("waiting up to {} s for the voters {}, whose logs may be newer.", to_seconds(wait),
+                                format_server_names(quorum.absent_voters))};
 }
 
 void Bootstrapper::begin_round(const Plan& plan, Joiners joiners) {
   Round round{.deadline = platform_.clock.get_time() + kFirstContactTimeout,
               .participants = plan.participants,
+              .position = plan.position,
               .is_forced = is_abandoned(joiners),
               .member_epoch = find_member_epoch(joiners)};
   for (const JoinRequest* joiner : joiners) {
@@ -283,16 +290,17 @@ void Bootstrapper::finish_round(const Round& round) {
   std::vector<const JoinRequest*> acceptors;
   acceptors.reserve(round.promises.size());
   for (const auto& [id, promise] : round.promises) acceptors.push_back(&promise.join);
-  const JoinRequest* latest = find_latest_log(acceptors, round.is_forced);
-  const std::optional<ReplicatedState> previous =
-      latest != nullptr ? round.promises.at(latest->member.id).state : std::nullopt;
+  const std::optional<LatestLog> latest = find_latest_log(acceptors);
+  const std::optional<ReplicatedState> previous = latest ? round.promises.at(latest->holder.id).state : std::nullopt;
   earliest_round_time_ = platform_.clock.get_time() + kTickInterval;
   if (previous ? previous->committed_step < round.acknowledged_step : round.epoch != Epoch{}) return;
+  // A log that has grown during the round may have a voter that started after its disk had promised.
+  if (previous && previous->position > round.position) return;
 
-  ReplicatedState state = previous ? *previous : create_first_state();
+  ReplicatedState state = previous ? *previous : archive_.create_first_state();
   if (previous && !round.is_forced) {
     const VoterQuorum quorum = match_voters(previous->configuration, acceptors);
-    if (!quorum.is_sufficient) return;
+    if (!quorum.is_sufficient()) return;
     state.configuration = quorum.configuration;
   } else {
     state.configuration = choose_new_voters(acceptors);
@@ -304,10 +312,11 @@ void Bootstrapper::finish_round(const Round& round) {
     const RunSettings former_settings = std::exchange(state.settings, options_.settings);
     state.outcome = Outcome::kNone;
     state.outcome_reason.clear();
-    if (previous) reconcile_with_archive(state);
+    if (previous) archive_.reconcile_with_archive(state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
   }
   state.position = {round.generation, kBaseTerm, kBaseIndex};
+  state.lineage.add_generation(round.generation, state.committed_step);
   // The log may hold later epochs. If they committed nothing, the survivors can skip them.
   state.inherited_epoch = member_epoch >= state.commit_epoch ? member_epoch : Epoch{};
   state.epoch_position = state.position;
@@ -322,66 +331,6 @@ void Bootstrapper::finish_round(const Round& round) {
     if (round.promises.contains(voter.id)) messenger_.send(voter.id, installation);
   }
   earliest_round_time_ = platform_.clock.get_time() + kInstallationTime;
-}
-
-ReplicatedState Bootstrapper::create_first_state() {
-  ReplicatedState state{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
-  const std::optional<ArchivedRun> archive = options_.open_archive ? options_.open_archive() : std::nullopt;
-  if (archive) import_archive(*archive, state);
-  return state;
-}
-
-/// Resuming from disks that end before the archive would take back commits that clients have seen.
-void Bootstrapper::reconcile_with_archive(ReplicatedState& state) {
-  std::optional<ArchivedRun> archive;
-  try {
-    if (options_.open_archive) archive = options_.open_archive();
-  } catch (const Error& error) {
-    platform_.process.log(LogLevel::kWarning, fmt::format("resuming without the archive: {}", error.what()));
-  }
-  if (!archive || archive->identity != options_.run_identity || archive->base_step <= state.committed_step) return;
-  if (state.committed_step == Step{}) return import_archive(*archive, state);
-  state.outcome = Outcome::kFailed;
-  state.outcome_reason = fmt::format(
-      "the data directories end at step {}, but the --archive directory has step {}. Give a new --data-dir to resume "
-      "from there",
-      state.committed_step, archive->base_step);
-}
-
-void Bootstrapper::import_archive(const ArchivedRun& archive, ReplicatedState& state) {
-  if (archive.identity != options_.run_identity) {
-    throw_error("the archive holds a different run: {}",
-                describe_identity_difference(archive.identity, options_.run_identity));
-  }
-  state.committed_step = archive.base_step;
-  state.variables = archive.variables;
-  Step step = archive.base_step - std::min(archive.base_step.value, kMaxReductionLag + 1);
-  while (step < archive.base_step) {
-    const std::vector<CommitRecord> commits = archive.read_commits(step + 1);
-    if (commits.empty() || commits.back().step <= step) throw_error("the archive lacks the commit after step {}", step);
-    std::copy_if(commits.begin(), commits.end(), std::back_inserter(state.recent_commits),
-                 [&](const CommitRecord& commit) { return commit.step <= archive.base_step; });
-    step = commits.back().step;
-  }
-  copy_archived_commits(archive);
-}
-
-/// In the background. The other nodes copy the history from this one.
-void Bootstrapper::copy_archived_commits(const ArchivedRun& archive) {
-  const Step step = history_.get_last_step();
-  if (step >= archive.base_step) return;
-  try {
-    std::vector<CommitRecord> commits = archive.read_commits(step + 1);
-    std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step > archive.base_step; });
-    history_.append_commits(commits);
-  } catch (const Error& error) {
-    platform_.process.log(LogLevel::kWarning,
-                          fmt::format("can't read the archived commit after step {}: {}", step, error.what()));
-  }
-  const Duration delay = history_.get_last_step() > step ? Duration::zero() : kStartupQuietTime;
-  history_.flush_commits([this, archive, delay] {
-    platform_.clock.start_timer(delay, [this, archive] { copy_archived_commits(archive); });
-  });
 }
 
 void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, LinkFailure failure) {

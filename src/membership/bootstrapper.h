@@ -11,9 +11,9 @@
 #include <string>
 #include <vector>
 
-#include "consensus/commit_history.h"
-#include "membership/control_plane.h"
+#include "membership/archive_import.h"
 #include "membership/seed_survey.h"
+#include "membership/voter_quorum.h"
 
 namespace nudge {
 
@@ -28,13 +28,14 @@ class Bootstrapper {
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
   /// This node is no longer a root without a coordinator.
   void cancel_round();
-  /// No new run is founded before this.
+  /// Until then, a generation starts only if all voters have intact logs.
   [[nodiscard]] TimePoint get_founding_time() const { return founding_time_; }
 
  private:
   struct Plan {
     Configuration voters;  ///< Empty if a generation can't start yet.
     std::set<NodeId> participants;
+    LogPosition position;  ///< Of the latest log.
     bool is_paused = false;
     std::string reason;
   };
@@ -42,6 +43,7 @@ class Bootstrapper {
     Generation generation;
     TimePoint deadline;
     std::set<NodeId> participants;
+    LogPosition position;
     std::map<NodeId, Promise> promises;
     bool is_forced = false;
     Epoch member_epoch;
@@ -53,29 +55,24 @@ class Bootstrapper {
   /// True if a round has timed out on `id` and its link is not open. Before the first epoch, nobody relays.
   [[nodiscard]] bool is_unreachable(NodeId id) const;
   /// Leaves out the unreachable joiners, as if they were silent, if the others have a quorum of the voters' disks.
-  [[nodiscard]] std::vector<const JoinRequest*> select_candidates(std::span<const JoinRequest* const> joiners) const;
+  [[nodiscard]] std::vector<const JoinRequest*> select_candidates(Joiners joiners) const;
   [[nodiscard]] RootAnnouncement describe_round() const;
-  [[nodiscard]] Plan plan_generation(std::span<const JoinRequest* const> joiners, bool is_founder);
-  [[nodiscard]] Plan plan_founding(std::span<const JoinRequest* const> joiners, bool is_founder);
-  [[nodiscard]] std::string describe_shortage(std::span<const JoinRequest* const> joiners,
-                                              std::span<const Member> former) const;
+  [[nodiscard]] Plan plan_generation(Joiners joiners, bool is_founder);
+  [[nodiscard]] Plan plan_founding(Joiners joiners, bool is_founder);
+  [[nodiscard]] std::string describe_shortage(Joiners joiners, std::span<const Member> former) const;
   [[nodiscard]] std::string describe_missing_founders(std::size_t joiner_count) const;
   /// True once no node has arrived for so long that the first epoch starts without the missing ones.
   [[nodiscard]] bool is_startup_over() const;
-  [[nodiscard]] Plan plan_resumption(std::span<const JoinRequest* const> joiners, const LogSummary& log);
-  void begin_round(const Plan& plan, std::span<const JoinRequest* const> joiners);
+  [[nodiscard]] Plan plan_resumption(Joiners joiners, const LatestLog& latest);
+  void begin_round(const Plan& plan, Joiners joiners);
   void receive_promise(NodeId source, Promise promise);
   void finish_round(const Round& round);
-  [[nodiscard]] ReplicatedState create_first_state();
-  void reconcile_with_archive(ReplicatedState& state);
-  void import_archive(const ArchivedRun& archive, ReplicatedState& state);
-  void copy_archived_commits(const ArchivedRun& archive);
 
   Platform platform_;
   Messenger& messenger_;
   const ControlOptions& options_;
   JoinerTable& joiners_;
-  CommitHistory& history_;
+  ArchiveImporter archive_;
   SeedSurvey survey_;
   TimePoint founding_time_;
   std::optional<Round> round_;

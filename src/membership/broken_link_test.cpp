@@ -43,6 +43,7 @@ TEST(BrokenLinkTest, ResumeThatNeedsTheLinkPausesAndNamesIt) {
   cluster.start_all_nodes();
   ASSERT_TRUE(cluster.wait_until_running(3));
   cluster.cut_all_power();
+  cluster.get_machine(1).get_volume().files.clear();
   break_link(cluster, 0, 2);
   cluster.start_all_nodes();
   cluster.get_simulator().run_for(60s);

@@ -20,13 +20,13 @@ constexpr Duration kQuorumLifetime = 3 * kElectionTimeout / 2;
 /// By then a new coordinator has found its dead members, and announces the pause itself.
 constexpr Duration kShortageDetectionTimeout = std::chrono::seconds(10);
 
-std::optional<ReplicatedState> read_matching_state(Disk& disk, const RunIdentity& identity) {
-  std::optional<ReplicatedState> state = read_stored_state(disk);
-  if (state && state->identity != identity) {
+StoredLog read_matching_log(Disk& disk, const RunIdentity& identity) {
+  StoredLog log = read_stored_log(disk);
+  if (log.state && log.state->identity != identity) {
     throw_error("the data directory holds a different run: {}",
-                describe_identity_difference(state->identity, identity));
+                describe_identity_difference(log.state->identity, identity));
   }
-  return state;
+  return log;
 }
 
 class ReplicatedControlPlane final : public ControlPlane {
@@ -35,15 +35,15 @@ class ReplicatedControlPlane final : public ControlPlane {
       : platform_(platform),
         messenger_(messenger),
         options_(std::move(options)),
-        stored_state_(read_matching_state(platform.disk, options_.run_identity)),
+        stored_(read_matching_log(platform.disk, options_.run_identity)),
         history_(platform.disk),
-        replica_(platform, messenger, history_, stored_state_, [this] { root_.handle_server_change(); }),
-        tree_(
-            platform, messenger, options_, state_, stored_state_,
-            {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
-             .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
-             .has_quorum = [this] { return replica_.has_quorum_since(platform_.clock.get_time() - kQuorumLifetime); }}),
-        stream_(platform, messenger, tree_, state_, stored_state_,
+        replica_(platform, messenger, history_, stored_, [this] { root_.handle_server_change(); }),
+        tree_(platform, messenger, options_, state_, stored_,
+              {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
+               .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
+               .has_quorum = [this] { return replica_.has_quorum_since(platform_.clock.get_time() - kQuorumLifetime); },
+               .on_superseded = [this](const std::string& reason) { report_failure(reason); }}),
+        stream_(platform, messenger, tree_, state_, stored_.state,
                 [this](bool is_significant) { follow_state(is_significant); }),
         requests_(platform.clock, messenger, tree_,
                   [this](Request request) { root_.handle_request(std::move(request)); }),
@@ -81,7 +81,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
-    if (!state_ && stored_state_) status.committed_step = history_.get_last_step();
+    if (!feed_.get_view()) status.committed_step = std::max(status.committed_step, stored_.acknowledged_step);
     if (is_outcome_visible() && state_) {
       status.state = state_->outcome == Outcome::kFailed ? RunState::kFailed : RunState::kFinished;
       status.reason = state_->outcome_reason;
@@ -147,6 +147,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     root_.handle_tick(detector_.get_delay_margin());
     update_pause_reason();
     history_service_.handle_tick();
+    replica_.write_sync_mark();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
   }
@@ -228,7 +229,7 @@ class ReplicatedControlPlane final : public ControlPlane {
         save_outcome(state);
       }
       // Until this is on the disk, the disk counts as empty toward the founding of another run.
-      if (!stored_state_ && state.epoch != Epoch{} && !std::exchange(has_saved_run_, true))
+      if (!stored_.state && state.epoch != Epoch{} && !std::exchange(has_saved_run_, true))
         replica_.save_state(state, [] {});
     }
     notify_observer();
@@ -318,10 +319,10 @@ class ReplicatedControlPlane final : public ControlPlane {
   Messenger& messenger_;
   ControlOptions options_;
   ControlObserver* observer_ = nullptr;
-  std::optional<ReplicatedState> stored_state_;  ///< What the disk held at the start.
-  std::optional<ReplicatedState> state_;         ///< The acknowledged state.
-  MemberTablePointer members_;                   ///< Of the last epoch.
-  bool is_listed_ = false;                       ///< This node is in members_.
+  StoredLog stored_;                      ///< What the disk held at the start.
+  std::optional<ReplicatedState> state_;  ///< The acknowledged state.
+  MemberTablePointer members_;            ///< Of the last epoch.
+  bool is_listed_ = false;                ///< This node is in members_.
   std::map<std::string, std::string> variables_;
 
   CommitHistory history_;

@@ -35,13 +35,13 @@ auto rank_root(const Route& route) {
 }  // namespace
 
 ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
-                         const std::optional<ReplicatedState>& state,
-                         const std::optional<ReplicatedState>& stored_state, ControlTreeCallbacks callbacks)
+                         const std::optional<ReplicatedState>& state, const StoredLog& stored,
+                         ControlTreeCallbacks callbacks)
     : platform_(platform),
       messenger_(messenger),
       options_(options),
       state_(state),
-      stored_state_(stored_state),
+      stored_(stored),
       callbacks_(std::move(callbacks)),
       self_(messenger.get_self()),
       join_list_(options, self_),
@@ -110,7 +110,7 @@ void ControlTree::probe_for_parent() {
   const Advertisement advertisement = build_advertisement(true);
   if (!is_member()) {
     if (!is_fallback_due()) return;
-    const std::optional<ReplicatedState>& state = state_ ? state_ : stored_state_;
+    const std::optional<ReplicatedState>& state = state_ ? state_ : stored_.state;
     if (!state || state->configuration.empty()) return;
     const Server& voter = state->configuration[(self_.value + tick_count_) % state->configuration.size()];
     if (voter.address != options_.address) messenger_.send_to_address(voter.address, advertisement);
@@ -152,6 +152,17 @@ void ControlTree::probe_seeds() {
   // That seed may be gone for good, and the nodes that a paused coordinator lacks may know only the other seeds.
   if (is_coordinating ? announcement_.is_paused : is_fallback_due())
     probe_seed(join_list_.find_fallback_seed(tick_count_));
+  if (is_coordinating) probe_seed(find_outside_seed());
+}
+
+/// Visits the seeds after the first that can found a run, one on each tick. Returns nothing if that one is a member.
+std::optional<Address> ControlTree::find_outside_seed() const {
+  const std::vector<Address>& seeds = options_.join_addresses;
+  const std::size_t index = tick_count_ % std::min(seeds.size(), JoinList::kMaxFoundingSeedCount);
+  if (index == 0 || !is_member()) return std::nullopt;
+  const bool is_outside =
+      std::ranges::count(state_->members->get_view().get_members(), seeds[index], &Member::address) == 0;
+  return is_outside ? std::optional(seeds[index]) : std::nullopt;
 }
 
 /// Other addresses than the entry seed are tried late and at different times, so that a starting cluster does not
@@ -180,11 +191,11 @@ void ControlTree::receive_advertisement(NodeId source, const Advertisement& adve
   if (!parent_) set_route(build_own_route());
   if (source == self_) return;
   seed_retry_times_.erase(advertisement.address);
-  warn_of_other_run(advertisement);
+  handle_other_history(source, advertisement);
   const bool is_same_identity = advertisement.identity == options_.run_identity &&
                                 advertisement.invocation_identity == options_.invocation_identity;
-  if (is_same_identity && is_usable_route(advertisement.route) && announcement_.generation == Generation{} &&
-      source != get_parent()) {
+  if (is_same_identity && is_usable_route(advertisement.route, advertisement.acknowledged_step) &&
+      announcement_.generation == Generation{} && source != get_parent()) {
     const bool is_better = rank_root(advertisement.route) > rank_root(route_);
     // A joiner that was redirected waits for its new parent.
     const bool is_waiting = parent_ && !parent_->confirmation_time && route_.path.size() == 1;
@@ -208,15 +219,33 @@ void ControlTree::close_probe_link(NodeId peer) {
   if (parent_ && parent_->id != peer && !has_child(peer)) platform_.network.disconnect(peer);
 }
 
-/// Two runs that both have a coordinator ignore each other, and only the operator can choose between them.
-void ControlTree::warn_of_other_run(const Advertisement& advertisement) {
-  const RunId run_id = advertisement.route.root.run_id;
-  if (!is_member() || !advertisement.route.has_coordinator() || run_id == state_->run_id) return;
-  if (std::exchange(other_run_id_, run_id) == run_id) return;
+/// Two histories that both have a coordinator never merge. A second run, or a history that was restarted without
+/// acknowledged steps, stops while it lacks such steps. Otherwise only the operator can choose between them.
+void ControlTree::handle_other_history(NodeId source, const Advertisement& advertisement) {
+  const RootAnnouncement& other = advertisement.route.root;
+  const std::optional<ReplicatedState>& known = state_ ? state_ : stored_.state;
+  if (!known || !advertisement.route.has_coordinator()) return;
+  const bool is_other_run = other.run_id != known->run_id;
+  const bool lacks_steps = advertisement.acknowledged_step > known->committed_step &&
+                           (is_other_run || known->lineage.drops_commits_of(other.lineage));
+  if (lacks_steps && is_member() && advertisement.authority == Authority::kMember &&
+      advertisement.identity == options_.run_identity) {
+    return callbacks_.on_superseded(
+        fmt::format("this cluster was started without steps that are acknowledged: the node at {} runs {} at step {}. "
+                    "Start these nodes again{}, and they join it",
+                    advertisement.address, is_other_run ? fmt::format("run {:016x}", other.run_id) : "the same run",
+                    advertisement.acknowledged_step, is_other_run ? " on empty data directories" : ""));
+  }
+  if (is_other_run ? !is_member() : can_follow_history(other.lineage, advertisement.acknowledged_step)) return;
+  if (is_member() && advertisement.acknowledged_step < known->committed_step) advertise_to({source});
+  // A coordinator of an earlier generation may not have noticed yet that it has lost its voters.
+  if (!is_other_run && other.generation < known->position.generation) return;
+  if (std::exchange(other_generation_, other.generation) == other.generation) return;
   platform_.process.log(LogLevel::kError,
-                        fmt::format("this node is a member of run {:016x}, but {} coordinates run {:016x} with the "
-                                    "same --join address. Both runs continue on their own disks: stop one of them.",
-                                    state_->run_id, advertisement.address, run_id));
+                        fmt::format("this node holds run {:016x} at step {}, and does not join the cluster of {}, "
+                                    "which runs another history, of run {:016x} at step {}. Stop one of them.",
+                                    known->run_id, known->committed_step, advertisement.address, other.run_id,
+                                    advertisement.acknowledged_step));
 }
 
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
@@ -224,7 +253,8 @@ void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
   std::string difference = describe_identity_difference(advertisement.identity, options_.run_identity);
   // No disk records the invocation identity, so among equals it is that of the tree that this node would join.
   const bool is_tie_lost = difference.empty() && advertisement.authority == get_authority() && !is_member() &&
-                           is_usable_route(advertisement.route) && rank_root(advertisement.route) > rank_root(route_);
+                           is_usable_route(advertisement.route, advertisement.acknowledged_step) &&
+                           rank_root(advertisement.route) > rank_root(route_);
   const bool is_outranked = advertisement.authority > get_authority() || is_tie_lost;
   if (!is_outranked || (!is_reply && advertisement.authority != Authority::kMember)) return;
   if (difference.empty())
@@ -265,7 +295,7 @@ void ControlTree::receive_subscription(NodeId source, Subscribe subscription) {
 
 void ControlTree::receive_route(NodeId source, const RouteUpdate& update) {
   if (!parent_ || source != parent_->id) return messenger_.send(source, Unsubscribe{});
-  if (!is_usable_route(update.route)) return drop_parent(false);
+  if (!is_usable_route(update.route, update.acknowledged_step)) return drop_parent(false);
   if (!update.route.has_coordinator() && build_own_route().root_seed_index < update.route.root_seed_index) {
     drop_parent(false);
     return advertise_to({source});
@@ -333,12 +363,19 @@ void ControlTree::send_route(NodeId id, const Child& child) {
   const LogPosition position = state_ ? state_->position : LogPosition{};
   std::optional<LogPosition> route_position = parent_ ? parent_->route_position : position;
   if (route_position) route_position = std::max(*route_position, position);
-  messenger_.send(id, RouteUpdate{route_, child.subscription.send_time, position, route_position});
+  messenger_.send(id,
+                  RouteUpdate{route_, child.subscription.send_time, position, route_position, get_acknowledged_step()});
 }
 
 Advertisement ControlTree::build_advertisement(bool needs_reply) const {
-  return {
-      route_, options_.address, options_.run_identity, get_authority(), needs_reply, {}, options_.invocation_identity};
+  return {route_,
+          options_.address,
+          options_.run_identity,
+          get_authority(),
+          needs_reply,
+          {},
+          options_.invocation_identity,
+          get_acknowledged_step()};
 }
 
 Route ControlTree::build_own_route() const {
@@ -347,9 +384,21 @@ Route ControlTree::build_own_route() const {
   return route;
 }
 
-bool ControlTree::is_usable_route(const Route& route) const {
+bool ControlTree::is_usable_route(const Route& route, Step sender_step) const {
   if (route.path.empty() || std::find(route.path.begin(), route.path.end(), self_) != route.path.end()) return false;
-  return !is_member() || !route.has_coordinator() || route.root.run_id == state_->run_id;
+  const std::optional<ReplicatedState>& known = state_ ? state_ : stored_.state;
+  if (!route.has_coordinator() || !known) return true;
+  return route.root.run_id == known->run_id ? can_follow_history(route.root.lineage, sender_step) : !is_member();
+}
+
+bool ControlTree::can_follow_history(const Lineage& lineage, Step committed_step) const {
+  StepOrigin origin = stored_.state ? stored_.state->lineage.find_origin(stored_.acknowledged_step) : StepOrigin{};
+  if (state_ && state_->committed_step >= origin.step) origin = state_->lineage.find_origin(state_->committed_step);
+  if (lineage.includes_origin(origin)) return true;
+  // The histories have diverged, as after `recover`. Steps are deterministic, so a node whose own history has ended
+  // loses nothing by joining one that has computed all of them again.
+  const bool is_own_history_running = is_member() && get_leaderless_time() < kFirstContactTimeout;
+  return !is_own_history_running && committed_step >= origin.step;
 }
 
 /// False on a node that was paused, until its parent or its voters have answered a new message.
@@ -391,7 +440,7 @@ Duration ControlTree::get_joiner_margin() const {
 
 Authority ControlTree::get_authority() const {
   if (is_member()) return Authority::kMember;
-  if (stored_state_ || state_) return Authority::kStoredRun;
+  if (stored_.state || state_) return Authority::kStoredRun;
   return is_founder() ? Authority::kFounder : Authority::kNone;
 }
 

@@ -10,6 +10,7 @@
 #include <set>
 #include <vector>
 
+#include "consensus/stored_run.h"
 #include "membership/control_plane.h"
 #include "membership/join_list.h"
 #include "membership/messages.h"
@@ -23,15 +24,16 @@ struct ControlTreeCallbacks {
   std::function<void(const LogPosition&)> on_parent_position;
   /// On a coordinator: whether its voters have confirmed it recently.
   std::function<bool()> has_quorum;
+  /// This cluster must stop, because it would deny steps that another running cluster has acknowledged.
+  std::function<void(const std::string& reason)> on_superseded;
 };
 
 class ControlTree {
  public:
-  /// `state` is the acknowledged one, and `stored_state` what the disk held at the start. The references must stay
+  /// `state` is the acknowledged one, and `stored` what the disk held at the start. The references must stay
   /// valid.
   ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
-              const std::optional<ReplicatedState>& state, const std::optional<ReplicatedState>& stored_state,
-              ControlTreeCallbacks callbacks);
+              const std::optional<ReplicatedState>& state, const StoredLog& stored, ControlTreeCallbacks callbacks);
 
   /// Sends heartbeats, expires silent peers and looks for a better parent. `delay_margin` extends the timeouts.
   void handle_tick(Duration delay_margin);
@@ -50,6 +52,8 @@ class ControlTree {
   [[nodiscard]] bool is_founder() const { return join_list_.get_own_index() == 0; }
   /// True if the route to a coordinator was confirmed recently, and the state is as new as all on it were then.
   [[nodiscard]] bool is_current() const;
+  /// True if this node may take on a history of its run with `lineage` that has reached `committed_step`.
+  [[nodiscard]] bool can_follow_history(const Lineage& lineage, Step committed_step) const;
   /// How long the route has had no coordinator.
   [[nodiscard]] Duration get_leaderless_time() const;
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const;
@@ -71,7 +75,7 @@ class ControlTree {
   };
 
   void receive_advertisement(NodeId source, const Advertisement& advertisement);
-  void warn_of_other_run(const Advertisement& advertisement);
+  void handle_other_history(NodeId source, const Advertisement& advertisement);
   void refuse_if_outranked(const Advertisement& advertisement);
   void refuse_if_settings_conflict();
   void receive_subscription(NodeId source, Subscribe subscription);
@@ -89,7 +93,9 @@ class ControlTree {
 
   [[nodiscard]] Advertisement build_advertisement(bool needs_reply) const;
   [[nodiscard]] Route build_own_route() const;
-  [[nodiscard]] bool is_usable_route(const Route& route) const;
+  [[nodiscard]] bool is_usable_route(const Route& route, Step sender_step) const;
+  [[nodiscard]] Step get_acknowledged_step() const { return state_ ? state_->committed_step : Step{}; }
+  [[nodiscard]] std::optional<Address> find_outside_seed() const;
   [[nodiscard]] bool is_route_confirmed() const;
   [[nodiscard]] bool is_fallback_due() const;
   [[nodiscard]] bool is_member() const { return state_ && state_->find_member(self_) != nullptr; }
@@ -102,11 +108,11 @@ class ControlTree {
   Messenger& messenger_;
   const ControlOptions& options_;
   const std::optional<ReplicatedState>& state_;
-  const std::optional<ReplicatedState>& stored_state_;
+  const StoredLog& stored_;
   ControlTreeCallbacks callbacks_;
   NodeId self_;
   JoinList join_list_;
-  RunId other_run_id_;  ///< Of the last warning.
+  Generation other_generation_;  ///< Of the last warning.
   RootAnnouncement announcement_;
   Route route_;
   TimePoint coordinator_loss_time_;

@@ -9,13 +9,12 @@ namespace {
 /// Of a generation's first election. Its winner has not received the join requests yet, although the nodes are there.
 constexpr Term kFirstElectedTerm = 2;
 
-std::string describe_shortage_remedy(const ReplicatedState& head) {
-  std::vector<std::string> missing_names;
-  for (const Server& server : head.configuration) {
-    if (server.is_voter && head.find_member(server.id) == nullptr) missing_names.push_back(server.name);
-  }
-  const bool has_quorum = 2 * missing_names.size() < count_voters(head.configuration);
-  return has_quorum ? kShortageRemedy : describe_quorum_remedy(missing_names);
+std::string describe_shortage_remedy(const ReplicatedState& head, const std::string& coordinator_name) {
+  std::vector<Server> absent_voters = head.configuration;
+  std::erase_if(absent_voters,
+                [&](const Server& server) { return !server.is_voter || head.find_member(server.id) != nullptr; });
+  const bool has_quorum = 2 * absent_voters.size() < count_voters(head.configuration);
+  return has_quorum ? kShortageRemedy : describe_quorum_remedy(absent_voters, coordinator_name);
 }
 
 }  // namespace
@@ -132,6 +131,7 @@ void Coordinator::publish_acknowledged_entries() {
 
 RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, std::span<const Member> former) const {
   RootAnnouncement announcement{head_.position.generation, term_, head_.run_id, head_.inherited_epoch, options.name};
+  announcement.lineage = head_.lineage;
   const std::vector<std::string> stalled_names = voters_.get_stalled_voter_names();
   if (!head_.has_epoch_in_generation()) {
     const bool has_lost_nodes = !stalled_names.empty() || term_ > kFirstElectedTerm;
@@ -141,7 +141,7 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
     announcement.is_paused = true;
     announcement.reason = fmt::format(
         "{} {}", describe_node_shortage(head_.members->get_view().get_members(), former, options.expected_node_count),
-        describe_shortage_remedy(head_));
+        describe_shortage_remedy(head_, options.name));
   } else if (!stalled_names.empty()) {
     announcement.is_paused = true;
     announcement.reason = fmt::format(

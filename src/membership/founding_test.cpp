@@ -107,6 +107,7 @@ TEST(FoundingTest, TwoWipedSeedsAndAnyNumberOfNewNodesWaitForTheRun) {
     cluster.get_simulator().run_for(600s);
     EXPECT_THAT(cluster.get_status(0).reason, HasSubstr("Missing from --join: n02:7000"));
     for (MachineIndex index = 2; index < node_count; ++index) cluster.start_node(index);
+    EXPECT_EQ(cluster.recover_if_voters_are_lost(), node_count < 5);
     EXPECT_TRUE(cluster.wait_until_running(2 * node_count));
   }
 }
@@ -120,6 +121,7 @@ TEST(FoundingTest, NodeThatMissedTheFoundingAndTwoWipedNodesWaitForTheRun) {
   start_nodes(cluster, {0, 1, 4});
   cluster.get_simulator().run_for(600s);
   start_nodes(cluster, {2, 3});
+  EXPECT_TRUE(cluster.recover_if_voters_are_lost());
   EXPECT_TRUE(cluster.wait_until_running(5));
 }
 

@@ -30,6 +30,7 @@ JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const Con
   const std::optional<DiskLabel> label = read_disk_label(platform.disk);
   label_ = label ? *label : DiskLabel{.id = {platform.process.generate_random() | 1U}};
   is_label_saved_ = label.has_value();
+  if (!label && !replica.build_latest_state(state) && history.get_last_step() == Step{}) replica.create_empty_log();
   messenger.subscribe<Prepare>([this](NodeId source, Prepare prepare) { receive_prepare(source, prepare.generation); });
   messenger.subscribe<InstallGeneration>([this](NodeId source, const InstallGeneration& installation) {
     if (installation.snapshot.position.generation != replica_.get_promised_generation()) return;
@@ -86,7 +87,11 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                                  .is_draining = options_.is_draining},
                       .known_epoch = state_ ? state_->epoch : Epoch{},
                       .member_epoch = member_epoch_,
-                      .promised_generation = std::max(label_.promised_generation, replica_.get_generation())};
+                      .promised_generation = std::max(label_.promised_generation, replica_.get_generation()),
+                      .is_log_intact = replica_.is_log_intact()};
+  // The history beside an intact log without a run is a copy of the archive's, from an interrupted founding.
+  request.has_commits =
+      latest ? latest->committed_step > Step{} : !request.is_log_intact && history_.get_last_step() > Step{};
   if (!latest) return request;
   request.run_id = latest->run_id;
   request.log = {.position = latest->position,
@@ -95,7 +100,8 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                  .committed_step = latest->committed_step,
                  .acknowledged_step = std::min(history_.get_last_step(), latest->committed_step),
                  .member_count = latest->member_count,
-                 .is_abandoned = label_.abandoned_generation == latest->position.generation};
+                 .is_abandoned = label_.abandoned_generation == latest->position.generation,
+                 .lineage = latest->lineage};
   return request;
 }
 
@@ -111,10 +117,11 @@ void JoinClient::receive_prepare(NodeId source, Generation generation) {
   label_.promised_generation = generation;
   replica_.promise_generation(generation);
   on_server_change_();
-  // A disk that can't record the promise is no worse than a stale one, and must not block the others.
-  save_label([this, source, generation](bool /*is_saved*/) {
+  save_label([this, source, generation](bool is_saved) {
     std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
     JoinRequest request = build_request(latest);
+    // A disk that can't record the promise does not count, but must not block a quorum of the others.
+    request.is_log_intact &= is_saved;
     const bool is_granted = generation == label_.promised_generation;
     messenger_.send(source, Promise{generation, is_granted, std::move(request), std::move(latest)});
   });

@@ -17,6 +17,8 @@ inline constexpr std::uint32_t kUnlistedIndex = std::numeric_limits<std::uint32_
 class JoinList {
  public:
   static constexpr std::uint32_t kFanOut = 16;
+  /// Only the first seeds count toward a founding, because the list may name every node of a large cluster.
+  static constexpr std::size_t kMaxFoundingSeedCount = 16;
 
   /// The length of a list that gives no seed more than about kFanOut first contacts, and with which a run is founded
   /// although 2 seeds are missing.

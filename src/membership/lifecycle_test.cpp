@@ -4,9 +4,9 @@
 #include <set>
 
 #include "consensus/stored_run.h"
-#include "membership/recover.h"
 #include "membership/testing/control_cluster.h"
 #include "simulator/volume_reader.h"
+#include "simulator/voter_disks.h"
 
 namespace nudge {
 namespace {
@@ -225,6 +225,7 @@ TEST(LifecycleTest, PowerLossWithTwoEmptyOrStaleDisksLosesNoCommit) {
       first.get_volume() = first_copy;
       second.get_volume() = second_copy;
       cluster.start_all_nodes();
+      EXPECT_EQ(cluster.recover_if_voters_are_lost(), node_count < 5 && pair_index % 3 == 0 && &first != &second);
       ASSERT_TRUE(cluster.wait_until_running(node_count, 2s)) << node_count << " nodes, pair " << pair_index;
     }
   }
@@ -243,12 +244,7 @@ TEST(LifecycleTest, RecoverRebuildsTheLogWhenTheVotersAreLost) {
   cluster.get_simulator().run_for(60s);
   EXPECT_THAT(cluster.get_status(survivors[2]).reason, HasSubstr("run `nudge recover`"));
 
-  cluster.get_machine(survivors[1]).kill();
-  cluster.get_machine(survivors[1]).start([](const Platform& platform) {
-    abandon_stored_voters(platform.disk, [](std::error_code error) { EXPECT_FALSE(error); });
-    return nullptr;
-  });
-  cluster.get_simulator().run_for(1s);
+  run_recover_command(cluster.get_simulator(), cluster.get_machine(survivors[1]));
   cluster.start_node(survivors[1]);
   EXPECT_TRUE(cluster.wait_until_running(4));
 }

@@ -21,7 +21,7 @@ class MalformedMessageTest : public testing::Test {
     cluster_.start_all_nodes();
     ASSERT_TRUE(cluster_.wait_until_running(kNodeCount));
     cluster_.get_simulator().run_for(1s);
-    state_ = read_stored_state(cluster_.get_machine(0).get_platform().disk).value_or(ReplicatedState{});
+    state_ = read_stored_log(cluster_.get_machine(0).get_platform().disk).state.value_or(ReplicatedState{});
   }
 
   void TearDown() override {

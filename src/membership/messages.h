@@ -30,8 +30,10 @@ struct RootAnnouncement {
   /// `pending_epoch`, so that an evicted node can return.
   std::vector<NodeId> remaining_ids;
   Epoch pending_epoch;
+  Lineage lineage;
   friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
-  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, is_paused, reason, remaining_ids, pending_epoch)
+  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, is_paused, reason, remaining_ids, pending_epoch,
+               lineage)
 };
 
 struct Route {
@@ -57,7 +59,8 @@ struct Advertisement {
   bool needs_reply = false;
   Address seed_address;  ///< To which it was sent, if that is a --join address.
   RunIdentity invocation_identity;
-  NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address, invocation_identity)
+  Step acknowledged_step;  ///< Of the sender.
+  NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address, invocation_identity, acknowledged_step)
 };
 
 /// Also the heartbeat to the parent.
@@ -76,7 +79,8 @@ struct RouteUpdate {
   LogPosition state_position;
   /// The newest position on the route. Empty while a node on it has had no answer from its parent.
   std::optional<LogPosition> route_position;
-  NUDGE_FIELDS(route, echoed_time, state_position, route_position)
+  Step acknowledged_step;  ///< Of the sender.
+  NUDGE_FIELDS(route, echoed_time, state_position, route_position, acknowledged_step)
 };
 
 struct Redirect {
@@ -125,7 +129,8 @@ struct LogSummary {
   Step acknowledged_step;
   std::uint32_t member_count = 0;
   bool is_abandoned = false;  ///< By `nudge recover`.
-  NUDGE_FIELDS(position, configuration, epoch, committed_step, acknowledged_step, member_count, is_abandoned)
+  Lineage lineage;
+  NUDGE_FIELDS(position, configuration, epoch, committed_step, acknowledged_step, member_count, is_abandoned, lineage)
 };
 
 struct JoinRequest {
@@ -136,7 +141,9 @@ struct JoinRequest {
   Epoch member_epoch;
   Generation promised_generation;
   std::optional<LogSummary> log;  ///< Sent only while there is no coordinator.
-  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log)
+  bool is_log_intact = false;     ///< The disk has every entry and promise that it has synced under its id.
+  bool has_commits = false;       ///< Also if only its commit history is readable.
+  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact, has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.

@@ -15,6 +15,12 @@ std::string format_names(const std::vector<std::string>& names) {
                      names.size() - kMaxNameCount);
 }
 
+std::string format_server_names(const std::vector<Server>& servers) {
+  std::vector<std::string> names(servers.size());
+  std::ranges::transform(servers, names.begin(), &Server::name);
+  return format_names(names);
+}
+
 std::string describe_node_shortage(std::span<const Member> present, std::span<const Member> former,
                                    std::size_t expected_count) {
   std::vector<std::string> unreachable;
@@ -28,12 +34,28 @@ std::string describe_node_shortage(std::span<const Member> present, std::span<co
                      unreachable.empty() ? "" : fmt::format(" Unreachable: {}.", format_names(unreachable)));
 }
 
-std::string describe_quorum_remedy(const std::vector<std::string>& missing_names) {
+std::string describe_quorum_remedy(const std::vector<Server>& absent_voters, const std::string& survivor_name) {
   return fmt::format(
-      "The run continues when the log's voters{}{} return; new nodes do not replace them. If they are lost for good, "
-      "run "
-      "`nudge recover`.",
-      missing_names.empty() ? "" : " ", format_names(missing_names));
+      "The run continues when {}nodes with a newer log return; new nodes do not replace them. If all such nodes are "
+      "lost for good, stop {}, run `nudge recover` with its --data-dir, and start it again.",
+      absent_voters.empty() ? "" : fmt::format("the log's voters {} or ", format_server_names(absent_voters)),
+      survivor_name);
+}
+
+std::string describe_lost_quorum(const VoterQuorum& quorum, const std::string& survivor_name) {
+  return fmt::format(
+      "the log has no quorum: a restart needs the intact logs of {} of its {} voters, and has {}.{} {}",
+      quorum.get_majority_count(), quorum.configuration.size(), quorum.intact_ids.size(),
+      quorum.lost_voters.empty() ? "" : fmt::format(" Empty or damaged: {}.", format_server_names(quorum.lost_voters)),
+      describe_quorum_remedy(quorum.absent_voters, survivor_name));
+}
+
+std::string describe_diverged_logs(const std::string& name, Step step, const std::string& latest_name,
+                                   Step latest_step) {
+  return fmt::format(
+      "the logs have diverged: {} has acknowledged step {}, but the log of {} was restarted without it and ends at "
+      "step {}. To continue from step {}, stop {} and empty its data directory.",
+      name, step, latest_name, latest_step, step, latest_name);
 }
 
 std::string describe_formation(std::size_t present_count, std::size_t expected_count) {

@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
+#include "membership/join_list.h"
+
 namespace nudge {
-namespace {
-
-/// The list may name every node of a large cluster.
-constexpr std::size_t kMaxSurveyedSeedCount = 16;
-
-}  // namespace
 
 SeedSurvey::SeedSurvey(Messenger& messenger, const std::vector<Address>& seeds, std::function<bool()> has_run)
-    : messenger_(messenger), seeds_(seeds), answers_(std::min(seeds.size(), kMaxSurveyedSeedCount)) {
+    : messenger_(messenger), seeds_(seeds), answers_(std::min(seeds.size(), JoinList::kMaxFoundingSeedCount)) {
   messenger.subscribe<SeedQuery>([this, has_run = std::move(has_run)](NodeId source, SeedQuery query) {
     messenger_.send(source, SeedAnswer{query.seed_index, has_run()});
   });

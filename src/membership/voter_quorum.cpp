@@ -2,74 +2,50 @@
 
 #include <algorithm>
 
-#include "consensus/stored_run.h"
 #include "membership/voter_plan.h"
 
 namespace nudge {
-namespace {
 
-constexpr std::size_t kMaxLostDiskCount = kMinNodeCount - 1;
-
-/// While a restarted voter replaces its former incarnation, the configuration holds both.
-Configuration list_distinct_voters(const Configuration& configuration) {
+Configuration list_voter_disks(const Configuration& configuration) {
   Configuration voters;
   for (const Server& server : configuration) {
     if (!server.is_voter) continue;
-    std::erase_if(voters, [&](const Server& older) { return is_same_machine(older, server); });
+    std::erase_if(voters, [&](const Server& older) { return older.disk == server.disk; });
     voters.push_back(server);
   }
   return voters;
 }
 
-}  // namespace
-
-VoterQuorum match_voters(const Configuration& configuration, std::span<const JoinRequest* const> joiners) {
-  VoterQuorum quorum{.configuration = list_distinct_voters(configuration)};
-  std::vector<bool> is_matched(quorum.configuration.size());
-  const auto match_by = [&](const auto& is_same_voter) {
-    for (std::size_t index = 0; index < is_matched.size(); ++index) {
-      Server& voter = quorum.configuration[index];
-      for (const JoinRequest* joiner : joiners) {
-        if (is_matched[index] || !is_same_voter(voter, *joiner)) continue;
-        if (std::count(quorum.present_ids.begin(), quorum.present_ids.end(), joiner->member.id) > 0) continue;
-        voter = create_server(joiner->member, true);
-        quorum.present_ids.push_back(voter.id);
-        is_matched[index] = true;
-      }
+VoterQuorum match_voters(const Configuration& configuration, Joiners joiners) {
+  VoterQuorum quorum{.configuration = list_voter_disks(configuration)};
+  for (Server& voter : quorum.configuration) {
+    const auto has_intact_log = [&](const JoinRequest* joiner) {
+      return joiner->member.disk == voter.disk && joiner->is_log_intact;
+    };
+    const auto is_replacement = [&](const JoinRequest* joiner) {
+      return joiner->member.name == voter.name || is_same_machine(create_server(joiner->member, true), voter);
+    };
+    if (const auto holder = std::ranges::find_if(joiners, has_intact_log); holder != joiners.end()) {
+      voter = create_server((*holder)->member, true);
+      quorum.intact_ids.push_back(voter.id);
+    } else {
+      (std::ranges::any_of(joiners, is_replacement) ? quorum.lost_voters : quorum.absent_voters).push_back(voter);
     }
-  };
-  match_by([](const Server& voter, const JoinRequest& joiner) { return joiner.member.disk == voter.disk; });
-  const std::size_t disk_count = quorum.present_ids.size();
-  match_by([](const Server& voter, const JoinRequest& joiner) { return joiner.member.name == voter.name; });
-  match_by([](const Server& voter, const JoinRequest& joiner) { return joiner.member.address == voter.address; });
-
-  for (std::size_t index = 0; index < is_matched.size(); ++index) {
-    if (!is_matched[index]) quorum.missing_voters.push_back(quorum.configuration[index]);
   }
-  const std::size_t voter_count = quorum.configuration.size();
-  const bool has_enough_disks = disk_count >= kMinNodeCount && 2 * disk_count > voter_count;
-  const bool has_all_voters =
-      quorum.missing_voters.empty() && disk_count > 0 && voter_count - disk_count <= kMaxLostDiskCount;
-  quorum.is_sufficient = has_enough_disks || has_all_voters;
   return quorum;
 }
 
-const JoinRequest* find_latest_log(std::span<const JoinRequest* const> joiners, bool is_forced) {
-  Step acknowledged_step;
+std::optional<LatestLog> find_latest_log(Joiners joiners) {
+  std::vector<const LogSummary*> logs;
+  std::vector<const Member*> holders;
   for (const JoinRequest* joiner : joiners) {
-    if (joiner->log) acknowledged_step = std::max(acknowledged_step, joiner->log->acknowledged_step);
+    if (!joiner->log) continue;
+    logs.push_back(&*joiner->log);
+    holders.push_back(&joiner->member);
   }
-  const auto rank_log = [&](const LogSummary& log) {
-    return rank_stored_log(log.committed_step, log.position, is_forced ? log.committed_step : acknowledged_step);
-  };
-  const JoinRequest* latest = nullptr;
-  const LogSummary* latest_log = nullptr;
-  for (const JoinRequest* joiner : joiners) {
-    if (!joiner->log || (latest_log != nullptr && rank_log(*joiner->log) <= rank_log(*latest_log))) continue;
-    latest = joiner;
-    latest_log = &*joiner->log;
-  }
-  return latest;
+  if (logs.empty()) return std::nullopt;
+  const LogSummary& latest = select_latest_log(logs);
+  return LatestLog{*holders[std::ranges::find(logs, &latest) - logs.begin()], latest};
 }
 
 }  // namespace nudge

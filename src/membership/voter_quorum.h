@@ -1,4 +1,5 @@
-// Decides whether the disks that are present reveal every acknowledged entry of a log that has lost its quorum.
+// The restart rule: a log restarts only from intact logs on a majority of the disks of its newest configuration.
+// models/log_restart.pml checks it.
 #pragma once
 
 #include <span>
@@ -9,20 +10,31 @@
 
 namespace nudge {
 
+using Joiners = std::span<const JoinRequest* const>;
+
 struct VoterQuorum {
-  /// The log's voters, each with the incarnation that now stands for it. Missing ones keep their old id.
+  /// One voter for each disk of the log's voters. Those of `intact_ids` are joiners, and the others keep their old id.
   Configuration configuration;
-  std::vector<NodeId> present_ids;
-  std::vector<Server> missing_voters;
-  /// An acknowledged entry is on all voters' disks. So 3 of those disks, and a majority, reveal it even if 2 are stale.
-  /// So do all voters together, if at most 2 have come back with an empty disk under their name or address.
-  bool is_sufficient = false;
+  std::vector<NodeId> intact_ids;
+  std::vector<Server> lost_voters;    ///< A joiner has the disk, the name or the address, but no intact log.
+  std::vector<Server> absent_voters;  ///< The remaining ones.
+
+  [[nodiscard]] std::size_t get_majority_count() const { return configuration.size() / 2 + 1; }
+  [[nodiscard]] bool is_sufficient() const { return intact_ids.size() >= get_majority_count(); }
 };
 
-/// `joiners` hold the log's run or have an empty disk.
-[[nodiscard]] VoterQuorum match_voters(const Configuration& configuration, std::span<const JoinRequest* const> joiners);
+/// While a restarted voter replaces its former incarnation, `configuration` holds both. The result has the later one.
+[[nodiscard]] Configuration list_voter_disks(const Configuration& configuration);
 
-/// The joiner with the latest log, or null if all disks are empty. With `is_forced`, the one with the most commits.
-[[nodiscard]] const JoinRequest* find_latest_log(std::span<const JoinRequest* const> joiners, bool is_forced);
+/// `joiners` hold the log's run or have an empty disk.
+[[nodiscard]] VoterQuorum match_voters(const Configuration& configuration, Joiners joiners);
+
+struct LatestLog {
+  const Member& holder;
+  const LogSummary& log;
+};
+
+/// As select_latest_log. Returns nothing if no joiner has a log.
+[[nodiscard]] std::optional<LatestLog> find_latest_log(Joiners joiners);
 
 }  // namespace nudge

@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/check.h"
-#include "consensus/disk_label.h"
-#include "membership/recover.h"
+#include "consensus/stored_run.h"
 #include "simulator/volume_reader.h"
+#include "simulator/voter_disks.h"
 
 namespace nudge {
 namespace {
@@ -70,25 +68,7 @@ void FaultInjector::restart_cluster() {
   start_nodes();
 }
 
-bool FaultInjector::are_voters_lost() const {
-  std::vector<StoredRun> runs;
-  std::set<DiskId> disks;
-  std::set<std::string> names;
-  for (Machine* machine : cluster_.list_running_machines()) {
-    VolumeReader disk(machine->get_volume());
-    names.insert(machine->get_name());
-    if (const std::optional<DiskLabel> label = read_disk_label(disk)) disks.insert(label->id);
-    if (std::optional<StoredRun> run = read_stored_run(disk)) runs.push_back(std::move(*run));
-  }
-  if (runs.empty()) return false;
-  std::map<std::string, bool> has_disk;
-  for (const Server& server : select_latest_run(runs).servers) {
-    if (server.is_voter) has_disk[server.name] = disks.contains(server.disk);
-  }
-  const std::size_t disk_count = std::ranges::count(std::views::values(has_disk), true);
-  return !std::ranges::includes(names, std::views::keys(has_disk)) &&
-         (disk_count < kMinNodeCount || 2 * disk_count <= has_disk.size());
-}
+bool FaultInjector::are_voters_lost() const { return lacks_voter_quorum(cluster_.list_running_machines()); }
 
 bool FaultInjector::recover_if_voters_are_lost() {
   const auto requests_recovery = [](const Machine* machine) {
@@ -103,13 +83,7 @@ bool FaultInjector::recover_if_voters_are_lost() {
   });
   Machine* machine = random_.draw_element(machines);
   log_fault("the operator runs `recover` on " + machine->get_name());
-  machine->kill();
-  machine->start([](const Platform& platform) {
-    abandon_stored_voters(platform.disk, [](std::error_code) {});
-    return nullptr;
-  });
-  simulator_.run_for(1s);
-  machine->kill();
+  run_recover_command(simulator_, *machine);
   cluster_.start_node(*machine);
   return true;
 }

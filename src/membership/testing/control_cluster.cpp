@@ -1,10 +1,11 @@
 #include "membership/testing/control_cluster.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cstdlib>
 
 #include "consensus/stored_run.h"
+#include "simulator/voter_disks.h"
 
 namespace nudge {
 namespace {
@@ -88,13 +89,29 @@ void ControlCluster::cut_all_power() {
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) get_machine(index).cut_power();
 }
 
+bool ControlCluster::recover_if_voters_are_lost() {
+  std::vector<Machine*> machines;
+  for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
+    if (get_node(index) != nullptr) machines.push_back(&get_machine(index));
+  }
+  if (!lacks_voter_quorum(machines)) return false;
+  simulator_.run_for(60s);
+  for (const Machine* machine : machines)
+    EXPECT_THAT(get_status(machine->get_index()).reason, testing::HasSubstr("run `nudge recover`"));
+  Machine& survivor = **std::ranges::find_if(
+      machines, [](const Machine* machine) { return read_stored_run(machine->get_platform().disk).has_value(); });
+  run_recover_command(simulator_, survivor);
+  start_node(survivor.get_index());
+  return true;
+}
+
 MachineIndex ControlCluster::find_coordinator(MachineIndex observer) {
   return std::stoul(get_status(observer).coordinator.substr(1));
 }
 
 std::vector<MachineIndex> ControlCluster::list_machines(bool is_voter) {
   const ReplicatedState state =
-      read_stored_state(get_machine(find_coordinator()).get_platform().disk).value_or(ReplicatedState{});
+      read_stored_log(get_machine(find_coordinator()).get_platform().disk).state.value_or(ReplicatedState{});
   std::vector<MachineIndex> indexes;
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {
     if ((find_server(state.configuration, get_node(index)->get_id()) != nullptr) == is_voter) indexes.push_back(index);

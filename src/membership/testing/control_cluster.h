@@ -60,6 +60,9 @@ class ControlCluster {
   void start_node(MachineIndex index);
   void start_all_nodes();
   void cut_all_power();
+  /// If the running nodes have intact logs of at most half of the voters, expects them to pause and ask for `recover`,
+  /// runs it, and returns true.
+  bool recover_if_voters_are_lost();
 
   [[nodiscard]] Simulator& get_simulator() { return simulator_; }
   [[nodiscard]] Machine& get_machine(MachineIndex index) { return simulator_.get_machine(index); }

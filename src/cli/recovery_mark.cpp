@@ -1,0 +1,30 @@
+#include "cli/recovery_mark.h"
+
+#include "membership/recover.h"
+#include "platform/linux_disk.h"
+
+namespace nudge {
+
+StoredRun mark_for_recovery(const std::filesystem::path& directory) {
+  EventLoop loop;
+  const std::unique_ptr<Disk> disk = open_data_directory(loop, directory);
+  std::error_code write_error;
+  StoredRun run = abandon_stored_voters(*disk, [&](std::error_code error) {
+    write_error = error;
+    loop.stop();
+  });
+  loop.run();
+  if (write_error) throw_error("can't write to {}: {}", directory.string(), write_error.message());
+  return run;
+}
+
+void recover_complete_cluster(const std::vector<std::filesystem::path>& directories) {
+  std::vector<std::unique_ptr<Disk>> owners;
+  std::vector<Disk*> disks;
+  disks.reserve(directories.size());
+  for (const std::filesystem::path& directory : directories)
+    disks.push_back(owners.emplace_back(open_directory_read_only(directory)).get());
+  if (const std::optional<std::size_t> index = find_recoverable_disk(disks)) mark_for_recovery(directories[*index]);
+}
+
+}  // namespace nudge

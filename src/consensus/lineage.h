@@ -1,0 +1,67 @@
+// Which generation of the log committed which steps. It tells whether one history of a run continues another.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "consensus/log_entry.h"
+
+namespace nudge {
+
+/// A committed step and the generation that committed it. Two histories that share one are equal up to its step.
+struct StepOrigin {
+  Step step;
+  Generation generation;  ///< Zero if unknown.
+  NUDGE_FIELDS(step, generation)
+};
+
+class Lineage {
+ public:
+  static constexpr std::size_t kMaxGenerationCount = 32;
+
+  /// `generation` commits the steps after `base_step`. Drops the generations that committed nothing, and the oldest
+  /// beyond kMaxGenerationCount.
+  void add_generation(Generation generation, Step base_step);
+
+  /// A step that is not committed yet is attributed to the newest generation.
+  [[nodiscard]] StepOrigin find_origin(Step step) const;
+  /// False if another generation commits the step of `origin` here. True for a step before the oldest generation.
+  [[nodiscard]] bool includes_origin(const StepOrigin& origin) const;
+  /// True if this history was restarted from a common step after which `other` continues in an earlier generation.
+  [[nodiscard]] bool drops_commits_of(const Lineage& other) const;
+
+  NUDGE_FIELDS(starts_)
+
+ private:
+  struct GenerationStart {
+    Generation generation;
+    Step base_step;
+    friend bool operator==(const GenerationStart&, const GenerationStart&) = default;
+    NUDGE_FIELDS(generation, base_step)
+  };
+
+  friend bool operator==(const Lineage&, const Lineage&) = default;
+
+  std::vector<GenerationStart> starts_;  ///< Ascending in both fields.
+};
+
+/// Returns the log from which a run continues: of those that descend from every log's acknowledged step, the one with
+/// the greatest position. If the histories have diverged, none does, and the greatest position of all decides.
+/// `logs` is not empty. Log has the members position, lineage, committed_step and acknowledged_step.
+template <typename Log>
+[[nodiscard]] const Log& select_latest_log(const std::vector<const Log*>& logs) {
+  std::map<Generation, Step> acknowledged_steps;
+  for (const Log* log : logs) {
+    Step& step = acknowledged_steps[log->lineage.find_origin(log->acknowledged_step).generation];
+    step = std::max(step, log->acknowledged_step);
+  }
+  return **std::ranges::max_element(logs, {}, [&](const Log* log) {
+    const auto descends_from = [&](const auto& entry) {
+      return entry.second <= log->committed_step && log->lineage.includes_origin({entry.second, entry.first});
+    };
+    return std::pair(std::ranges::all_of(acknowledged_steps, descends_from), log->position);
+  });
+}
+
+}  // namespace nudge

@@ -1,0 +1,72 @@
+#include "membership/archive_import.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr Duration kArchiveReadRetryDelay = std::chrono::seconds(10);
+
+}  // namespace
+
+ReplicatedState ArchiveImporter::create_first_state() {
+  ReplicatedState state{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
+  const std::optional<ArchivedRun> archive = options_.open_archive ? options_.open_archive() : std::nullopt;
+  if (archive) import_archive(*archive, state);
+  return state;
+}
+
+/// Resuming from disks that end before the archive would take back commits that clients have seen.
+void ArchiveImporter::reconcile_with_archive(ReplicatedState& state) {
+  std::optional<ArchivedRun> archive;
+  try {
+    if (options_.open_archive) archive = options_.open_archive();
+  } catch (const Error& error) {
+    platform_.process.log(LogLevel::kWarning, fmt::format("resuming without the archive: {}", error.what()));
+  }
+  if (!archive || archive->identity != options_.run_identity || archive->base_step <= state.committed_step) return;
+  if (state.committed_step == Step{}) return import_archive(*archive, state);
+  state.outcome = Outcome::kFailed;
+  state.outcome_reason = fmt::format(
+      "the data directories end at step {}, but the --archive directory has step {}. Give a new --data-dir to resume "
+      "from there",
+      state.committed_step, archive->base_step);
+}
+
+void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState& state) {
+  if (archive.identity != options_.run_identity) {
+    throw_error("the archive holds a different run: {}",
+                describe_identity_difference(archive.identity, options_.run_identity));
+  }
+  state.committed_step = archive.base_step;
+  state.variables = archive.variables;
+  Step step = archive.base_step - std::min(archive.base_step.value, kMaxReductionLag + 1);
+  while (step < archive.base_step) {
+    const std::vector<CommitRecord> commits = archive.read_commits(step + 1);
+    if (commits.empty() || commits.back().step <= step) throw_error("the archive lacks the commit after step {}", step);
+    std::copy_if(commits.begin(), commits.end(), std::back_inserter(state.recent_commits),
+                 [&](const CommitRecord& commit) { return commit.step <= archive.base_step; });
+    step = commits.back().step;
+  }
+  copy_archived_commits(archive);
+}
+
+/// In the background. The other nodes copy the history from this one.
+void ArchiveImporter::copy_archived_commits(const ArchivedRun& archive) {
+  const Step step = history_.get_last_step();
+  if (step >= archive.base_step) return;
+  try {
+    std::vector<CommitRecord> commits = archive.read_commits(step + 1);
+    std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step > archive.base_step; });
+    history_.append_commits(commits);
+  } catch (const Error& error) {
+    platform_.process.log(LogLevel::kWarning,
+                          fmt::format("can't read the archived commit after step {}: {}", step, error.what()));
+  }
+  const Duration delay = history_.get_last_step() > step ? Duration::zero() : kArchiveReadRetryDelay;
+  history_.flush_commits([this, archive, delay] {
+    platform_.clock.start_timer(delay, [this, archive] { copy_archived_commits(archive); });
+  });
+}
+
+}  // namespace nudge

@@ -1,0 +1,30 @@
+// Starts an invocation's state from the archive, or checks it against the archive.
+#pragma once
+
+#include "consensus/commit_history.h"
+#include "consensus/replicated_state.h"
+#include "membership/control_plane.h"
+
+namespace nudge {
+
+class ArchiveImporter {
+ public:
+  /// The references must stay valid.
+  ArchiveImporter(const Platform& platform, const ControlOptions& options, CommitHistory& history)
+      : platform_(platform), options_(options), history_(history) {}
+
+  /// The state of a new run: at the archive's last step, or at step 0. Throws Error if the archive is unusable.
+  [[nodiscard]] ReplicatedState create_first_state();
+  /// For a `state` from the disks. Fails the invocation if the archive has a later step.
+  void reconcile_with_archive(ReplicatedState& state);
+
+ private:
+  void import_archive(const ArchivedRun& archive, ReplicatedState& state);
+  void copy_archived_commits(const ArchivedRun& archive);
+
+  Platform platform_;
+  const ControlOptions& options_;
+  CommitHistory& history_;
+};
+
+}  // namespace nudge
