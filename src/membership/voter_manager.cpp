@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// For a voter to sync what a majority has synced. Longer than failure detection, which handles dead voters.
+/// For a voter to sync an entry. Longer than failure detection, which handles dead voters.
 constexpr Duration kSyncTimeout = 3s;
 constexpr Duration kStallPenaltyTime = 20s;
 
@@ -27,6 +27,12 @@ bool has_synced_majority(const Configuration& configuration, const VoterHealth& 
 }
 
 }  // namespace
+
+void VoterManager::SyncDeadline::update_target(LogIndex match_index, LogIndex next_target_index, TimePoint now,
+                                               Duration timeout) {
+  if (match_index >= target_index) *this = {next_target_index, now + timeout};
+  is_late = now > deadline;
+}
 
 LogIndex VoterManager::find_acknowledged_index() const {
   const RaftCore& core = get_core();
@@ -47,18 +53,16 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
                 [&](const auto& entry) { return find_server(core.get_configuration(), entry.first) == nullptr; });
   for (const Server& server : core.get_configuration()) {
     Progress& progress = progress_[server.id];
-    if (core.get_match_index(server.id) >= progress.target_index) {
-      progress = {core.get_commit_index(),
-                  now + (server.is_voter ? kSyncTimeout : kSyncTimeout + kFirstContactTimeout)};
-    } else if (now > progress.deadline) {
-      progress.is_late = true;
-      stalled_until_[server.id] = now + kStallPenaltyTime;
-    }
+    const LogIndex match_index = core.get_match_index(server.id);
+    const Duration timeout = server.is_voter ? kSyncTimeout : kSyncTimeout + kFirstContactTimeout;
+    progress.committed.update_target(match_index, core.get_commit_index(), now, timeout);
+    progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
+    if (progress.committed.is_late) stalled_until_[server.id] = now + kStallPenaltyTime;
   }
   needs_review_ = true;
   const NodeId self = platform_.process.get_node_id();
   const Member* member = head.find_member(self);
-  if (progress_[self].is_late || (member != nullptr && member->is_draining)) hand_over_leadership(head);
+  if (progress_[self].committed.is_late || (member != nullptr && member->is_draining)) hand_over_leadership(head);
 }
 
 void VoterManager::hand_over_leadership(const ReplicatedState& head) {
@@ -111,7 +115,7 @@ std::vector<std::string> VoterManager::get_stalled_voter_names() const {
   std::vector<std::string> names;
   for (const Server& server : get_core().get_configuration()) {
     const auto found = progress_.find(server.id);
-    if (server.is_voter && found != progress_.end() && found->second.is_late) names.push_back(server.name);
+    if (server.is_voter && found != progress_.end() && found->second.appended.is_late) names.push_back(server.name);
   }
   return names;
 }

@@ -26,10 +26,18 @@ class VoterManager {
   [[nodiscard]] std::vector<std::string> get_stalled_voter_names() const;
 
  private:
-  struct Progress {
+  /// Whether a server reaches a moving log index in time.
+  struct SyncDeadline {
+    /// Sets the next target once `match_index` has reached the current one.
+    void update_target(LogIndex match_index, LogIndex next_target_index, TimePoint now, Duration timeout);
+
     LogIndex target_index = 0;
     TimePoint deadline;
     bool is_late = false;
+  };
+  struct Progress {
+    SyncDeadline committed;  ///< A server that is behind the majority is replaced.
+    SyncDeadline appended;   ///< Also expires if the majority cannot sync, so that nothing is committed.
   };
 
   void hand_over_leadership(const ReplicatedState& head);
