@@ -41,8 +41,7 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
     NodeOptions options = cluster_options.node;
     options.control.name = machine_.get_name();
     options.control.address = machine_.get_address();
-    options.control.failure_domain =
-        fmt::format("rack{}", machine_.get_index() / cluster_options.nodes_per_failure_domain);
+    options.control.failure_domain = cluster_options.get_failure_domain(machine_.get_index());
     options.control.expected_node_count = cluster_options.node_count;
     return options;
   }

@@ -20,6 +20,10 @@ struct ClusterOptions {
   std::size_t nodes_per_failure_domain = 1;
   bool discards_chunk_data = false;  ///< See DiscardingDisk.
   NodeOptions node;  ///< The cluster fills in the name, addresses, failure domain and expected node count.
+
+  [[nodiscard]] std::string get_failure_domain(MachineIndex index) const {
+    return "rack" + std::to_string(index / nodes_per_failure_domain);
+  }
 };
 
 /// What a starting node is built on. An observer may replace any part by a decorator.

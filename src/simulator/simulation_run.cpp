@@ -9,6 +9,7 @@
 #include "simulator/checkers/durability_checker.h"
 #include "simulator/checkers/exactly_once_checker.h"
 #include "simulator/checkers/pause_checker.h"
+#include "simulator/checkers/status_checker.h"
 #include "simulator/volume_reader.h"
 #include "storage/archive_format.h"
 
@@ -42,13 +43,15 @@ SimulationRun::SimulationRun(const Application& application, const SimulationOpt
 void SimulationRun::add_checkers(const ExpectedRun& expected) {
   NUDGE_CHECK(options_.cluster.simulator.thread_count == 1);
   checkers_.push_back(std::make_unique<BitIdentityChecker>(expected));
-  auto durability = std::make_unique<DurabilityChecker>(cluster_, expected);
-  injector_.set_data_loss_handler([&checker = *durability](Machine& machine) { checker.record_data_loss(machine); });
-  checkers_.push_back(std::move(durability));
+  inspector_ = std::make_unique<DiskInspector>(cluster_, expected);
+  cluster_.add_observer(*inspector_);
+  injector_.set_data_loss_handler([this](Machine& machine) { inspector_->record_data_loss(machine); });
+  checkers_.push_back(std::make_unique<DurabilityChecker>(cluster_, expected, *inspector_));
   checkers_.push_back(
       std::make_unique<ExactlyOnceChecker>(cluster_, expected, options_.cluster.node.audit_fraction > 0));
   checkers_.push_back(std::make_unique<CommitOrderChecker>(cluster_));
   checkers_.push_back(std::make_unique<PauseChecker>(cluster_));
+  checkers_.push_back(std::make_unique<StatusChecker>(cluster_, *inspector_));
   for (const auto& checker : checkers_) cluster_.add_observer(*checker);
 }
 

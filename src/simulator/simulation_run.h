@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/checkers/checker.h"
+#include "simulator/checkers/disk_inspector.h"
 #include "simulator/checkers/expected_run.h"
 #include "simulator/disruption_recorder.h"
 #include "simulator/fault_injector.h"
@@ -51,6 +52,7 @@ class SimulationRun {
 
   SimulationOptions options_;
   bool has_restarted_for_archive_ = false;
+  std::unique_ptr<DiskInspector> inspector_;
   std::vector<std::unique_ptr<Checker>> checkers_;
   SimulatedCluster cluster_;
   FaultInjector injector_;

@@ -1,0 +1,98 @@
+#include "simulator/checkers/disk_inspector.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+#include <set>
+
+#include "storage/offline_reader.h"
+
+namespace nudge {
+
+void DiskSet::add_volume(MachineIndex owner, const Volume& volume) {
+  disks_.push_back(&readers_.emplace_back(volume));
+  owners_.push_back(owner);
+}
+
+void DiskInspector::on_node_start(Machine& machine, NodeEnvironment& /*environment*/) {
+  incarnations_[machine.get_platform().process.get_node_id()] = {machine.get_index(), machine.get_incarnation_count()};
+}
+
+void DiskInspector::record_data_loss(Machine& machine) {
+  losses_.push_back({{machine.get_index(), machine.get_incarnation_count()}, machine.get_volume()});
+}
+
+std::vector<Step> DiskInspector::list_saved_steps() const {
+  const RunSettings& settings = cluster_.get_options().node.control.settings;
+  const Step last_step = cluster_.get_acknowledged_step();
+  std::vector<Step> steps;
+  for (const auto& [step, expected] : expected_.steps) {
+    const bool is_periodic = settings.keep_every == 0 ? settings.keep_last == 0 : step.value % settings.keep_every == 0;
+    if (step == last_step || (step < last_step && (is_periodic || step + settings.keep_last > last_step)))
+      steps.push_back(step);
+  }
+  return steps;
+}
+
+bool DiskInspector::has_lost_data(MachineIndex index) const {
+  return std::ranges::any_of(losses_,
+                             [&](const DataLoss& loss) { return loss.last_incarnation.machine_index == index; });
+}
+
+void DiskInspector::add_member_disks(const View& view, DiskSet& set) const {
+  for (const Member& member : view.get_members()) add_disks_of(incarnations_.at(member.id), set);
+}
+
+void DiskInspector::add_undamaged_disks(DiskSet& set) const {
+  for (MachineIndex index = 0; index < cluster_.get_simulator().get_machine_count(); ++index)
+    add_disks_of({index}, set);
+}
+
+void DiskInspector::add_disks_of(const Incarnation& incarnation, DiskSet& set) const {
+  const MachineIndex owner = incarnation.machine_index;
+  const Volume& current = cluster_.get_simulator().get_machine(owner).get_volume();
+  set.add_volume(owner, current);
+  if (!has_lost_data(owner)) return;
+  auto losses = losses_ | std::views::reverse |
+                std::views::filter([&](const DataLoss& loss) { return loss.last_incarnation.machine_index == owner; });
+  // A record may refer to an older chunk that a fault has corrupted, so the faults are undone in place, newest first.
+  const auto add_without_corruption = [&](Volume volume, auto&& earlier_losses) {
+    for (const DataLoss& loss : earlier_losses) {
+      for (auto& [name, file] : volume.files) {
+        const auto earlier = loss.volume.files.find(name);
+        if (earlier != loss.volume.files.end()) file.write(0, {earlier->second.read(0, file.get_size_bytes())});
+      }
+      set.add_owned_volume(owner, volume);
+    }
+  };
+  add_without_corruption(current, losses);
+  for (auto loss = losses.begin(); loss != losses.end() && loss->last_incarnation.number >= incarnation.number;
+       ++loss) {
+    add_without_corruption(loss->volume, std::ranges::subrange(loss, losses.end()));
+  }
+}
+
+std::string DiskInspector::find_shortage(const DiskSet& set, const std::vector<Step>& steps, std::size_t copy_count,
+                                         std::size_t domain_count) const {
+  OfflineReader reader(set.get_disks());
+  for (const Step step : steps) {
+    std::map<std::pair<PatchId, Hash128>, std::set<MachineIndex>> owners;
+    for (std::size_t index = 0; index < set.get_disks().size(); ++index) {
+      for (const RecordSummary& record : reader.list_intact_records(index, step)) {
+        owners[{record.patch, record.hash}].insert(set.get_owner(index));
+      }
+    }
+    for (const auto& record : expected_.steps.at(step).patch_hashes) {
+      const std::set<MachineIndex>& holders = owners[record];
+      if (holders.contains(DiskSet::kArchiveOwner)) continue;
+      std::set<std::string> domains;
+      for (const MachineIndex index : holders) domains.insert(cluster_.get_options().get_failure_domain(index));
+      if (holders.size() >= copy_count && domains.size() >= domain_count) continue;
+      return fmt::format("patch {} of step {} is intact only on the disks [{}], in {} failure domain(s)", record.first,
+                         step, fmt::join(holders, ", "), domains.size());
+    }
+  }
+  return {};
+}
+
+}  // namespace nudge
