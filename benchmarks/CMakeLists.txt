@@ -24,3 +24,6 @@ target_link_options(nudge_aliased_payloads PRIVATE LINKER:--wrap=${hash_bytes_sy
 
 add_executable(membership_benchmark membership_benchmark.cpp)
 target_link_libraries(membership_benchmark PRIVATE nudge_testing nudge_stencil)
+
+add_executable(repair_benchmark repair_benchmark.cpp)
+target_link_libraries(repair_benchmark PRIVATE nudge_testing nudge_stencil)
