@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <sstream>
+
 #include "nudge/file_hash.h"
 #include "nudge/input_number.h"
 #include "nudge/types.h"
@@ -23,6 +25,13 @@ struct Parameters::Document {
 
   [[nodiscard]] std::string describe_location(const toml::node& node) const {
     return fmt::format("{}, line {}", path, node.source().begin.line);
+  }
+
+  [[nodiscard]] static std::string describe_value(const toml::node& node) {
+    if (node.is_floating_point()) return fmt::to_string(node.ref<double>());
+    std::ostringstream text;
+    text << "the " << node.type() << ' ' << toml::toml_formatter(node, toml::format_flags::none);
+    return text.str();
   }
 
   std::string path;
@@ -52,7 +61,10 @@ Value Parameters::get_value(const std::string& key, Value default_value, const R
   if (const auto entry = document_->values.find(key); entry != document_->values.end()) {
     const toml::node& node = *entry->second;
     std::optional<Value> given = read_value(node);
-    if (!given) throw Error(fmt::format("{}: {} must be {}", document_->describe_location(node), key, allowed));
+    if (!given) {
+      throw Error(fmt::format("{}: {} must be {}, but is {}", document_->describe_location(node), key, allowed,
+                              Document::describe_value(node)));
+    }
     value = std::move(*given);
   }
   used_values_[key] = fmt::to_string(value);

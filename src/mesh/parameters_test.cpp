@@ -35,7 +35,9 @@ TEST(Parameters, ReturnsAndRecordsGivenAndDefaultValues) {
 TEST(Parameters, RefusesBadValuesWithTheKeyLineAndRange) {
   Parameters parameters = parse_text("a = 1.5\nb = nan\nc = 5000000000\nd = true\n");
   EXPECT_THAT([&] { parameters.get_number("a", 0, 0, 1); },
-              ThrowsMessage<Error>(HasSubstr("line 1: a must be a number from 0 to 1")));
+              ThrowsMessage<Error>(HasSubstr("line 1: a must be a number from 0 to 1, but is 1.5")));
+  EXPECT_THAT([] { parse_text("a = '4'").get_integer("a", 0); },
+              ThrowsMessage<Error>(HasSubstr("is the string \"4\"")));
   EXPECT_THROW(parameters.get_integer("a", 0), Error);
   EXPECT_THROW(parameters.get_number("b", 0), Error);
   EXPECT_THROW(parameters.get_integer("c", 0), Error);

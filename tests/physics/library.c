@@ -1,0 +1,2 @@
+// The shared library of application.cpp.
+double get_rate(void) { return 2; }
