@@ -8,6 +8,7 @@
 
 #include "platform/blocking_call.h"
 #include "platform/disk_thread.h"
+#include "platform/file_system_info.h"
 
 namespace nudge {
 namespace {
@@ -67,6 +68,7 @@ class LinuxDisk : public ReadOnlyDisk {
       : ReadOnlyDisk(directory),
         loop_(loop),
         lock_(std::move(lock)),
+        file_system_info_(lock_ ? identify_file_system(directory) : FileSystemInfo{}),
         thread_(DiskThread::start_thread(loop, get_directory(), lock_ ? kMaxOpenDataFiles : 0)) {}
 
   ~LinuxDisk() override {
@@ -87,6 +89,7 @@ class LinuxDisk : public ReadOnlyDisk {
     enqueue_operation({Kind::kRemove, name, 0, 0, {}, std::move(callback)});
   }
   [[nodiscard]] std::uint64_t get_free_bytes() const override { return thread_->get_free_bytes(); }
+  [[nodiscard]] FileSystemInfo get_file_system_info() const override { return file_system_info_; }
 
  private:
   using Kind = DiskOperation::Kind;
@@ -99,6 +102,7 @@ class LinuxDisk : public ReadOnlyDisk {
 
   EventLoop& loop_;
   std::optional<FileHandle> lock_;
+  FileSystemInfo file_system_info_;
   std::shared_ptr<DiskThread> thread_;
   std::vector<DiskOperation> unsubmitted_;  ///< Under the node lock.
 };
