@@ -1,5 +1,7 @@
 #include "storage/scrubber.h"
 
+#include <algorithm>
+
 namespace nudge {
 namespace {
 
@@ -7,7 +9,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstPassDelay = 2s;
 constexpr Duration kPassInterval = 20s;
-constexpr double kScrubBytesPerSecond = 2 << 20;
+/// A pass takes this long, as far as the two rates allow.
+constexpr Duration kTargetPassDuration = 1h;
+constexpr double kMinScrubBytesPerSecond = 2 << 20;
+constexpr double kMaxScrubBytesPerSecond = 16 << 20;
 constexpr double kSuspectBytesPerSecond = 64 << 20;
 /// What a read costs beyond its bytes.
 constexpr std::uint64_t kReadOverheadBytes = 32 << 10;
@@ -15,7 +20,8 @@ constexpr std::uint64_t kReadOverheadBytes = 32 << 10;
 }  // namespace
 
 Scrubber::Scrubber(Clock& clock, ReplicaStore& store, std::function<void()> on_corruption)
-    : store_(store),
+    : clock_(clock),
+      store_(store),
       on_corruption_(std::move(on_corruption)),
       batch_timer_(clock, [this] { check_next_batch(); }),
       pass_timer_(clock, [this] { start_pass(); }) {
@@ -29,7 +35,19 @@ void Scrubber::prioritize_segment(const SegmentId& id) {
 
 void Scrubber::start_pass() {
   pass_ = std::exchange(next_pass_, {});
-  for (const auto& [id, segment] : store_.get_segments()) next_pass_[id] = 0;
+  double total_bytes = 0;
+  for (const auto& [id, segment] : store_.get_segments()) {
+    next_pass_[id] = 0;
+    total_bytes += static_cast<double>(segment.get_batches().back().get_end_offset() +
+                                       kReadOverheadBytes * segment.get_batches().size());
+  }
+  pass_bytes_per_second_ =
+      std::clamp(total_bytes / to_seconds(kTargetPassDuration), kMinScrubBytesPerSecond, kMaxScrubBytesPerSecond);
+  if (!pass_.empty()) {
+    const auto start_index =
+        static_cast<std::ptrdiff_t>(mix_bits(clock_.get_time().time_since_epoch().count()) % pass_.size());
+    first_segment_ = std::next(pass_.begin(), start_index)->first;
+  }
   if (!is_reading_) batch_timer_.start_unless_pending({});
 }
 
@@ -37,16 +55,18 @@ void Scrubber::check_next_batch() {
   while (!suspects_.empty() || !pass_.empty()) {
     const bool is_suspect = !suspects_.empty();
     Queue& queue = is_suspect ? suspects_ : pass_;
-    auto& [id, offset] = *queue.begin();
+    auto entry = queue.lower_bound(first_segment_);
+    if (entry == queue.end()) entry = queue.begin();
+    auto& [id, offset] = *entry;
     const SegmentIndex* segment = store_.find_segment(id);
     const std::optional<BatchLocation> batch = segment != nullptr ? segment->find_intact_batch(offset) : std::nullopt;
     if (!batch) {
-      queue.erase(queue.begin());
+      queue.erase(entry);
       continue;
     }
     offset = batch->get_end_offset();
     const Duration delay = from_seconds(static_cast<double>(offset - batch->offset + kReadOverheadBytes) /
-                                        (is_suspect ? kSuspectBytesPerSecond : kScrubBytesPerSecond));
+                                        (is_suspect ? kSuspectBytesPerSecond : pass_bytes_per_second_));
     is_reading_ = true;
     return store_.read_verified_batch(id, *batch, [this, delay, id = id](const Buffer& bytes) {
       is_reading_ = false;

@@ -22,10 +22,14 @@ class Scrubber {
   void start_pass();
   void check_next_batch();
 
+  Clock& clock_;
   ReplicaStore& store_;
   std::function<void()> on_corruption_;
   Queue suspects_;
   Queue pass_;
+  /// Where the pass begins. It is pseudorandom, so that invocations shorter than a pass do not all read the same part.
+  SegmentId first_segment_;
+  double pass_bytes_per_second_ = 0;
   /// A pass takes the segments that existed before the previous one, and so skips those that retention drops soon.
   Queue next_pass_;
   bool is_reading_ = false;
