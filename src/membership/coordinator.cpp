@@ -145,8 +145,9 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
   } else if (!stalled_names.empty()) {
     announcement.is_paused = true;
     announcement.reason = fmt::format(
-        "the log can't be synced on {}, and a commit needs {} nodes with a writable disk. The run continues when the "
-        "disk works again or another node joins.",
+        "the log can't be synced on {}, whose disks are full, failing or slow, and a commit needs {} nodes with a "
+        "writable disk. The run continues when those disks work again or, if they are a minority of the voters, "
+        "another node joins.",
         format_names(stalled_names), kMinNodeCount);
   }
   if (announcement.is_paused && head_.has_epoch_in_generation() && head_.member_count <= kTargetVoterCount) {
