@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
-constexpr std::array kArchivedVariablePrefixes{kSettingVariablePrefix, kPruneVariablePrefix,
+constexpr std::array kArchivedVariablePrefixes{kSettingVariablePrefix, kPruneVariablePrefix, kRetentionVariable,
                                                "storage/commit_intervals"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
@@ -124,7 +124,11 @@ std::optional<ArchivedRun> find_archived_run(Disk& archive) {
   if (steps.empty()) return std::nullopt;
   const Step last_step = steps.back();
   ArchivedRun run{read_manifest(archive, last_step).run_identity, last_step, read_archived_variables(archive, steps)};
-  run.variables[kRetentionVariable] = format_retention_state({.horizon = last_step, .archived = last_step});
+  RetentionState retention = parse_retention_state(run.variables);
+  retention.horizon = retention.archived = last_step;
+  retention.pinned.clear();
+  retention.end_steps.clear();
+  run.variables[kRetentionVariable] = format_retention_state(retention);
   run.read_commits = [&archive, steps](Step first_step) {
     std::vector<CommitRecord> commits = read_archived_commits(archive, steps, first_step);
     // The steps after the base step may await the reductions of the last commits.

@@ -32,8 +32,11 @@ ArchiveState parse_archive_state(const Variables& variables) {
       throw_error("the control variable {} is malformed: {}", kArchiveVariable, error.what());
     }
   }
-  // Release 0.1 logged only the retention state.
-  state.stored_step = std::max(state.stored_step, parse_retention_state(variables).archived);
+  // Release 0.1 logged only the retention state, and its one end step only once that was archived.
+  const RetentionState retention = parse_retention_state(variables);
+  if (!variables.contains(kArchiveVariable) && !retention.end_steps.empty())
+    state.stored_step = {*retention.end_steps.begin()};
+  state.stored_step = std::max(state.stored_step, retention.archived);
   state.is_claimed |= state.stored_step != Step{};
   return state;
 }

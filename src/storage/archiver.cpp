@@ -1,7 +1,6 @@
 #include "storage/archiver.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "storage/join.h"
 
@@ -9,205 +8,361 @@ namespace nudge {
 namespace {
 
 using namespace std::chrono_literals;
+using Depth = ArchiveSteps::Depth;
 
-constexpr Duration kRetryInterval = 1s;
-constexpr std::uint32_t kMaxRetryFactor = 10;
-constexpr std::uint32_t kFinalAttemptCount = 3;
-constexpr std::uint32_t kFinalAttemptCountWithoutRecords = 30;
-constexpr std::size_t kCommitsPerRead = 4096;
+constexpr Duration kArchiveRetryInterval = 1s;
+constexpr Duration kMinMountProbeInterval = 5s;
+/// Bounds the load of the probes on the file server.
+constexpr Duration kMountProbeIntervalPerMember = 20ms;
+constexpr std::uint64_t kAuditedStepsPerProbe = 16;
+/// After the end of the run. It also covers the return of evicted nodes that hold missing records.
+constexpr Duration kMinFinalRetryTime = 30s;
+/// Each failure selects another delegate.
+constexpr std::uint32_t kMinFinalAttemptCount = 3;
+/// A lasting failure is logged this often. Its text changes with every kept step.
+constexpr Duration kArchiveWarningInterval = 60s;
+constexpr std::size_t kScannedCommitsPerRead = 4096;
+
+std::string describe_unarchived_steps(const std::set<Step>& steps, const std::string& error) {
+  if (steps.empty()) return "the --archive directory is unusable: " + error;
+  const StepSet later_steps(std::vector(std::next(steps.begin()), steps.end()));
+  return fmt::format("cannot archive step {}: {}. It stays on the nodes' disks{}", *steps.begin(), error,
+                     later_steps.is_empty() ? "" : ", with " + later_steps.format_steps());
+}
+
+/// Each up to its first step number or cause.
+std::vector<std::string> list_warning_prefixes(std::vector<std::string> warnings) {
+  for (std::string& warning : warnings) warning = warning.substr(0, warning.find_first_of(":0123456789"));
+  return warnings;
+}
 
 }  // namespace
 
-Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_step_archived)
+Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change)
     : context_(context),
-      on_step_archived_(std::move(on_step_archived)),
-      wave_(context.messenger, context.tree,
-            [&context, &store](const ArchiveRequest& request, auto callback) {
-              write_archive_part(context, store, request, callback);
-            }),
-      retry_timer_(context.platform.clock, [this] { archive_due_step(); }) {}
+      on_retention_change_(std::move(on_retention_change)),
+      mounts_(context, store),
+      validator_(context, mounts_, state_, std::bind_front(&Archiver::fail_job, this)),
+      steps_(context, mounts_, std::bind_front(&Archiver::fail_job, this)),
+      probe_timer_(context.platform.clock, [this] {
+        progress_.is_probe_due = true;
+        progress_.awaits_retry = false;
+        start_next_job();
+      }) {}
 
 void Archiver::on_view() {
-  archived_step_ = handled_step_ = context_.retention.get_target_state().archived;
-  current_step_ = {};
-  manifest_ = {};
-  skipped_step_error_.clear();
-  retry_timer_.cancel();
-  is_busy_ = context_.is_root() && context_.archive != nullptr;
-  if (context_.is_root() && context_.control.get_status().state != RunState::kFailed &&
-      context_.control.get_variables().contains(kArchiveFailureVariable)) {
+  if (first_epoch_ == Epoch{}) first_epoch_ = context_.view->get_epoch();
+  mounts_.on_view();
+  probe_timer_.cancel();
+  progress_ = {};
+  if (!context_.is_root()) return;
+  const Variables& variables = context_.control.get_variables();
+  if (context_.control.get_status().state != RunState::kFailed && variables.contains(kArchiveFailureVariable)) {
     context_.control.set_variable(kArchiveFailureVariable, "", context_.view->get_epoch());
   }
-  if (is_busy_) claim_directory([this] { finish_step(); });
+  state_ = published_state_ = parse_archive_state(variables);
+  const std::vector<Step> lost_steps = state_.lost_steps.list_steps();
+  progress_.lost_steps = {lost_steps.begin(), lost_steps.end()};
+  // Withdraws the failures of an earlier invocation.
+  if (context_.archive == nullptr) return publish_state();
+  progress_.released_step = context_.retention.get_target_state().archived;
+  state_.kept_steps.erase_after(progress_.released_step);
+  // The retention state is logged separately, and release 0.1 logged nothing else.
+  progress_.scanned_step = state_.kept_steps.get_last_step();
+  start_next_job();
 }
 
-void Archiver::archive_due_step() {
-  if (!context_.is_root() || context_.archive == nullptr || is_busy_) return;
-  const bool has_ended = context_.has_run_ended();
-  if (retry_timer_.is_pending() && (!has_ended || final_failure_count_ > 0)) return;
-  const Step committed_step = context_.committed_step;
-  while (handled_step_ + 1 < committed_step && !context_.retention.is_periodic(handled_step_ + 1))
-    ++handled_step_.value;
-  if (handled_step_ >= committed_step) {
-    if (!skipped_step_error_.empty()) abandon_archive(std::exchange(skipped_step_error_, {}));
-    return;
+void Archiver::amend_retention(RetentionState& state) {
+  if (context_.archive == nullptr) return;
+  // A new consumer may have moved the horizon back. The step is read back again when the horizon passes it.
+  progress_.released_step = std::min(progress_.released_step, state.horizon);
+  state.archived = std::max(state.archived, progress_.released_step);
+  if (progress_.end_time) state.end_steps.insert(context_.committed_step.value);
+  state.end_steps.erase(state.end_steps.begin(), state.end_steps.upper_bound(state.archived.value));
+}
+
+bool Archiver::is_settled() const {
+  if (!context_.view || context_.archive == nullptr || context_.committed_step == Step{}) return true;
+  const Variables& variables = context_.control.get_variables();
+  if (context_.control.get_status().state == RunState::kFailed && variables.contains(kArchiveFailureVariable))
+    return true;
+  const ArchiveState state = parse_archive_state(variables);
+  const RetentionState& retention = context_.retention.get_logged_state();
+  const Step last_step = context_.committed_step;
+  return state.completed_epoch >= first_epoch_ && state.kept_steps.get_last_step() >= last_step &&
+         (retention.archived >= last_step || retention.end_steps.contains(last_step.value));
+}
+
+bool Archiver::is_kept(Step step) const {
+  const Retention& retention = context_.retention;
+  if (retention.get_target_state().is_pruned(step)) return false;
+  return retention.is_periodic(step) || step == progress_.released_step ||
+         (progress_.end_time && step == context_.committed_step) ||
+         retention.get_target_state().end_steps.contains(step.value);
+}
+
+Step Archiver::find_newest_released_step() const {
+  Step step = state_.kept_steps.find_floor(progress_.released_step);
+  while (step != Step{} && context_.retention.get_target_state().is_pruned(step))
+    step = state_.kept_steps.find_floor(step - 1);
+  return step;
+}
+
+void Archiver::start_next_job() {
+  if (!context_.is_root() || context_.archive == nullptr || progress_.is_busy) return;
+  if (context_.has_run_ended() && !progress_.end_time) note_end_of_run();
+  if (progress_.awaits_retry) return;
+  Step& scanned_step = progress_.scanned_step;
+  while (scanned_step < context_.committed_step && !is_kept(scanned_step + 1)) ++scanned_step.value;
+
+  const std::set<Step>& unchecked_steps = progress_.unchecked_steps;
+  const Step oldest_step = state_.kept_steps.find_successor(progress_.released_step);
+  const bool is_release_due = oldest_step != Step{} && oldest_step <= context_.retention.get_target_state().horizon &&
+                              !unchecked_steps.contains(oldest_step) &&
+                              !progress_.incomplete_steps.contains(oldest_step) && !progress_.is_release_suspended &&
+                              !validator_.is_unconfirmed();
+  progress_.is_busy = true;
+  if (scanned_step < context_.committed_step) return select_kept_steps();
+  if (progress_.is_probe_due) return probe_directory();
+  // The job may be killed soon, and the next one resumes from the newest step.
+  if (progress_.end_time && !unchecked_steps.empty()) return store_step(*unchecked_steps.rbegin());
+  if (is_release_due) return release_step(oldest_step);
+  if (!unchecked_steps.empty() && !std::exchange(progress_.is_audit_due, false))
+    return store_step(*unchecked_steps.begin());
+  if (progress_.audit_step_count > 0 || !unchecked_steps.empty()) return audit_steps();
+  if (progress_.end_time && progress_.incomplete_steps.empty() &&
+      state_.completed_epoch != context_.view->get_epoch()) {
+    return complete_archive();
   }
-  if (!has_ended && !context_.retention.is_periodic(handled_step_ + 1)) return;
+  if (!progress_.error.empty()) {
+    clear_error();
+    publish_state();
+  }
+  progress_.is_busy = false;
+}
 
-  is_busy_ = true;
-  retry_timer_.cancel();
-  current_step_ = handled_step_ + 1;
-  manifest_ = {.run_identity = context_.control.get_run_identity(),
-               .variables = select_archived_variables(context_.control.get_variables(), {})};
-  claim_directory([this] {
-    read_manifest_file(format_manifest_name(archived_step_), [this](const std::optional<ArchiveManifest>& previous) {
-      collect_commits(previous ? archived_step_ + 1 : Step{1});
-    });
+void Archiver::note_end_of_run() {
+  progress_.end_time = context_.platform.clock.get_time();
+  progress_.failure_count = 0;
+  progress_.is_probe_due = true;
+  progress_.awaits_retry = false;
+  // The nodes' disks may not outlive the invocation, so all their kept steps are selected and checked again.
+  progress_.scanned_step = std::min(progress_.scanned_step, progress_.released_step);
+  on_retention_change_();
+}
+
+void Archiver::select_kept_steps() {
+  steps_.read_commits(progress_.scanned_step + 1, kScannedCommitsPerRead,
+                      [this](const std::vector<CommitRecord>& commits) {
+                        for (const CommitRecord& commit : commits) {
+                          progress_.scanned_step = std::min(commit.step, context_.committed_step);
+                          if (commit.step > context_.committed_step || !is_kept(commit.step)) continue;
+                          state_.kept_steps.append_step(commit.step);
+                          state_.completed_epoch = {};
+                          if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
+                        }
+                        finish_job();
+                      });
+}
+
+void Archiver::probe_directory() {
+  progress_.is_probe_due = progress_.is_release_suspended = false;
+  for (const auto& [step, error] : progress_.incomplete_steps) progress_.unchecked_steps.insert(step);
+  validator_.claim_directory(find_newest_released_step(), [this] {
+    progress_.audit_step_count = std::max(progress_.audit_step_count, kAuditedStepsPerProbe);
+    progress_.is_audit_due = true;
+    schedule_probe(Duration::max());
+    finish_job();
   });
 }
 
-void Archiver::read_manifest_file(const std::string& name,
-                                  std::function<void(std::optional<ArchiveManifest>)> callback) {
-  const auto on_read = [this, name, callback = std::move(callback)](std::error_code error, const Buffer& file) {
-    if (error == std::errc::no_such_file_or_directory) return callback(std::nullopt);
-    if (error) return fail_attempt(fmt::format("cannot read {}: {}", name, error.message()));
-    std::optional<ArchiveManifest> manifest;
-    try {
-      manifest = decode_manifest(name, file);
-    } catch (const Error& decode_error) {
-      context_.log(LogLevel::kWarning, "{}", decode_error.what());
+void Archiver::store_step(Step step) {
+  progress_.current_step = step;
+  const auto on_stored = [this, step] {
+    progress_.unchecked_steps.erase(step);
+    progress_.incomplete_steps.erase(step);
+    if (progress_.incomplete_steps.empty()) {
+      const std::set<Step>& steps = progress_.unchecked_steps;
+      state_.stored_step =
+          std::max(state_.stored_step, steps.empty() ? state_.kept_steps.get_last_step() : *steps.begin() - 1);
     }
-    callback(std::move(manifest));
+    clear_error();
+    finish_job();
   };
-  context_.archive->read(name, 0, kMaxManifestBytes, context_.bind_to_epoch(on_read));
-}
-
-void Archiver::write_manifest_file(const std::string& name, const ArchiveManifest& manifest,
-                                   std::function<void()> callback) {
-  const auto on_written = [this, name, callback = std::move(callback)](std::error_code error) {
-    if (error) return fail_attempt(fmt::format("cannot write {}: {}", name, error.message()));
-    read_manifest_file(name, [this, name, callback](const std::optional<ArchiveManifest>& written) {
-      written ? callback() : fail_attempt(fmt::format("{} is unreadable after it was written", name));
+  const Depth depth = progress_.end_time && step == context_.committed_step ? Depth::kContents : Depth::kSizes;
+  steps_.inspect_step(step, depth, [=, this](const std::string& defect) {
+    if (defect.empty() || !is_kept(step)) return on_stored();
+    validate_directory([=, this] {
+      steps_.write_step(step, state_.kept_steps, [=, this] {
+        context_.log(LogLevel::kInfo, "archived step {}", step);
+        on_stored();
+      });
     });
-  };
-  context_.archive->replace(name, encode_manifest(manifest), context_.bind_to_epoch(on_written));
-}
-
-void Archiver::claim_directory(std::function<void()> callback) {
-  read_manifest_file(kArchiveIdentityName, [this, callback = std::move(callback)](const auto& owner) {
-    const RunIdentity& identity = context_.control.get_run_identity();
-    if (!owner) return write_manifest_file(kArchiveIdentityName, {identity}, callback);
-    if (owner->run_identity == identity) return callback();
-    abandon_archive(fmt::format("the --archive directory belongs to another run: {}",
-                                describe_identity_difference(owner->run_identity, identity)));
   });
 }
 
-void Archiver::collect_commits(Step first_step) {
-  const auto on_commits = [this](std::vector<CommitRecord> commits) {
-    if (commits.empty()) return fail_attempt("this node has not received the commit history yet");
-    for (CommitRecord& commit : commits) {
-      // With --commit-interval, a multiple of --keep-every may not be a committed step.
-      if (commit.step > current_step_) {
-        handled_step_ = current_step_;
-        return finish_step();
+void Archiver::release_step(Step step) {
+  steps_.inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+    validate_directory([=, this] {
+      if (!defect.empty() && is_kept(step)) {
+        context_.log(LogLevel::kWarning, "writing step {} to the archive again: {}", step, defect);
+        progress_.unchecked_steps.insert(step);
+        progress_.is_release_suspended = true;
+      } else if (!validator_.is_unconfirmed()) {
+        progress_.released_step = step;
+        on_retention_change_();
       }
-      manifest_.commits.push_back(std::move(commit));
-      if (manifest_.commits.back().step == current_step_) return write_parts(false);
+      finish_job();
+    });
+  });
+}
+
+void Archiver::audit_steps() {
+  const auto is_present_by_step = std::make_shared<std::map<Step, bool>>();
+  const std::uint64_t step_count = std::min(progress_.audit_step_count, kAuditedStepsPerProbe);
+  Step cursor = progress_.audited_step;
+  for (std::uint64_t index = 0; index < step_count && !state_.kept_steps.is_empty(); ++index) {
+    if (cursor != Step{}) cursor = state_.kept_steps.find_floor(cursor - 1);
+    if (cursor == Step{}) cursor = state_.kept_steps.get_last_step();
+    if (!progress_.unchecked_steps.contains(cursor) && !progress_.incomplete_steps.contains(cursor)) {
+      is_present_by_step->emplace(cursor, false);
     }
-    collect_commits(manifest_.commits.back().step + 1);
-  };
-  context_.control.read_commits(first_step, kCommitsPerRead, context_.bind_to_epoch(on_commits));
+  }
+  // A restored backup lacks the newest steps.
+  if (const Step step = find_newest_released_step(); step != Step{}) {
+    is_present_by_step->emplace(step, false);
+  }
+  const auto join = create_join(is_present_by_step->size(), [=, this] {
+    // During an outage every step seems absent.
+    validate_directory([=, this] {
+      progress_.audited_step = cursor;
+      progress_.audit_step_count -= step_count;
+      apply_audit(*is_present_by_step);
+      finish_job();
+    });
+  });
+  for (auto& [step, is_present] : *is_present_by_step) {
+    audit_step(step, [result = &is_present, join](bool value) {
+      *result = value;
+      join();
+    });
+  }
 }
 
-void Archiver::write_parts(bool includes_all_copies) {
-  wave_.start_wave({current_step_, includes_all_copies}, [this, includes_all_copies](ArchiveResult result) {
-    manifest_.parts = std::move(result.parts);
-    if (!result.error.empty()) return fail_attempt(result.error);
-    result.tally.matches_commit(manifest_.commits.back()) ? check_parts_visible()
-                                                          : check_distinct_records(includes_all_copies);
+void Archiver::audit_step(Step step, const std::function<void(bool)>& callback) {
+  steps_.inspect_step(step, Depth::kSample, [=, this](const std::string& defect) {
+    if (!defect.empty() || !progress_.lost_steps.contains(step)) return callback(defect.empty());
+    // The sample may have skipped the missing part.
+    steps_.inspect_step(step, Depth::kSizes,
+                        [callback](const std::string& size_defect) { callback(size_defect.empty()); });
   });
 }
 
-void Archiver::check_parts_visible() {
-  const auto error = std::make_shared<std::string>();
-  const auto join = create_join(manifest_.parts.size(), context_.bind_to_epoch([this, error] {
-    error->empty() ? publish_manifest() : fail_attempt(*error);
-  }));
-  for (const ArchivePart& part : manifest_.parts) {
-    context_.archive->read(part.file_name, 0, kBatchHeaderBytes,
-                           [error, join, name = part.file_name](std::error_code, const Buffer& bytes) {
-                             if (!decode_batch_header({bytes}))
-                               *error = fmt::format("{} is not visible to all nodes", name);
-                             join();
-                           });
+void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
+  bool has_changed = false;
+  for (const auto& [step, is_present] : is_present_by_step) {
+    if (is_present || context_.retention.get_target_state().is_pruned(step)) {
+      has_changed |= progress_.lost_steps.erase(step) > 0;
+    } else {
+      has_changed |=
+          (step > progress_.released_step ? progress_.unchecked_steps : progress_.lost_steps).insert(step).second;
+    }
   }
+  if (!has_changed) return;
+  state_.lost_steps = StepSet(progress_.lost_steps);
+  // Whatever has changed these steps has probably changed others.
+  progress_.audit_step_count = state_.kept_steps.count_steps();
 }
 
-void Archiver::check_distinct_records(bool includes_all_copies) {
-  const auto on_catalog = [this, includes_all_copies](const CatalogPointer& catalog) {
-    RecordTally tally;
-    for (const ListedRecord& record : catalog->list_records()) tally.add_record(record);
-    if (tally.matches_commit(manifest_.commits.back())) return publish_manifest();
-    if (includes_all_copies)
-      return fail_attempt(describe_loss(manifest_.commits.back(), list_summaries(catalog->list_records()), {}), true);
-    delete_parts();
-    write_parts(true);
-  };
-  StepCatalog::load_catalog(
-      std::make_shared<StepCatalog>(current_step_, select_parts(manifest_, kAllPatches),
-                                    create_async_read_function(*context_.archive), [](const SegmentId&) {}),
-      context_.bind_to_epoch(on_catalog));
-}
-
-void Archiver::publish_manifest() {
-  // From here on the parts are never deleted: a write that reports an error may still have taken effect.
-  write_manifest_file(format_manifest_name(current_step_), std::exchange(manifest_, {}), [this] {
-    context_.log(LogLevel::kInfo, "archived step {}", current_step_);
-    handled_step_ = current_step_;
-    if (skipped_step_error_.empty()) archived_step_ = current_step_;
-    on_step_archived_();
-    finish_step();
+void Archiver::complete_archive() {
+  validate_directory([this] {
+    state_.completed_epoch = context_.view->get_epoch();
+    clear_error();
+    finish_job();
   });
 }
 
-void Archiver::delete_parts() {
-  for (const ArchivePart& part : std::exchange(manifest_.parts, {})) {
-    context_.archive->remove(part.file_name, [](std::error_code) {});
-  }
+void Archiver::validate_directory(const std::function<void()>& callback) {
+  validator_.validate_directory(find_newest_released_step(), callback);
 }
 
-void Archiver::fail_attempt(const std::string& error, bool awaits_nodes) {
-  delete_parts();
-  const std::string message =
-      current_step_ == Step{}
-          ? fmt::format("the --archive directory is unusable: {}", error)
-          : fmt::format("cannot archive step {}: {}. It stays on the nodes' disks.", current_step_, error);
-  if (std::has_single_bit(++failure_count_)) context_.log(LogLevel::kWarning, "{}", message);
-  is_busy_ = false;
-  const bool has_ended = context_.has_run_ended();
-  const std::uint32_t max_attempt_count = awaits_nodes ? kFinalAttemptCountWithoutRecords : kFinalAttemptCount;
-  if (has_ended && current_step_ != Step{} && ++final_failure_count_ >= max_attempt_count) {
-    // The last step matters most, because the next invocation resumes from it.
-    if (skipped_step_error_.empty()) skipped_step_error_ = message;
-    handled_step_ = std::max(current_step_, context_.committed_step - 1);
-    return finish_step();
+void Archiver::schedule_probe(Duration max_delay) {
+  const auto member_count = static_cast<std::int64_t>(context_.view->get_members().size());
+  const Duration interval = std::max(kMinMountProbeInterval, kMountProbeIntervalPerMember * member_count);
+  probe_timer_.start(std::min(interval, max_delay));
+}
+
+void Archiver::clear_error() {
+  progress_.error.clear();
+  progress_.failure_count = 0;
+}
+
+void Archiver::finish_job() {
+  publish_state();
+  progress_.is_busy = false;
+  // The members of a completed epoch exit, and answer no request.
+  if (state_.completed_epoch == context_.view->get_epoch()) return probe_timer_.cancel();
+  start_next_job();
+}
+
+void Archiver::fail_job(const ArchiveError& error) {
+  if (error.kind == ArchiveError::Kind::kForeignRun) return abandon_archive(error.message);
+  const TimePoint now = context_.platform.clock.get_time();
+  bool is_final = progress_.end_time && now >= *progress_.end_time + kMinFinalRetryTime;
+  if (error.kind == ArchiveError::Kind::kMissingRecords) {
+    progress_.incomplete_steps[progress_.current_step] = error.message;
+    progress_.unchecked_steps.erase(progress_.current_step);
+    is_final &= progress_.unchecked_steps.empty() && (mounts_.get_failures().empty() || now >= retry_deadline_);
+    // The other steps come first, however long this attempt has taken.
+    progress_.is_probe_due = false;
+    schedule_probe(progress_.end_time && progress_.unchecked_steps.empty() ? kArchiveRetryInterval : Duration::max());
+  } else {
+    progress_.error = error.message;
+    progress_.awaits_retry = true;
+    is_final &= ++progress_.failure_count >= kMinFinalAttemptCount && now >= retry_deadline_;
+    mounts_.rotate_delegate();
+    schedule_probe(kArchiveRetryInterval * (progress_.end_time ? 1 : progress_.failure_count));
   }
-  retry_timer_.start(kRetryInterval * (has_ended ? 1 : std::min(failure_count_, kMaxRetryFactor)));
+  is_final ? abandon_archive(list_failures().front()) : finish_job();
 }
 
 void Archiver::abandon_archive(const std::string& reason) {
-  // A run that has failed already keeps its reason.
+  // No job follows in this epoch. A run that has failed already keeps its reason.
   context_.log(LogLevel::kError, "{}", reason);
   context_.control.report_archive_failure(reason);
   context_.control.set_variable(kArchiveFailureVariable, "true", context_.view->get_epoch());
 }
 
-void Archiver::finish_step() {
-  is_busy_ = false;
-  failure_count_ = final_failure_count_ = 0;
-  manifest_ = {};
-  archive_due_step();
+std::vector<std::string> Archiver::list_failures() const {
+  std::vector<std::string> failures;
+  if (!progress_.error.empty())
+    failures.push_back(describe_unarchived_steps(progress_.unchecked_steps, progress_.error));
+  if (!progress_.incomplete_steps.empty()) {
+    std::set<Step> steps;
+    for (const auto& [step, error] : progress_.incomplete_steps) steps.insert(step);
+    failures.push_back(describe_unarchived_steps(steps, progress_.incomplete_steps.begin()->second));
+  }
+  if (progress_.error.empty() && !mounts_.get_failures().empty()) {
+    const bool has_writer = mounts_.get_failures().size() < context_.view->get_members().size();
+    failures.push_back(describe_unarchived_steps({}, mounts_.describe_errors(mounts_.get_failures())) +
+                       (has_writer ? ". The other nodes write the archive from their copies" : ""));
+  }
+  if (validator_.is_unconfirmed()) failures.push_back(describe_unconfirmed_archive());
+  return failures;
+}
+
+void Archiver::publish_state() {
+  state_.failures = list_failures();
+  if (state_ == published_state_) return;
+  const TimePoint now = context_.platform.clock.get_time();
+  const std::vector<std::string> warnings = list_archive_warnings(state_);
+  if (list_warning_prefixes(warnings) != logged_prefixes_ || now >= warning_time_ + kArchiveWarningInterval) {
+    for (const std::string& warning : warnings) context_.log(LogLevel::kWarning, "{}", warning);
+    logged_prefixes_ = list_warning_prefixes(warnings);
+    warning_time_ = now;
+  }
+  published_state_ = state_;
+  context_.control.set_variable(kArchiveVariable, format_archive_state(state_), context_.view->get_epoch());
 }
 
 }  // namespace nudge

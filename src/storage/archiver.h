@@ -1,59 +1,92 @@
-// Drives the archiving of steps from the tree root, one step at a time.
+// Keeps the archive complete from the tree root, and tells retention which steps the nodes may delete.
 #pragma once
 
-#include "collective/tree_wave.h"
-#include "storage/archive_part_writer.h"
-#include "storage/messages.h"
+#include <set>
+
+#include "storage/archive_steps.h"
 
 namespace nudge {
 
 /// Set once the root has given up, so that the nodes exit without the archive. The next invocation erases it.
 inline constexpr const char* kArchiveFailureVariable = "storage/archive_failed";
 
-/// A failed attempt is repeated while the run goes on. Once the run has ended, repeated failures fail it.
+/// Runs one job at a time. It relies on nothing that an earlier job has seen in the archive: a step is *released* for
+/// deletion only by a job that has just read all of it back, once nothing else keeps it on the nodes.
+/// A failed job is repeated while the run goes on. Once the run has ended, failures beyond a deadline fail it.
 class Archiver {
  public:
-  /// `on_step_archived` is called when get_archived_step has advanced.
-  Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_step_archived);
+  /// `on_retention_change` is called when amend_retention has a new result.
+  Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change);
 
   void on_view();
   /// After a commit or a status change.
-  void archive_due_step();
-  /// What RetentionState::archived may advance to.
-  [[nodiscard]] Step get_archived_step() const { return archived_step_; }
+  void start_next_job();
+  /// Adds the released steps, and the step at which this invocation has ended, to the state that the root logs.
+  void amend_retention(RetentionState& state);
+  /// Once the run has ended, failed jobs are repeated at least until `deadline`.
+  void set_retry_deadline(TimePoint deadline) { retry_deadline_ = deadline; }
+  /// On any member, after the end of the run: true if the archive no longer needs this node.
+  [[nodiscard]] bool is_settled() const;
 
  private:
-  /// Passes nothing if the file is missing. Fails the attempt on any other error.
-  void read_manifest_file(const std::string& name, std::function<void(std::optional<ArchiveManifest>)> callback);
-  /// Replaces the file and reads it back.
-  void write_manifest_file(const std::string& name, const ArchiveManifest& manifest, std::function<void()> callback);
-  void claim_directory(std::function<void()> callback);
+  /// What the root knows within one epoch.
+  struct Progress {
+    bool is_busy = false;
+    bool is_probe_due = true;
+    bool is_audit_due = false;  ///< Once per probe, the audit precedes a backlog of writes.
+    bool awaits_retry = false;
+    Step scanned_step;               ///< ArchiveState::kept_steps is complete up to it.
+    Step released_step;              ///< What RetentionState::archived may advance to.
+    std::set<Step> unchecked_steps;  ///< Kept and not released. The archive may lack them.
+    /// Steps whose records the members lack, with the error. They are tried again after the next probe.
+    std::map<Step, std::string> incomplete_steps;
+    Step current_step;                  ///< Of the last store_step.
+    bool is_release_suspended = false;  ///< Until the next probe, so that a faulty archive causes no busy loop.
+    std::set<Step> lost_steps;
+    Step audited_step;                   ///< The audit continues below it, and wraps around.
+    std::uint64_t audit_step_count = 0;  ///< Steps to audit before the next probe.
+    std::string error;                   ///< Of the last failed job, until there is progress.
+    std::uint32_t failure_count = 0;     ///< Since the last progress, or the end of the run.
+    std::optional<TimePoint> end_time;
+  };
 
-  // The phases of one attempt, in order.
-  void collect_commits(Step first_step);
-  void write_parts(bool includes_all_copies);
-  void check_parts_visible();
-  void check_distinct_records(bool includes_all_copies);
-  void publish_manifest();
+  // The jobs.
+  void select_kept_steps();
+  void probe_directory();
+  /// Writes the step unless the archive holds it.
+  void store_step(Step step);
+  void release_step(Step step);
+  void audit_steps();
+  void complete_archive();
 
-  void delete_parts();
-  /// With `awaits_nodes`, the error may end when evicted nodes rejoin, so a finished run retries for longer.
-  void fail_attempt(const std::string& error, bool awaits_nodes = false);
+  void note_end_of_run();
+  void audit_step(Step step, const std::function<void(bool is_present)>& callback);
+  void apply_audit(const std::map<Step, bool>& is_present_by_step);
+  void schedule_probe(Duration max_delay);
+  void clear_error();
+  void finish_job();
+  void fail_job(const ArchiveError& error);
   void abandon_archive(const std::string& reason);
-  void finish_step();
+  void publish_state();
+  void validate_directory(const std::function<void()>& callback);
+  [[nodiscard]] bool is_kept(Step step) const;
+  /// Zero if there is none, or all are pruned.
+  [[nodiscard]] Step find_newest_released_step() const;
+  [[nodiscard]] std::vector<std::string> list_failures() const;
 
   StorageContext& context_;
-  std::function<void()> on_step_archived_;
-  TreeWave<ArchiveRequest, ArchiveResult, create_traits(StorageMessage::kArchiveWave)> wave_;
-  Step archived_step_;
-  Step handled_step_;  ///< No step up to it is due.
-  Step current_step_;
-  ArchiveManifest manifest_;  ///< Of current_step_.
-  bool is_busy_ = false;
-  std::uint32_t failure_count_ = 0;        ///< Of consecutive attempts.
-  std::uint32_t final_failure_count_ = 0;  ///< Those of them after the run finished.
-  std::string skipped_step_error_;
-  Timer retry_timer_;
+  std::function<void()> on_retention_change_;
+  ArchiveState state_;
+  ArchiveState published_state_;
+  Progress progress_;
+  ArchiveMounts mounts_;
+  ArchiveValidator validator_;
+  ArchiveSteps steps_;
+  Epoch first_epoch_;  ///< Of this incarnation.
+  TimePoint retry_deadline_;
+  std::vector<std::string> logged_prefixes_;  ///< Of the warnings that were logged at `warning_time_`.
+  TimePoint warning_time_;
+  Timer probe_timer_;
 };
 
 }  // namespace nudge

@@ -31,6 +31,8 @@ enum class StorageMessage : std::uint8_t {
   kEvaluationWaveReply,
   kArchiveWave,
   kArchiveWaveReply,
+  kArchiveFileRequest,
+  kArchiveFileReply,
   kIdleSubscription,
   kIdleNotice,
 };

@@ -28,7 +28,7 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
       step, "the disk", [=, this, callback = std::move(callback)](std::vector<RecordSummary> local) {
         const RetentionState& state = context_.retention.get_logged_state();
         if (!filter.archive_range || context_.platform.archive == nullptr || step == Step{} ||
-            step > std::max(state.horizon, state.archived)) {
+            step > std::max(state.horizon, parse_archive_state(context_.control.get_variables()).stored_step)) {
           return callback(std::move(local));
         }
         const ListingCallback merge_listings = [local, callback](const std::vector<RecordSummary>& archived) {

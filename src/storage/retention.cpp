@@ -117,13 +117,15 @@ bool RetentionState::is_periodic(Step step) const {
 
 bool RetentionState::is_dropped(Step step) const {
   if (is_pruned(step)) return true;
-  return step <= horizon && !contains_step(pinned, step) && (!is_periodic(step) || step <= archived);
+  const bool awaits_archive = step > archived && (is_periodic(step) || end_steps.contains(step.value));
+  return step <= horizon && !contains_step(pinned, step) && !awaits_archive;
 }
 
 std::string format_retention_state(const RetentionState& state) {
   nlohmann::json json{{"horizon", state.horizon.value}, {"archived", state.archived.value}, {"periods", state.periods}};
   if (!state.former_periods.empty()) json["former_periods"] = format_series(state.former_periods);
   if (!state.pinned.empty()) json["pinned"] = format_series(state.pinned);
+  if (!state.end_steps.empty()) json["end_steps"] = state.end_steps;
   return json.dump();
 }
 
@@ -135,6 +137,9 @@ RetentionState parse_retention_state(const Variables& variables) {
     json.at("periods").get_to(state.periods);
     state.former_periods = parse_series(json, "former_periods");
     state.pinned = parse_series(json, "pinned");
+    state.end_steps = json.value("end_steps", std::set<std::uint64_t>{});
+    // Release 0.1 advanced `archived` when it wrote a step. Those that the nodes still hold are read back first.
+    if (state.archived > state.horizon) state.end_steps.insert(std::exchange(state.archived, state.horizon).value);
   });
   for (const auto& [key, value] : variables) {
     if (const auto rule = parse_prune_rule(key, kPruneVariablePrefix)) state.prune_rules.push_back(*rule);
@@ -156,8 +161,6 @@ void preserve_kept_steps(const RunSettings& former, const RunSettings& settings,
   };
   if (former.keep_every != 0 && former.keep_every != settings.keep_every) {
     add_series(state.former_periods, state.horizon, former.keep_every);
-    // The former invocation may have ended before it logged its period, and so before it archived these steps.
-    state.archived = Retention(former, variables, committed_step).get_target_state().archived;
   }
   if (get_window_size(settings) < get_window_size(former)) {
     add_series(state.pinned, std::max(state.horizon, find_window_start(former, variables, committed_step)), 1);
@@ -177,8 +180,6 @@ Retention::Retention(const RunSettings& settings, const Variables& variables, St
   const Step horizon = logged_state_.horizon;
   if (find_period(logged_state_, horizon + 1) != settings.keep_every) {
     target_state_.periods[horizon.value + 1] = settings.keep_every;
-    // The archive lacks the steps after the horizon that only the new period selects.
-    target_state_.archived = std::min(target_state_.archived, horizon);
   }
   target_state_.horizon = std::max(horizon, compute_horizon(settings, variables, committed_step));
 }

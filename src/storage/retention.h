@@ -1,8 +1,10 @@
 // Which committed steps are saved.
 #pragma once
 
+#include <cereal/types/set.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,14 +52,17 @@ struct PruneRule {
 /// What the log has authorized. Nodes delete by this alone, so that other settings in a later invocation cannot turn
 /// a dropped step into a lost one.
 struct RetentionState {
-  Step horizon;   ///< Every step after it is on the nodes' disks, unless it is pruned.
-  Step archived;  ///< The archive has this step and the periodic steps before it.
+  Step horizon;  ///< Every step after it is on the nodes' disks, unless it is pruned.
+  /// Not above the horizon. The periodic and end steps up to it were read back from the archive when it advanced.
+  Step archived;
   /// For the steps from each key to the next, up to the horizon: the --keep-every that applied.
   std::map<std::uint64_t, std::uint64_t> periods;
   /// What a --keep-every had selected after the horizon, when another one replaced it.
   std::vector<StepSeries> former_periods;
   /// What a --keep-last, or the absence of any rule, had kept when a smaller one replaced it. They stay on the nodes.
   std::vector<StepSeries> pinned;
+  /// The steps after `archived` at which an invocation with an archive has ended.
+  std::set<std::uint64_t> end_steps;
   std::vector<PruneRule> prune_rules;  ///< From their own variables. They override all of the above.
 
   [[nodiscard]] bool is_pruned(Step step) const;
@@ -66,7 +71,7 @@ struct RetentionState {
   [[nodiscard]] bool is_dropped(Step step) const;
 
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
-  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, prune_rules)
+  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, prune_rules)
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);

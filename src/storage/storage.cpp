@@ -68,7 +68,7 @@ class NodeStorage final : public Storage {
     source_.on_commit();
     auditor_.on_commit();
     rotator_.on_commit();
-    archiver_.archive_due_step();
+    archiver_.start_next_job();
     forecaster_.on_commit(commit);
   }
 
@@ -76,7 +76,7 @@ class NodeStorage final : public Storage {
     if (!context_.view) return;
     update_retention();
     store_.delete_dropped_segments();
-    archiver_.archive_due_step();
+    archiver_.start_next_job();
     if (exit_callback_) exit_timer_.start({});
   }
 
@@ -111,6 +111,8 @@ class NodeStorage final : public Storage {
 
   [[nodiscard]] std::optional<Redundancy> get_redundancy() const override { return auditor_.get_redundancy(); }
 
+  void set_archive_deadline(TimePoint deadline) override { archiver_.set_retry_deadline(deadline); }
+
   void prepare_exit(std::function<void()> callback) override {
     exit_callback_ = std::move(callback);
     deletion_deadline_ = context_.platform.clock.get_time() + kRetentionInterval;
@@ -137,7 +139,7 @@ class NodeStorage final : public Storage {
 
   void log_retention() {
     RetentionState state = context_.retention.get_target_state();
-    state.archived = std::max(state.archived, archiver_.get_archived_step());
+    archiver_.amend_retention(state);
     if (!context_.is_root() || state == context_.retention.get_logged_state()) return;
     context_.control.set_variable(kRetentionVariable, format_retention_state(state), context_.view->get_epoch());
   }
@@ -161,11 +163,7 @@ class NodeStorage final : public Storage {
   }
 
   void exit_if_complete() {
-    const bool is_archive_abandoned = context_.control.get_status().state == RunState::kFailed &&
-                                      context_.control.get_variables().contains(kArchiveFailureVariable);
-    const bool awaits_archive = context_.view && context_.platform.archive != nullptr && !is_archive_abandoned &&
-                                context_.retention.get_logged_state().archived < context_.committed_step;
-    if (awaits_archive) return;
+    if (!archiver_.is_settled()) return;
     // The last dropped steps are deleted once the log authorizes it, which is not worth a long wait.
     const Duration remaining_time = deletion_deadline_ - context_.platform.clock.get_time();
     if (remaining_time > Duration::zero() &&

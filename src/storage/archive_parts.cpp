@@ -1,4 +1,4 @@
-#include "storage/archive_part_writer.h"
+#include "storage/archive_parts.h"
 
 #include <algorithm>
 #include <set>
@@ -8,12 +8,18 @@
 namespace nudge {
 namespace {
 
-constexpr double kArchiveBytesPerSecond = 32 << 20;
+constexpr double kPartWriteBytesPerSecond = 32 << 20;
+constexpr double kPartReadBytesPerSecond = 128 << 20;
+
+/// Zero once the run has ended, as no computation competes then.
+Duration compute_transfer_delay(const StorageContext& context, std::uint64_t size_bytes, double bytes_per_second) {
+  return from_seconds(context.has_run_ended() ? 0 : static_cast<double>(size_bytes) / bytes_per_second);
+}
 
 /// Lives until its last asynchronous operation ends.
 class PartWriter : public std::enable_shared_from_this<PartWriter> {
  public:
-  PartWriter(StorageContext& context, Step step, CatalogPointer catalog, std::function<void(ArchiveResult)> callback)
+  PartWriter(StorageContext& context, Step step, CatalogPointer catalog, ArchiveResultCallback callback)
       : context_(context),
         epoch_(context.view->get_epoch()),
         catalog_(std::move(catalog)),
@@ -43,8 +49,7 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
       part_.patches.last = record.patch;
       tally_.add_record(summarize_record(record));
     }
-    const bool is_urgent = context_.has_run_ended();
-    const Duration delay = from_seconds(is_urgent ? 0 : static_cast<double>(size_bytes) / kArchiveBytesPerSecond);
+    const Duration delay = compute_transfer_delay(context_, size_bytes, kPartWriteBytesPerSecond);
     std::vector<EncodedBatch> batches = encoder_.encode_records(records);
     const auto join = create_join(batches.size(), [self = shared_from_this(), delay] {
       self->context_.platform.clock.start_timer(delay, [self] { self->copy_next_records(); });
@@ -72,14 +77,14 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   void finish_part() {
     if (error_.empty()) return callback_(tally_.record_count == 0 ? ArchiveResult{} : ArchiveResult{{part_}, tally_});
     context_.archive->remove(part_.file_name, [](std::error_code) {});
-    callback_({.error = error_});
+    callback_({.errors = {{context_.messenger.get_self(), error_}}});
   }
 
   StorageContext& context_;
   Epoch epoch_;
   CatalogPointer catalog_;
   std::vector<ListedRecord> listing_;
-  std::function<void(ArchiveResult)> callback_;
+  ArchiveResultCallback callback_;
   SegmentEncoder encoder_;
   ArchivePart part_;
   std::size_t next_index_ = 0;
@@ -87,10 +92,57 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   std::string error_;
 };
 
+/// Lives until its last asynchronous operation ends.
+class PartVerifier : public std::enable_shared_from_this<PartVerifier> {
+ public:
+  PartVerifier(StorageContext& context, Step step, std::vector<PartExtent> parts, ArchiveResultCallback callback)
+      : context_(context), step_(step), parts_(std::move(parts)), callback_(std::move(callback)) {}
+
+  void verify_next_batch() {
+    for (; !parts_.empty() && offset_ >= parts_.back().size_bytes; offset_ = 0) parts_.pop_back();
+    if (parts_.empty()) return callback_({});
+    read_bytes(kBatchHeaderBytes, [this](const Buffer& bytes) {
+      const std::optional<BatchHeader> header = decode_batch_header({bytes});
+      header && header->location.offset == offset_ ? verify_contents(header->location) : report_corruption();
+    });
+  }
+
+ private:
+  void verify_contents(const BatchLocation& batch) {
+    read_bytes(batch.get_end_offset() - batch.offset, [this, batch](const Buffer& bytes) {
+      if (!is_batch_intact(parts_.back().segment, batch, bytes)) return report_corruption();
+      offset_ = batch.get_end_offset();
+      context_.platform.clock.start_timer(
+          compute_transfer_delay(context_, bytes.size(), kPartReadBytesPerSecond),
+          context_.bind_to_epoch([self = shared_from_this()] { self->verify_next_batch(); }));
+    });
+  }
+
+  void read_bytes(std::uint64_t size_bytes, const std::function<void(const Buffer&)>& callback) {
+    const auto on_read = [self = shared_from_this(), callback](std::error_code error, const Buffer& bytes) {
+      if (!error) return callback(bytes);
+      self->report_error(fmt::format("cannot read {}: {}", self->get_file_name(), error.message()));
+    };
+    context_.archive->read(get_file_name(), offset_, size_bytes, context_.bind_to_epoch(on_read));
+  }
+
+  [[nodiscard]] std::string get_file_name() const { return format_part_name(step_, parts_.back().segment); }
+  void report_corruption() { report_error(fmt::format("{} is corrupt at offset {}", get_file_name(), offset_)); }
+  void report_error(const std::string& error) { callback_({.errors = {{context_.messenger.get_self(), error}}}); }
+
+  StorageContext& context_;
+  Step step_;
+  std::vector<PartExtent> parts_;  ///< The last one is being read.
+  std::uint64_t offset_ = 0;
+  ArchiveResultCallback callback_;
+};
+
 std::vector<SegmentFile> select_own_share(const StorageContext& context, const ReplicaStore& store,
                                           const ArchiveRequest& request) {
   std::set<DiskId> member_disks;
-  for (const Member& member : context.view->get_members()) member_disks.insert(member.disk);
+  for (const Member& member : context.view->get_members()) {
+    if (!request.excludes(member.id)) member_disks.insert(member.disk);
+  }
   const DiskId own_disk = context.control.get_disk_id();
   std::vector<SegmentFile> files;
   for (const auto& [id, segment] : store.get_segments()) {
@@ -107,21 +159,31 @@ std::vector<SegmentFile> select_own_share(const StorageContext& context, const R
 void ArchiveResult::merge_result(ArchiveResult other) {
   std::ranges::move(other.parts, std::back_inserter(parts));
   tally += other.tally;
-  if (error.empty()) error = std::move(other.error);
+  errors.merge(other.errors);
+  std::ranges::copy(other.readers, std::back_inserter(readers));
+  has_lost_identity |= other.has_lost_identity;
 }
 
 void write_archive_part(StorageContext& context, const ReplicaStore& store, const ArchiveRequest& request,
-                        std::function<void(ArchiveResult)> callback) {
-  if (context.archive == nullptr) {
-    const std::string& name = context.find_member(context.messenger.get_self())->name;
-    return callback({.error = fmt::format("node {} was started without --archive", name)});
-  }
+                        ArchiveResultCallback callback) {
   StepCatalog::load_catalog(
       std::make_shared<StepCatalog>(request.step, select_own_share(context, store, request),
                                     create_async_read_function(context.platform.disk), [](const SegmentId&) {}),
       context.bind_to_epoch([&context, step = request.step, callback = std::move(callback)](CatalogPointer catalog) {
         std::make_shared<PartWriter>(context, step, std::move(catalog), callback)->copy_next_records();
       }));
+}
+
+void verify_archive_parts(StorageContext& context, const ArchiveRequest& request, ArchiveResultCallback callback) {
+  std::vector<NodeId> verifiers;
+  for (const Member& member : context.view->get_members()) {
+    if (!request.excludes(member.id)) verifiers.push_back(member.id);
+  }
+  std::vector<PartExtent> share;
+  for (std::size_t index = 0; index < request.parts.size(); ++index) {
+    if (verifiers[index % verifiers.size()] == context.messenger.get_self()) share.push_back(request.parts[index]);
+  }
+  std::make_shared<PartVerifier>(context, request.step, std::move(share), std::move(callback))->verify_next_batch();
 }
 
 }  // namespace nudge

@@ -1,0 +1,174 @@
+#include "storage/archive_mounts.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxNamedMountCount = 4;
+
+}  // namespace
+
+struct ArchiveMounts::FileRequest {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kArchiveFileRequest, Lane::kBulk);
+  enum class Kind : std::uint8_t { kRead, kReplace, kRemove };
+
+  Kind kind = Kind::kRead;
+  std::string name;
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+  Buffer data;
+  std::uint64_t request_id = 0;
+  NUDGE_FIELDS(kind, name, offset, size_bytes, data, request_id)
+};
+
+struct ArchiveMounts::FileReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kArchiveFileReply, Lane::kBulk);
+  std::uint64_t request_id = 0;
+  std::int32_t error_number = 0;
+  Buffer data;
+  NUDGE_FIELDS(request_id, error_number, data)
+};
+
+ArchiveMounts::ArchiveMounts(StorageContext& context, const ReplicaStore& store)
+    : context_(context),
+      store_(store),
+      wave_(context.messenger, context.tree, std::bind_front(&ArchiveMounts::serve_request, this)) {
+  context.messenger.subscribe<FileRequest>(std::bind_front(&ArchiveMounts::serve_file_request, this));
+  context.messenger.subscribe<FileReply>([this](NodeId, const FileReply& reply) {
+    if (const auto entry = callbacks_.extract(reply.request_id)) {
+      entry.mapped()({reply.error_number, std::generic_category()}, reply.data);
+    }
+  });
+}
+
+void ArchiveMounts::on_view() {
+  failures_.clear();
+  callbacks_.clear();
+  delegate_rank_ = 0;
+}
+
+void ArchiveMounts::probe_mounts(const ArchiveResultCallback& callback) {
+  wave_.start_wave({}, [this, callback](ArchiveResult result) {
+    failures_ = result.errors;
+    std::ranges::sort(result.readers);
+    if (!select_delegate([this](NodeId id) { return !failures_.contains(id); })) {
+      select_delegate([&](NodeId id) { return std::ranges::binary_search(result.readers, id); });
+    }
+    callback(std::move(result));
+  });
+}
+
+void ArchiveMounts::run_request(ArchiveRequest request, ArchiveResultCallback callback) {
+  std::ranges::sort(request.excluded_nodes);
+  wave_.start_wave(std::move(request), std::move(callback));
+}
+
+void ArchiveMounts::add_failures(const NodeErrors& errors) {
+  failures_.insert(errors.begin(), errors.end());
+  select_delegate([this](NodeId id) { return !failures_.contains(id); });
+}
+
+std::string ArchiveMounts::describe_errors(const NodeErrors& errors) const {
+  NUDGE_CHECK(!errors.empty());
+  std::vector<std::string> names;
+  for (const Member& member : context_.view->get_members()) {
+    if (errors.contains(member.id) && names.size() < kMaxNamedMountCount) names.push_back(member.name);
+  }
+  const std::size_t unnamed_count = errors.size() - names.size();
+  return fmt::format("{} (on {}{})", errors.begin()->second, fmt::join(names, ", "),
+                     unnamed_count == 0 ? "" : fmt::format(" and {} more", unnamed_count));
+}
+
+bool ArchiveMounts::select_delegate(const std::function<bool(NodeId)>& is_eligible) {
+  for (std::size_t count = context_.view->get_members().size(); count > 0; --count, rotate_delegate()) {
+    if (is_eligible(get_delegate())) return true;
+  }
+  return false;
+}
+
+void ArchiveMounts::rotate_delegate() { delegate_rank_ = (delegate_rank_ + 1) % context_.view->get_members().size(); }
+
+void ArchiveMounts::read_file(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
+                              Disk::ReadCallback callback) {
+  send_file_request({FileRequest::Kind::kRead, name, offset, size_bytes}, std::move(callback));
+}
+
+void ArchiveMounts::replace_file(const std::string& name, const BufferChain& data,
+                                 const Disk::WriteCallback& callback) {
+  send_file_request({.kind = FileRequest::Kind::kReplace, .name = name, .data = flatten_chain(data)},
+                    [callback](std::error_code error, const Buffer&) { callback(error); });
+}
+
+void ArchiveMounts::remove_file(const std::string& name) {
+  send_file_request({FileRequest::Kind::kRemove, name}, [](std::error_code, const Buffer&) {});
+}
+
+void ArchiveMounts::send_file_request(FileRequest request, Disk::ReadCallback callback) {
+  request.request_id = ++request_count_;
+  callbacks_.emplace(request.request_id, std::move(callback));
+  context_.messenger.send(get_delegate(), request);
+}
+
+void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request) {
+  const auto send_reply =
+      context_.bind_to_epoch([this, source, id = request.request_id](std::error_code error, const Buffer& data = {}) {
+        context_.messenger.send(source, FileReply{id, error.value(), data});
+      });
+  if (context_.archive == nullptr || request.name.starts_with('/') || request.name.find("..") != std::string::npos) {
+    return send_reply(std::make_error_code(std::errc::invalid_argument));
+  }
+  switch (request.kind) {
+    case FileRequest::Kind::kRead:
+      return context_.archive->read(request.name, request.offset, request.size_bytes, send_reply);
+    case FileRequest::Kind::kReplace:
+      return context_.archive->replace(request.name, {request.data}, send_reply);
+    case FileRequest::Kind::kRemove:
+      return context_.archive->remove(request.name, send_reply);
+  }
+}
+
+void ArchiveMounts::serve_request(const ArchiveRequest& request, const ArchiveResultCallback& callback) {
+  const NodeId self = context_.messenger.get_self();
+  if (request.excludes(self)) return callback({});
+  if (context_.archive == nullptr) return callback({.errors = {{self, "the node was started without --archive"}}});
+  if (request.kind == ArchiveRequest::Kind::kVerifyParts) return verify_archive_parts(context_, request, callback);
+  // No part is written to the empty directory under an unmounted file system.
+  probe_own_mount(context_.bind_to_epoch([this, request, callback](ArchiveResult probe) {
+    if (request.kind != ArchiveRequest::Kind::kWritePart || !probe.errors.empty()) return callback(std::move(probe));
+    write_archive_part(context_, store_, request, context_.bind_to_epoch([this, callback](ArchiveResult result) {
+      has_write_failed_ = !result.errors.empty();
+      callback(std::move(result));
+    }));
+  }));
+}
+
+void ArchiveMounts::probe_own_mount(const ArchiveResultCallback& callback) {
+  const NodeId self = context_.messenger.get_self();
+  context_.archive->read(kArchiveIdentityName, 0, 1, [this, self, callback](std::error_code error, const Buffer&) {
+    if (error) {
+      return callback({.errors = {{self, fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())}},
+                       .has_lost_identity = has_seen_identity_});
+    }
+    has_seen_identity_ = true;
+    probe_write_access([self, callback](std::error_code write_error) {
+      ArchiveResult result{.readers = {self}};
+      if (write_error) result.errors[self] = "cannot write to the directory: " + write_error.message();
+      callback(std::move(result));
+    });
+  });
+}
+
+void ArchiveMounts::probe_write_access(const Disk::WriteCallback& callback) {
+  const std::string name = fmt::format("probe-{:016x}.tmp", context_.messenger.get_self());
+  // Removing a missing file changes nothing on the file server, and fails on a read-only mount.
+  if (!has_write_failed_) return context_.archive->remove(name, callback);
+  context_.archive->replace(name, encode(name), [this, name, callback](std::error_code error) {
+    has_write_failed_ = static_cast<bool>(error);
+    error ? callback(error) : context_.archive->remove(name, callback);
+  });
+}
+
+}  // namespace nudge

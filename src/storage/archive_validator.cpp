@@ -1,0 +1,110 @@
+#include "storage/archive_validator.h"
+
+namespace nudge {
+
+std::string describe_unconfirmed_archive() {
+  return fmt::format(
+      "the --archive directory lacks files that this run has stored in its archive, so it may be an empty mount point "
+      "or a stale copy. It receives new steps, but the nodes keep their copies. Mount the right directory, or delete "
+      "{} in this one to confirm it",
+      kUnconfirmedArchiveName);
+}
+
+void ArchiveValidator::claim_directory(Step released_step, const std::function<void()>& callback) {
+  const auto validate = [=, this] { validate_directory(released_step, callback); };
+  const auto report_unmounted = [this](const ArchiveResult& probe) {
+    on_error_({mounts_.describe_errors(probe.errors) + ". Check that its file system is mounted on all nodes"});
+  };
+  mounts_.probe_mounts([=, this](const ArchiveResult& probe) {
+    if (is_majority(probe.readers)) return validate();
+    const Step known_step = std::max(released_step, state_.kept_steps.find_successor({}));
+    mounts_.read_file(format_manifest_name(known_step), 0, 0, [=, this](std::error_code error, const Buffer&) {
+      const bool has_known_step = !error;
+      if (has_known_step && !probe.readers.empty()) return validate();
+      if (!has_known_step && (probe.has_lost_identity || error != std::errc::no_such_file_or_directory)) {
+        return report_unmounted(probe);
+      }
+      // An earlier attempt may have claimed a directory that only its delegate sees.
+      mounts_.select_delegate([&](NodeId id) { return !std::ranges::binary_search(probe.readers, id); });
+      create_identity(released_step, state_.is_claimed && !has_known_step, [=, this] {
+        mounts_.probe_mounts([=, this](const ArchiveResult& second_probe) {
+          has_known_step || is_majority(second_probe.readers) ? validate() : report_unmounted(second_probe);
+        });
+      });
+    });
+  });
+}
+
+void ArchiveValidator::create_identity(Step released_step, bool needs_mark, const std::function<void()>& callback) {
+  // The probe may have failed for another reason than a missing file, which may then be another run's.
+  test_file_exists(kArchiveIdentityName, [=, this](bool exists) {
+    if (exists) return callback();
+    needs_mark ? write_mark(released_step, [=, this] { write_identity(callback); }) : write_identity(callback);
+  });
+}
+
+void ArchiveValidator::validate_directory(Step released_step, const std::function<void()>& callback) {
+  const auto on_identity = [=, this](std::error_code error, const Buffer& file) {
+    if (error) return on_error_({fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())});
+    RunIdentity owner;
+    try {
+      owner = decode_manifest(kArchiveIdentityName, file).run_identity;
+    } catch (const Error& decode_error) {
+      context_.log(LogLevel::kWarning, "{}", decode_error.what());
+      return write_identity([=, this] { update_mark(released_step, callback); });
+    }
+    const std::string difference = describe_identity_difference(owner, context_.control.get_run_identity());
+    if (difference.empty()) return update_mark(released_step, callback);
+    on_error_({"the --archive directory belongs to another run: " + difference, ArchiveError::Kind::kForeignRun});
+  };
+  mounts_.read_file(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
+}
+
+void ArchiveValidator::update_mark(Step released_step, const std::function<void()>& callback) {
+  state_.is_claimed = true;
+  test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
+    is_unconfirmed_ = has_mark;
+    if (released_step == Step{}) return callback();
+    test_file_exists(format_manifest_name(released_step), [=, this](bool has_released_step) {
+      if (!has_released_step) {
+        return state_.marked_step == released_step ? callback() : write_mark(released_step, callback);
+      }
+      if (std::exchange(is_unconfirmed_, false)) mounts_.remove_file(kUnconfirmedArchiveName);
+      state_.marked_step = {};
+      callback();
+    });
+  });
+}
+
+void ArchiveValidator::write_mark(Step released_step, const std::function<void()>& callback) {
+  const std::string text = describe_unconfirmed_archive() + "\n";
+  write_file(kUnconfirmedArchiveName, {Buffer::copy_from(std::as_bytes(std::span(text)))}, [=, this] {
+    is_unconfirmed_ = true;
+    state_.marked_step = released_step;
+    callback();
+  });
+}
+
+void ArchiveValidator::write_identity(const std::function<void()>& callback) {
+  write_file(kArchiveIdentityName, encode_manifest({context_.control.get_run_identity()}), callback);
+}
+
+void ArchiveValidator::write_file(const std::string& name, const BufferChain& data,
+                                  const std::function<void()>& callback) {
+  mounts_.replace_file(name, data, [=, this](std::error_code error) {
+    error ? on_error_({fmt::format("cannot write {}: {}", name, error.message())}) : callback();
+  });
+}
+
+void ArchiveValidator::test_file_exists(const std::string& name, const std::function<void(bool)>& callback) {
+  mounts_.read_file(name, 0, 0, [=, this](std::error_code error, const Buffer&) {
+    if (!error || error == std::errc::no_such_file_or_directory) return callback(!error);
+    on_error_({fmt::format("cannot read {}: {}", name, error.message())});
+  });
+}
+
+bool ArchiveValidator::is_majority(const std::vector<NodeId>& nodes) const {
+  return 2 * nodes.size() > context_.view->get_members().size();
+}
+
+}  // namespace nudge
