@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "simulator/archive_mount.h"
 #include "simulator/simulated_cpu.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_network.h"
@@ -29,7 +30,8 @@ class Machine::Incarnation final : public Process {
         network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
         rerouting_network(std::in_place, cpu, *this, network),
         disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_),
-        archive(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.simulator_.get_archive()),
+        archive(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.mount_state_,
+                owner.simulator_.get_archive(), owner.simulator_.get_archive_mount_point()),
         platform{cpu, *rerouting_network, disk, cpu, *this, owner.options_.has_archive ? &archive : nullptr} {}
 
   [[nodiscard]] NodeId get_node_id() const override { return id; }
@@ -63,7 +65,7 @@ class Machine::Incarnation final : public Process {
   SimulatedNetwork network;
   std::optional<ReroutingNetwork> rerouting_network;
   SimulatedDisk disk;
-  SimulatedDisk archive;
+  SimulatedArchiveMount archive;
   Platform platform;
   bool is_restart_pending = false;
 };

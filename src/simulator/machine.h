@@ -21,6 +21,9 @@ struct MachineOptions {
   bool has_archive = false;
 };
 
+/// Of the archive on one machine.
+enum class MountState : std::uint8_t { kMounted, kReadOnly, kUnmounted };
+
 /// Creates the object that one incarnation runs. If it throws Error, the process exits with ExitCode::kFailed.
 using ProgramFactory = std::function<std::shared_ptr<void>(const Platform&)>;
 
@@ -49,6 +52,7 @@ class Machine {
   void cut_power();
   void pause();
   void resume();
+  void set_mount_state(MountState state) { mount_state_ = state; }
   void jump_clock(Duration distance);
   /// Resets the connections with `peer`, which loses the messages that are queued or in flight.
   void reset_links(const Machine& peer);
@@ -90,6 +94,7 @@ class Machine {
   MachineIndex index_;
   SeededRandom random_;
   Volume volume_;
+  MountState mount_state_ = MountState::kMounted;
   ProgramFactory factory_;
   /// Ended incarnations stay, emptied, because pending events refer to them.
   std::vector<std::unique_ptr<Incarnation>> incarnations_;

@@ -52,6 +52,8 @@ class Simulator {
   [[nodiscard]] Fabric& get_fabric() { return fabric_; }
   /// Shared by the machines with MachineOptions::has_archive.
   [[nodiscard]] Volume& get_archive() { return archive_; }
+  /// The directory under the archive. All machines share it, as the nodes of one host do, which is the worst case.
+  [[nodiscard]] Volume& get_archive_mount_point() { return archive_mount_point_; }
   [[nodiscard]] SeededRandom& get_random() { return random_; }
   void log(LogLevel level, Duration time, const std::string& source, const std::string& message) const;
 
@@ -64,6 +66,7 @@ class Simulator {
   SeededRandom random_;
   Fabric fabric_;
   Volume archive_;
+  Volume archive_mount_point_;
   EventQueue events_;  ///< With one thread also those of the machines.
   Timeline timeline_{events_, 0};
   std::unique_ptr<ShardPool> shards_;

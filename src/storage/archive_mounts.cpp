@@ -50,8 +50,8 @@ void ArchiveMounts::on_view() {
   delegate_rank_ = 0;
 }
 
-void ArchiveMounts::probe_mounts(const ArchiveResultCallback& callback) {
-  wave_.start_wave({}, [this, callback](ArchiveResult result) {
+void ArchiveMounts::probe_mounts(bool is_tentative, const ArchiveResultCallback& callback) {
+  wave_.start_wave({.is_tentative = is_tentative}, [this, callback](ArchiveResult result) {
     failures_ = result.errors;
     std::ranges::sort(result.readers);
     if (!select_delegate([this](NodeId id) { return !failures_.contains(id); })) {
@@ -136,7 +136,7 @@ void ArchiveMounts::serve_request(const ArchiveRequest& request, const ArchiveRe
   if (context_.archive == nullptr) return callback({.errors = {{self, "the node was started without --archive"}}});
   if (request.kind == ArchiveRequest::Kind::kVerifyParts) return verify_archive_parts(context_, request, callback);
   // No part is written to the empty directory under an unmounted file system.
-  probe_own_mount(context_.bind_to_epoch([this, request, callback](ArchiveResult probe) {
+  probe_own_mount(request.is_tentative, context_.bind_to_epoch([this, request, callback](ArchiveResult probe) {
     if (request.kind != ArchiveRequest::Kind::kWritePart || !probe.errors.empty()) return callback(std::move(probe));
     write_archive_part(context_, store_, request, context_.bind_to_epoch([this, callback](ArchiveResult result) {
       has_write_failed_ = !result.errors.empty();
@@ -145,14 +145,14 @@ void ArchiveMounts::serve_request(const ArchiveRequest& request, const ArchiveRe
   }));
 }
 
-void ArchiveMounts::probe_own_mount(const ArchiveResultCallback& callback) {
+void ArchiveMounts::probe_own_mount(bool is_tentative, const ArchiveResultCallback& callback) {
   const NodeId self = context_.messenger.get_self();
-  context_.archive->read(kArchiveIdentityName, 0, 1, [this, self, callback](std::error_code error, const Buffer&) {
+  context_.archive->read(kArchiveIdentityName, 0, 1, [=, this](std::error_code error, const Buffer&) {
     if (error) {
       return callback({.errors = {{self, fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())}},
                        .has_lost_identity = has_seen_identity_});
     }
-    has_seen_identity_ = true;
+    has_seen_identity_ |= !is_tentative;
     probe_write_access([self, callback](std::error_code write_error) {
       ArchiveResult result{.readers = {self}};
       if (write_error) result.errors[self] = "cannot write to the directory: " + write_error.message();

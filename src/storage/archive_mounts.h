@@ -16,7 +16,7 @@ class ArchiveMounts {
   void on_view();
 
   /// Replaces the known failures by those that the members find now, and selects the delegate.
-  void probe_mounts(const ArchiveResultCallback& callback);
+  void probe_mounts(bool is_tentative, const ArchiveResultCallback& callback);
   /// `request.excluded_nodes` need not be sorted.
   void run_request(ArchiveRequest request, ArchiveResultCallback callback);
   /// They count until the next probe.
@@ -43,7 +43,7 @@ class ArchiveMounts {
   void send_file_request(FileRequest request, Disk::ReadCallback callback);
   void serve_file_request(NodeId source, const FileRequest& request);
   void serve_request(const ArchiveRequest& request, const ArchiveResultCallback& callback);
-  void probe_own_mount(const ArchiveResultCallback& callback);
+  void probe_own_mount(bool is_tentative, const ArchiveResultCallback& callback);
   void probe_write_access(const Disk::WriteCallback& callback);
 
   StorageContext& context_;

@@ -22,10 +22,11 @@ struct ArchiveRequest {
   /// For kWritePart. Otherwise only the first replica of each segment that takes part writes its records.
   bool includes_all_copies = false;
   std::vector<PartExtent> parts;       ///< For kVerifyParts.
+  bool is_tentative = false;           ///< For kProbeMount: kArchiveIdentityName is new, and may be withdrawn.
   std::vector<NodeId> excluded_nodes;  ///< Sorted. They neither write nor verify.
 
   [[nodiscard]] bool excludes(NodeId id) const { return std::ranges::binary_search(excluded_nodes, id); }
-  NUDGE_FIELDS(kind, step, includes_all_copies, parts, excluded_nodes)
+  NUDGE_FIELDS(kind, step, includes_all_copies, parts, is_tentative, excluded_nodes)
 };
 
 using NodeErrors = std::map<NodeId, std::string>;

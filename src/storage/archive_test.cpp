@@ -98,6 +98,7 @@ TEST(Archive, CatchesUpAfterHang) {
   ASSERT_TRUE(cluster.commit_steps(3));
   Volume& archive = cluster.get_simulator().get_archive();
   archive.slowdown = to_seconds(100s) / to_seconds(HardwareProfile{}.read_latency);
+  cluster.get_simulator().run_for(5s);  // Every node probes its mount, and hangs.
   ASSERT_TRUE(cluster.commit_steps(2));
   archive.slowdown = 1;
   cluster.get_simulator().run_for(90s);

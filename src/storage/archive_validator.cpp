@@ -12,35 +12,35 @@ std::string describe_unconfirmed_archive() {
 
 void ArchiveValidator::claim_directory(Step released_step, const std::function<void()>& callback) {
   const auto validate = [=, this] { validate_directory(released_step, callback); };
-  const auto report_unmounted = [this](const ArchiveResult& probe) {
-    on_error_({mounts_.describe_errors(probe.errors) + ". Check that its file system is mounted on all nodes"});
-  };
-  mounts_.probe_mounts([=, this](const ArchiveResult& probe) {
+  const auto probe_and_validate = [=, this] { mounts_.probe_mounts(false, [=](const ArchiveResult&) { validate(); }); };
+  mounts_.probe_mounts(false, [=, this](const ArchiveResult& probe) {
     if (is_majority(probe.readers)) return validate();
     const Step known_step = std::max(released_step, state_.kept_steps.find_successor({}));
-    mounts_.read_file(format_manifest_name(known_step), 0, 0, [=, this](std::error_code error, const Buffer&) {
-      const bool has_known_step = !error;
-      if (has_known_step && !probe.readers.empty()) return validate();
-      if (!has_known_step && (probe.has_lost_identity || error != std::errc::no_such_file_or_directory)) {
-        return report_unmounted(probe);
-      }
-      // An earlier attempt may have claimed a directory that only its delegate sees.
-      mounts_.select_delegate([&](NodeId id) { return !std::ranges::binary_search(probe.readers, id); });
-      create_identity(released_step, state_.is_claimed && !has_known_step, [=, this] {
-        mounts_.probe_mounts([=, this](const ArchiveResult& second_probe) {
-          has_known_step || is_majority(second_probe.readers) ? validate() : report_unmounted(second_probe);
-        });
+    test_file_exists(kArchiveIdentityName, [=, this](bool has_identity) {
+      test_file_exists(format_manifest_name(known_step), [=, this](bool has_known_step) {
+        if (has_known_step) return has_identity ? validate() : write_identity(probe_and_validate);
+        if (has_identity || probe.has_lost_identity || !probe.readers.empty()) return report_unmounted(probe);
+        create_identity(released_step, probe_and_validate);
       });
     });
   });
 }
 
-void ArchiveValidator::create_identity(Step released_step, bool needs_mark, const std::function<void()>& callback) {
-  // The probe may have failed for another reason than a missing file, which may then be another run's.
-  test_file_exists(kArchiveIdentityName, [=, this](bool exists) {
-    if (exists) return callback();
-    needs_mark ? write_mark(released_step, [=, this] { write_identity(callback); }) : write_identity(callback);
-  });
+void ArchiveValidator::create_identity(Step released_step, const std::function<void()>& callback) {
+  const auto check_visibility = [=, this] {
+    mounts_.probe_mounts(true, [=, this, creator = mounts_.get_delegate()](const ArchiveResult& probe) {
+      if (is_majority(probe.readers)) return callback();
+      mounts_.select_delegate([creator](NodeId id) { return id == creator; });
+      mounts_.remove_file(kArchiveIdentityName);
+      report_unmounted(probe);
+    });
+  };
+  if (!state_.is_claimed) return write_identity(check_visibility);
+  write_mark(released_step, [=, this] { write_identity(check_visibility); });
+}
+
+void ArchiveValidator::report_unmounted(const ArchiveResult& probe) {
+  on_error_({mounts_.describe_errors(probe.errors) + ". Check that its file system is mounted on all nodes"});
 }
 
 void ArchiveValidator::validate_directory(Step released_step, const std::function<void()>& callback) {

@@ -33,7 +33,9 @@ class ArchiveValidator {
   [[nodiscard]] bool is_unconfirmed() const { return is_unconfirmed_; }
 
  private:
-  void create_identity(Step released_step, bool needs_mark, const std::function<void()>& callback);
+  /// Withdraws the new file unless most members see it: the delegate's directory may be an empty mount point.
+  void create_identity(Step released_step, const std::function<void()>& callback);
+  void report_unmounted(const ArchiveResult& probe);
   void update_mark(Step released_step, const std::function<void()>& callback);
   void write_mark(Step released_step, const std::function<void()>& callback);
   void write_identity(const std::function<void()>& callback);

@@ -124,11 +124,10 @@ void Archiver::start_next_job() {
   progress_.is_busy = true;
   if (scanned_step < context_.committed_step) return select_kept_steps();
   if (progress_.is_probe_due) return probe_directory();
-  // The job may be killed soon, and the next one resumes from the newest step.
-  if (progress_.end_time && !unchecked_steps.empty()) return store_step(*unchecked_steps.rbegin());
+  if (progress_.end_time && !unchecked_steps.empty()) return store_step(select_unchecked_step());
   if (is_release_due) return release_step(oldest_step);
   if (!unchecked_steps.empty() && !std::exchange(progress_.is_audit_due, false))
-    return store_step(*unchecked_steps.begin());
+    return store_step(select_unchecked_step());
   if (progress_.audit_step_count > 0 || !unchecked_steps.empty()) return audit_steps();
   if (progress_.end_time && progress_.incomplete_steps.empty() &&
       state_.completed_epoch != context_.view->get_epoch()) {
@@ -139,6 +138,13 @@ void Archiver::start_next_job() {
     publish_state();
   }
   progress_.is_busy = false;
+}
+
+Step Archiver::select_unchecked_step() const {
+  // After the end, the batch job may be killed soon, and the next one resumes from the newest step. Failures
+  // alternate the order, so that one step that the archive refuses does not block the others.
+  const bool selects_newest = progress_.end_time.has_value() != (progress_.failure_count % 2 == 1);
+  return selects_newest ? *progress_.unchecked_steps.rbegin() : *progress_.unchecked_steps.begin();
 }
 
 void Archiver::note_end_of_run() {
@@ -189,7 +195,8 @@ void Archiver::store_step(Step step) {
     clear_error();
     finish_job();
   };
-  const Depth depth = progress_.end_time && step == context_.committed_step ? Depth::kContents : Depth::kSizes;
+  const bool is_last_step = progress_.end_time && step == context_.committed_step;
+  const Depth depth = is_last_step || step == progress_.damaged_step ? Depth::kContents : Depth::kSizes;
   steps_.inspect_step(step, depth, [=, this](const std::string& defect) {
     if (defect.empty() || !is_kept(step)) return on_stored();
     validate_directory([=, this] {
@@ -207,6 +214,7 @@ void Archiver::release_step(Step step) {
       if (!defect.empty() && is_kept(step)) {
         context_.log(LogLevel::kWarning, "writing step {} to the archive again: {}", step, defect);
         progress_.unchecked_steps.insert(step);
+        progress_.damaged_step = step;
         progress_.is_release_suspended = true;
       } else if (!validator_.is_unconfirmed()) {
         progress_.released_step = step;

@@ -41,6 +41,7 @@ class Archiver {
     /// Steps whose records the members lack, with the error. They are tried again after the next probe.
     std::map<Step, std::string> incomplete_steps;
     Step current_step;                  ///< Of the last store_step.
+    Step damaged_step;                  ///< The last one whose release has found a defect.
     bool is_release_suspended = false;  ///< Until the next probe, so that a faulty archive causes no busy loop.
     std::set<Step> lost_steps;
     Step audited_step;                   ///< The audit continues below it, and wraps around.
@@ -59,6 +60,7 @@ class Archiver {
   void audit_steps();
   void complete_archive();
 
+  [[nodiscard]] Step select_unchecked_step() const;
   void note_end_of_run();
   void audit_step(Step step, const std::function<void(bool is_present)>& callback);
   void apply_audit(const std::map<Step, bool>& is_present_by_step);
