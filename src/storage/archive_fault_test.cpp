@@ -169,6 +169,18 @@ TEST(ArchiveFault, OutageAtTheEndIsRetriedUntilTheDeadline) {
   }
 }
 
+TEST(ArchiveFault, ReleaseOfOneKeptStepLeavesNoCorruptCopyOfTheNext) {
+  ArchivingCluster cluster;
+  cluster.commit_and_wait(3);
+  cluster.set_all_mounts(MountState::kReadOnly);
+  cluster.commit_and_wait(4);
+  cluster.set_all_mounts(MountState::kMounted);
+  cluster.commit_and_wait(0);
+  ASSERT_EQ(cluster.verify_step({4}).min_copies, 0);
+  cluster.commit_and_wait(1);
+  EXPECT_EQ(cluster.verify_step({8}).corrupt_copy_count, 0);
+}
+
 TEST(ArchiveFault, OneCorruptManifestLosesNoCommitAndTwoLeaveAGap) {
   ArchivingCluster cluster;
   cluster.commit_and_wait(16);

@@ -64,7 +64,12 @@ void RecordWriter::on_commit() {
   held_bytes_ = 0;
   for (const auto& [step, group] : groups_) held_bytes_ += group.data_bytes;
   for (const SegmentPointer& segment : {periodic_segment_, rolling_segment_}) {
-    if (segment && !context_.retention.is_saved(segment->get_last_step())) close_segment(segment);
+    if (!segment) continue;
+    // The replicas delete a segment when the archive releases its last step, which this node may learn after them.
+    const Step releasable_step =
+        segment == periodic_segment_ ? context_.committed_step : context_.retention.get_target_state().horizon;
+    const bool is_releasable = context_.archive != nullptr && segment->get_last_step() <= releasable_step;
+    if (is_releasable || !context_.retention.is_saved(segment->get_last_step())) close_segment(segment);
   }
   std::erase_if(segments_, [&](const auto& entry) {
     return entry.second->get_last_step() < context_.committed_step && entry.second != periodic_segment_ &&
