@@ -51,6 +51,12 @@ struct CommittedStep {
   std::map<ReductionKey, std::vector<double>> reductions;  ///< The persistent ones.
 };
 
+struct SavedStep {
+  Step step;
+  bool is_on_nodes = false;
+  bool is_archived = false;
+};
+
 struct PatchData {
   PatchId id;
   std::vector<std::byte> descriptor;
@@ -82,12 +88,16 @@ class Client {
   /// finished or stopped, or `consume_step` returns false. Throws if the run fails. `consume_step` may call read_step.
   void watch(const WatchOptions& options, const std::function<bool(const CommittedStep&)>& consume_step);
 
-  /// Passes the verified patches of a saved step in id order, possibly on another thread.
+  /// The steps that retention has kept, in ascending order. Reads no patch. Throws if only stale nodes answer.
+  [[nodiscard]] std::vector<SavedStep> list_saved_steps();
+  /// Passes the verified patches of a saved step in id order, possibly on another thread. A step that is only in the
+  /// archive needs that in `directories`, or under the same path as on the nodes.
   void read_step(Step step, const std::function<void(const PatchData&)>& consume_patch);
 
   /// Ends the run at a committed step, from which it can resume. Returns that step.
   Step stop_run();
   /// Returns when the node, given by name or address, has handed over its patches and copies and has left.
+  /// Throws if it fails or is evicted before that.
   void drain_node(const std::string& node);
   /// Retention no longer waits for the consumer.
   void remove_consumer(const std::string& name);

@@ -1,4 +1,4 @@
-"""Follows a run through the subcommands `status`, `watch` and `export`, which authenticate, verify and fail over."""
+"""Follows a run through the program's subcommands, which authenticate, verify and fail over."""
 
 import contextlib
 import functools
@@ -24,6 +24,13 @@ class CommittedStep:
     step: int
     digest: str
     """32 hexadecimal digits."""
+
+
+@dataclass(frozen=True)
+class SavedStep:
+    step: int
+    is_on_nodes: bool
+    is_archived: bool
 
 
 class Client:
@@ -68,6 +75,12 @@ class Client:
                 _, step, digest = line.decode().split()
                 yield CommittedStep(int(step), digest)
                 acknowledgements.write(b"\n")
+
+    def list_saved_steps(self) -> list[SavedStep]:
+        """Returns the steps that retention has kept, in ascending order."""
+        with self._run_subcommand("list-steps") as (_, output):
+            rows = [line.split() for line in output]
+        return [SavedStep(int(step), b"nodes" in locations, b"archive" in locations) for step, *locations in rows]
 
     def read_patches(self, step: int) -> Generator[Patch, None, None]:
         """Yields the verified patches of a saved step in id order, and holds one at a time."""

@@ -62,6 +62,7 @@ void add_status_command(CommandLine& command_line);
 void add_metrics_command(CommandLine& command_line);
 void add_dashboard_command(CommandLine& command_line);
 void add_trace_command(CommandLine& command_line);
+void add_list_steps_command(CommandLine& command_line);
 void add_export_command(CommandLine& command_line);
 void add_verify_command(CommandLine& command_line);
 void add_recover_command(CommandLine& command_line);

@@ -153,7 +153,10 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   NodeSupervisor supervisor(config, state, host, node, telemetry, service);
   node.start();
   supervisor.start();
-  return host.run();
+  HostOutcome outcome = host.run();
+  // After an eviction, the next incarnation continues the drain.
+  config.is_draining |= service.is_draining();
+  return outcome;
 }
 
 /// Fails early if the address is unusable, and chooses the port if it is 0.

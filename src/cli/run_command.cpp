@@ -78,10 +78,8 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   prepare_archive_directory(options.run.archive_directory);
   keep_stored_settings(options.run.archive_directory, options.run);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);
-  const std::filesystem::path secret_file = options.directory / "secret";
-  create_secret_file(secret_file);
-  // A copy of the directory may have lost the mode.
-  std::filesystem::permissions(secret_file, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  const std::filesystem::path secret_file =
+      prepare_run_secret(options.directory, StoredCluster({options.directory}).has_run());
   apply_default_memory_budget(options.run, options.run.node_count);
   raise_descriptor_limit();
   if (options.run.settings.is_resume)

@@ -4,8 +4,10 @@
 #include <csignal>
 #include <thread>
 
+#include "base/history_gap.h"
 #include "cli/output.h"
 #include "cli/stop_signal.h"
+#include "platform/linux_process.h"
 
 namespace nudge {
 namespace {
@@ -34,6 +36,10 @@ bool is_abort_requested() { return interrupt_count >= 2; }
 
 RunFollower::RunFollower(Step final_step, LocalCluster& nodes) : final_step_(final_step), nodes_(nodes) {
   print_commit_ = [this](const CommitRecord& commit) {
+    if (is_history_gap(commit)) {
+      display_.show_message(fmt::format("{}{}", kWarningPrefix, describe_history_gap(commit)));
+      return true;
+    }
     display_.erase_line();
     print_step_line(commit.step, format_hex(commit.digest));
     display_.draw_line();

@@ -33,6 +33,8 @@ void Client::watch(const WatchOptions& options, const std::function<bool(const C
   if (is_reading) throw_if_failed(result.status);
 }
 
+std::vector<SavedStep> Client::list_saved_steps() { return cluster_->list_saved_steps(); }
+
 void Client::read_step(Step step, const std::function<void(const PatchData&)>& consume_patch) {
   if (step == Step{}) throw_error("step 0 is the initial state, which is not stored");
   cluster_->read_step(step, [&](const PatchRecord& record) { consume_patch(assemble_patch(record)); });
@@ -43,7 +45,7 @@ Step Client::stop_run() { return request_stop(*cluster_); }
 void Client::drain_node(const std::string& node) { request_drain(*cluster_, node); }
 
 void Client::remove_consumer(const std::string& name) {
-  if (!cluster_->query_running_cluster(0).consumers.contains(name)) throw_error("no consumer is named {}", name);
+  if (!cluster_->query_current_cluster().consumers.contains(name)) throw_error("no consumer is named {}", name);
   repeat_command(*cluster_, {.kind = CommandKind::kRemoveConsumer, .name = name},
                  [&](const StatusReply& reply) { return !reply.consumers.contains(name); });
 }

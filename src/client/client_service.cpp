@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);
 /// A run without a commit for this long is described as stuck.
 constexpr Duration kStuckTime = std::chrono::seconds(5);
+constexpr std::size_t kMaxDrainedIdCount = 1024;
 
 }  // namespace
 
@@ -20,6 +21,8 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
       telemetry_(telemetry),
       identity_(std::move(identity)),
       shared_options_(std::move(shared_options)),
+      stored_run_(read_stored_run(platform.disk)),
+      position_writer_(platform, node.get_control()),
       answer_timer_(clock_, [this] { answer_held_requests(); }),
       expiry_timer_(clock_, [this] {
         std::erase_if(sessions_, [&](const auto& entry) {
@@ -56,7 +59,25 @@ void ClientService::wait_for_clients(std::function<void()> callback) {
   notify_if_clients_finished();
 }
 
+bool ClientService::is_draining() const {
+  const std::optional<Rank> rank = view_ ? view_->find_rank(node_.get_messenger().get_self()) : std::nullopt;
+  return rank && view_->get_members()[*rank].is_draining;
+}
+
+void ClientService::record_drained_members() {
+  const Variables& variables = node_.get_control().get_variables();
+  const auto repaired = variables.find(kRepairedEpochVariable);
+  if (!view_ || repaired == variables.end() || repaired->second != std::to_string(view_->get_epoch().value)) return;
+  if (std::exchange(drained_epoch_, view_->get_epoch()) == view_->get_epoch()) return;
+  for (const Member& member : view_->get_members()) {
+    if (!member.is_draining) continue;
+    if (drained_ids_.size() == kMaxDrainedIdCount) drained_ids_.erase(drained_ids_.begin());
+    drained_ids_.push_back(member.id);
+  }
+}
+
 void ClientService::on_view(const ViewPointer& view) {
+  record_drained_members();
   view_ = view;
   progress_time_ = clock_.get_time();
 }
@@ -67,6 +88,7 @@ void ClientService::on_commit(const CommitRecord& /*commit*/) {
 }
 
 void ClientService::on_status_change() {
+  record_drained_members();
   if (!sessions_.empty()) answer_timer_.start(Duration::zero());
 }
 
@@ -74,12 +96,17 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   ControlPlane& control = node_.get_control();
   StatusReply reply{.request_id = request.request_id,
                     .status = control.get_status(),
-                    .consumers = list_consumers(control.get_variables()),
                     .totals = telemetry_.get_totals(),
                     .identity = identity_,
                     .shared_options = shared_options_};
   reply.final_step = control.get_settings().final_step;
+  const bool uses_disk = stored_run_ && !view_ && !has_ended(reply.status.state);
+  reply.run_settings = uses_disk ? stored_run_->settings : control.get_settings();
+  reply.variables = uses_disk ? stored_run_->variables : control.get_variables();
+  reply.consumers = list_consumers(reply.variables);
+  reply.drained_ids = drained_ids_;
   if (!view_) return reply;
+  reply.settings = read_stored_settings(reply.run_settings, reply.variables);
   reply.epoch = view_->get_epoch();
   reply.member_count = view_->get_size();
   reply.members.assign(view_->get_members().begin(),
@@ -106,9 +133,12 @@ std::string ClientService::execute_command(const CommandRequest& request) {
     case CommandKind::kSetConsumer:
       if (!is_consumer_name(request.name)) return "the consumer name is invalid";
       control.set_variable(kConsumerVariablePrefix + request.name, std::to_string(request.last_read_step.value));
+      position_writer_.set_position(request.name, request.last_read_step);
       return {};
     case CommandKind::kRemoveConsumer:
+      if (!is_consumer_name(request.name)) return "the consumer name is invalid";
       control.set_variable(kConsumerVariablePrefix + request.name, "");
+      position_writer_.set_position(request.name, std::nullopt);
       return {};
   }
   return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
@@ -147,8 +177,8 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     const Step next_step = reply.commits.empty() ? request.first_step : reply.commits.back().step + 1;
     reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
     if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
+    if (view_) reply.epoch = view_->get_epoch();
     node_.get_messenger().send(client, reply);
-    if (reply.is_last) close_session(client);
   };
   if (request.first_step > node_.get_control().get_status().committed_step) return send_reply({});
   node_.get_control().read_commits(request.first_step, std::min(request.max_count, kMaxCommitsPerReply), send_reply);
@@ -169,7 +199,8 @@ void ClientService::close_session(NodeId client) {
 }
 
 void ClientService::notify_if_clients_finished() {
-  if (sessions_.empty() && on_clients_finished_) std::exchange(on_clients_finished_, nullptr)();
+  if (sessions_.empty() && on_clients_finished_)
+    position_writer_.flush_positions(std::exchange(on_clients_finished_, nullptr));
 }
 
 }  // namespace nudge

@@ -6,7 +6,9 @@
 #include <optional>
 
 #include "client/protocol.h"
+#include "consensus/stored_run.h"
 #include "node/node.h"
+#include "storage/consumer_positions.h"
 #include "telemetry/telemetry.h"
 
 namespace nudge {
@@ -19,9 +21,12 @@ class ClientService final : public NodeObserver {
   ClientService(const Platform& platform, Node& node, Telemetry& telemetry, RunIdentity identity,
                 Buffer shared_options);
 
-  /// After the run has ended: calls back once every client that follows the commits through this node has received
-  /// the last one, or has been silent for a timeout.
+  /// After the run has ended: calls back once every client that follows the commits through this node has ended
+  /// its session or has been silent for a timeout, and the archive has the positions of the consumers.
   void wait_for_clients(std::function<void()> callback);
+
+  /// As of this node's latest view.
+  [[nodiscard]] bool is_draining() const;
 
   void on_view(const ViewPointer& view) override;
   void on_commit(const CommitRecord& commit) override;
@@ -34,6 +39,8 @@ class ClientService final : public NodeObserver {
   };
 
   [[nodiscard]] StatusReply build_status(const StatusRequest& request);
+  /// Adds the draining members of view_ to drained_ids_ if the log says that their copies are replaced.
+  void record_drained_members();
   [[nodiscard]] std::string execute_command(const CommandRequest& request);
   [[nodiscard]] TraceReply execute_trace_request(const TraceRequest& request);
   Session& renew_session(NodeId client);
@@ -48,7 +55,11 @@ class ClientService final : public NodeObserver {
   Telemetry& telemetry_;
   RunIdentity identity_;
   Buffer shared_options_;
+  std::optional<StoredRun> stored_run_;  ///< What the disk held at the start.
+  ConsumerPositionWriter position_writer_;
   ViewPointer view_;
+  Epoch drained_epoch_;  ///< The last one whose draining members are in drained_ids_.
+  std::vector<NodeId> drained_ids_;
   TimePoint progress_time_;  ///< Of the latest commit or view.
   std::map<NodeId, Session> sessions_;
   std::uint64_t trace_session_id_ = 0;

@@ -15,16 +15,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollTimeout = kMaxPollTime + 1s;
 /// A status query waits this long for nodes with a newer status, and for kContactTimeout if none has answered.
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kContactTimeout = 5s;
 /// A node refuses connections for a moment when it starts a new incarnation.
 constexpr Duration kRefusalTimeout = 1s;
-/// The nodes that are asked at once, and the members that are remembered as alternatives.
+/// The nodes that are asked at once, and the limit up to which that number doubles while none answers.
 constexpr std::size_t kQueryWidth = 8;
-constexpr std::size_t kMaxAddressCount = 4096;
-constexpr Duration kMemberRefreshInterval = 30s;
+constexpr std::size_t kMaxQueryWidth = 256;
 /// The wait for the copy count, which nodes determine anew after each membership change.
 constexpr Duration kCopyCountTimeout = 3s;
 
@@ -38,15 +36,18 @@ auto get_recency(const StatusReply& reply) {
   return std::tuple(reply.epoch, reply.status.committed_step, is_current(reply), !reply.status.coordinator.empty());
 }
 
-void check_is_commit_of(Step step, const std::optional<CommitRecord>& commit, Step committed_step) {
-  if (!commit) throw_error("step {} is not committed: the last committed step is {}", step, committed_step);
-  if (commit->step != step) {
-    throw_error("step {} was not stored because of --commit-interval: the nearest committed steps are {} and {}", step,
-                commit->previous_step, commit->step);
-  }
+}  // namespace
+
+bool is_possibly_stale(const StatusReply& reply) {
+  return !has_ended(reply.status.state) && (reply.status.coordinator.empty() || reply.epoch == Epoch{});
 }
 
-}  // namespace
+std::string describe_staleness(const RunStatus& status) {
+  return fmt::format(
+      "the nodes that answer know the run only up to step {}, and may be stale. Ask other nodes, or try "
+      "again when the run continues{}{}",
+      status.committed_step, status.reason.empty() ? "" : ". They report: ", status.reason);
+}
 
 Cluster::Cluster(ClusterLocation location) : location_(std::move(location)) {
   if (location_.directories.empty() && location_.addresses.empty()) {
@@ -62,17 +63,10 @@ void Cluster::refresh_addresses() {
   DirectoryUse use{true, {location_.addresses, location_.secret_file}};
   if (location_.addresses.empty()) use = find_endpoints(location_.directories);
   is_in_use_ = use.is_in_use;
-  if (location_.addresses.empty() && !is_in_use_) addresses_.clear();
-  add_addresses(use.endpoints.addresses);
+  if (location_.addresses.empty() && !is_in_use_) addresses_ = {};
+  for (const Address& address : use.endpoints.addresses) addresses_.add_address(address);
   if (!connection_ && !addresses_.empty()) {
     connection_ = std::make_unique<ClientConnection>(read_secret_file(use.endpoints.secret_file));
-  }
-}
-
-void Cluster::add_addresses(const std::vector<Address>& addresses) {
-  for (const Address& address : addresses) {
-    if (addresses_.size() == kMaxAddressCount) break;
-    if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
   }
 }
 
@@ -83,7 +77,15 @@ void Cluster::end_session() {
 
 void Cluster::switch_node() {
   end_session();
-  if (!addresses_.empty()) std::ranges::rotate(addresses_, addresses_.begin() + 1);
+  addresses_.rotate_addresses(1);
+}
+
+void Cluster::skip_silent_nodes() {
+  const std::vector<Address> group =
+      addresses_.select_range(0, std::clamp(failure_count_, kQueryWidth, kMaxQueryWidth));
+  if (query_group(group, {}, kQueryTimeout)) return;
+  addresses_.rotate_addresses(group.size());
+  failure_count_ += group.size();
 }
 
 bool Cluster::is_stopped() {
@@ -106,7 +108,7 @@ std::optional<StatusReply> Cluster::query_group(const std::vector<Address>& grou
   });
   if (!*best) return std::nullopt;
   has_had_contact_ = true;
-  std::iter_swap(addresses_.begin(), std::ranges::find(addresses_, group[best - replies.begin()]));
+  addresses_.move_to_front(group[best - replies.begin()]);
   add_member_addresses(**best);
   // The task that holds up the run may be on any node.
   std::string waiting_tasks;
@@ -121,13 +123,14 @@ std::optional<StatusReply> Cluster::query_group(const std::vector<Address>& grou
 }
 
 std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) {
-  const StatusRequest request{.max_member_count = std::max<std::uint64_t>(max_member_count, kQueryWidth)};
+  const StatusRequest request{.max_member_count = member_epoch_ == Epoch{} ? kAllMembers : max_member_count};
   const TimePoint deadline = get_time() + kRefusalTimeout;
   Duration timeout = kQueryTimeout;
   for (int round = 0; (round < 2 || get_time() < deadline) && !is_stopped(); ++round) {
-    for (std::size_t first = 0; first < addresses_.size(); first += kQueryWidth) {
-      const std::span group = std::span(addresses_).subspan(first, std::min(kQueryWidth, addresses_.size() - first));
-      if (auto reply = query_group({group.begin(), group.end()}, request, timeout)) return reply;
+    for (std::size_t first = 0; first < addresses_.size();) {
+      const std::vector<Address> group = addresses_.select_range(first, std::clamp(first, kQueryWidth, kMaxQueryWidth));
+      if (auto reply = query_group(group, request, timeout)) return reply;
+      first += group.size();
     }
     std::this_thread::sleep_for(20ms);
     timeout = kContactTimeout;
@@ -136,9 +139,35 @@ std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) 
 }
 
 void Cluster::add_member_addresses(const StatusReply& reply) {
-  for (const Member& member : std::span(reply.members).first(std::min(kQueryWidth, reply.members.size()))) {
-    add_addresses({member.address});
-    member_query_time_ = get_time();
+  if (reply.members.empty() || reply.members.size() < reply.member_count) return;
+  addresses_.add_members(reply.members);
+  member_epoch_ = reply.epoch;
+}
+
+bool Cluster::update_to_newest_status(StatusReply& reply) {
+  const StatusRequest request{.max_member_count = kAllMembers};
+  const auto update_from = [&](const std::vector<Address>& group, Duration timeout) {
+    std::optional<StatusReply> other = query_group(group, request, timeout);
+    const bool is_newest = other && get_recency(*other) >= get_recency(reply);
+    if (is_newest) reply = std::move(*other);
+    return is_newest;
+  };
+  update_from(addresses_.select_range(0, kQueryWidth), kQueryTimeout);
+  if (has_ended(reply.status.state)) return true;
+  const std::string name = reply.status.coordinator;
+  const auto coordinator = std::ranges::find(reply.members, name, &Member::name);
+  return coordinator != reply.members.end() && update_from({coordinator->address}, kContactTimeout) &&
+         is_current(reply) && reply.status.coordinator == name;
+}
+
+StatusReply Cluster::query_current_cluster() {
+  // An election leaves the nodes without a coordinator for a moment.
+  const TimePoint deadline = get_time() + kContactTimeout;
+  while (true) {
+    StatusReply reply = query_running_cluster(kAllMembers);
+    if (update_to_newest_status(reply) || !is_possibly_stale(reply)) return reply;
+    if (get_time() > deadline) throw Error(describe_staleness(reply.status));
+    std::this_thread::sleep_for(200ms);
   }
 }
 
@@ -178,7 +207,8 @@ StatusReply Cluster::get_status() {
   StatusReply reply{.status = stored.get_status(),
                     .final_step = stored.get_run().settings.final_step,
                     .consumers = list_consumers(stored.get_run().variables),
-                    .identity = stored.get_run().identity};
+                    .identity = stored.get_run().identity,
+                    .settings = read_stored_settings(stored.get_run().settings, stored.get_run().variables)};
   stored.read_commits(std::max(reply.status.committed_step, Step{1}), [&](const CommitRecord& commit) {
     reply.min_copies = stored.count_copies(commit);
     return false;
@@ -200,13 +230,14 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   if (!reply) {
     switch_node();
     if (++failure_count_ >= addresses_.size()) return poll_without_nodes(next_step, consume_commit);
+    if (failure_count_ > 1) skip_silent_nodes();
     return {{RunState::kRecovering, fmt::format("{} does not answer", address), next_step - 1}};
   }
   failure_count_ = 0;
   has_had_contact_ = true;
   session_address_ = address;
-  if (!member_query_time_ || get_time() - *member_query_time_ > kMemberRefreshInterval) {
-    const auto status = connection_->call(address, StatusRequest{.max_member_count = kQueryWidth}, kQueryTimeout);
+  if (reply->epoch != Epoch{} && reply->epoch != member_epoch_) {
+    const auto status = connection_->call(address, StatusRequest{.max_member_count = kAllMembers}, kQueryTimeout);
     if (status) add_member_addresses(*status);
   }
 
@@ -252,42 +283,6 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
   }
   std::this_thread::sleep_for(has_had_contact_ ? 200ms : 10ms);
   return {{RunState::kPaused, describe_unreachability(), next_step - 1}};
-}
-
-std::optional<CommitRecord> Cluster::find_commit_on_nodes(Step step) {
-  for (const Address& address : addresses_) {
-    auto reply = connection_->call(address, CommitsRequest{.first_step = step, .max_count = 1}, kPollTimeout);
-    if (!reply) continue;
-    if (address != session_address_) connection_->end_session(address);
-    if (!reply->commits.empty()) return std::move(reply->commits.front());
-  }
-  return std::nullopt;
-}
-
-void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record) {
-  std::optional<PatchId> last_patch;
-  const auto consume_once = [&](const PatchRecord& record) {
-    if (last_patch && record.patch <= *last_patch) return;
-    consume_record(record);
-    last_patch = record.patch;
-  };
-  try {
-    const Step committed_step = query_running_cluster(0).status.committed_step;
-    const std::optional<CommitRecord> commit = step <= committed_step ? find_commit_on_nodes(step) : std::nullopt;
-    check_is_commit_of(step, commit, committed_step);
-    return connection_->read_step(addresses_, commit.value(), consume_once);
-  } catch (const Error&) {
-    // The directories also have the copies of dead nodes, and the archive.
-    if (location_.directories.empty()) throw;
-  }
-  StoredCluster stored(location_.directories);
-  std::optional<CommitRecord> commit;
-  stored.read_commits(step, [&](const CommitRecord& found) {
-    commit = found;
-    return false;
-  });
-  check_is_commit_of(step, commit, stored.get_run().committed_step);
-  stored.read_step(commit.value(), consume_once);
 }
 
 void Cluster::send_command(const CommandRequest& command) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/address_list.h"
 #include "client/connection.h"
 #include "client/stored_cluster.h"
 #include "nudge/client.h"
@@ -22,6 +23,10 @@ struct PollResult {
   std::optional<RunTotals> totals;
 };
 
+/// True if the node has no coordinator or is no member yet, so that the run may be further than `reply` says.
+[[nodiscard]] bool is_possibly_stale(const StatusReply& reply);
+[[nodiscard]] std::string describe_staleness(const RunStatus& status);
+
 /// Methods block, and throw Error with the cause.
 class Cluster {
  public:
@@ -32,6 +37,8 @@ class Cluster {
   [[nodiscard]] std::optional<StatusReply> query_nodes(std::uint64_t max_member_count);
   /// As query_nodes, and throws if none answers.
   [[nodiscard]] StatusReply query_running_cluster(std::uint64_t max_member_count);
+  /// The newest status, with all members. Throws if none answers, or only nodes that may be stale.
+  [[nodiscard]] StatusReply query_current_cluster();
   /// Includes all members and the copy count. Falls back on the directories.
   [[nodiscard]] StatusReply get_status();
   [[nodiscard]] RunIdentity get_run_identity();
@@ -39,7 +46,10 @@ class Cluster {
   /// Passes the available commits from `next_step` on, and advances it. Returns within about 2 seconds while the
   /// cluster runs. Each failure, or lack of progress, makes the next call use another node.
   PollResult poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit);
+  [[nodiscard]] std::vector<SavedStep> list_saved_steps();
   void read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record);
+  /// Lets the node in use exit, which otherwise waits for this client after the end of the run.
+  void end_session();
   /// Best effort: the status shows whether it took effect.
   void send_command(const CommandRequest& command);
 
@@ -59,8 +69,9 @@ class Cluster {
   [[nodiscard]] std::string describe_unreachability();
 
  private:
+  static constexpr Duration kPollTimeout = kMaxPollTime + std::chrono::seconds(1);
+
   void refresh_addresses();
-  void add_addresses(const std::vector<Address>& addresses);
   void add_member_addresses(const StatusReply& reply);
   /// Makes the node with the most current reply the one in use.
   [[nodiscard]] std::optional<StatusReply> query_group(const std::vector<Address>& group, const StatusRequest& request,
@@ -68,22 +79,31 @@ class Cluster {
   /// True if `reply` is of a node without a cluster, and the directories show an end at its final step or
   /// after its last one.
   [[nodiscard]] bool is_outdated_by_directories(const StatusReply& reply) const;
+  /// Asks the members that `reply` has made known, and the coordinator. Returns true if no later step was committed
+  /// at the time of the call.
+  [[nodiscard]] bool update_to_newest_status(StatusReply& reply);
   void switch_node();
-  void end_session();
+  /// Asks the next nodes at once, and makes one that answers the node in use.
+  void skip_silent_nodes();
   /// An end before `final_step` does not make the result the last.
   [[nodiscard]] PollResult poll_directories(Step& next_step, const CommitConsumer& consume_commit,
                                             Step final_step) const;
   [[nodiscard]] PollResult poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit);
-  [[nodiscard]] std::optional<CommitRecord> find_commit_on_nodes(Step step);
+  /// One or more consecutive commits, from the first node that has them.
+  [[nodiscard]] std::vector<CommitRecord> fetch_commits(Step first_step, std::uint64_t max_count);
+  /// Updates `reply` if `step` is after its committed step.
+  void read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record);
+  /// Tries the nodes, the directories and the run's archive. Each starts at the first record.
+  void read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record);
 
   ClusterLocation location_;
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
-  std::vector<Address> addresses_;                ///< The first is the node in use.
+  AddressList addresses_;
   std::optional<Address> session_address_;
-  std::size_t failure_count_ = 0;  ///< Of consecutive polls.
+  std::size_t failure_count_ = 0;  ///< The nodes that have not answered since the last successful poll.
   bool has_had_contact_ = false;
   bool is_in_use_ = false;
-  std::optional<TimePoint> member_query_time_;
+  Epoch member_epoch_;  ///< The latest one whose members are in addresses_.
 };
 
 }  // namespace nudge

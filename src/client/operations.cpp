@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/history_gap.h"
 #include "consensus/replicated_state.h"
 
 namespace nudge {
@@ -12,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kCommandTimeout = 30s;
 constexpr Duration kFirstContactTimeout = 10s;
 constexpr Duration kConsumerUpdateInterval = 500ms;
+constexpr std::size_t kMaxDrainQueryCount = 8;
 
 void check_deadline(TimePoint deadline, const RunStatus& status) {
   if (std::chrono::steady_clock::now() <= deadline) return;
@@ -110,27 +112,43 @@ Step request_stop(Cluster& cluster) {
     cluster.send_command({.kind = CommandKind::kStop});
     status = cluster.poll_commits(next_step, false, [](const CommitRecord&) { return true; }).status;
   }
+  cluster.end_session();
   throw_if_failed(status);
   return status.committed_step;
 }
 
 void request_drain(Cluster& cluster, const std::string& node) {
-  const Member target = find_drainable_member(cluster.query_running_cluster(kAllMembers).members, node);
-  const auto find_target = [&](const StatusReply& reply) {
-    return std::ranges::find(reply.members, target.name, &Member::name);
+  StatusReply reply = cluster.query_current_cluster();
+  Member target = find_drainable_member(reply.members, node);
+  Epoch member_epoch = reply.epoch;
+  bool has_left = false;
+  // An evicted node may be back as a new incarnation, which continues the drain.
+  const auto follow_target = [&](const StatusReply& current) {
+    if (current.epoch < member_epoch) return has_ended(current.status.state);
+    const auto member = std::ranges::find(current.members, target.disk, &Member::disk);
+    has_left = member == current.members.end() || (target.is_draining && !member->is_draining);
+    if (!has_left) std::tie(target, member_epoch) = std::pair(*member, current.epoch);
+    return has_left || target.is_draining || has_ended(current.status.state);
   };
-  const auto has_left = [&](const StatusReply& reply) {
-    return reply.epoch != Epoch{} && find_target(reply) == reply.members.end();
-  };
-  const auto is_draining = [&](const StatusReply& reply) {
-    return has_left(reply) || (reply.epoch != Epoch{} && find_target(reply)->is_draining);
-  };
-  StatusReply reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .name = target.name}, is_draining);
-  while (!has_left(reply)) {
+  reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .name = target.name}, follow_target);
+  while (!has_left) {
     if (has_ended(reply.status.state)) throw_error("the run ended before {} was drained", node);
     std::this_thread::sleep_for(200ms);
     reply = cluster.query_running_cluster(kAllMembers);
+    follow_target(reply);
   }
+  // A node that has just joined did not see the drain.
+  const auto has_seen_drain = [&](const std::optional<StatusReply>& status) {
+    return status && std::ranges::count(status->drained_ids, target.id) > 0;
+  };
+  reply.members.resize(std::min(reply.members.size(), kMaxDrainQueryCount));
+  if (has_seen_drain(reply) ||
+      std::ranges::any_of(cluster.call_members(reply.members, StatusRequest{}, 2s), has_seen_drain))
+    return;
+  throw_error(
+      "{} failed or was evicted before it had handed over its copies. Keep its disk until `status` shows "
+      "min_copies {}, and drain it again if it rejoins",
+      node, kMinNodeCount);
 }
 
 PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,
@@ -152,13 +170,17 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   };
   while (true) {
     PollResult result = cluster.poll_commits(next_step, false, [&](const CommitRecord& commit) {
+      if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
       const bool is_reading = consume_commit(commit);
       last_read_step = commit.step;
       record_position(false);
       return is_reading;
     });
     record_position(result.is_last);
-    if (result.is_last) return result;
+    if (result.is_last) {
+      cluster.end_session();
+      return result;
+    }
     on_poll(result);
     const TimePoint now = std::chrono::steady_clock::now();
     if (result.is_reachable) contact_time = now;

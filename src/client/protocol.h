@@ -35,10 +35,14 @@ struct StatusReply {
   std::string waiting_tasks;  ///< Empty unless the run is stuck.
   RunTotals totals;
   RunIdentity identity;
-  SettingMap settings;    ///< Of the run. Empty before the node's first view.
-  Buffer shared_options;  ///< See ClientService.
+  SettingMap settings;  ///< Of the run. Empty before the node's first view.
+  /// With `variables`: from the log, or from the node's disk before its first view.
+  RunSettings run_settings;
+  std::map<std::string, std::string> variables;
+  std::vector<NodeId> drained_ids;  ///< The latest members that have handed over all of their copies.
+  Buffer shared_options;            ///< See ClientService.
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, consumers, waiting_tasks,
-               totals, identity, settings, shared_options)
+               totals, identity, settings, run_settings, variables, drained_ids, shared_options)
 };
 
 struct StatusRequest {
@@ -56,7 +60,8 @@ struct CommitsReply {
   RunStatus status;
   bool is_last = false;  ///< The run has ended, no commit follows these, and the totals are final.
   std::optional<RunTotals> totals;
-  NUDGE_FIELDS(request_id, commits, status, is_last, totals)
+  Epoch epoch;
+  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch)
 };
 
 /// Answered when there is a commit from `first_step` on, the status changes, or kMaxPollTime has passed.

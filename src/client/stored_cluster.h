@@ -44,6 +44,8 @@ class StoredCluster {
   [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit);
   /// Nothing if the step is not archived.
   [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit);
+  /// The newest commit on the nodes' disks. Zero for an archive alone.
+  [[nodiscard]] Step get_node_step() const { return node_step_; }
   [[nodiscard]] const std::vector<Step>& get_archived_steps() const { return archived_steps_; }
   /// True if one of the directories is an archive, with or without steps.
   [[nodiscard]] bool has_archive() const;

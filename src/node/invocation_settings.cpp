@@ -1,5 +1,7 @@
 #include "node/invocation_settings.h"
 
+#include <absl/strings/str_split.h>
+
 #include "storage/retention.h"
 
 namespace nudge {
@@ -13,6 +15,9 @@ void resolve_invocation_settings(SettingsRequest request, const RunSettings& for
   const SettingMap values = request.merge_values();
   state.settings = apply_settings(state.settings, values);
   write_stored_settings(values, state.variables);
+  const std::vector<std::string> consumers =
+      absl::StrSplit(get_setting(values, kConsumerSetting), ',', absl::SkipEmpty());
+  for (const std::string& consumer : consumers) state.variables.emplace(kConsumerVariablePrefix + consumer, "0");
   preserve_kept_steps(apply_settings({}, stored), state.settings, state.committed_step, state.variables);
 }
 

@@ -7,7 +7,7 @@
 namespace nudge {
 
 /// For ControlOptions::begin_invocation. A setting has the value that `request` names, or else the stored one. The
-/// steps that the stored settings have kept stay saved.
+/// steps that the stored settings have kept stay saved. New consumers are registered, and have read nothing.
 void resolve_invocation_settings(SettingsRequest request, const RunSettings& former_settings, ReplicatedState& state);
 
 }  // namespace nudge

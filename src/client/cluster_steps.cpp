@@ -1,0 +1,210 @@
+// The methods of Cluster that list and read saved steps.
+#include <algorithm>
+
+#include "base/history_gap.h"
+#include "client/cluster.h"
+#include "consensus/stored_settings.h"
+#include "storage/archive_format.h"
+
+namespace nudge {
+namespace {
+
+/// Wraps an Error of the consumer of records, which is no reason to try another source.
+struct ConsumerFailure : std::nested_exception {};
+
+/// Empty if the run has no archive.
+std::filesystem::path get_archive_directory(const Variables& variables) {
+  return get_setting(read_stored_settings({}, variables), kArchiveSetting);
+}
+
+/// The steps that the archive has according to the log.
+std::vector<Step> list_logged_archived_steps(const Variables& variables) {
+  const ArchiveState archive = parse_archive_state(variables);
+  const RetentionState retention = parse_retention_state(variables);
+  std::vector<Step> steps = archive.kept_steps.list_steps();
+  std::erase_if(steps, [&](Step step) {
+    return step > archive.stored_step || archive.lost_steps.contains(step) || retention.is_pruned(step);
+  });
+  return steps;
+}
+
+/// The run's archive. Null unless this machine has it under the same path as the nodes.
+std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, const RunIdentity& identity) {
+  const std::filesystem::path directory = get_archive_directory(variables);
+  std::error_code error;
+  if (directory.empty() || !std::filesystem::exists(directory / kArchiveIdentityName, error)) return nullptr;
+  auto archive = std::make_unique<StoredCluster>(std::vector{directory});
+  if (archive->has_run() && !describe_identity_difference(identity, archive->get_run().identity).empty())
+    return nullptr;
+  return archive;
+}
+
+/// `commit` is the first at or after `step`.
+void check_is_commit_of(Step step, const CommitRecord& commit) {
+  if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
+  if (commit.step == step) return;
+  throw_error("step {} was not stored because of --commit-interval: the nearest committed steps are {} and {}", step,
+              commit.previous_step, commit.step);
+}
+
+std::vector<CommitRecord> collect_stored_commits(const StoredCluster& stored, Step first_step, std::size_t max_count) {
+  std::vector<CommitRecord> commits;
+  stored.read_commits(first_step, [&](const CommitRecord& commit) {
+    commits.push_back(commit);
+    return commits.size() < max_count;
+  });
+  return commits;
+}
+
+/// The committed steps that `retention` keeps on the nodes. `read_commits` returns one or more consecutive commits.
+std::vector<Step> list_steps_on_nodes(const Retention& retention, Step committed_step,
+                                      const std::function<std::vector<CommitRecord>(Step first_step)>& read_commits) {
+  std::vector<Step> steps;
+  for (Step step{1}; step <= committed_step; step = step + 1) {
+    if (!retention.is_saved(step)) continue;
+    for (const CommitRecord& commit : read_commits(step)) {
+      step = commit.step;
+      if (step <= committed_step && retention.is_saved(step)) steps.push_back(step);
+    }
+  }
+  return steps;
+}
+
+/// From the archive, or from the log if this machine lacks the archive.
+std::vector<Step> list_steps_in_run_archive(const Variables& variables, const RunIdentity& identity) {
+  const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
+  return archive ? archive->get_archived_steps() : list_logged_archived_steps(variables);
+}
+
+void read_stored_step(StoredCluster& stored, Step step, const ClusterReader::RecordConsumer& consume_record) {
+  const std::vector<CommitRecord> commits = collect_stored_commits(stored, step, 1);
+  if (commits.empty()) {
+    throw_error(
+        "step {} is not committed in the given directories, which end at step {}. "
+        "If the run has others, they may have later steps",
+        step, stored.get_run().committed_step);
+  }
+  check_is_commit_of(step, commits.front());
+  stored.read_step(commits.front(), consume_record);
+}
+
+std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes,
+                                         const std::vector<Step>& archived_steps) {
+  std::vector<Step> steps;
+  std::ranges::set_union(steps_on_nodes, archived_steps, std::back_inserter(steps));
+  std::vector<SavedStep> saved_steps;
+  saved_steps.reserve(steps.size());
+  for (const Step step : steps) {
+    saved_steps.push_back(
+        {step, std::ranges::binary_search(steps_on_nodes, step), std::ranges::binary_search(archived_steps, step)});
+  }
+  return saved_steps;
+}
+
+}  // namespace
+
+std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t max_count) {
+  for (const Address& address : addresses_.get_addresses()) {
+    auto reply =
+        connection_->call(address, CommitsRequest{.first_step = first_step, .max_count = max_count}, kPollTimeout);
+    if (!reply) continue;
+    if (address != session_address_) connection_->end_session(address);
+    if (!reply->commits.empty()) return std::move(reply->commits);
+  }
+  throw_error("step {} is committed, but none of the {} known nodes has sent its commit record", first_step,
+              addresses_.size());
+}
+
+void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record) {
+  if (step > reply.status.committed_step) {
+    const bool is_newest = update_to_newest_status(reply);
+    const Step committed_step = reply.status.committed_step;
+    if (step > committed_step && !is_newest)
+      throw_error("step {} may be committed, but {}", step, describe_staleness(reply.status));
+    if (step > committed_step)
+      throw_error("step {} is not committed: the last committed step is {}", step, committed_step);
+  }
+  const CommitRecord commit = fetch_commits(step, 1).front();
+  check_is_commit_of(step, commit);
+  const Retention retention(reply.run_settings, reply.variables, reply.status.committed_step);
+  if (const std::optional<std::string> reason = retention.explain_drop(step)) {
+    if (!std::ranges::binary_search(list_logged_archived_steps(reply.variables), step)) throw Error(*reason);
+    throw_error(
+        "step {} was dropped from the nodes by retention, and is in the --archive directory {}, "
+        "where this machine does not find it",
+        step, get_archive_directory(reply.variables).string());
+  }
+  try {
+    connection_->read_step(addresses_.get_addresses(), commit, consume_record);
+  } catch (const Error&) {
+    if (!is_possibly_stale(reply)) throw;
+    throw_error(
+        "step {} is committed, but cannot be read now: its records may be on other nodes or in the archive, and {}",
+        step, describe_staleness(reply.status));
+  }
+}
+
+void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record) {
+  std::optional<PatchId> last_patch;
+  try {
+    read_step_from_any_source(step, [&](const PatchRecord& record) {
+      if (last_patch && record.patch <= *last_patch) return;
+      try {
+        consume_record(record);
+      } catch (const Error&) {
+        throw ConsumerFailure();
+      }
+      last_patch = record.patch;
+    });
+  } catch (const ConsumerFailure& failure) {
+    failure.rethrow_nested();
+  }
+}
+
+void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record) {
+  const auto read_if_archived = [&](const Variables& variables, const RunIdentity& identity) {
+    const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
+    if (!archive || !std::ranges::binary_search(archive->get_archived_steps(), step)) return false;
+    read_stored_step(*archive, step, consume_record);
+    return true;
+  };
+  StatusReply reply;
+  try {
+    reply = query_running_cluster(0);
+    return read_step_from_nodes(step, reply, consume_record);
+  } catch (const Error&) {
+    if (location_.directories.empty()) {
+      if (read_if_archived(reply.variables, reply.identity)) return;
+      throw;
+    }
+  }
+  // The directories also have the copies of dead nodes.
+  StoredCluster stored(location_.directories);
+  try {
+    read_stored_step(stored, step, consume_record);
+  } catch (const Error&) {
+    if (stored.has_archive() || !read_if_archived(stored.get_run().variables, stored.get_run().identity)) throw;
+  }
+}
+
+std::vector<SavedStep> Cluster::list_saved_steps() {
+  try {
+    const StatusReply reply = query_current_cluster();
+    const Step committed_step = reply.status.committed_step;
+    return merge_saved_steps(
+        list_steps_on_nodes({reply.run_settings, reply.variables, committed_step}, committed_step,
+                            [this](Step first_step) { return fetch_commits(first_step, kMaxCommitsPerReply); }),
+        list_steps_in_run_archive(reply.variables, reply.identity));
+  } catch (const Error&) {
+    if (location_.directories.empty()) throw;
+  }
+  const StoredCluster stored(location_.directories);
+  const StoredRun& run = stored.get_run();
+  return merge_saved_steps(
+      list_steps_on_nodes(
+          {run.settings, run.variables, stored.get_node_step()}, stored.get_node_step(),
+          [&](Step first_step) { return collect_stored_commits(stored, first_step, kMaxCommitsPerReply); }),
+      stored.has_archive() ? stored.get_archived_steps() : list_steps_in_run_archive(run.variables, run.identity));
+}
+
+}  // namespace nudge
