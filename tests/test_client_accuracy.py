@@ -33,7 +33,7 @@ def get_export_error(step, tmp_path, *location):
 def test_consumer_continues_at_its_position_after_a_resume_from_the_archive(start_job, processes, tmp_path):
     names = ["current", "lagging", "idle", "damaged"]
     options = [f"--consumer={name}" for name in names]
-    cluster = start_job(*options)
+    cluster = start_job("--consumer=current", "--consumer=idle")
     current = processes.start_nudge("watch", *cluster.get_connect_arguments(), "--consumer", "current")
     current.wait_for_lines(1)
     for name in ("lagging", "damaged", "removed"):

@@ -78,6 +78,10 @@ void ClientService::record_drained_members() {
 
 void ClientService::on_view(const ViewPointer& view) {
   record_drained_members();
+  if (!view_ && view->get_id(0) == node_.get_messenger().get_self()) {
+    for (const auto& [name, step] : list_consumers(node_.get_control().get_variables()))
+      position_writer_.add_consumer(name);
+  }
   view_ = view;
   progress_time_ = clock_.get_time();
 }

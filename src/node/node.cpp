@@ -8,13 +8,19 @@
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
 #include "storage/archive_format.h"
+#include "storage/consumer_positions.h"
 
 namespace nudge {
 namespace {
 
 ControlOptions add_callbacks(ControlOptions options, Disk* archive) {
   options.begin_invocation = std::bind_front(resolve_invocation_settings, options.settings_request);
-  if (archive != nullptr) options.open_archive = [archive] { return find_archived_run(*archive); };
+  if (archive == nullptr) return options;
+  options.open_archive = [archive] {
+    std::optional<ArchivedRun> run = find_archived_run(*archive);
+    if (run) restore_consumer_positions(*archive, *run);
+    return run;
+  };
   return options;
 }
 

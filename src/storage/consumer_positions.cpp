@@ -36,9 +36,9 @@ ConsumerPositionWriter::ConsumerPositionWriter(const Platform& platform, const C
   if (platform.archive != nullptr) archive_.emplace(platform.clock, *platform.archive, kPositionWriteTimeout);
 }
 
-void ConsumerPositionWriter::set_position(const std::string& name, std::optional<Step> last_read_step) {
+void ConsumerPositionWriter::queue_update(const std::string& name, const Update& update) {
   if (!archive_) return;
-  pending_positions_[name] = last_read_step;
+  pending_positions_[name] = update;
   round_timer_.start_unless_pending(kPositionWriteInterval);
 }
 
@@ -65,7 +65,7 @@ void ConsumerPositionWriter::begin_round() {
 void ConsumerPositionWriter::write_positions(const std::function<void()>& callback) {
   const auto join = create_join(pending_positions_.size(), callback);
   for (const auto& position : std::exchange(pending_positions_, {})) {
-    const auto& [name, last_read_step] = position;
+    const auto& [name, update] = position;
     const std::string file_name = kPositionFilePrefix + name + kPositionFileSuffix;
     const auto on_written = [this, position, join](std::error_code error) {
       if (error) pending_positions_.insert(position);
@@ -74,13 +74,15 @@ void ConsumerPositionWriter::write_positions(const std::function<void()>& callba
     // The consumer may have advanced through another node meanwhile, or have been removed.
     const auto logged = control_.get_variables().find(kConsumerVariablePrefix + name);
     Step logged_step;
-    if (!last_read_step) {
+    if (update.action == Action::kRemove) {
       archive_.value().remove(file_name, on_written);
-    } else if (logged != control_.get_variables().end() && absl::SimpleAtoi(logged->second, &logged_step.value)) {
-      const Step step = std::max(*last_read_step, logged_step);
-      archive_.value().replace(file_name, {encode_position(control_.get_run_identity(), step)}, on_written);
-    } else {
+    } else if (logged == control_.get_variables().end() || !absl::SimpleAtoi(logged->second, &logged_step.value)) {
       join();
+    } else if (update.action == Action::kCreate) {
+      archive_.value().write(file_name, 0, {}, on_written);
+    } else {
+      const Step step = std::max(update.last_read_step, logged_step);
+      archive_.value().replace(file_name, {encode_position(control_.get_run_identity(), step)}, on_written);
     }
   }
 }

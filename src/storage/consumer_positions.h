@@ -18,18 +18,29 @@ class ConsumerPositionWriter {
   /// Does nothing without `platform.archive`.
   ConsumerPositionWriter(const Platform& platform, const ControlPlane& control);
 
-  /// No `last_read_step` removes the consumer.
-  void set_position(const std::string& name, std::optional<Step> last_read_step);
+  /// Creates an empty file unless one exists, so it never overwrites the position that another node writes.
+  void add_consumer(const std::string& name) { queue_update(name, {Action::kCreate}); }
+  void set_position(const std::string& name, Step last_read_step) {
+    queue_update(name, {Action::kReplace, last_read_step});
+  }
+  void remove_consumer(const std::string& name) { queue_update(name, {Action::kRemove}); }
   /// Calls back after one attempt to write the pending positions.
   void flush_positions(std::function<void()> callback);
 
  private:
+  enum class Action : std::uint8_t { kCreate, kReplace, kRemove };
+  struct Update {
+    Action action = Action::kCreate;
+    Step last_read_step;
+  };
+
+  void queue_update(const std::string& name, const Update& update);
   void begin_round();
   void write_positions(const std::function<void()>& callback);
 
   const ControlPlane& control_;
   std::optional<TimeoutDisk> archive_;
-  std::map<std::string, std::optional<Step>> pending_positions_;
+  std::map<std::string, Update> pending_positions_;
   bool is_writing_ = false;
   std::function<void()> flush_callback_;
   Timer round_timer_;
