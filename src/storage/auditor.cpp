@@ -76,6 +76,7 @@ void Auditor::on_view() {
   copies_.clear();
   redundancy_.reset();
   unaudited_steps_.clear();
+  proposed_step_ = context_.committed_step;
   loss_detector_.on_view();
   is_round_running_ = false;
   round_timer_.cancel();
@@ -113,13 +114,15 @@ void Auditor::request_audit() {
 }
 
 void Auditor::on_proposal(Step step, std::uint32_t domain_count) {
-  unaudited_steps_[domain_count] = step;
+  proposed_step_ = unaudited_steps_[domain_count] = step;
   if (domain_count < available_domain_count_) schedule_round();
 }
 
 std::optional<Redundancy> Auditor::get_redundancy() const {
   // While the log is unavailable no epoch records the loss of members, so their copies would still be counted.
   if (!redundancy_ || !(context_.has_run_ended() || context_.control.is_log_available())) return std::nullopt;
+  // Another root has committed that step, in an epoch whose view has not arrived here.
+  if (context_.committed_step > proposed_step_) return std::nullopt;
   Redundancy redundancy = *redundancy_;
   if (!unaudited_steps_.empty()) {
     redundancy.min_failure_domains = std::min(redundancy.min_failure_domains, unaudited_steps_.begin()->first);

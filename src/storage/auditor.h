@@ -84,6 +84,7 @@ class Auditor {
   bool is_round_running_ = false;
   bool is_round_requested_ = false;
   std::uint32_t available_domain_count_ = 0;
+  Step proposed_step_;  ///< The last of this epoch, or its base step.
   /// By number of failure domains: the last proposed step with that number, until a round has covered it.
   std::map<std::uint32_t, Step> unaudited_steps_;
   std::optional<Redundancy> redundancy_;  ///< Of the steps that the last round covered.
