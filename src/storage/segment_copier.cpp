@@ -1,10 +1,23 @@
 #include "storage/segment_copier.h"
 
+#include <algorithm>
+
 namespace nudge {
 namespace {
 
-constexpr double kRepairBytesPerSecond = 32 << 20;
-constexpr double kSecondCopyBytesPerSecond = 128 << 20;
+/// The share of a node's core time that it spends on sending repairs. It receives about as much.
+constexpr double kRepairCpuFraction = 0.04;
+constexpr double kMinRepairBytesPerSecond = 12 << 20;
+constexpr double kMaxRepairBytesPerSecond = 128 << 20;
+
+/// Data with one copy is worth more than throughput, and is a small part of a lost disk.
+double choose_bytes_per_second(const Platform& platform, RepairPriority priority) {
+  if (priority == RepairPriority::kSecondCopy) return kMaxRepairBytesPerSecond;
+  const LinkEstimate link = platform.network.get_link_estimate();
+  const double core_count = kRepairCpuFraction * static_cast<double>(platform.executor.get_worker_count());
+  const double seconds_per_byte = link.cpu_seconds_per_byte / link.measured_cpu_fraction / core_count;
+  return 1 / std::clamp(seconds_per_byte, 1 / kMaxRepairBytesPerSecond, 1 / kMinRepairBytesPerSecond);
+}
 
 }  // namespace
 
@@ -41,8 +54,7 @@ void SegmentCopier::copy_next_window() {
   unfinished_batch_count_ = batches.size();
   next_window_time_ = context_.platform.clock.get_time();
   const CopySegment& order = current_order_.value();
-  const double bytes_per_second =
-      order.priority == RepairPriority::kSecondCopy ? kSecondCopyBytesPerSecond : kRepairBytesPerSecond;
+  const double bytes_per_second = choose_bytes_per_second(context_.platform, order.priority);
   const auto send_batch = [this, segment = order.segment, target = order.target](Buffer bytes) {
     if (!bytes.empty()) return context_.messenger.send(target, AppendBatches{true, ByteString{{std::move(bytes)}}});
     if (store_.find_segment(segment) != nullptr) on_corruption_();
