@@ -142,7 +142,7 @@ std::string ClientService::execute_command(const CommandRequest& request) {
     case CommandKind::kRemoveConsumer:
       if (!is_consumer_name(request.name)) return "the consumer name is invalid";
       control.set_variable(kConsumerVariablePrefix + request.name, "");
-      position_writer_.set_position(request.name, std::nullopt);
+      position_writer_.remove_consumer(request.name);
       return {};
   }
   return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
