@@ -59,7 +59,7 @@ class ActivationTable {
   /// Removes a live activation, and moves what recovery may need into its step's progress.
   void move_to_finished(Activation& activation);
   void retain_snapshot(const ActivationState& state, BufferChain encoded_state, NodeId recipient = {});
-  void count_contribution(ReductionKey key) { ++get_replicated_state(key.step).contributor_counts[key.round]; }
+  void count_contribution(ReductionKey key) { ++get_progress(key.step).contributor_counts[key.round]; }
   void drop_steps_through(Step step);
 
   [[nodiscard]] Activation* find_live(ActivationId id) const {
@@ -79,7 +79,7 @@ class ActivationTable {
   }
   /// Null if there is none.
   [[nodiscard]] const Activation* find_oldest_live() const;
-  [[nodiscard]] StepProgress& get_replicated_state(Step step) { return step_progress_[step]; }
+  [[nodiscard]] StepProgress& get_progress(Step step) { return step_progress_[step]; }
   [[nodiscard]] std::map<Step, StepProgress>& get_step_progress() { return step_progress_; }
   /// True if no live activation, or successor of one, has yet to contribute to `key`.
   [[nodiscard]] bool have_all_contributed(ReductionKey key) const;

@@ -140,7 +140,7 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   if (!state.is_compute) return queue_.push_short_job(activation, task);
 
   queue_compute_task(activation, task);
-  if (!std::exchange(table_.get_replicated_state(activation.id.step).is_released, true)) {
+  if (!std::exchange(table_.get_progress(activation.id.step).is_released, true)) {
     router_.release_step(activation.id.step);
     released_steps_.push_back(activation.id.step);
     schedule_deferred_calls();

@@ -35,7 +35,7 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
 void StepWindow::add_finished_work(const Activation& activation, const Token& output_token) {
   const Step step = activation.id.step;
   if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
-  StepProgress& progress = table_.get_replicated_state(get_commit_step(step));
+  StepProgress& progress = table_.get_progress(get_commit_step(step));
   progress.unreported_work += {activation.work, activation.token};
   // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
   const std::uint64_t step_count = is_stored(step) ? step.value - get_previous_commit_step(step).value : 0;

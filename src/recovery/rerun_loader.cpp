@@ -61,8 +61,8 @@ void RerunLoader::start_load(const Load& load) {
         load, [this, index = load.entry.rank] { return PatchState::create_initial(context_.application, index); });
   }
   try {
-    finish_load(load, engine_.decode_state(
-                          engine_.get_table().get_replicated_state(id.step).snapshots.at(id.patch).encoded_state));
+    finish_load(load,
+                engine_.decode_state(engine_.get_table().get_progress(id.step).snapshots.at(id.patch).encoded_state));
   } catch (const Error& error) {
     engine_.fail_run(error.what());
   }
@@ -120,7 +120,7 @@ void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> s
 bool RerunLoader::repeats_lost_work(const Load& load) const {
   if (load.entry.evidence != Evidence::kSnapshot) return load.order->has_survivors;
   const ActivationId id = load.entry.summary.id;
-  return !view_->find_rank(engine_.get_table().get_replicated_state(id.step).snapshots.at(id.patch).recipient);
+  return !view_->find_rank(engine_.get_table().get_progress(id.step).snapshots.at(id.patch).recipient);
 }
 
 void RerunLoader::set_pause_reason(const std::string& reason) {
