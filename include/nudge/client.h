@@ -38,9 +38,10 @@ struct ClusterStatus {
   Step final_step;
   std::string coordinator;  ///< Its address, or empty.
   std::vector<NodeDescription> nodes;
-  std::optional<std::uint32_t> min_copies;         ///< Of any saved step, if known.
-  std::map<std::string, std::uint64_t> consumers;  ///< The last step that each has read.
-  std::string waiting_tasks;                       ///< What a stuck run's oldest tasks wait for.
+  std::optional<std::uint32_t> min_copies;           ///< Of any saved step, if known.
+  std::map<std::string, std::uint64_t> consumers;    ///< The last step that each has read.
+  std::string waiting_tasks;                         ///< What a stuck run's oldest tasks wait for.
+  std::optional<std::uint32_t> min_failure_domains;  ///< That hold the copies of any saved step, if known.
 };
 
 struct CommittedStep {

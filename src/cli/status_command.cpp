@@ -22,12 +22,17 @@ void bind_options(CLI::App& command, StatusOptions& options) {
   command.add_flag("--json", options.is_json, "Print one JSON object");
 }
 
-std::vector<std::string> list_warnings(const ClusterStatus& status) {
+std::vector<std::string> list_warnings(const ClusterStatus& status, const StatusReply& reply) {
+  std::vector<std::string> warnings;
   std::set<std::string> domains;
   for (const NodeDescription& node : status.nodes) domains.insert(node.failure_domain);
-  if (domains.empty() || domains.size() >= 3) return {};
-  return {fmt::format("copies share a host: the {} nodes are in {} failure domain(s), and independent copies need 3",
-                      status.nodes.size(), domains.size())};
+  if (!domains.empty() && domains.size() < 3) {
+    warnings.push_back(
+        fmt::format("copies share a host: the {} nodes are in {} failure domain(s), and independent copies need 3",
+                    status.nodes.size(), domains.size()));
+  }
+  warnings.insert(warnings.end(), reply.copy_warnings.begin(), reply.copy_warnings.end());
+  return warnings;
 }
 
 void print_json(const ClusterStatus& status, const StatusReply& reply) {
@@ -47,10 +52,11 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
                        {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
                        {"nodes", nodes},
                        {"min_copies", status.min_copies ? Json(*status.min_copies) : Json()},
+                       {"min_failure_domains", status.min_failure_domains ? Json(*status.min_failure_domains) : Json()},
                        {"settings", format_settings_json(reply.settings)},
                        {"consumers", status.consumers},
                        {"waiting_tasks", status.waiting_tasks},
-                       {"warnings", list_warnings(status)},
+                       {"warnings", list_warnings(status, reply)},
                        {"configuration", extract_configuration(reply.identity)},
                        {"report", reply.epoch == Epoch{} ? Json() : build_report(reply.totals)}};
   fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
@@ -63,6 +69,8 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   if (!reply.settings.empty()) fmt::print("settings: {}\n", format_settings_text(reply.settings));
   fmt::print("coordinator: {}\n", status.coordinator.empty() ? "none" : status.coordinator);
   fmt::print("min_copies: {}\n", status.min_copies ? std::to_string(*status.min_copies) : "unknown");
+  fmt::print("min_failure_domains: {}\n",
+             status.min_failure_domains ? std::to_string(*status.min_failure_domains) : "unknown");
   if (reply.totals.step_count > 0) {
     fmt::print("steps_per_hour: {:.0f}\nlost_fraction: {:.3f}\n", compute_steps_per_hour(reply.totals),
                compute_lost_fraction(reply.totals));
@@ -75,7 +83,7 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   if (status.nodes.size() > kMaxListedNodeCount) fmt::print("  --json lists all\n");
   for (const auto& [name, step] : status.consumers) fmt::print("consumer {}: has read step {}\n", name, step);
   if (!status.waiting_tasks.empty()) fmt::print("waiting_tasks:\n{}", status.waiting_tasks);
-  for (const std::string& warning : list_warnings(status)) fmt::print("warning: {}\n", warning);
+  for (const std::string& warning : list_warnings(status, reply)) fmt::print("warning: {}\n", warning);
 }
 
 ExitCode execute_status(const StatusOptions& options, const ApplicationFactory& /*create_application*/) {

@@ -118,6 +118,8 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
                            static_cast<std::ptrdiff_t>(std::min(reply.member_count, request.max_member_count)));
   if (const std::optional<Redundancy> redundancy = node_.get_storage().get_redundancy()) {
     reply.min_copies = redundancy->min_copies;
+    reply.min_failure_domains = redundancy->min_failure_domains;
+    reply.copy_warnings = redundancy->warnings;
   }
   if (reply.status.state == RunState::kRunning && clock_.get_time() - progress_time_ > kStuckTime) {
     reply.waiting_tasks = node_.describe_waiting_tasks();

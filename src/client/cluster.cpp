@@ -193,7 +193,11 @@ StatusReply Cluster::get_status() {
     const bool is_running = reply->status.state == RunState::kRunning;
     if (!reply->min_copies && !reply->members.empty() && is_current(*reply)) {
       const auto root_reply = connection_->call(reply->members.front().address, StatusRequest{}, kQueryTimeout);
-      if (root_reply && root_reply->epoch == reply->epoch) reply->min_copies = root_reply->min_copies;
+      if (root_reply && root_reply->epoch == reply->epoch) {
+        reply->min_copies = root_reply->min_copies;
+        reply->min_failure_domains = root_reply->min_failure_domains;
+        reply->copy_warnings = root_reply->copy_warnings;
+      }
     }
     if (reply->min_copies || !is_running || reply->status.committed_step == Step{} || get_time() > deadline) {
       return std::move(*reply);
@@ -209,10 +213,9 @@ StatusReply Cluster::get_status() {
                     .consumers = list_consumers(stored.get_run().variables),
                     .identity = stored.get_run().identity,
                     .settings = read_stored_settings(stored.get_run().settings, stored.get_run().variables)};
-  stored.read_commits(std::max(reply.status.committed_step, Step{1}), [&](const CommitRecord& commit) {
-    reply.min_copies = stored.count_copies(commit);
-    return false;
-  });
+  StoredCopyCount count = stored.count_copies();
+  reply.min_copies = count.min_copies;
+  reply.copy_warnings = std::move(count.warnings);
   return reply;
 }
 

@@ -80,7 +80,8 @@ ClusterStatus describe_cluster(const StatusReply& reply) {
                        .final_step = reply.final_step,
                        .min_copies = reply.min_copies,
                        .consumers = reply.consumers,
-                       .waiting_tasks = reply.waiting_tasks};
+                       .waiting_tasks = reply.waiting_tasks,
+                       .min_failure_domains = reply.min_failure_domains};
   for (const Member& member : reply.members) {
     status.nodes.push_back(
         {member.name, member.address, member.failure_domain, member.worker_count, member.is_draining});

@@ -40,6 +40,10 @@ void write_status(MetricWriter& writer, const StatusReply& reply) {
   writer.add_metric("epoch", reply.epoch, "Increases with every membership change.");
   writer.add_metric("nodes", reply.member_count, "Current members.");
   if (reply.min_copies) writer.add_metric("min_copies", *reply.min_copies, "The fewest copies of any saved step.");
+  if (reply.min_failure_domains) {
+    writer.add_metric("min_failure_domains", *reply.min_failure_domains,
+                      "The fewest failure domains that hold any saved step.");
+  }
   writer.declare_metric("consumer_step", "The last step that a registered consumer has read.");
   for (const auto& [name, step] : reply.consumers) writer.add_sample("consumer", name, step);
 }

@@ -30,7 +30,9 @@ struct StatusReply {
   Step final_step;
   std::uint64_t member_count = 0;
   std::vector<Member> members;              ///< In rank order, up to the requested count.
-  std::optional<std::uint32_t> min_copies;  ///< Only the first member knows it.
+  std::optional<std::uint32_t> min_copies;  ///< Only the first member knows it, and the next two.
+  std::optional<std::uint32_t> min_failure_domains;
+  std::vector<std::string> copy_warnings;
   std::map<std::string, std::uint64_t> consumers;
   std::string waiting_tasks;  ///< Empty unless the run is stuck.
   RunTotals totals;
@@ -41,8 +43,9 @@ struct StatusReply {
   std::map<std::string, std::string> variables;
   std::vector<NodeId> drained_ids;  ///< The latest members that have handed over all of their copies.
   Buffer shared_options;            ///< See ClientService.
-  NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, consumers, waiting_tasks,
-               totals, identity, settings, run_settings, variables, drained_ids, shared_options)
+  NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
+               copy_warnings, consumers, waiting_tasks, totals, identity, settings, run_settings, variables,
+               drained_ids, shared_options)
 };
 
 struct StatusRequest {

@@ -7,6 +7,7 @@
 #include "client/protocol.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
+#include "storage/auditor.h"
 
 namespace nudge {
 namespace {
@@ -128,9 +129,38 @@ void StoredCluster::read_step(const CommitRecord& commit,
   open_reader(combined_reader_, disks).read_step(commit, consume_record);
 }
 
-std::uint32_t StoredCluster::count_copies(const CommitRecord& commit) {
-  if (is_saved_on_nodes(commit.step)) return open_reader(node_reader_, node_disks_).count_listed_copies(commit);
-  return is_archived(commit.step) ? open_reader(archive_reader_, {archive_}).count_listed_copies(commit) : 0;
+StoredCopyCount StoredCluster::count_copies() {
+  const Step last_step = get_run().committed_step;
+  if (last_step == Step{}) return {};
+  Step first_step{1};
+  while (first_step < last_step && !is_saved_on_nodes(first_step)) first_step = first_step + 1;
+  StoredCopyCount count{kReplicaCount};
+  const auto count_step = [&](const CommitRecord& commit) {
+    const bool is_on_nodes = is_saved_on_nodes(commit.step);
+    if (!is_on_nodes && commit.step != last_step) return true;
+    OfflineReader& reader = is_on_nodes || archive_ == nullptr ? open_reader(node_reader_, node_disks_)
+                                                               : open_reader(archive_reader_, {archive_});
+    const std::uint32_t copy_count = reader.count_listed_copies(commit);
+    if (copy_count >= count.min_copies) return true;
+    count.min_copies = copy_count;
+    if (is_on_nodes) {
+      count.warnings = {fmt::format("some records of step {} are in {} of the given directories. {}", commit.step,
+                                    copy_count,
+                                    copy_count == 0 ? "`nudge verify` names them" : "A resume restores 3 copies")};
+    }
+    return copy_count > 0;
+  };
+  try {
+    read_commits(first_step, count_step);
+  } catch (const Error& error) {
+    return {std::nullopt, {fmt::format("the copies cannot be counted: {}", error.what())}};
+  }
+  // The listings do not show the corrupt chunks that the nodes had found.
+  if (count.min_copies == kReplicaCount && is_repair_unfinished(get_run().variables)) {
+    return {std::nullopt,
+            {"the nodes stopped during a repair. A resume completes it, and `nudge verify` counts the copies"}};
+  }
+  return count;
 }
 
 std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit) {

@@ -23,6 +23,11 @@ struct AbsentStep {
   bool is_pending = false;  ///< It is on the nodes, which have not archived it yet.
 };
 
+struct StoredCopyCount {
+  std::optional<std::uint32_t> min_copies;  ///< At most 3.
+  std::vector<std::string> warnings;
+};
+
 class StoredCluster {
  public:
   /// Looks in `directories` and their subdirectories. Throws Error if they hold different runs.
@@ -38,8 +43,8 @@ class StoredCluster {
   /// Throws Error if the step is lost, or retention dropped it.
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
 
-  /// Of a saved step, on the nodes' disks or else in the archive. Reads no chunk.
-  [[nodiscard]] std::uint32_t count_copies(const CommitRecord& commit);
+  /// Of all steps saved on the nodes' disks, and of the last step if only the archive has it. Reads no chunk.
+  [[nodiscard]] StoredCopyCount count_copies();
   /// Reads every copy on the nodes' disks. Nothing if the step is not saved there.
   [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit);
   /// Nothing if the step is not archived.

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// Also the delay of an epoch's first round, which leaves the network to the recovery.
 constexpr Duration kMinRoundInterval = 250ms;
 constexpr Duration kMaxRoundInterval = 4s;
+/// The progress before an epoch's first round.
+constexpr const char* kCountingProgress = "counting";
 
 template <StorageMessage kIndex>
 struct EmptyMessage {
@@ -33,6 +35,11 @@ NodeId find_home(const View& view, const SegmentId& segment) {
 }
 
 }  // namespace
+
+bool is_repair_unfinished(const Variables& variables) {
+  const auto progress = variables.find(kRepairProgressVariable);
+  return progress != variables.end() && progress->second != kCountingProgress;
+}
 
 void Auditor::DiskSurvey::merge_result(const DiskSurvey& other) {
   std::ranges::copy(other.unwritable_ids, std::back_inserter(unwritable_ids));
@@ -95,7 +102,8 @@ void Auditor::on_view() {
   // The epochs that exiting nodes cause must not hold up the others.
   is_publishing_progress_ = is_first_view || context_.control.get_status().state != RunState::kFinished ||
                             context_.control.get_variables().contains(kRepairProgressVariable);
-  if (context_.committed_step > Step{}) publish_progress("counting");
+  if (context_.committed_step > Step{} && !is_repair_unfinished(context_.control.get_variables()))
+    publish_progress(kCountingProgress);
 }
 
 void Auditor::publish_progress(const std::string& progress) {

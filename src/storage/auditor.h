@@ -15,6 +15,9 @@ namespace nudge {
 /// Set while saved steps may lack copies. Its value changes with each round that makes progress.
 inline constexpr const char* kRepairProgressVariable = "storage/repair_progress";
 
+/// True if the last logged audit round found something to repair.
+[[nodiscard]] bool is_repair_unfinished(const Variables& variables);
+
 /// A round has two waves. In the first, every member describes its copies of each segment to the segment's home: its
 /// writer, or the member with the next id if that has left. In the second, the homes plan repairs. The root starts
 /// rounds after each new epoch or corruption, until nothing needs repair.
