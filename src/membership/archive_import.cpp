@@ -51,10 +51,23 @@ void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState
   copy_archived_commits(archive);
 }
 
+void ArchiveImporter::complete_history(Step committed_step) {
+  if (is_copying_ || !options_.open_archive) return;
+  try {
+    std::optional<ArchivedRun> archive = options_.open_archive();
+    if (!archive || !describe_identity_difference(archive->identity, options_.run_identity).empty()) return;
+    archive->base_step = std::min(archive->base_step, committed_step);
+    copy_archived_commits(*archive);
+  } catch (const Error& error) {
+    platform_.process.log(LogLevel::kWarning, fmt::format("can't complete the commit history: {}", error.what()));
+  }
+}
+
 /// In the background. The other nodes copy the history from this one.
 void ArchiveImporter::copy_archived_commits(const ArchivedRun& archive) {
   const Step step = history_.get_last_step();
-  if (step >= archive.base_step) return;
+  is_copying_ = step < archive.base_step;
+  if (!is_copying_) return;
   try {
     std::vector<CommitRecord> commits = archive.read_commits(step + 1);
     std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step > archive.base_step; });

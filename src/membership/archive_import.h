@@ -17,6 +17,8 @@ class ArchiveImporter {
   [[nodiscard]] ReplicatedState create_first_state();
   /// For a `state` from the disks. Fails the invocation if the archive has a later step.
   void reconcile_with_archive(ReplicatedState& state);
+  /// Continues the commit history from the archive, up to `committed_step`, in the background.
+  void complete_history(Step committed_step);
 
  private:
   void import_archive(const ArchivedRun& archive, ReplicatedState& state);
@@ -25,6 +27,7 @@ class ArchiveImporter {
   Platform platform_;
   const ControlOptions& options_;
   CommitHistory& history_;
+  bool is_copying_ = false;
 };
 
 }  // namespace nudge

@@ -48,7 +48,7 @@ class ReplicatedControlPlane final : public ControlPlane {
         requests_(platform.clock, messenger, tree_,
                   [this](Request request) { root_.handle_request(std::move(request)); }),
         detector_(platform, messenger),
-        history_service_(platform, messenger, tree_, history_, state_, [this] { notify_observer(); }),
+        history_service_(platform, messenger, options_, tree_, history_, state_, [this] { notify_observer(); }),
         feed_(messenger.get_self(), history_service_, state_, options_.settings, [this] { notify_observer(); }),
         join_client_(platform, messenger, options_, tree_, requests_, replica_, history_, state_,
                      [this] { root_.handle_server_change(); }),

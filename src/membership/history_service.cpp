@@ -7,18 +7,20 @@ namespace {
 
 constexpr std::uint64_t kFlushTickCount = 3;
 constexpr std::size_t kMaxReplyCommitCount = 8192;
+constexpr std::uint64_t kFailuresPerArchiveRead = 16;
 
 }  // namespace
 
-HistoryService::HistoryService(const Platform& platform, Messenger& messenger, const ControlTree& tree,
-                               CommitHistory& history, const std::optional<ReplicatedState>& state,
-                               std::function<void()> on_growth)
+HistoryService::HistoryService(const Platform& platform, Messenger& messenger, const ControlOptions& options,
+                               const ControlTree& tree, CommitHistory& history,
+                               const std::optional<ReplicatedState>& state, std::function<void()> on_growth)
     : platform_(platform),
       messenger_(messenger),
       tree_(tree),
       history_(history),
       state_(state),
-      on_growth_(std::move(on_growth)) {
+      on_growth_(std::move(on_growth)),
+      importer_(platform, options, history) {
   messenger.subscribe<HistoryRequest>([this](NodeId source, const HistoryRequest& request) {
     read_commits(request.first_step, kMaxReplyCommitCount, [this, source](std::vector<CommitRecord> commits) {
       messenger_.send(source, HistoryReply{std::move(commits)});
@@ -41,7 +43,11 @@ void HistoryService::handle_tick() {
   if (request_deadline_ && *request_deadline_ < platform_.clock.get_time()) {
     request_deadline_.reset();
     source_ = {};
-    ++failed_request_count_;
+    // The node that imported the archive may have failed before any other had copied its history.
+    if (++failed_request_count_ % kFailuresPerArchiveRead == 0 && state_ &&
+        state_->configuration.front().id == messenger_.get_self()) {
+      importer_.complete_history(state_->committed_step);
+    }
   }
   follow_state();
 }

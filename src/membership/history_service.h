@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "consensus/commit_history.h"
+#include "membership/archive_import.h"
 #include "membership/control_tree.h"
 
 namespace nudge {
@@ -12,8 +13,8 @@ namespace nudge {
 class HistoryService {
  public:
   /// `state` is the acknowledged one. `on_growth` runs when commits have arrived from a peer.
-  HistoryService(const Platform& platform, Messenger& messenger, const ControlTree& tree, CommitHistory& history,
-                 const std::optional<ReplicatedState>& state, std::function<void()> on_growth);
+  HistoryService(const Platform& platform, Messenger& messenger, const ControlOptions& options, const ControlTree& tree,
+                 CommitHistory& history, const std::optional<ReplicatedState>& state, std::function<void()> on_growth);
 
   /// Buffers the state's new commits, and fetches earlier ones from a peer if the history has fallen behind it.
   void follow_state();
@@ -33,6 +34,7 @@ class HistoryService {
   CommitHistory& history_;
   const std::optional<ReplicatedState>& state_;
   std::function<void()> on_growth_;
+  ArchiveImporter importer_;
   NodeId source_;
   std::optional<TimePoint> request_deadline_;
   std::uint64_t failed_request_count_ = 0;

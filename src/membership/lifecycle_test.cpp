@@ -268,6 +268,26 @@ TEST(LifecycleTest, FoundsARunFromAnArchive) {
   EXPECT_EQ(read_history(cluster, 3), kBaseStep + 300);
 }
 
+TEST(LifecycleTest, CompletesTheHistoryAfterAnInterruptedImport) {
+  constexpr Step kBaseStep{100};
+  ControlCluster cluster({.node_count = 3, .final_step = kBaseStep + 3000});
+  Step first_readable_step{90};
+  const auto read_commits = [&](Step first_step) {
+    if (first_step < first_readable_step) throw Error("the archive does not answer");
+    return std::vector<CommitRecord>{{first_step, first_step - 1}};
+  };
+  cluster.get_node_options().open_archive = [&] {
+    return ArchivedRun{{{"build", "test"}}, kBaseStep, {}, read_commits};
+  };
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.cut_all_power();
+  first_readable_step = {};
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_state(RunState::kFinished));
+  EXPECT_EQ(read_history(cluster, 2), kBaseStep + 3000);
+}
+
 TEST(LifecycleTest, LogStaysSmallAndHistoryIsCopiedAndRepaired) {
   constexpr Step kFinalStep{30'000};
   ControlCluster cluster({.node_count = 3, .step_interval = 500us, .final_step = kFinalStep});
