@@ -19,9 +19,8 @@ data_directory=${NUDGE_SCRATCH:-${TMPDIR:-/tmp}}/nudge-$SLURM_JOB_ID-${SLURM_RES
 
 get_archived_step() { "$program" status --archive "$archive_directory" 2>/dev/null | sed -n 's/^committed_step: //p'; }
 
-umask 077
 mkdir -p "$archive_directory"
-[[ -s $secret_file ]] || head --bytes 32 /dev/urandom | base64 >"$secret_file"
+[[ -s $secret_file ]] || (umask 077 && head --bytes 32 /dev/urandom | base64 >"$secret_file")
 first_step=$(get_archived_step) || first_step=0
 
 # The run survives the death of a node or a task, so Slurm must not end the others.

@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "platform/directory.h"
+#include "platform/host_lock.h"
 
 namespace nudge {
 namespace {
@@ -29,7 +29,8 @@ bool is_directory_in_use(const std::filesystem::path& directory) {
   const int descriptor = open((directory / kFileName).c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
   struct flock lock = {.l_type = F_RDLCK};
-  const bool has_conflict = fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  const bool has_conflict =
+      fcntl(descriptor, F_OFD_GETLK, &lock) == 0 ? lock.l_type != F_UNLCK : is_host_lock_held(directory / kFileName);
   close(descriptor);
   return has_conflict;
 }
@@ -50,8 +51,11 @@ EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(direc
     std::this_thread::sleep_for(kLockTimeout / 100);
   }
   struct flock lock = {.l_type = F_WRLCK};
-  if (fcntl(descriptor_, F_OFD_SETLK, &lock) != 0 || ftruncate(descriptor_, 0) != 0) {
-    const int error_number = errno;
+  int error_number = fcntl(descriptor_, F_OFD_SETLK, &lock) == 0 ? 0 : errno;
+  if (is_locking_unsupported(error_number))
+    error_number = capture_error([&] { host_lock_ = acquire_host_lock(path_); }).value();
+  if (error_number == 0 && ftruncate(descriptor_, 0) != 0) error_number = errno;
+  if (error_number != 0) {
     close(descriptor_);
     if (error_number == EAGAIN) throw_error("the data directory {} is in use by another process", directory.string());
     throw_error("cannot lock {}: {}", path_.string(), std::generic_category().message(error_number));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/directory.h"
 #include "platform/network.h"
 
 namespace nudge {
@@ -29,6 +30,7 @@ class EndpointFile {
  private:
   std::filesystem::path path_;
   int descriptor_ = -1;
+  FileHandle host_lock_;  ///< Only on a file system without locks.
 };
 
 [[nodiscard]] bool is_directory_in_use(const std::filesystem::path& directory);

@@ -21,15 +21,42 @@ void sync_path(const std::filesystem::path& path) {
   check_system_call(::fsync(FileHandle(path, O_RDONLY).get_descriptor()));
 }
 
-void create_subdirectory(const std::filesystem::path& path) {
-  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) check_system_call(-1);
+void create_subdirectory(const std::filesystem::path& path, FileAccess access) {
+  if (::mkdir(path.c_str(), access == FileAccess::kShared ? 0777 : 0700) != 0 && errno != EEXIST) check_system_call(-1);
   sync_path(path.parent_path());
 }
 
+void create_durable_directory(const std::filesystem::path& path, FileAccess access) {
+  if (!path.has_relative_path()) return;
+  create_durable_directory(path.parent_path(), access);
+  if (!std::filesystem::is_directory(path)) return create_subdirectory(path, access);
+  // `mkdir -p` syncs nothing. A parent that this user cannot write has no entry that this user has just created.
+  if (::access(path.parent_path().c_str(), R_OK | W_OK) == 0) capture_error([&] { sync_path(path.parent_path()); });
+}
+
 /// Creates one missing subdirectory, but never `directory` itself: its file system may be unmounted.
-FileHandle create_file(const std::filesystem::path& directory, const std::filesystem::path& name) {
-  if (name.has_parent_path()) create_subdirectory(directory / name.parent_path());
-  return {directory / name, O_WRONLY | O_CREAT};
+FileHandle create_file(const std::filesystem::path& directory, const std::filesystem::path& name, FileAccess access) {
+  if (name.has_parent_path()) create_subdirectory(directory / name.parent_path(), access);
+  return {directory / name, O_WRONLY | O_CREAT, access};
+}
+
+Buffer read_open_file(const FileHandle& file, std::uint64_t offset, std::uint64_t size_bytes) {
+  const std::uint64_t file_bytes = check_system_call(::lseek(file.get_descriptor(), 0, SEEK_END));
+  Buffer buffer = Buffer::allocate(std::min(size_bytes, file_bytes - std::min(offset, file_bytes)));
+  std::size_t read_bytes = 0;
+  while (read_bytes < buffer.size()) {
+    const MutableBytes rest = buffer.get_mutable_bytes().subspan(read_bytes);
+    const std::size_t count = check_system_call(TEMP_FAILURE_RETRY(
+        ::pread(file.get_descriptor(), rest.data(), rest.size(), static_cast<off_t>(offset + read_bytes))));
+    if (count == 0) break;
+    read_bytes += count;
+  }
+  // Whole blocks are read to check the medium, so the next such read must not come from the page cache.
+  if (offset % kBlockBytes == 0 && size_bytes % kBlockBytes == 0) {
+    ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes),
+                    POSIX_FADV_DONTNEED);
+  }
+  return buffer.slice(0, read_bytes);
 }
 
 void write_bytes(const FileHandle& file, std::uint64_t offset, ConstBytes bytes) {
@@ -63,9 +90,9 @@ std::optional<std::vector<ConstBytes>> find_aligned_ranges(const BufferChain& da
 
 }  // namespace
 
-FileHandle::FileHandle(const std::filesystem::path& path, int flags)
-    : descriptor_(
-          static_cast<int>(check_system_call(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, 0600))))) {}
+FileHandle::FileHandle(const std::filesystem::path& path, int flags, FileAccess access)
+    : descriptor_(static_cast<int>(check_system_call(
+          TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, access == FileAccess::kShared ? 0666 : 0600))))) {}
 
 FileHandle::~FileHandle() {
   if (descriptor_ >= 0) ::close(descriptor_);
@@ -77,32 +104,25 @@ long check_system_call(long result) {
 }
 
 Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes) {
-  const FileHandle file(path, O_RDONLY);
-  const std::uint64_t file_bytes = check_system_call(::lseek(file.get_descriptor(), 0, SEEK_END));
-  Buffer buffer = Buffer::allocate(std::min(size_bytes, file_bytes - std::min(offset, file_bytes)));
-  std::size_t read_bytes = 0;
-  while (read_bytes < buffer.size()) {
-    const MutableBytes rest = buffer.get_mutable_bytes().subspan(read_bytes);
-    const std::size_t count = check_system_call(TEMP_FAILURE_RETRY(
-        ::pread(file.get_descriptor(), rest.data(), rest.size(), static_cast<off_t>(offset + read_bytes))));
-    if (count == 0) break;
-    read_bytes += count;
-  }
-  // Whole blocks are read to check the medium, so the next such read must not come from the page cache.
-  if (offset % kBlockBytes == 0 && size_bytes % kBlockBytes == 0) {
-    ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes),
-                    POSIX_FADV_DONTNEED);
-  }
-  return buffer.slice(0, read_bytes);
+  return read_open_file(FileHandle(path, O_RDONLY), offset, size_bytes);
+}
+
+Buffer SequentialReader::read_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes) {
+  // Any other read resolves the path again, as the file may have been deleted or replaced.
+  const bool continues_last_read = path == path_ && offset > 0 && offset >= begin_offset_ && offset <= end_offset_ &&
+                                   offset + size_bytes > end_offset_;
+  if (!continues_last_read) file_ = FileHandle(path, O_RDONLY);
+  path_ = path;
+  begin_offset_ = offset;
+  end_offset_ = offset + size_bytes;
+  return read_open_file(file_, offset, size_bytes);
 }
 
 void create_private_directory(const std::filesystem::path& path) {
-  if (!path.has_relative_path()) return;
-  create_private_directory(path.parent_path());
-  if (!std::filesystem::is_directory(path)) return create_subdirectory(path);
-  // `mkdir -p` syncs nothing. A parent that this user cannot write has no entry that this user has just created.
-  if (::access(path.parent_path().c_str(), R_OK | W_OK) == 0) capture_error([&] { sync_path(path.parent_path()); });
+  create_durable_directory(path, FileAccess::kPrivate);
 }
+
+void create_shared_directory(const std::filesystem::path& path) { create_durable_directory(path, FileAccess::kShared); }
 
 void publish_output(const std::filesystem::path& partial_path, const std::filesystem::path& path) {
   if (std::filesystem::is_directory(partial_path)) {
@@ -137,7 +157,7 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
   const std::filesystem::path temporary_path = directory_ / temporary_name;
   try {
-    OpenFile file{create_file(directory_, temporary_name)};
+    OpenFile file{create_file(directory_, temporary_name, access_)};
     write_chain(file, 0, data);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
     std::filesystem::rename(temporary_path, path);
@@ -170,7 +190,7 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
   auto found = files_.find(name);
   if (found == files_.end()) {
     if (written_names_.contains(name) && !std::filesystem::exists(directory_ / name)) report_deleted_file(name);
-    found = files_.emplace(name, OpenFile{create_file(directory_, name)}).first;
+    found = files_.emplace(name, OpenFile{create_file(directory_, name, access_)}).first;
     written_names_.insert(name);
   }
   found->second.last_use = ++use_count_;

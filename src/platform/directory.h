@@ -11,12 +11,16 @@
 
 namespace nudge {
 
+/// Who may access new files and directories: only their owner, or all whom the umask admits.
+enum class FileAccess : std::uint8_t { kPrivate, kShared };
+
 /// Owns a file descriptor.
 class FileHandle {
  public:
   FileHandle() = default;
+  explicit FileHandle(int descriptor) : descriptor_(descriptor) {}
   /// Throws std::system_error.
-  FileHandle(const std::filesystem::path& path, int flags);
+  FileHandle(const std::filesystem::path& path, int flags, FileAccess access = FileAccess::kPrivate);
   FileHandle(FileHandle&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
   FileHandle& operator=(FileHandle other) noexcept {
     std::swap(descriptor_, other.descriptor_);
@@ -46,13 +50,28 @@ std::error_code capture_error(const Function& function) {
 [[nodiscard]] Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes);
 /// Creates it and its missing parents with mode 0700. It is durable then, also if it existed. Throws std::system_error.
 void create_private_directory(const std::filesystem::path& path);
+/// The same with the mode that the umask leaves.
+void create_shared_directory(const std::filesystem::path& path);
 /// Syncs the file or the directory tree `partial_path`, and renames it durably. Throws std::system_error.
 void publish_output(const std::filesystem::path& partial_path, const std::filesystem::path& path);
+
+/// As read_file_range, but opens a file once while it is read from front to back. For one thread.
+class SequentialReader {
+ public:
+  [[nodiscard]] Buffer read_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes);
+
+ private:
+  std::filesystem::path path_;
+  FileHandle file_;
+  std::uint64_t begin_offset_ = 0;  ///< Of the last read, as is the next.
+  std::uint64_t end_offset_ = 0;
+};
 
 /// For one thread. Every method throws std::system_error. A name may lie in a subdirectory, which is created.
 class DirectoryWriter {
  public:
-  explicit DirectoryWriter(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit DirectoryWriter(std::filesystem::path directory, FileAccess access = FileAccess::kPrivate)
+      : directory_(std::move(directory)), access_(access) {}
 
   /// Whole 4 KiB blocks bypass the page cache, where the file system allows that.
   void write_file(const std::string& name, std::uint64_t offset, const BufferChain& data);
@@ -77,6 +96,7 @@ class DirectoryWriter {
   void write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data);
 
   std::filesystem::path directory_;
+  FileAccess access_;
   std::map<std::string, OpenFile> files_;
   std::set<std::string> written_names_;  ///< Also those of closed files.
   std::uint64_t use_count_ = 0;

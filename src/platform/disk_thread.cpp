@@ -12,18 +12,20 @@ using Kind = DiskOperation::Kind;
 
 /// Bounds how long one write waits for the others that share its sync.
 constexpr std::uint64_t kMaxRoundBytes = 16 << 20;
+constexpr std::size_t kMaxOpenPrivateFiles = 16;
+constexpr Duration kSharedFileIdleTimeout = std::chrono::milliseconds(500);
 
 }  // namespace
 
 std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std::filesystem::path& directory,
-                                                     std::size_t max_open_files) {
-  auto disk_thread = std::make_shared<DiskThread>(loop, directory, max_open_files);
+                                                     FileAccess access) {
+  auto disk_thread = std::make_shared<DiskThread>(loop, directory, access);
   std::thread(&DiskThread::run_rounds, disk_thread).detach();
   return disk_thread;
 }
 
-DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, std::size_t max_open_files)
-    : loop_(loop), directory_(directory), max_open_files_(max_open_files), writer_(directory) {
+DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access)
+    : loop_(loop), directory_(directory), access_(access), writer_(directory, access) {
   measure_free_bytes();
 }
 
@@ -50,10 +52,20 @@ void DiskThread::run_rounds() {
   for (Round round; !(round = take_round()).empty();) {
     execute_round(round);
     sync_written_files(round);
-    writer_.close_idle_files(max_open_files_);
+    writer_.close_idle_files(access_ == FileAccess::kShared ? 1 : kMaxOpenPrivateFiles);
     if (round.back().kind != Kind::kRead) measure_free_bytes();
     post_results(std::move(round));
+    if (access_ == FileAccess::kShared) close_shared_files_if_idle();
   }
+}
+
+void DiskThread::close_shared_files_if_idle() {
+  std::unique_lock guard(mutex_);
+  if (state_changed_.wait_for(guard, kSharedFileIdleTimeout, [this] { return !queue_.empty() || is_stopping_; }))
+    return;
+  guard.unlock();
+  writer_.close_idle_files(0);
+  reader_ = {};
 }
 
 /// A round has writes only, or no write, so that nothing else comes between a write and its sync.
@@ -91,7 +103,9 @@ void DiskThread::execute_operation(DiskOperation& operation) {
   const BufferChain data = std::move(operation.data);
   switch (operation.kind) {
     case Kind::kRead:
-      operation.result = read_file_range(directory_ / operation.name, operation.offset, operation.size_bytes);
+      operation.result = access_ == FileAccess::kShared
+                             ? reader_.read_range(directory_ / operation.name, operation.offset, operation.size_bytes)
+                             : read_file_range(directory_ / operation.name, operation.offset, operation.size_bytes);
       return;
     case Kind::kWrite:
       return writer_.write_file(operation.name, operation.offset, data);

@@ -31,8 +31,8 @@ class DiskThread {
  public:
   /// The thread shares the ownership of the result until it ends.
   [[nodiscard]] static std::shared_ptr<DiskThread> start_thread(EventLoop& loop, const std::filesystem::path& directory,
-                                                                std::size_t max_open_files);
-  DiskThread(EventLoop& loop, const std::filesystem::path& directory, std::size_t max_open_files);
+                                                                FileAccess access);
+  DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access);
 
   void submit_operations(std::vector<DiskOperation> operations);
   /// Waits until the submitted operations are executed, or for `timeout`. The loop is not used afterwards.
@@ -43,6 +43,8 @@ class DiskThread {
   using Round = std::vector<DiskOperation>;
 
   void run_rounds();
+  /// An open file would keep a shared file system from being unmounted.
+  void close_shared_files_if_idle();
   /// Empty once the thread is to end.
   [[nodiscard]] Round take_round();
   void execute_round(Round& round);
@@ -53,8 +55,9 @@ class DiskThread {
 
   EventLoop& loop_;
   std::filesystem::path directory_;
-  std::size_t max_open_files_;
+  FileAccess access_;
   DirectoryWriter writer_;
+  SequentialReader reader_;
   std::atomic<std::uint64_t> free_bytes_{0};
 
   std::mutex mutex_;

@@ -9,13 +9,13 @@
 #include "platform/blocking_call.h"
 #include "platform/disk_thread.h"
 #include "platform/file_system_info.h"
+#include "platform/host_lock.h"
 
 namespace nudge {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxOpenDataFiles = 16;
 /// For the archive's queued operations when its Disk is destroyed.
 constexpr Duration kArchiveStopTimeout = std::chrono::seconds(2);
 
@@ -63,13 +63,13 @@ class ReadOnlyDisk : public Disk {
 
 class LinuxDisk : public ReadOnlyDisk {
  public:
-  /// Without a `lock`, other processes share the directory, so no file stays open and a hang does not block the exit.
+  /// Without a `lock`, other processes share the directory, and a hang does not block the exit.
   LinuxDisk(EventLoop& loop, const fs::path& directory, std::optional<FileHandle> lock)
       : ReadOnlyDisk(directory),
         loop_(loop),
         lock_(std::move(lock)),
         file_system_info_(lock_ ? identify_file_system(directory) : FileSystemInfo{}),
-        thread_(DiskThread::start_thread(loop, get_directory(), lock_ ? kMaxOpenDataFiles : 0)) {}
+        thread_(DiskThread::start_thread(loop, get_directory(), lock_ ? FileAccess::kPrivate : FileAccess::kShared)) {}
 
   ~LinuxDisk() override {
     thread_->submit_operations(std::move(unsubmitted_));
@@ -139,11 +139,14 @@ FileHandle lock_data_directory(const fs::path& directory) {
   check_system_call(::access(directory.c_str(), W_OK));
   fs::permissions(directory, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove);
   FileHandle lock(directory, O_RDONLY | O_DIRECTORY);
-  check_system_call(::flock(lock.get_descriptor(), LOCK_EX | LOCK_NB));
+  if (::flock(lock.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    if (!is_locking_unsupported(errno)) check_system_call(-1);
+    lock = acquire_host_lock(directory);
+  }
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (entry.is_regular_file()) sync_existing_file(entry);
   }
-  check_system_call(::fsync(lock.get_descriptor()));
+  check_system_call(::fsync(FileHandle(directory, O_RDONLY | O_DIRECTORY).get_descriptor()));
   return lock;
 }
 
@@ -162,7 +165,7 @@ std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const fs::path& direc
 
 std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const fs::path& directory, Duration timeout) {
   // The error is reported by the first write.
-  capture_error([&] { create_private_directory(fs::absolute(directory)); });
+  capture_error([&] { create_shared_directory(fs::absolute(directory)); });
   return std::make_unique<ArchiveDisk>(loop, directory, timeout);
 }
 

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/testing/temporary_directory.h"
+#include "platform/directory.h"
 
 namespace nudge {
 namespace {
@@ -100,6 +101,32 @@ TEST(LinuxDisk, ArchiveThatDisappearsIsNotCreatedAgain) {
   });
   loop.run();
   EXPECT_FALSE(fs::exists(path));
+}
+
+TEST(LinuxDisk, ArchiveFollowsTheUmask) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "archive";
+  const mode_t former_umask = ::umask(0027);
+  EventLoop loop;
+  const auto archive = open_archive_directory(loop, path);
+  archive->write("step/part", 0, {create_pattern(4096, 1)}, expect_success);
+  archive->replace("manifest", {create_pattern(10, 1)}, [&](std::error_code) { loop.stop(); });
+  loop.run();
+  ::umask(former_umask);
+  for (const char* name : {".", "step"})
+    EXPECT_EQ(fs::status(path / name).permissions() & fs::perms::all, fs::perms{0750});
+  for (const char* name : {"manifest", "step/part"}) EXPECT_EQ(fs::status(path / name).permissions(), fs::perms{0640});
+}
+
+TEST(SequentialReader, KeepsAFileOpenOnlyForReadsThatContinueTheLast) {
+  const TemporaryDirectory directory;
+  DirectoryWriter(directory.get_path()).replace_file("part", {create_pattern(300, 1)});
+  const fs::path path = directory.get_path() / "part";
+  SequentialReader reader;
+  EXPECT_EQ(reader.read_range(path, 0, 100).size(), 100);
+  fs::remove(path);
+  EXPECT_EQ(reader.read_range(path, 100, 100), create_pattern(300, 1).slice(100, 100));
+  EXPECT_THROW(static_cast<void>(reader.read_range(path, 199, 1)), std::system_error);
 }
 
 TEST(LinuxDisk, HangingArchiveBlocksNeitherCallerNorDestructor) {

@@ -35,6 +35,13 @@ std::optional<ArchiveManifest> read_manifest_if_intact(Disk& archive, Step step,
 
 std::string format_step_directory_name(Step step) { return fmt::format("{}{:010}", kManifestPrefix, step); }
 
+std::optional<Step> parse_step_directory_name(const std::string& name) {
+  if (!name.starts_with(kManifestPrefix)) return std::nullopt;
+  Step step;
+  std::from_chars(name.data() + kManifestPrefix.size(), name.data() + name.size(), step.value);
+  return name == format_step_directory_name(step) ? std::optional(step) : std::nullopt;
+}
+
 std::string format_manifest_name(Step step) { return format_step_directory_name(step) + ".manifest"; }
 
 std::string format_part_name(Step step, const SegmentId& segment) {
@@ -110,10 +117,8 @@ ArchiveManifest read_manifest(Disk& archive, Step step) {
 std::vector<Step> list_archived_steps(Disk& archive) {
   std::vector<Step> steps;
   for (const FileInfo& file : archive.list_files()) {
-    if (!file.name.starts_with(kManifestPrefix)) continue;
-    Step step;
-    std::from_chars(file.name.data() + kManifestPrefix.size(), file.name.data() + file.name.size(), step.value);
-    if (file.name == format_manifest_name(step)) steps.push_back(step);
+    const std::optional<Step> step = parse_step_directory_name(file.name.substr(0, file.name.find('.')));
+    if (step && file.name == format_manifest_name(*step)) steps.push_back(*step);
   }
   std::ranges::sort(steps);
   return steps;

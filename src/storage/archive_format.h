@@ -42,6 +42,7 @@ inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 
 [[nodiscard]] std::string format_manifest_name(Step step);
 [[nodiscard]] std::string format_step_directory_name(Step step);
+[[nodiscard]] std::optional<Step> parse_step_directory_name(const std::string& name);
 [[nodiscard]] std::string format_part_name(Step step, const SegmentId& segment);
 [[nodiscard]] BufferChain encode_manifest(const ArchiveManifest& manifest);
 /// Throws Error if `file` is corrupt or has a newer format.
