@@ -32,6 +32,7 @@ std::vector<std::string> list_warnings(const ClusterStatus& status, const Status
                     status.nodes.size(), domains.size()));
   }
   warnings.insert(warnings.end(), reply.copy_warnings.begin(), reply.copy_warnings.end());
+  warnings.insert(warnings.end(), reply.archive_warnings.begin(), reply.archive_warnings.end());
   return warnings;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/archive_state.h"
 #include "storage/retention.h"
 
 namespace nudge {
@@ -108,6 +109,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   reply.run_settings = uses_disk ? stored_run_->settings : control.get_settings();
   reply.variables = uses_disk ? stored_run_->variables : control.get_variables();
   reply.consumers = list_consumers(reply.variables);
+  reply.archive_warnings = list_archive_warnings(parse_archive_state(reply.variables));
   reply.drained_ids = drained_ids_;
   if (!view_) return reply;
   reply.settings = read_stored_settings(reply.run_settings, reply.variables);

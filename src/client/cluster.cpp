@@ -216,6 +216,7 @@ StatusReply Cluster::get_status() {
   StoredCopyCount count = stored.count_copies();
   reply.min_copies = count.min_copies;
   reply.copy_warnings = std::move(count.warnings);
+  reply.archive_warnings = stored.list_archive_warnings();
   return reply;
 }
 
