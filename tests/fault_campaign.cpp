@@ -22,6 +22,7 @@ struct CampaignOptions {
   std::optional<std::uint64_t> replay_seed;
   std::optional<std::size_t> fault_count;
   std::vector<std::string> fault_names;
+  bool has_turnover = false;
 };
 
 struct RunningSeed {
@@ -30,7 +31,7 @@ struct RunningSeed {
 };
 
 int run_seed(const CampaignOptions& options, std::uint64_t seed) {
-  FaultScenario scenario = generate_fault_scenario(seed);
+  FaultScenario scenario = options.has_turnover ? generate_turnover_scenario(seed) : generate_fault_scenario(seed);
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
   if (!options.fault_names.empty()) faults.kinds.clear();
@@ -103,6 +104,8 @@ int main(int argc, char** argv) {
   parser.add_option("--fault-kinds", options.fault_names, "Replaces the scenarios' kinds of faults")
       ->delimiter(',')
       ->check(CLI::IsMember(nudge::list_fault_names()));
+  parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
+      ->excludes("--fault-count", "--fault-kinds");
   CLI11_PARSE(parser, argc, argv);
   return options.replay_seed ? nudge::run_seed(options, *options.replay_seed) : nudge::run_campaign(options);
 }

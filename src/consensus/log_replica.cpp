@@ -32,8 +32,8 @@ LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const Com
       write_retry_timer_(platform.clock, [this] {
         if (generation_ >= promised_generation_) persist_log(std::nullopt);
       }) {
-  messenger.subscribe<Envelope>(
-      [this](NodeId source, Envelope envelope) { receive_envelope(source, std::move(envelope)); });
+  messenger.subscribe<RaftEnvelope>(
+      [this](NodeId source, RaftEnvelope envelope) { receive_envelope(source, std::move(envelope)); });
 }
 
 void LogReplica::create_empty_log() {
@@ -77,7 +77,7 @@ void LogReplica::retire_if_removed(const ReplicatedState& state) {
   raft_timer_.cancel();
 }
 
-void LogReplica::receive_envelope(NodeId source, Envelope envelope) {
+void LogReplica::receive_envelope(NodeId source, RaftEnvelope envelope) {
   if (envelope.generation < std::max(generation_, promised_generation_)) return;
   try {
     validate_payloads(envelope.message);
@@ -126,8 +126,8 @@ void LogReplica::flush_output() {
   RaftOutput output = core_->take_output();
   const Duration now = platform_.clock.get_time().time_since_epoch();
   for (auto& [destination, message] : output.messages) {
-    messenger_.send(destination, Envelope{generation_, history_.get_synced_step(), now, peers_[destination].send_time,
-                                          std::move(message)});
+    messenger_.send(destination, RaftEnvelope{generation_, history_.get_synced_step(), now,
+                                              peers_[destination].send_time, std::move(message)});
   }
   if (output.first_new_index && *output.first_new_index <= written_index_) ++truncation_count_;
   if (output.has_new_snapshot || output.first_new_index) {

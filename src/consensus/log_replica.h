@@ -14,6 +14,16 @@
 
 namespace nudge {
 
+struct RaftEnvelope {
+  static constexpr MessageTraits kTraits{Protocol::kConsensus, 0, Lane::kControl, MessageScope::kAlways};
+  Generation generation;
+  Step history_step;
+  Duration send_time{};
+  Duration echoed_time{};  ///< The send_time of the receiver's last message.
+  RaftMessage message;
+  NUDGE_FIELDS(generation, history_step, send_time, echoed_time, message)
+};
+
 class LogReplica {
  public:
   /// `stored` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
@@ -59,16 +69,6 @@ class LogReplica {
   [[nodiscard]] bool has_quorum_since(TimePoint time) const;
 
  private:
-  struct Envelope {
-    static constexpr MessageTraits kTraits{Protocol::kConsensus, 0, Lane::kControl, MessageScope::kAlways};
-    Generation generation;
-    Step history_step;
-    Duration send_time{};
-    Duration echoed_time{};  ///< The send_time of the receiver's last message.
-    RaftMessage message;
-    NUDGE_FIELDS(generation, history_step, send_time, echoed_time, message)
-  };
-
   struct PeerProgress {
     Step history_step;
     Duration send_time{};                   ///< Of its last message, on its clock.
@@ -76,7 +76,7 @@ class LogReplica {
   };
 
   void start_server(Generation generation, std::optional<Snapshot> snapshot);
-  void receive_envelope(NodeId source, Envelope envelope);
+  void receive_envelope(NodeId source, RaftEnvelope envelope);
   void flush_output();
   /// Without `first_index`, replaces the whole file.
   void persist_log(std::optional<LogIndex> first_index);

@@ -232,9 +232,9 @@ void ControlTree::handle_other_history(NodeId source, const Advertisement& adver
       advertisement.identity == options_.run_identity) {
     return callbacks_.on_superseded(
         fmt::format("this cluster was started without steps that are acknowledged: the node at {} runs {} at step {}. "
-                    "Start these nodes again{}, and they join it",
+                    "To join it, start these nodes on empty data directories",
                     advertisement.address, is_other_run ? fmt::format("run {:016x}", other.run_id) : "the same run",
-                    advertisement.acknowledged_step, is_other_run ? " on empty data directories" : ""));
+                    advertisement.acknowledged_step));
   }
   if (is_other_run ? !is_member() : can_follow_history(other.lineage, advertisement.acknowledged_step)) return;
   if (is_member() && advertisement.acknowledged_step < known->committed_step) advertise_to({source});

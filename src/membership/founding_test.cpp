@@ -10,10 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-void start_nodes(ControlCluster& cluster, const std::vector<MachineIndex>& indexes) {
-  for (const MachineIndex index : indexes) cluster.start_node(index);
-}
-
 TEST(FoundingTest, FirstEpochWaitsForTheExpectedNodes) {
   ControlCluster cluster({.node_count = 6});
   for (MachineIndex index = 6; index-- > 0;) {
@@ -27,11 +23,11 @@ TEST(FoundingTest, FirstEpochWaitsForTheExpectedNodes) {
 
 TEST(FoundingTest, StartsWithoutMissingNodesIfTheOthersAreAQuorum) {
   ControlCluster cluster({.node_count = 7});
-  start_nodes(cluster, {0, 1});
+  cluster.start_nodes({0, 1});
   cluster.get_simulator().run_for(60s);
   EXPECT_EQ(cluster.get_status(1).state, RunState::kPaused);
   EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("2 of 7 nodes"));
-  start_nodes(cluster, {2, 3});
+  cluster.start_nodes({2, 3});
   cluster.get_simulator().run_for(60s);
   EXPECT_EQ(cluster.get_status(1).state, RunState::kPaused);
   EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("4 of 7 nodes are reachable. The disks are empty"));
@@ -42,7 +38,7 @@ TEST(FoundingTest, StartsWithoutMissingNodesIfTheOthersAreAQuorum) {
 TEST(FoundingTest, StartsWithoutASilentFirstSeedOfFive) {
   ControlCluster cluster({.node_count = 6, .seed_count = 5});
   cluster.get_machine(0).cut_power();
-  start_nodes(cluster, {1, 2, 3, 4, 5});
+  cluster.start_nodes({1, 2, 3, 4, 5});
   ASSERT_TRUE(cluster.wait_until_running(5, 15s));
   cluster.start_node(0);
   EXPECT_TRUE(cluster.wait_until_running(6));
@@ -52,14 +48,14 @@ TEST(FoundingTest, NamesASilentFirstSeedThatItNeedsUnlessTheRunIsKnownToBeNew) {
   for (const std::size_t seed_count : {1, 3}) {
     ControlCluster cluster({.node_count = 6, .seed_count = seed_count});
     cluster.get_machine(0).cut_power();
-    start_nodes(cluster, {1, 2, 3, 4, 5});
+    cluster.start_nodes({1, 2, 3, 4, 5});
     cluster.get_simulator().run_for(15s);
     for (MachineIndex index = 1; index < 6; ++index) {
       EXPECT_EQ(cluster.get_status(index).state, RunState::kPaused);
       EXPECT_THAT(cluster.get_status(index).reason, HasSubstr("Missing from --join: n00:7000"));
     }
     cluster.get_node_options().is_new_run = true;
-    start_nodes(cluster, {1, 2, 3, 4, 5});
+    cluster.start_nodes({1, 2, 3, 4, 5});
     EXPECT_EQ(cluster.wait_until_running(5), seed_count > 1)
         << "without a second seed, the nodes can't find each other";
   }
@@ -102,7 +98,7 @@ TEST(FoundingTest, TwoWipedSeedsAndAnyNumberOfNewNodesWaitForTheRun) {
     ASSERT_TRUE(cluster.wait_until_running(node_count));
     cluster.cut_all_power();
     for (const MachineIndex index : {0, 1}) cluster.get_machine(index).get_volume().files.clear();
-    start_nodes(cluster, {0, 1});
+    cluster.start_nodes({0, 1});
     for (MachineIndex index = node_count; index < 2 * node_count; ++index) cluster.start_node(index);
     cluster.get_simulator().run_for(600s);
     EXPECT_THAT(cluster.get_status(0).reason, HasSubstr("Missing from --join: n02:7000"));
@@ -114,13 +110,13 @@ TEST(FoundingTest, TwoWipedSeedsAndAnyNumberOfNewNodesWaitForTheRun) {
 
 TEST(FoundingTest, NodeThatMissedTheFoundingAndTwoWipedNodesWaitForTheRun) {
   ControlCluster cluster({.node_count = 5});
-  start_nodes(cluster, {0, 1, 2, 3});
+  cluster.start_nodes({0, 1, 2, 3});
   ASSERT_TRUE(cluster.wait_until_running(4));
   cluster.cut_all_power();
   for (const MachineIndex index : {0, 1}) cluster.get_machine(index).get_volume().files.clear();
-  start_nodes(cluster, {0, 1, 4});
+  cluster.start_nodes({0, 1, 4});
   cluster.get_simulator().run_for(600s);
-  start_nodes(cluster, {2, 3});
+  cluster.start_nodes({2, 3});
   EXPECT_TRUE(cluster.recover_if_voters_are_lost());
   EXPECT_TRUE(cluster.wait_until_running(5));
 }

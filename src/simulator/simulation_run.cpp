@@ -62,6 +62,14 @@ void SimulationRun::start() {
   for (const OutageRate& rate : options_.outage_rates) outages_.schedule_random_outages(rate);
 }
 
+void SimulationRun::run_for(Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += kCheckInterval) {
+    cluster_.get_simulator().run_for(kCheckInterval);
+    for (const auto& checker : checkers_) checker->check_state();
+    throw_on_violation();
+  }
+}
+
 void SimulationRun::run_until_finished() {
   Simulator& simulator = cluster_.get_simulator();
   const Step final_step = cluster_.get_options().node.control.settings.final_step;
@@ -71,9 +79,7 @@ void SimulationRun::run_until_finished() {
   Duration commit_time = simulator.get_time();
   Duration task_time = commit_time;
   while (step < final_step || !injector_.is_healed()) {
-    simulator.run_for(kCheckInterval);
-    for (const auto& checker : checkers_) checker->check_state();
-    throw_on_violation();
+    run_for(kCheckInterval);
     const Duration now = simulator.get_time();
     const Step previous_step = std::exchange(step, cluster_.get_acknowledged_step());
     const std::uint64_t previous_task_count = std::exchange(task_count, count_executed_tasks());

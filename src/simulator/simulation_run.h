@@ -30,6 +30,8 @@ class SimulationRun {
   /// Checks every promise against `expected`, which must outlive this. Before start, and needs one simulator thread.
   void add_checkers(const ExpectedRun& expected);
   void start();
+  /// Runs for at least `duration`. Throws Error if a checker reports a violation or the run fails.
+  void run_for(Duration duration);
   /// Runs until the final step is acknowledged and all faults have ended. Throws Error if a checker reports a
   /// violation, the run fails, or it makes no progress although no fault is active.
   void run_until_finished();

@@ -81,6 +81,10 @@ void ControlCluster::start_node(MachineIndex index) {
       [this, options](const Platform& platform) { return std::make_shared<ControlNode>(*this, platform, options); });
 }
 
+void ControlCluster::start_nodes(const std::vector<MachineIndex>& indexes) {
+  for (const MachineIndex index : indexes) start_node(index);
+}
+
 void ControlCluster::start_all_nodes() {
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) start_node(index);
 }
@@ -161,7 +165,7 @@ bool ControlCluster::wait_until_state(RunState state, Duration timeout) {
 void ControlCluster::check_view(const View& view) {
   const auto [known, is_new] =
       views_.emplace(view.get_epoch(), ViewSummary{view.get_base_step(), view.get_size(), view.get_id(0)});
-  if (testing::Test::HasFailure()) return;
+  if (testing::Test::HasFailure() || !options_.has_single_history) return;
   EXPECT_GE(view.get_size(), 3U);
   const ViewSummary& summary = known->second;
   EXPECT_TRUE(summary.base_step == view.get_base_step() && summary.size == view.get_size() &&
@@ -175,7 +179,7 @@ void ControlCluster::check_view(const View& view) {
 
 void ControlCluster::check_commit(const CommitRecord& commit) {
   const auto [known, is_new] = commits_.emplace(commit.step, commit.digest);
-  if (testing::Test::HasFailure()) return;
+  if (testing::Test::HasFailure() || !options_.has_single_history) return;
   EXPECT_TRUE(known->second == commit.digest) << "two commits of step " << commit.step.value;
   if (!is_new) return;
   const auto next_view = views_.upper_bound(Epoch{commit.digest.high});

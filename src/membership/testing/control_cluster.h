@@ -44,7 +44,8 @@ struct ControlClusterOptions {
   Duration step_interval = std::chrono::milliseconds(10);
   Step final_step{1'000'000'000};
   HardwareProfile profile;
-  std::size_t seed_count = 1;  ///< The length of the join list, which names the first machines.
+  std::size_t seed_count = 1;      ///< The length of the join list, which names the first machines.
+  bool has_single_history = true;  ///< False for a test that starts a second one on purpose.
 };
 
 /// Set NUDGE_TEST_LOG to see the nodes' logs.
@@ -58,6 +59,7 @@ class ControlCluster {
   void set_failure_domain(MachineIndex index, const std::string& domain) { failure_domains_[index] = domain; }
   /// Starts or restarts a node, on a new machine if `index` is the machine count.
   void start_node(MachineIndex index);
+  void start_nodes(const std::vector<MachineIndex>& indexes);
   void start_all_nodes();
   void cut_all_power();
   /// If the running nodes have intact logs of at most half of the voters, expects them to pause and ask for `recover`,

@@ -3,7 +3,7 @@
 namespace nudge {
 
 void CommitOrderChecker::on_node_start(Machine& machine, NodeEnvironment& /*environment*/) {
-  histories_[machine.get_index()] = {};
+  histories_[machine.get_index()] = {.start_step = cluster_.get_acknowledged_step()};
 }
 
 void CommitOrderChecker::on_view(Machine& machine, const ViewPointer& view) {
@@ -12,6 +12,10 @@ void CommitOrderChecker::on_view(Machine& machine, const ViewPointer& view) {
   if (view->get_base_step() < history.last_step) {
     report_violation("{} starts epoch {} from step {} after it announced step {}", machine.get_name(),
                      view->get_epoch(), view->get_base_step(), history.last_step);
+  }
+  if (view->get_base_step() < history.start_step) {
+    report_violation("{} starts epoch {} from step {}, although step {} was acknowledged before the node started",
+                     machine.get_name(), view->get_epoch(), view->get_base_step(), history.start_step);
   }
   history.last_step = view->get_base_step();
 }

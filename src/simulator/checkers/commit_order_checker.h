@@ -21,6 +21,7 @@ class CommitOrderChecker final : public Checker {
   struct NodeHistory {
     bool has_view = false;
     Step last_step;
+    Step start_step;  ///< The last that any node had acknowledged when this one started.
   };
 
   void check_served_commits(const Machine& machine, Step last_step, const std::vector<CommitRecord>& commits);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "simulator/testing/machine_turnover.h"
 #include "stencil/application.h"
 #include "stencil/random_workload.h"
 
@@ -93,6 +94,21 @@ FaultScenario generate_fault_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_turnover_scenario(std::uint64_t seed) {
+  SeededRandom random(~seed);
+  FaultScenario scenario{
+      .workload = stencil::parse_workload("mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
+                                          "steps = {count = 120}\n"
+                                          "cost = {min_ms = 1.0, max_ms = 2.0}"),
+      .cost_scale = 300,
+      .turnover_event_count = 20};
+  ClusterOptions& cluster = scenario.simulation.cluster;
+  cluster.simulator = {.seed = seed, .profile = draw_profile(random)};
+  cluster.node_count = random.draw_element(std::array{3, 3, 3, 4, 5, 5, 6, 7, 9, 12});
+  cluster.node = draw_node_options(random, scenario.workload.steps.count);
+  return scenario;
+}
+
 std::string describe_scenario(const FaultScenario& scenario) {
   const ClusterOptions& cluster = scenario.simulation.cluster;
   const RunSettings& settings = cluster.node.control.settings;
@@ -116,6 +132,8 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   run.add_checkers(expected);
   if (observer != nullptr) run.get_cluster().add_observer(*observer);
   run.start();
+  if (scenario.turnover_event_count > 0)
+    run_machine_turnover(run, scenario.turnover_event_count, scenario.simulation.cluster.simulator.seed);
   run.run_until_finished();
   if (scenario.resumed_step_count > 0) {
     run.get_cluster().get_options().node.control.settings.final_step = final_step;

@@ -14,9 +14,12 @@ struct FaultScenario {
   SimulationOptions simulation;
   /// If nonzero, the finished cluster loses power, and maybe two disks, and then resumes for this many more steps.
   std::uint64_t resumed_step_count = 0;
+  std::size_t turnover_event_count = 0;  ///< See run_machine_turnover.
 };
 
 [[nodiscard]] FaultScenario generate_fault_scenario(std::uint64_t seed);
+/// Many slow steps of a tiny workload, during which the cluster's machines are replaced and return.
+[[nodiscard]] FaultScenario generate_turnover_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.

@@ -1,0 +1,179 @@
+// Old, empty and damaged logs never restart a run. ControlCluster fails a test in which a step is committed twice.
+#include <gmock/gmock.h>
+
+#include "consensus/log_file.h"
+#include "membership/testing/control_cluster.h"
+#include "simulator/voter_disks.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+/// Founds a run on the machines 0 to 2, and replaces them with 3 to 5, one at a time.
+void replace_all_founders(ControlCluster& cluster) {
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.get_simulator().run_for(3s);
+  cluster.get_machine(0).kill();
+  cluster.start_nodes({3, 4, 5});
+  for (const MachineIndex index : {1, 2}) {
+    ASSERT_TRUE(cluster.wait_until_running(6 - index));
+    cluster.get_simulator().run_for(30s);
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files.clear();
+  }
+  ASSERT_TRUE(cluster.wait_until_running(3));
+}
+
+TEST(RestartTest, ReplacedVoterAndTwoEmptyDisksDoNotForkARunningCluster) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  replace_all_founders(cluster);
+  cluster.get_simulator().get_fabric().partition({0, 1, 2});
+  cluster.start_nodes({0, 1, 2});
+  cluster.get_simulator().run_for(100s);
+  EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("2 of its 3 voters, and has 1. Empty or damaged: "));
+  EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("stop n00, run `nudge recover`"));
+  cluster.get_simulator().get_fabric().heal_partition();
+  EXPECT_TRUE(cluster.wait_until_running(6));
+}
+
+TEST(RestartTest, TwoReplacedVotersAndADamagedLogWaitForTheNewestVoters) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    ControlCluster cluster({.node_count = 8, .seed = seed, .seed_count = 8});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(8));
+    std::vector<MachineIndex> voters = cluster.list_machines(true);
+    voters.resize(3);
+    const SimulatedFile backup = cluster.get_machine(voters[2]).get_volume().files.at(kControlLogFileName);
+    for (const MachineIndex index : {voters[0], voters[1]}) cluster.get_machine(index).kill();
+    ASSERT_TRUE(cluster.wait_until_running(6));
+    cluster.get_simulator().run_for(3s);
+    cluster.cut_all_power();
+    auto& files = cluster.get_machine(voters[2]).get_volume().files;
+    if (seed == 0) {
+      files.erase(kControlLogFileName);
+    } else if (seed == 1) {
+      files[kControlLogFileName] = backup;
+    } else {
+      files[kControlLogFileName].corrupt_byte(seed * seed * 10);
+    }
+    cluster.start_nodes(voters);
+    cluster.get_simulator().run_for(100s);
+    EXPECT_THAT(cluster.get_status(voters[0]).reason, HasSubstr("the log has no quorum"));
+    cluster.start_all_nodes();
+    EXPECT_TRUE(cluster.wait_until_running(8));
+  }
+}
+
+TEST(RestartTest, MajorityOfThreeVotersContinuesWithANodeOfAnotherName) {
+  ControlCluster cluster({.node_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.cut_all_power();
+  cluster.start_nodes({0, 1, 3});
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
+TEST(RestartTest, DamagedLogIsNotTakenForAnEmptyDiskAtAFounding) {
+  ControlCluster cluster({.node_count = 3});
+  cluster.start_all_nodes();
+  cluster.get_simulator().run_for(5s);
+  cluster.cut_all_power();
+  cluster.get_machine(0).get_volume().files[kControlLogFileName].corrupt_byte(60);
+  cluster.start_nodes({0, 3, 4});
+  cluster.get_simulator().run_for(100s);
+  EXPECT_THAT(cluster.get_status(3).reason, HasSubstr("n00 holds committed steps"));
+  cluster.start_nodes({1, 2});
+  EXPECT_TRUE(cluster.wait_until_running(5));
+}
+
+TEST(RestartTest, EmptySeedsFindTheRunWithoutTheFirstSeed) {
+  ControlCluster cluster({.node_count = 8, .seed_count = 5});
+  cluster.get_node_options().expected_node_count = 5;
+  cluster.start_all_nodes();
+  for (MachineIndex index = 0; index < 5; ++index) {
+    ASSERT_TRUE(cluster.wait_until_running(8 - index));
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files.clear();
+  }
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.start_nodes({1, 2, 3, 4});
+  EXPECT_TRUE(cluster.wait_until_running(7));
+}
+
+/// The machines 0 to 2 run a second history behind a partition, which no rule can prevent.
+class SecondHistoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    replace_all_founders(cluster_);
+    cluster_.get_simulator().get_fabric().partition({0, 1, 2});
+  }
+
+  void start_second_history() {
+    cluster_.start_nodes({0, 1, 2});
+    cluster_.get_simulator().run_for(10s);
+    ASSERT_EQ(cluster_.get_status(0).state, RunState::kRunning);
+  }
+
+  void heal_and_expect_first_history_to_continue() {
+    const Epoch epoch = cluster_.get_node(3)->get_view()->get_epoch();
+    cluster_.get_simulator().get_fabric().heal_partition();
+    cluster_.get_simulator().run_for(30s);
+    EXPECT_EQ(cluster_.get_status(3).state, RunState::kRunning);
+    EXPECT_EQ(cluster_.get_node(3)->get_view()->get_epoch(), epoch);
+    for (const MachineIndex index : {3, 4, 5}) EXPECT_EQ(cluster_.get_machine(index).get_incarnation_count(), 1U);
+  }
+
+  ControlCluster cluster_{{.node_count = 3, .seed_count = 3, .has_single_history = false}};
+};
+
+TEST_F(SecondHistoryTest, MistakenRecoverStopsAndThenJoinsTheRunningCluster) {
+  run_recover_command(cluster_.get_simulator(), cluster_.get_machine(0));
+  start_second_history();
+  heal_and_expect_first_history_to_continue();
+  EXPECT_EQ(cluster_.get_status(1).state, RunState::kFailed);
+  EXPECT_THAT(cluster_.get_status(1).reason, HasSubstr("started without steps that are acknowledged"));
+  const Step step = cluster_.get_status(3).committed_step;
+  for (const MachineIndex index : {0, 1, 2}) {
+    cluster_.get_machine(index).kill();
+    cluster_.get_machine(index).get_volume().files.clear();
+  }
+  cluster_.start_nodes({0, 1, 2});
+  cluster_.get_simulator().run_for(30s);
+  EXPECT_EQ(cluster_.get_node(3)->get_view()->get_size(), 6U);
+  EXPECT_GT(cluster_.get_status(1).committed_step, step);
+}
+
+TEST_F(SecondHistoryTest, MistakenRecoverWithMoreCommitsDoesNotAbsorbTheRunningCluster) {
+  run_recover_command(cluster_.get_simulator(), cluster_.get_machine(0));
+  start_second_history();
+  for (const MachineIndex index : {3, 4, 5}) cluster_.get_machine(index).get_volume().slowdown = 300;
+  cluster_.get_simulator().run_for(150s);
+  ASSERT_GT(cluster_.get_status(0).committed_step, cluster_.get_status(3).committed_step);
+  heal_and_expect_first_history_to_continue();
+}
+
+TEST_F(SecondHistoryTest, RestartOfBothHistoriesPausesInsteadOfRollingBack) {
+  run_recover_command(cluster_.get_simulator(), cluster_.get_machine(0));
+  start_second_history();
+  cluster_.cut_all_power();
+  cluster_.get_simulator().get_fabric().heal_partition();
+  cluster_.get_node_options().expected_node_count = 6;
+  cluster_.start_all_nodes();
+  cluster_.get_simulator().run_for(60s);
+  EXPECT_THAT(cluster_.get_status(4).reason, HasSubstr("the logs have diverged"));
+}
+
+TEST_F(SecondHistoryTest, SecondRunOnEmptySeedsStopsWhenItHearsOfTheFirst) {
+  cluster_.get_machine(0).get_volume().files.clear();
+  start_second_history();
+  heal_and_expect_first_history_to_continue();
+  EXPECT_EQ(cluster_.get_status(1).state, RunState::kFailed);
+  EXPECT_THAT(cluster_.get_status(1).reason, HasSubstr("on empty data directories"));
+}
+
+}  // namespace
+}  // namespace nudge
