@@ -8,6 +8,7 @@
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
 #include "storage/auditor.h"
+#include "storage/prune_files.h"
 
 namespace nudge {
 namespace {
@@ -45,6 +46,7 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   }
   run_ = read_latest_run(node_disks_, node_directories_);
   if (run_) {
+    for (Disk* disk : node_disks_) add_prune_variables(*disk, run_->variables);
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
     logged_archive_state_ = parse_archive_state(run_->variables);
@@ -60,6 +62,9 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   }
   const std::string difference = describe_identity_difference(run_->identity, identity);
   if (!difference.empty()) throw_error("the archive is of another run than the data directories: {}", difference);
+  // The manifest of a pruned step stays for its digests.
+  archive_retention_ = parse_retention_state(variables);
+  add_prune_variables(*archive_, run_->variables);
   // A later invocation may have continued from the archive in other data directories.
   run_->committed_step = std::max(run_->committed_step, archived_step);
 }
@@ -245,7 +250,10 @@ bool StoredCluster::is_saved_on_nodes(Step step) const {
   return retention_ && step <= node_step_ && retention_->is_saved(step);
 }
 
-bool StoredCluster::is_archived(Step step) const { return std::ranges::binary_search(archived_steps_, step); }
+bool StoredCluster::is_archived(Step step) const {
+  return std::ranges::binary_search(archived_steps_, step) &&
+         (step == archived_steps_.back() || !archive_retention_.is_pruned(step));
+}
 
 std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories) {
   std::erase_if(directories, [](const std::filesystem::path& path) { return !std::filesystem::is_directory(path); });

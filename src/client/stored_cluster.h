@@ -77,6 +77,7 @@ class StoredCluster {
   StepSet manifest_kept_steps_;        ///< From the archive's newest intact manifest.
   std::optional<StoredRun> run_;
   std::optional<Retention> retention_;  ///< Absent if no node's disk holds the run.
+  RetentionState archive_retention_;
   std::optional<OfflineReader> node_reader_;
   std::optional<OfflineReader> archive_reader_;
   std::optional<OfflineReader> combined_reader_;

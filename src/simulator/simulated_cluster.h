@@ -9,6 +9,8 @@
 #include "simulator/simulator.h"
 #include "telemetry/telemetry.h"
 
+#include "storage/retention.h"
+
 namespace nudge {
 
 struct ClusterOptions {
@@ -24,6 +26,9 @@ struct ClusterOptions {
   [[nodiscard]] std::string get_failure_domain(MachineIndex index) const {
     return "rack" + std::to_string(index / nodes_per_failure_domain);
   }
+  /// For the checkers: the settings of the invocation before a resume, and the steps that were pruned in between.
+  RunSettings former_settings;
+  PruneRule prune_rule;
 };
 
 /// What a starting node is built on. An observer may replace any part by a decorator.

@@ -6,6 +6,8 @@
 #include "base/history_gap.h"
 #include "consensus/stored_settings.h"
 
+#include "storage/prune_files.h"
+
 namespace nudge {
 namespace {
 
@@ -174,6 +176,7 @@ Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps)
       continue;
     }
   }
+  add_prune_variables(archive, variables);
   for (const Step step : steps) kept_steps.append_step(step);
   variables[kArchiveVariable] = format_archive_state({kept_steps});
   return variables;

@@ -95,14 +95,17 @@ std::vector<StepSeries> parse_series(const nlohmann::json& state, const char* ke
 
 }  // namespace
 
-std::string format_prune_rule(const PruneRule& rule) { return fmt::format("{}-{}", rule.last_step, rule.keep_every); }
+std::string format_prune_rule(const PruneRule& rule) {
+  return fmt::format("{}-{}-{}", rule.last_step, rule.keep_every, rule.kept_step);
+}
 
 std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix) {
   if (!name.starts_with(prefix)) return std::nullopt;
   const std::vector<std::string> numbers = absl::StrSplit(std::string(name.substr(prefix.size())), '-');
   PruneRule rule;
-  const bool is_valid = numbers.size() == 2 && absl::SimpleAtoi(numbers[0], &rule.last_step.value) &&
-                        absl::SimpleAtoi(numbers[1], &rule.keep_every);
+  const bool is_valid = numbers.size() == 3 && absl::SimpleAtoi(numbers[0], &rule.last_step.value) &&
+                        absl::SimpleAtoi(numbers[1], &rule.keep_every) &&
+                        absl::SimpleAtoi(numbers[2], &rule.kept_step.value);
   return is_valid ? std::optional(rule) : std::nullopt;
 }
 

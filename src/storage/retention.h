@@ -37,12 +37,13 @@ struct StepSeries {
 struct PruneRule {
   Step last_step;
   std::uint64_t keep_every = 0;
+  Step kept_step;  ///< Also stays. It is the archive's newest step, or zero.
 
   [[nodiscard]] bool deletes_step(Step step) const {
-    return step <= last_step && (keep_every == 0 || step.value % keep_every != 0);
+    return step <= last_step && step != kept_step && (keep_every == 0 || step.value % keep_every != 0);
   }
   friend auto operator<=>(const PruneRule&, const PruneRule&) = default;
-  NUDGE_FIELDS(last_step, keep_every)
+  NUDGE_FIELDS(last_step, keep_every, kept_step)
 };
 
 [[nodiscard]] std::string format_prune_rule(const PruneRule& rule);

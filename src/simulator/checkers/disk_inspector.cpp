@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "simulator/checkers/kept_steps.h"
 #include "storage/offline_reader.h"
 
 namespace nudge {
@@ -23,15 +24,7 @@ void DiskInspector::record_data_loss(Machine& machine) {
 }
 
 std::vector<Step> DiskInspector::list_saved_steps() const {
-  const RunSettings& settings = cluster_.get_options().node.control.settings;
-  const Step last_step = cluster_.get_acknowledged_step();
-  std::vector<Step> steps;
-  for (const auto& [step, expected] : expected_.steps) {
-    const bool is_periodic = settings.keep_every == 0 ? settings.keep_last == 0 : step.value % settings.keep_every == 0;
-    if (step == last_step || (step < last_step && (is_periodic || step + settings.keep_last > last_step)))
-      steps.push_back(step);
-  }
-  return steps;
+  return list_kept_steps(cluster_.get_options(), expected_, cluster_.get_acknowledged_step());
 }
 
 bool DiskInspector::has_lost_data(MachineIndex index) const {
