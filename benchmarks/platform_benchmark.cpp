@@ -36,7 +36,6 @@ struct SpinningJobs final : JobSource, Job {
   }
   void run() override { spin_for(job_time); }
   [[nodiscard]] bool is_measured() const override { return true; }
-  std::size_t describe(char* /*output*/, std::size_t /*capacity*/) const override { return 0; }
 
   Host& host;
   std::size_t remaining_count;

@@ -17,6 +17,6 @@ endif()
 
 set(NUDGE_DEPENDENCIES
     tomlplusplus::tomlplusplus Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings
-    fmt::fmt spdlog::spdlog httplib::httplib OpenSSL::Crypto PkgConfig::nudge_system)
+    absl::symbolize fmt::fmt spdlog::spdlog httplib::httplib OpenSSL::Crypto PkgConfig::nudge_system)
 # Asio 1.22 picks its allocation functions by whether a standard header precedes it, so translation units could disagree.
 add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)

@@ -1,30 +1,170 @@
-"""A task that throws or crashes stops the run, is named, and leaves the saved steps intact."""
+"""Application code that throws, crashes, exits or hangs is named and contained, and leaves the saved steps intact."""
 
 import os
+import re
+import shlex
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import BINARY_DIRECTORY, ProcessGroup
+from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, BackgroundProcess, ProcessGroup, get_status, run_program,
+                             wait_until)
 
 APPLICATION = BINARY_DIRECTORY / "crashing_application"
+CAUSES = {"exception": "negative density", "abort": "SIGABRT", "stack_overflow": "SIGSEGV", "exit": "called exit(0)",
+          "_exit": "called _exit(0)", "exit_in_thread": "called quick_exit(0)", "bad_alloc": "out of memory"}
+
+Starter = Callable[..., BackgroundProcess]
 
 
-@pytest.mark.parametrize("failure, cause, max_crash_count", [
-    ("exception", "negative density", 0),
-    ("abort", "SIGABRT", 3),
-    ("stack_overflow", "SIGSEGV", 3),
-])
-def test_failing_task_stops_the_run(failure: str, cause: str, max_crash_count: int, processes: ProcessGroup,
-                                    data_directory: Path) -> None:
-    argv = [APPLICATION, "run", "--nodes", 8, "--data-dir", data_directory]
-    run = processes.start_process(*argv, environment={**os.environ, "NUDGE_TEST_FAILURE": failure})
-    lines = run.wait_for_exit(1)
-    error = run.read_stderr().splitlines()[-1]
-    assert cause in error and "advance_density" in error and "step 4" in error
-    assert len(list(data_directory.glob("*/crash-report"))) <= max_crash_count
+@pytest.fixture
+def start_failing(processes: ProcessGroup, tmp_path: Path) -> Starter:
+    """Returns a function that starts a process with the variables that crashing_application.cpp describes."""
 
-    expected_lines = processes.start_process(APPLICATION, "reference").wait_for_exit()
-    assert len(lines) <= 3 and lines == expected_lines[:len(lines)]
-    processes.start_process(APPLICATION, "verify", "--data-dir", data_directory).wait_for_exit()
-    assert processes.start_process(*argv).wait_for_exit() == expected_lines
+    def start_process(failure: str, *argv: object, callback: str = "", is_once: bool = False) -> BackgroundProcess:
+        return processes.start_process(*argv, environment={
+            **os.environ, "NUDGE_TEST_FAILURE": failure, "NUDGE_TEST_CALLBACK": callback, "TMPDIR": str(tmp_path),
+            "NUDGE_TEST_MARKER": str(tmp_path / "marker") if is_once else ""})
+
+    return start_process
+
+
+@pytest.fixture(scope="module")
+def expected_lines() -> list[str]:
+    return run_program(APPLICATION, "reference").stdout.splitlines()
+
+
+def read_error(process: BackgroundProcess) -> str:
+    process.wait_for_exit(1)
+    return process.read_stderr().splitlines()[-1]
+
+
+def read_debugger_command(process: BackgroundProcess) -> list[str]:
+    (command,) = re.findall(r"^  (gdb .*)", process.read_stderr(), re.MULTILINE)
+    return shlex.split(command)
+
+
+def replay_task(start_failing: Starter, process: BackgroundProcess, failure: str,
+                callback: str = "") -> BackgroundProcess:
+    command = read_debugger_command(process)
+    return start_failing(failure, *command[command.index("--args") + 1:], callback=callback)
+
+
+@pytest.mark.parametrize("failure, node_count", [("exception", 8), ("abort", 8), ("stack_overflow", 8), ("exit", 3),
+                                                 ("_exit", 4), ("exit_in_thread", 4), ("bad_alloc", 3)])
+def test_failing_task_stops_the_run(failure: str, node_count: int, start_failing: Starter, expected_lines: list[str],
+                                    tmp_path: Path) -> None:
+    data_directory, archive = tmp_path / "the lab's data", tmp_path / "archive"
+    argv = [APPLICATION, "run", "--nodes", node_count, "--data-dir", data_directory, "--archive", archive]
+    run = start_failing(failure, *argv)
+    error = read_error(run)
+    assert CAUSES[failure] in error and "advance_density" in error and "step 4" in error
+    assert run.read_lines() == expected_lines[:3]
+    assert ("fill_stack" if failure == "stack_overflow" else "backtrace:") in run.read_stderr()
+    assert ("buffered message" in run.read_stderr()) == (failure == "exit")
+    reports = [path.read_text() for path in data_directory.glob("*/crash-report")]
+    assert sum("threw an exception" not in report for report in reports) <= (0 if failure == "exception" else 3)
+    assert run_program(APPLICATION, "watch", "--archive", archive).stdout.splitlines()[-1] == expected_lines[2]
+
+    assert CAUSES[failure] in read_error(replay_task(start_failing, run, failure))
+    replay_task(start_failing, run, "none").wait_for_exit()
+
+    run_program(APPLICATION, "verify", "--data-dir", data_directory)
+    assert start_failing("none", *argv).wait_for_exit() == expected_lines
+
+
+@pytest.mark.parametrize("callback, node_count", [("initialize_patch", 3), ("build_stage", 4), ("run_task", 6),
+                                                  ("finish_stage", 3)])
+def test_exit_in_every_patch_stops_the_run(callback: str, node_count: int, start_failing: Starter,
+                                           data_directory: Path) -> None:
+    run = start_failing("exit", APPLICATION, "run", "--nodes", node_count, "--workers", 2, "--data-dir", data_directory,
+                        callback=callback)
+    step = 1 if callback == "initialize_patch" else 4
+    function_name = r"task increment\(0\)" if callback == "run_task" else callback
+    assert re.search(rf"after step {step - 1}: {function_name} of patch \d+ in step {step}.* called exit", read_error(run))
+
+
+@pytest.mark.parametrize("command", [["reference"], ["reference", "--threads", 3], ["simulate", "--nodes", 3]])
+@pytest.mark.parametrize("failure", ["exception", "stack_overflow", "exit", "_exit"])
+def test_single_process_names_and_saves_the_task(command: list[object], failure: str, start_failing: Starter) -> None:
+    process = start_failing(failure, APPLICATION, *command, callback="run_task")
+    pattern = rf"task increment\(0\) of patch (\d+) in step 4, stage 0 \(row \1\).*{re.escape(CAUSES[failure])}"
+    assert re.search(pattern, read_error(process))
+    assert ("fill_stack" if failure == "stack_overflow" else "fail_if_selected") in process.read_stderr()
+    # The task has incremented its block in place, so it fails again only if that is undone.
+    assert re.search(pattern, read_error(replay_task(start_failing, process, failure, "run_task")))
+
+
+@pytest.mark.parametrize("callback", ["factory", "initialize_patch", "build_stage", "finish_stage"])
+def test_reference_fails_if_a_callback_exits(callback: str, start_failing: Starter) -> None:
+    reference = start_failing("exit", APPLICATION, "reference", callback=callback)
+    assert re.match(rf"error: ({callback}|the application) .*called exit\(0\)", read_error(reference))
+    assert reference.read_lines()[-1] == "buffered message"
+
+
+@pytest.mark.skipif(shutil.which("gdb") is None, reason="needs gdb")
+@pytest.mark.parametrize("failure", ["exception", "abort", "exit"])
+def test_debugger_stops_at_the_fault(failure: str, start_failing: Starter) -> None:
+    reference = start_failing(failure, APPLICATION, "reference")
+    reference.wait_for_exit(1)
+    command = read_debugger_command(reference)
+    index = command.index("--args")
+    debugger = start_failing(failure, *command[:index], "-batch", "-nx", "-ex", "backtrace", *command[index:])
+    assert any(line.startswith("#") and "fail_if_selected" in line for line in debugger.wait_for_exit())
+
+
+def test_replay_refuses_a_damaged_file(start_failing: Starter) -> None:
+    reference = start_failing("abort", APPLICATION, "reference")
+    reference.wait_for_exit(1)
+    path = Path(read_debugger_command(reference)[-1])
+    for content, message in [(path.read_bytes()[:-1], "truncated or corrupt"), (b"text", "is not a task")]:
+        path.write_bytes(content)
+        assert message in run_program(APPLICATION, "replay", path, expected_code=1).stderr
+
+
+@pytest.mark.parametrize("failure, node_count", [("bad_alloc", 4), ("abort", 3), ("hang", 3), ("hang", 4)])
+def test_fault_of_one_node_does_not_stop_the_run(failure: str, node_count: int, start_failing: Starter,
+                                                 expected_lines: list[str], data_directory: Path) -> None:
+    options = ["--task-timeout", 2] if failure == "hang" else []
+    run = start_failing(failure, APPLICATION, "run", "--nodes", node_count, "--data-dir", data_directory, *options,
+                        is_once=True)
+    assert run.wait_for_exit() == expected_lines
+    assert "warning: task advance_density" in run.read_stderr()
+
+
+def test_task_that_exceeds_the_timeout_everywhere_finishes(start_failing: Starter, expected_lines: list[str],
+                                                           data_directory: Path) -> None:
+    run = start_failing("long_task", APPLICATION, "run", "--nodes", 3, "--data-dir", data_directory, "--task-timeout", 2)
+    assert run.wait_for_exit() == expected_lines
+    assert "is being run again" in run.read_stderr() and "exited" not in run.read_stderr()
+
+
+def test_endless_task_is_named_lowers_the_rate_and_does_not_block_the_exit(start_failing: Starter,
+                                                                           data_directory: Path) -> None:
+    run = start_failing("hang", APPLICATION, "run", "--nodes", 3, "--data-dir", data_directory)
+    run.wait_for_stderr("has been running for")
+    location = ["--data-dir", data_directory]
+    initial_rate = get_status(*location)["report"]["steps_per_hour"]
+    wait_until(lambda: get_status(*location)["report"]["steps_per_hour"] < 0.9 * initial_rate, "the rate falls")
+    run_program(APPLICATION, "stop", *location)
+    run.wait_for_exit(EXIT_RESUMABLE)
+    assert sum("stopped at step 3" in path.read_text() for path in data_directory.glob("*/stderr.log")) == 3
+
+
+def test_hung_sync_does_not_block_the_exit(start_failing: Starter, expected_lines: list[str],
+                                           data_directory: Path) -> None:
+    run = start_failing("hung_disk", APPLICATION, "run", "--nodes", 5, "--data-dir", data_directory, is_once=True)
+    assert run.wait_for_exit() == expected_lines
+    logs = [path.read_text() for path in data_directory.glob("*/stderr.log")]
+    assert sum("have not finished within" in log for log in logs) == 1
+    assert all("finished at step 8" in log for log in logs)
+
+
+@pytest.mark.parametrize("command", ["run", "reference"])
+def test_unlimited_stack_applies_to_workers(command: str, start_failing: Starter, data_directory: Path) -> None:
+    options = ["--nodes", 3, "--data-dir", data_directory] if command == "run" else ["--threads", 4]
+    process = start_failing("large_stack", "prlimit", "--stack=unlimited", APPLICATION, command, *options,
+                            callback="run_task")
+    assert len(process.wait_for_exit()) == 8

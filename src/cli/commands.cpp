@@ -167,6 +167,10 @@ void add_process_options(CLI::App& command, ProcessOptions& options) {
       ->allow_extra_args(false)
       ->each(check_consumer_name);
   command.add_flag("--verbose", options.is_verbose, "Write debug entries to the node log");
+  command
+      .add_option("--task-timeout", options.task_timeout_s, "Run a task again elsewhere after this many s, m, h or d")
+      ->transform(convert_to_seconds)
+      ->check(require_number(1, 1e9));
   command.add_option("--wall-time", options.wall_time_s, "Stop in time to exit within this many s, m, h or d")
       ->transform(convert_to_seconds)
       ->check(require_number(0.1, 1e9));

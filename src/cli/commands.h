@@ -56,6 +56,7 @@ void add_process_options(CLI::App& command, ProcessOptions& options);
 void add_run_command(CommandLine& command_line);
 void add_node_command(CommandLine& command_line);
 void add_reference_command(CommandLine& command_line);
+void add_replay_command(CommandLine& command_line);
 void add_simulate_command(CommandLine& command_line);
 void add_watch_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);

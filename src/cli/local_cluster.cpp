@@ -21,12 +21,12 @@
 #include "consensus/replicated_state.h"
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
+#include "platform/process_image.h"
 #include "telemetry/report.h"
 
 namespace nudge {
 namespace {
 
-constexpr const char* kStderrFileName = "stderr.log";
 constexpr const char* kReportFileName = "report.json";
 
 std::string read_last_line(const std::filesystem::path& path) {
@@ -34,12 +34,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(stream, line);) last_line = line;
   return last_line;
-}
-
-/// The wrapper script of nudge-bundle sets the variable: there /proc/self/exe is the dynamic loader.
-std::string get_executable_path() {
-  const char* wrapper_path = std::getenv("NUDGE_EXECUTABLE");
-  return wrapper_path != nullptr ? wrapper_path : std::filesystem::read_symlink("/proc/self/exe").string();
 }
 
 std::vector<std::string> build_argv(const LocalNode& node, std::size_t index, const RunOptions& options,
@@ -57,6 +51,7 @@ std::vector<std::string> build_argv(const LocalNode& node, std::size_t index, co
     argv.insert(argv.end(), {"--wall-time", fmt::format("{}", process_options.wall_time_s)});
   }
   for (const std::string& consumer : process_options.consumers) argv.insert(argv.end(), {"--consumer", consumer});
+  argv.insert(argv.end(), {"--task-timeout", fmt::format("{}", process_options.task_timeout_s)});
   if (process_options.is_verbose) argv.emplace_back("--verbose");
   return argv;
 }
@@ -113,9 +108,7 @@ std::string LocalNode::describe_exit() const {
     return fmt::format("{} exited with code {}: {}", name, *code, message);
   const int signal_number = WTERMSIG(wait_status.value());
   if (is_killed()) return fmt::format("{} was killed", name);
-  const std::string crash_report = read_last_line(data_directory / kCrashReportFileName);
-  return fmt::format("{} died of signal {} ({}): {}", name, signal_number, strsignal(signal_number),
-                     crash_report.empty() ? message : crash_report);
+  return fmt::format("{} died of signal {} ({}): {}", name, signal_number, strsignal(signal_number), message);
 }
 
 LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::filesystem::path& secret_file,

@@ -6,6 +6,8 @@
 #include "cli/addresses.h"
 #include "cli/archive_directory.h"
 #include "cli/commands.h"
+#include "cli/crash_report.h"
+#include "cli/fault_monitor.h"
 #include "cli/node_supervisor.h"
 #include "cli/output.h"
 #include "cli/run_identity.h"
@@ -17,6 +19,7 @@
 #include "consensus/replicated_state.h"
 #include "membership/join_list.h"
 #include "observability/timeline_file.h"
+#include "platform/exit_deadline.h"
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "platform/process_tuning.h"
@@ -30,6 +33,10 @@ using namespace std::chrono_literals;
 /// A node of the --join list starts with its own options if no other has answered by then.
 constexpr Duration kQueryTimeout = 1s;
 constexpr std::size_t kMaxQueryCount = 8;
+/// For the disk's queued operations. None of them is acknowledged, so an exit without them loses nothing.
+constexpr Duration kExitShutdownTimeout = 5s;
+/// The next incarnation must not use the directory while they may still run, so after this the node exits instead.
+constexpr Duration kRestartShutdownTimeout = 60s;
 
 void bind_options(CLI::App& command, NodeConfig& config) {
   add_run_options(command, config.run);
@@ -116,16 +123,42 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
   return true;
 }
 
+std::string format_exit_message(const NodeConfig& config, const HostOutcome& outcome) {
+  return fmt::format("{}: {}\n", outcome.exit_code == ExitCode::kFailed ? "error" : config.name, outcome.reason);
+}
+
+std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome& outcome) {
+  const Duration timeout = outcome.is_restart ? kRestartShutdownTimeout : kExitShutdownTimeout;
+  const std::string cause = fmt::format("the writes to {} have not finished within {} s\n",
+                                        config.data_directory.string(), to_seconds(timeout));
+  if (outcome.is_restart) return start_exit_deadline(timeout, ExitCode::kFailed, "error: " + cause);
+  return start_exit_deadline(timeout, outcome.exit_code, kWarningPrefix + cause + format_exit_message(config, outcome));
+}
+
+/// Runs no destructor, because an abandoned thread still refers to the node.
+[[noreturn]] void leave_process_image(const NodeConfig& config, const ProcessState& state, HostOutcome outcome) {
+  try {
+    if (outcome.is_restart && !state.stop_reason && !state.end_status) state.reexecute_program();
+    if (outcome.is_restart)
+      outcome = {.exit_code = ExitCode::kResumable, .reason = "this node left while the run was ending"};
+  } catch (const std::exception& error) {
+    outcome = {.exit_code = ExitCode::kFailed, .reason = error.what()};
+  }
+  flush_application_output();
+  std::fputs(format_exit_message(config, outcome).c_str(), stderr);
+  exit_immediately(static_cast<int>(outcome.exit_code));
+}
+
 HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity,
                             const std::string& secret, ProcessState& state) {
+  std::jthread shutdown_deadline;  // It outlives the disks.
   Host host({.listen_address = config.listen_address,
              .secret = secret,
              .uses_unix_sockets = config.uses_unix_sockets,
              .worker_count = config.run.worker_count,
              .first_pinned_core = config.process.is_pinned ? std::optional(config.first_core) : std::nullopt,
              .log_file = config.data_directory / kLogFileName,
-             .log_level = config.process.is_verbose ? LogLevel::kDebug : LogLevel::kInfo,
-             .crash_report_file = config.data_directory / kCrashReportFileName});
+             .log_level = config.process.is_verbose ? LogLevel::kDebug : LogLevel::kInfo});
   const std::unique_ptr<Disk> disk = open_data_directory(host.get_event_loop(), config.data_directory);
   std::unique_ptr<Disk> archive;
   if (!config.run.archive_directory.empty()) {
@@ -151,11 +184,15 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   Telemetry telemetry(platform, node);
   ClientService service(platform, node, telemetry, options.control.run_identity, encode_shared_options(config.run));
   NodeSupervisor supervisor(config, state, host, node, telemetry, service);
+  FaultMonitor fault_monitor(config, workload, state, host, node);
   node.start();
   supervisor.start();
   HostOutcome outcome = host.run();
   // After an eviction, the next incarnation continues the drain.
   config.is_draining |= service.is_draining();
+  shutdown_deadline = start_shutdown_deadline(config, outcome);
+  fault_monitor.finish_reports();
+  if (outcome.has_abandoned_threads) leave_process_image(config, state, outcome);
   return outcome;
 }
 
@@ -179,6 +216,8 @@ void warn_if_cores_are_shared(const NodeConfig& config) {
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
   ProcessState state;
   NodeConfig config = arguments;
+  config.is_new_run &= !state.is_reexecuted;
+  std::this_thread::sleep_for(std::exchange(state.rejoin_delay, {}));
   const std::string secret = read_secret_file(config.secret_file);
   if (config.listen_address.empty()) {
     if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");

@@ -15,11 +15,14 @@ inline constexpr const char* kLogFileName = "node.log";
 /// Marks a directory whose copies are all on other nodes.
 inline constexpr const char* kDrainedFileName = "drained";
 inline constexpr const char* kCrashReportFileName = "crash-report";
+/// Of a node that `run` has started. It also has its stdout.
+inline constexpr const char* kStderrFileName = "stderr.log";
 
 /// For real processes: `run` passes these to its nodes.
 struct ProcessOptions {
   bool is_pinned = false;
   double wall_time_s = 0;  ///< Zero is no limit.
+  double task_timeout_s = 15;
   std::vector<std::string> consumers;
   bool is_verbose = false;
 };

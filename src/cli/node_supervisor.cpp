@@ -1,12 +1,11 @@
 #include "cli/node_supervisor.h"
 
 #include <cstdio>
-#include <cstring>
 
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "observability/timeline_file.h"
-#include "storage/retention.h"
+#include "platform/blocking_call.h"
 
 namespace nudge {
 namespace {
@@ -22,6 +21,10 @@ constexpr int kMaxBlockedCheckCount = 8;
 constexpr Duration kArchiveCheckInterval = 1s;
 /// A node that was evicted after the end looks for the cluster for this long.
 constexpr Duration kRejoinTimeout = 8s;
+/// The run may also have ended while the program was being executed again, but all nodes may just be restarting.
+constexpr Duration kReexecutedRejoinTimeout = 90s;
+/// For the report and the timeline, which are written on the event loop.
+constexpr Duration kOutputFileTimeout = 10s;
 /// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.
 constexpr Duration kMaxWallTimeMargin = 10min;
 
@@ -45,12 +48,12 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
     host.set_signal_handler(signal_number,
                             [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
   }
-  host.set_task_crash_handler(std::bind_front(&NodeSupervisor::report_task_crash, this));
   telemetry.add_final_callback([this] { begin_exit(); });
   node.add_observer(*this);
 }
 
 void NodeSupervisor::start() {
+  if (state_.is_reexecuted) rejoin_timer_.start(kReexecutedRejoinTimeout);
   if (state_.end_status) rejoin_timer_.start(kRejoinTimeout);
   if (state_.stop_reason) return request_stop(*state_.stop_reason);
   if (const std::optional<int> signal_number = state_.signal_latch.poll_signal()) {
@@ -62,17 +65,9 @@ void NodeSupervisor::start() {
   wall_timer_.start(std::max<Duration>(stop_time - std::chrono::steady_clock::now(), 0s));
 }
 
-void NodeSupervisor::on_view(const ViewPointer& view) {
-  ControlPlane& control = node_.get_control();
-  const bool is_first_view = !final_step_;
-  final_step_ = control.get_settings().final_step;
-  if (!is_first_view) return;
-  for (const std::string& consumer : config_.process.consumers) {
-    const std::string key = kConsumerVariablePrefix + consumer;
-    if (view->get_id(0) == node_.get_messenger().get_self() && !control.get_variables().contains(key)) {
-      control.set_variable(key, std::to_string(view->get_base_step().value));
-    }
-  }
+void NodeSupervisor::on_view(const ViewPointer& /*view*/) {
+  final_step_ = node_.get_control().get_settings().final_step;
+  state_.is_reexecuted = false;
 }
 
 void NodeSupervisor::on_status_change() {
@@ -96,18 +91,10 @@ void NodeSupervisor::request_stop(const std::string& reason) {
 void NodeSupervisor::exit_if_stop_is_blocked() {
   if (end_status_) return;
   const RunStatus status = node_.get_control().get_status();
-  if (status.state != RunState::kPaused || rejoin_timer_.is_pending()) return stop_timer_.start(kStopTimeout);
+  if (status.state != RunState::kPaused || (state_.end_status && rejoin_timer_.is_pending()))
+    return stop_timer_.start(kStopTimeout);
   host_.get_process().exit(ExitCode::kResumable, fmt::format("{}, while the run was {}",
                                                              state_.stop_reason.value_or(""), format_status(status)));
-}
-
-void NodeSupervisor::report_task_crash(const std::string& task, int signal_number) {
-  ControlPlane& control = node_.get_control();
-  const std::string key = "crash/" + task;
-  const auto earlier_crash = control.get_variables().find(key);
-  if (earlier_crash == control.get_variables().end()) return control.set_variable(key, config_.name);
-  control.report_failure(fmt::format("{} raised SIG{} on {} and on {}", task, sigabbrev_np(signal_number),
-                                     earlier_crash->second, config_.name));
 }
 
 void NodeSupervisor::begin_exit() {
@@ -138,7 +125,10 @@ void NodeSupervisor::exit_if_archive_is_blocked() {
 void NodeSupervisor::exit_if_cluster_is_gone() {
   if (end_status_ || final_step_) return;
   if (node_.get_control().is_log_available()) return rejoin_timer_.start(kRejoinTimeout);
-  const RunStatus& status = state_.end_status.value();
+  if (!state_.end_status) {
+    return host_.get_process().exit(ExitCode::kResumable, "this node found no running cluster after its restart");
+  }
+  const RunStatus& status = *state_.end_status;
   write_report();
   config_.run.archive_directory.empty() ? exit_with_outcome(status) : exit_without_archive(status.committed_step);
 }
@@ -157,7 +147,8 @@ void NodeSupervisor::write_report() {
   state_.end_totals = totals;
   totals.startup_time += setup_time_;
   try {
-    write_report_file(config_.run.workload.report_path, totals);
+    const std::filesystem::path& path = config_.run.workload.report_path;
+    call_with_timeout(path, kOutputFileTimeout, [path, totals] { write_report_file(path, totals); });
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     is_report_failed_ = true;
@@ -167,9 +158,13 @@ void NodeSupervisor::write_report() {
 void NodeSupervisor::write_timeline() const {
   if (!final_step_) return;
   try {
-    OutputFile file(config_.data_directory / kTimelineFileName);
-    file.write(encode_timeline_file({telemetry_.get_timeline(), telemetry_.get_totals()}));
-    file.commit();
+    const std::filesystem::path path = config_.data_directory / kTimelineFileName;
+    call_with_timeout(path, kOutputFileTimeout,
+                      [path, content = encode_timeline_file({telemetry_.get_timeline(), telemetry_.get_totals()})] {
+                        OutputFile file(path);
+                        file.write(content);
+                        file.commit();
+                      });
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: {}\n", error.what());
   }

@@ -5,21 +5,11 @@
 #include <string>
 
 #include "cli/node_config.h"
-#include "cli/stop_signal.h"
+#include "cli/process_state.h"
 #include "client/client_service.h"
 #include "transport/host.h"
 
 namespace nudge {
-
-/// What outlives the incarnations of one process.
-struct ProcessState {
-  TimePoint start_time = std::chrono::steady_clock::now();
-  StopSignalLatch signal_latch;
-  std::optional<std::string> stop_reason;  ///< Set once a signal or the wall time has asked for a stop.
-  /// The end of the run as an incarnation has seen it, and that incarnation's measurements.
-  std::optional<RunStatus> end_status;
-  RunTotals end_totals;
-};
 
 /// A signal to any node stops the whole run through the log, so all nodes agree on the last step whenever their own
 /// signals arrive. After the end, a node exits once the report, the archive and its clients are complete.
@@ -38,7 +28,6 @@ class NodeSupervisor final : public NodeObserver {
  private:
   void request_stop(const std::string& reason);
   void exit_if_stop_is_blocked();
-  void report_task_crash(const std::string& task, int signal_number);
   void begin_exit();
   void write_report();
   void write_timeline() const;

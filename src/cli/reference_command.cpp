@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include "cli/commands.h"
+#include "cli/crash_report.h"
 #include "cli/output.h"
 #include "cli/step_export.h"
 #include "reference/reference.h"
@@ -48,6 +49,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& options, const Applica
   check_output_path(options.workload.report_path);
   check_export_target(options.export_target);
 
+  const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload);
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
   const auto on_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {

@@ -3,6 +3,7 @@
 
 #include "cli/archive_directory.h"
 #include "cli/commands.h"
+#include "cli/crash_report.h"
 #include "cli/local_cluster.h"
 #include "cli/output.h"
 #include "cli/progress.h"
@@ -107,7 +108,10 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
   const std::optional<std::string> archive_failure = complete_archive(options);
-  if (code == ExitCode::kFailed) throw Error(format_outcome(status, workload.final_step));
+  if (code == ExitCode::kFailed) {
+    print_node_crash_report(options.directory, status.reason);
+    throw Error(format_outcome(status, workload.final_step));
+  }
   if (exit_failure) throw Error(*exit_failure);
   if (archive_failure) throw Error(*archive_failure);
   fmt::print(stderr, "{}\n", format_outcome(status, workload.final_step));

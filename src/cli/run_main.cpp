@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "graph/application_scope.h"
 #include "nudge/main.h"
+#include "platform/fault_hooks.h"
 #include "platform/inherited_state.h"
 
 namespace nudge {
@@ -11,10 +12,12 @@ namespace nudge {
 int run_main(int argc, char** argv, const ApplicationFactory& create_application) {
   normalize_inherited_state();
   limit_library_threads();
+  const ExitGuard exit_guard;
   CommandLine command_line(create_application);
   add_run_command(command_line);
   add_node_command(command_line);
   add_reference_command(command_line);
+  add_replay_command(command_line);
   add_simulate_command(command_line);
   add_watch_command(command_line);
   add_status_command(command_line);

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "cli/commands.h"
+#include "cli/crash_report.h"
 #include "cli/output.h"
 #include "cli/simulation_outputs.h"
 #include "platform/process_tuning.h"
@@ -229,6 +230,7 @@ ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFacto
   SimulationOptions simulation = build_simulation_options(options, workload);
   check_output_path(options.run.workload.report_path);
   tune_node_process();
+  const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.run.workload);
   StepPrinter printer;
   try {
     run_simulation(options, workload, simulation, printer);

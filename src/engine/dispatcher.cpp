@@ -25,7 +25,7 @@ std::string Dispatcher::describe_running_tasks() const {
   for (const Worker& worker : workers_) {
     if (worker.idle_cause != nullptr) continue;
     const JobBatch& batch = worker.has_taken_reserve ? *worker.reserve : *worker.batch;
-    if (const std::string task = batch.describe_with_names(); !task.empty()) text += task + " is running\n";
+    if (const std::string task = batch.describe_current_task(); !task.empty()) text += task + " is running\n";
   }
   return text;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "platform/crash_reporter.h"
 
 namespace nudge {
 namespace {
@@ -11,6 +12,10 @@ template <typename Function>
 void call_and_store_error(std::optional<std::string>& error, Function function) {
   try {
     function();
+  } catch (const std::bad_alloc& exception) {
+    // Other nodes may have the memory.
+    CrashReporter::report_fault({.kind = CallFault::Kind::kOutOfMemory});
+    error = exception.what();
   } catch (const std::exception& exception) {
     error = exception.what();
   }
@@ -84,24 +89,7 @@ void JobBatch::advance_activation(Item& item) const {
   if (item.is_step_stored) item.finished_step.create_records(execution.get_state(), execution.get_id().step);
 }
 
-std::size_t JobBatch::describe(char* output, std::size_t capacity) const {
-  const auto format_text = [&](auto... arguments) {
-    return std::min(capacity, fmt::format_to_n(output, capacity, arguments...).size);
-  };
-  if (item_count_ == 0) return format_text(fmt::runtime("the creation or audit of a patch"));
-  const ReadyWork& work = items_[item_index_].work;
-  const StageInfo stage = work.activation->execution.get_stage_info();
-  if (work.task == ReadyWork::kAdvance) {
-    return format_text(fmt::runtime("build_stage or finish_stage of patch {} in step {}, stage {}"), stage.patch,
-                       stage.step, stage.stage_index);
-  }
-  // Application::get_kernel_name allocates, which a signal handler must not.
-  const StageGraph::Task& task = work.activation->execution.get_graph().get_tasks()[work.task];
-  return format_text(fmt::runtime("task with kernel {} and argument {} of patch {} in step {}, stage {}"), task.kernel,
-                     task.argument, stage.patch, stage.step, stage.stage_index);
-}
-
-std::string JobBatch::describe_with_names() const {
+std::string JobBatch::describe_current_task() const {
   if (item_count_ == 0) return {};
   const ReadyWork& work = items_[item_index_].work;
   // A stage that is being advanced changes without the node lock.

@@ -58,9 +58,8 @@ class JobBatch final : public Job {
   [[nodiscard]] bool advance(Duration cpu_time) override;
   [[nodiscard]] bool is_measured() const override { return is_compute_; }
   [[nodiscard]] Duration get_expected_time() const override;
-  std::size_t describe(char* output, std::size_t capacity) const override;
-  /// Also safe under the node lock while the batch runs.
-  [[nodiscard]] std::string describe_with_names() const override;
+  /// Empty unless the current item is a task. Safe under the node lock while the batch runs.
+  [[nodiscard]] std::string describe_current_task() const;
 
  private:
   void advance_activation(Item& item) const;

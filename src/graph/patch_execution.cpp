@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "graph/application_call.h"
 #include "graph/application_scope.h"
 #include "graph/finishing_stage.h"
 #include "graph/running_task.h"
@@ -75,6 +76,8 @@ void PatchExecution::prepare_writes() {
 std::optional<StepEnd> PatchExecution::finish_stage(const Application& application) {
   verify_large_inputs(application);
   try {
+    const ApplicationCall call{"finish_stage", state_, this};
+    const CallScope call_scope(call);
     settle_tokens();
     FinishingStage stage(*this);
     const ApplicationScope scope;
@@ -136,6 +139,8 @@ void PatchExecution::prepare_task(TaskIndex task) {
 void PatchExecution::run_task(const Application& application, TaskIndex task, TaskOutputs& outputs,
                               std::optional<std::byte> poison) {
   try {
+    const ApplicationCall call{"run_task", state_, this, task, &InputBackup::create_for_task(*this, task)};
+    const CallScope call_scope(call);
     RunningTask context(*this, task, outputs, poison);
     const InputGuard guard = context.guard_inputs();
     const ApplicationScope scope;
@@ -213,6 +218,8 @@ std::uint64_t PatchExecution::count_input_bytes() const {
 
 void PatchExecution::build_graph(const Application& application) {
   try {
+    const ApplicationCall call{"build_stage", state_, this};
+    const CallScope call_scope(call);
     graph_.clear();
     const ApplicationScope scope;
     application.build_stage(get_stage_info(), graph_);

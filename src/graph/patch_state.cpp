@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "graph/application_call.h"
 #include "graph/application_scope.h"
 
 namespace nudge {
@@ -53,6 +54,8 @@ PatchState PatchState::create_initial(const Application& application, std::uint6
     if (index > 0 && application.get_initial_patch_id(index - 1) >= state.id_) {
       throw_error("get_initial_patch_id does not increase at index {}", index);
     }
+    const ApplicationCall call{"initialize_patch", state};
+    const CallScope call_scope(call);
     const ApplicationScope scope;
     application.initialize_patch(state);
   } catch (...) {

@@ -118,6 +118,8 @@ void Node::add_observer(NodeObserver& observer) { components_->observers.push_ba
 
 void Node::start() { components_->control->start(*components_); }
 
+void Node::fail_step(Step step, const std::string& reason) { components_->engine.fail_step(step, reason); }
+
 Messenger& Node::get_messenger() { return components_->messenger; }
 
 ControlPlane& Node::get_control() { return *components_->control; }

@@ -48,6 +48,8 @@ class Node {
   /// Before start. Observers are called after the node's own components.
   void add_observer(NodeObserver& observer);
   void start();
+  /// See Engine::fail_step.
+  void fail_step(Step step, const std::string& reason);
 
   [[nodiscard]] Messenger& get_messenger();
   [[nodiscard]] ControlPlane& get_control();

@@ -1,102 +1,104 @@
 #include "platform/crash_reporter.h"
 
-#include <fcntl.h>
-#include <sys/eventfd.h>
-#include <sys/uio.h>
+#include <fmt/format.h>
+#include <semaphore.h>
 #include <unistd.h>
 
-#include <asio/io_context.hpp>
-#include <asio/posix/stream_descriptor.hpp>
-#include <cstring>
+#include <csignal>
 #include <mutex>
 #include <string_view>
+
+#include "platform/fault_hooks.h"
 
 namespace nudge {
 namespace {
 
-constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
-constexpr std::size_t kSignalStackBytes = std::size_t{128} << 10U;
-constexpr unsigned kReportDeliverySeconds = 1;
+constexpr auto kFaultPollInterval = std::chrono::milliseconds(2);
+constexpr auto kLivenessTimeout = std::chrono::seconds(10);
 
-thread_local const CrashReporter::ThreadScope* current_scope = nullptr;
-std::array<struct sigaction, NSIG> previous_actions;
+std::atomic<pid_t> reporting_process = 0;  ///< Differs from getpid() in a child that a task forks.
+std::atomic<const CallFault*> pending_fault = nullptr;
+sem_t pending_fault_semaphore;
+std::atomic<bool> has_fatal_fault = false;
+std::atomic<int> poll_count_since_liveness = 0;
 
-void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
-  const bool is_fault = info->si_code > 0;
-  if (current_scope != nullptr && (is_fault || info->si_pid == getpid())) current_scope->report_signal(signal_number);
-  sigaction(signal_number, &previous_actions[signal_number], nullptr);
-  // A faulting instruction runs again on return, so that a core dump or a sanitizer sees the original fault.
-  if (!is_fault || signal_number == SIGTRAP) raise(signal_number);
+/// Counts polls instead of reading a clock, so that a pause of the whole process does not expire the timeout.
+[[noreturn]] void suspend_faulting_thread() {
+  while (++poll_count_since_liveness < kLivenessTimeout / kFaultPollInterval) {
+    std::this_thread::sleep_for(kFaultPollInterval);
+  }
+  constexpr std::string_view kMessage = "error: the process is deadlocked after a fault in application code\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  exit_immediately(EXIT_FAILURE);
 }
 
-void install_signal_handlers() {
-  struct sigaction action {};
-  action.sa_sigaction = handle_fatal_signal;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  sigfillset(&action.sa_mask);
-  for (const int signal_number : kFatalSignals) sigaction(signal_number, &action, &previous_actions[signal_number]);
+void handle_faults(const CrashReporter::Handler& handler) {
+  while (true) {
+    while (sem_wait(&pending_fault_semaphore) != 0) continue;
+    const CallFault* fault = pending_fault;
+    if (fault == nullptr) return;
+    try {
+      handler(*fault);
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "error: cannot report a fault in application code: %s\n", error.what());
+      if (fault->is_fatal()) exit_immediately(EXIT_FAILURE);
+    }
+    pending_fault = nullptr;
+  }
 }
-
-iovec to_iovec(std::string_view text) { return {const_cast<char*>(text.data()), text.size()}; }
 
 }  // namespace
 
-class CrashReporter::Notifier : public asio::posix::stream_descriptor {
- public:
-  explicit Notifier(asio::io_context& io_context) : basic_stream_descriptor(io_context, eventfd(0, EFD_CLOEXEC)) {}
-};
-
-CrashReporter::ThreadScope::ThreadScope(CrashReporter& reporter)
-    : reporter_(reporter), signal_stack_(kSignalStackBytes) {
-  static std::once_flag installation;
-  std::call_once(installation, install_signal_handlers);
-  const stack_t stack{.ss_sp = signal_stack_.data(), .ss_flags = 0, .ss_size = signal_stack_.size()};
-  sigaltstack(&stack, &previous_stack_);
-  current_scope = this;
-}
-
-CrashReporter::ThreadScope::~ThreadScope() {
-  current_scope = nullptr;
-  sigaltstack(&previous_stack_, nullptr);
-}
-
-void CrashReporter::ThreadScope::report_signal(int signal_number) const {
-  if (const Job* job = job_) reporter_.report_crash(*job, signal_number);
-}
-
-CrashReporter::CrashReporter(EventLoop& loop, std::filesystem::path report_file)
-    : report_file_(std::move(report_file)), notifier_(std::make_unique<Notifier>(loop.get_io_context())) {
-  notifier_->async_wait(Notifier::wait_read, [this, &loop](std::error_code error) {
-    if (!error && handler_) loop.post([this] { call_handler(); });
-  });
-}
-
-CrashReporter::~CrashReporter() = default;
-
-void CrashReporter::report_crash(const Job& job, int signal_number) {
-  if (!has_crashed_.exchange(true)) {
-    crashed_job_ = &job;
-    task_length_ = std::min(job.describe(task_.data(), task_.size()), task_.size());
-    signal_number_ = signal_number;
-    write_report_file();
-    eventfd_write(notifier_->native_handle(), 1);
+std::string CallFault::describe_cause() const {
+  switch (kind) {
+    case Kind::kException:
+      return "threw an exception";
+    case Kind::kOutOfMemory:
+      return "ran out of memory (std::bad_alloc)";
+    case Kind::kExit:
+      return fmt::format("called {}({})", exit_function, code);
+    case Kind::kSignal:
+      return fmt::format("raised {}", get_fatal_signal_name(code));
+    case Kind::kInterruption:
+      break;
   }
-  sleep(kReportDeliverySeconds);
+  return "exceeded the task timeout";
 }
 
-void CrashReporter::call_handler() const {
-  const int signal_number = signal_number_;
-  const std::string task = crashed_job_->describe_with_names();
-  handler_(task.empty() ? std::string(task_.data(), task_length_) : task, signal_number);
+CrashReporter::CrashReporter(Handler handler) {
+  static std::once_flag initialization;
+  std::call_once(initialization, [] {
+    sem_init(&pending_fault_semaphore, 0, 0);
+    install_fault_signal_handlers();
+  });
+  thread_ = std::jthread(handle_faults, std::move(handler));
+  reporting_process = getpid();
 }
 
-void CrashReporter::write_report_file() const {
-  const int descriptor = open(report_file_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-  if (descriptor < 0) return;
-  const std::array parts{to_iovec("SIG"), to_iovec(sigabbrev_np(signal_number_)), to_iovec(" in "),
-                         to_iovec({task_.data(), task_length_}), to_iovec("\n")};
-  std::ignore = writev(descriptor, parts.data(), parts.size());
-  close(descriptor);
+CrashReporter::~CrashReporter() {
+  // Other workers may still fault after a fatal fault, and must not end the process.
+  if (!has_fatal_fault) reporting_process = 0;
+  sem_post(&pending_fault_semaphore);
 }
+
+void CrashReporter::report_fault(const CallFault& fault) {
+  if (reporting_process != getpid()) return;
+  if (fault.is_fatal() ? has_fatal_fault.exchange(true) : has_fatal_fault.load()) {
+    while (true) pause();
+  }
+  for (const CallFault* expected = nullptr; !pending_fault.compare_exchange_strong(expected, &fault);
+       expected = nullptr) {
+    std::this_thread::sleep_for(kFaultPollInterval);
+  }
+  sem_post(&pending_fault_semaphore);
+  if (fault.is_fatal()) suspend_faulting_thread();
+  while (pending_fault == &fault) std::this_thread::sleep_for(kFaultPollInterval);
+}
+
+void CrashReporter::interrupt_thread(pthread_t thread) { pthread_kill(thread, get_interruption_signal()); }
+
+bool CrashReporter::has_crashed() { return has_fatal_fault.load(std::memory_order_relaxed); }
+
+void CrashReporter::report_liveness() { poll_count_since_liveness = 0; }
 
 }  // namespace nudge

@@ -1,72 +1,55 @@
-// Names the task that raised a fatal signal, before the signal ends the process.
+// Keeps the process alive when application code would end it, so that the fault can be reported.
 #pragma once
 
-#include <array>
-#include <atomic>
-#include <csignal>
-#include <filesystem>
-#include <functional>
-#include <memory>
-#include <string>
-#include <vector>
+#include <pthread.h>
 
-#include "platform/event_loop.h"
-#include "platform/executor.h"
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <thread>
+
+#include "platform/backtrace.h"
+#include "platform/call_scope.h"
 
 namespace nudge {
 
-/// The crashed worker writes the report file, notifies the loop, and waits one second before it raises the signal
-/// again. A signal from another process, or outside a job, is not reported.
+struct CallFault {
+  enum class Kind : std::uint8_t { kException, kOutOfMemory, kExit, kSignal, kInterruption };
+
+  /// After a fatal fault the thread is suspended, and the state of the application is undefined.
+  [[nodiscard]] bool is_fatal() const { return kind != Kind::kException; }
+  /// A predicate, such as "called exit(0)".
+  [[nodiscard]] std::string describe_cause() const;
+
+  Kind kind = Kind::kException;
+  const ApplicationCall* call = nullptr;  ///< Null if the fault cannot be attributed to one.
+  const char* exit_function = nullptr;
+  int code = 0;  ///< The exit status or the signal number.
+  Backtrace backtrace;
+};
+
+/// Passes faults to a handler, one at a time, and none after a fatal one. The handler runs on a thread of its own,
+/// because the faulting thread may be in a signal handler, or hold a lock of the allocator. One exists at a time.
 class CrashReporter {
  public:
-  using Handler = std::function<void(const std::string& task, int signal_number)>;
+  /// The faulting thread waits while it runs, so the call's objects exist.
+  using Handler = std::function<void(const CallFault&)>;
 
-  /// Watches the calling thread while it exists. The signal stack lets it report a stack overflow.
-  class ThreadScope {
-   public:
-    explicit ThreadScope(CrashReporter& reporter);
-    ThreadScope(const ThreadScope&) = delete;
-    ThreadScope& operator=(const ThreadScope&) = delete;
-    ~ThreadScope();
-
-    void run_job(Job& job) {
-      job_ = &job;
-      job.run();
-      job_ = nullptr;
-    }
-    /// Async-signal-safe.
-    void report_signal(int signal_number) const;
-
-   private:
-    CrashReporter& reporter_;
-    const Job* volatile job_ = nullptr;
-    std::vector<std::byte> signal_stack_;
-    stack_t previous_stack_{};
-  };
-
-  /// `report_file` may be empty.
-  CrashReporter(EventLoop& loop, std::filesystem::path report_file);
+  explicit CrashReporter(Handler handler);
+  /// Waits for a running handler.
   ~CrashReporter();
 
-  /// `handler` runs on the loop under the node lock.
-  void set_handler(Handler handler) { handler_ = std::move(handler); }
-  [[nodiscard]] bool has_crashed() const { return has_crashed_.load(std::memory_order_relaxed); }
+  /// Async-signal-safe. Returns at once if no reporter exists, and otherwise only if the fault is not fatal.
+  static void report_fault(const CallFault& fault);
+  /// Makes `thread` report a kInterruption as soon as it can handle a signal.
+  static void interrupt_thread(pthread_t thread);
+  /// True after a fatal fault. Application code must not run any more.
+  [[nodiscard]] static bool has_crashed();
+  /// The suspended thread may hold a lock that the others need. It ends the process after 10 s without this call.
+  static void report_liveness();
 
  private:
-  class Notifier;
-
-  void report_crash(const Job& job, int signal_number);
-  void call_handler() const;
-  void write_report_file() const;
-
-  std::filesystem::path report_file_;
-  Handler handler_;
-  std::unique_ptr<Notifier> notifier_;
-  std::atomic<bool> has_crashed_ = false;
-  const Job* crashed_job_ = nullptr;
-  std::array<char, 512> task_{};
-  std::size_t task_length_ = 0;
-  std::atomic<int> signal_number_ = 0;  ///< Its store publishes the job and its description.
+  std::jthread thread_;
 };
 
 }  // namespace nudge

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <string>
 
 #include "base/ids.h"
 
@@ -22,10 +21,6 @@ class Job {
   [[nodiscard]] virtual bool is_measured() const = 0;
   /// The CPU time that the current part probably takes. Zero if it is unknown, or if the part must be measured exactly.
   [[nodiscard]] virtual Duration get_expected_time() const { return {}; }
-  /// Writes which task this is, for a fatal-signal report. Async-signal-safe. Returns the length.
-  virtual std::size_t describe(char* output, std::size_t capacity) const = 0;
-  /// A fuller description that may allocate, or an empty string. Called on the event loop after run() has crashed.
-  [[nodiscard]] virtual std::string describe_with_names() const { return {}; }
 
  protected:
   ~Job() = default;

@@ -23,6 +23,8 @@ struct HostOutcome {
   bool is_restart = false;  ///< Process::restart: destroy the node, its disks and the Host, then build new ones.
   ExitCode exit_code = ExitCode::kFinished;
   std::string reason;
+  /// A thread is suspended or hung. Destroy nothing: exit, or for a restart execute the program again.
+  bool has_abandoned_threads = false;
 };
 
 /// restart() and exit() stop the loop. The first of these calls decides the outcome.

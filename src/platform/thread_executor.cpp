@@ -4,10 +4,13 @@
 #include <pthread.h>
 #include <semaphore.h>
 
+#include <algorithm>
+#include <future>
 #include <thread>
 
 #include "base/overhead_time.h"
 #include "platform/cpu_clock.h"
+#include "platform/crash_reporter.h"
 #include "platform/process_tuning.h"
 
 namespace nudge {
@@ -18,16 +21,18 @@ namespace {
 constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
+constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
 
 /// Returns the measured CPU time of all parts.
-Duration run_parts(Job& job, CrashReporter::ThreadScope& scope, ThreadCpuClock& cpu_clock) {
+Duration run_parts(Job& job, std::atomic<std::uint64_t>& progress_count, ThreadCpuClock& cpu_clock) {
   job.prepare();
   const bool is_measured = job.is_measured();
   Duration time = is_measured ? cpu_clock.get_time() : Duration{};
   Duration part_time{};
   Duration total_time{};
   do {
-    scope.run_job(job);
+    job.run();
+    progress_count.fetch_add(1, std::memory_order_relaxed);
     const Duration overhead_time = take_overhead_time();
     if (!is_measured) continue;
     const Duration start_time = time;
@@ -42,26 +47,27 @@ Duration run_parts(Job& job, CrashReporter::ThreadScope& scope, ThreadCpuClock& 
 }  // namespace
 
 /// Sleeps on a POSIX semaphore, because std::binary_semaphore spins and yields first.
-class ThreadExecutor::Worker final : public Waker {
- public:
-  explicit Worker(std::size_t index) : index_(index) { sem_init(&semaphore_, 0, 0); }
+struct ThreadExecutor::Worker final : Waker {
+  explicit Worker(std::size_t worker_index) : index(worker_index) { sem_init(&semaphore, 0, 0); }
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
-  ~Worker() { sem_destroy(&semaphore_); }
+  ~Worker() { sem_destroy(&semaphore); }
 
-  [[nodiscard]] std::size_t get_index() const { return index_; }
-  void wake() override { sem_post(&semaphore_); }
+  void wake() override { sem_post(&semaphore); }
   void sleep() {
-    while (sem_wait(&semaphore_) != 0) continue;
+    while (sem_wait(&semaphore) != 0) continue;
+    progress_count.fetch_add(1, std::memory_order_relaxed);
   }
 
- private:
-  std::size_t index_;
-  sem_t semaphore_{};
+  std::size_t index;
+  sem_t semaphore{};
+  std::thread thread;
+  std::future<void> thread_end;
+  std::atomic<CallSlot*> call_slot = nullptr;
+  std::atomic<std::uint64_t> progress_count = 0;
 };
 
-ThreadExecutor::ThreadExecutor(EventLoop& loop, CrashReporter& crash_reporter, std::size_t worker_count)
-    : loop_(loop), crash_reporter_(crash_reporter) {
+ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count) : loop_(loop) {
   if (worker_count > 1) loop.get_lock().set_max_spin_time(kMaxLockSpinTime);
   for (std::size_t index = 0; index < worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(index));
@@ -77,55 +83,82 @@ void ThreadExecutor::wake_worker() {
   sleeping_workers_.pop_back();
 }
 
+std::optional<std::uint64_t> ThreadExecutor::get_progress_count(std::size_t worker_index) const {
+  const Worker* worker = workers_.at(worker_index).get();
+  if (std::ranges::count(sleeping_workers_, worker) > 0) return std::nullopt;
+  return worker->progress_count.load(std::memory_order_relaxed);
+}
+
+void ThreadExecutor::inspect_call(std::size_t worker_index,
+                                  const std::function<void(const ApplicationCall&)>& inspect) const {
+  if (CallSlot* slot = workers_.at(worker_index)->call_slot) slot->inspect_call(inspect);
+}
+
+void ThreadExecutor::interrupt_worker(std::size_t worker_index) {
+  CrashReporter::interrupt_thread(workers_.at(worker_index)->thread.native_handle());
+}
+
 void ThreadExecutor::run_with_loop() {
-  std::vector<std::jthread> threads;
-  const absl::Cleanup stop_workers = [this] {
-    loop_.stop();
-    for (const auto& worker : workers_) worker->wake();
-  };
-  threads.reserve(workers_.size());
-  for (const auto& worker : workers_) threads.emplace_back([this, &worker] { run_worker(*worker); });
+  const absl::Cleanup cleanup = [this] { stop_workers(); };
+  for (const auto& worker : workers_) {
+    std::packaged_task<void()> body([this, &worker] { run_worker(*worker); });
+    worker->thread_end = body.get_future();
+    worker->thread = std::thread(std::move(body));
+  }
   loop_.run();
 }
 
+void ThreadExecutor::stop_workers() {
+  loop_.stop();
+  for (const auto& worker : workers_) worker->wake();
+  const TimePoint deadline = loop_.get_time() + (CrashReporter::has_crashed() ? Duration::zero() : kWorkerStopTimeout);
+  for (const auto& worker : workers_) {
+    if (!worker->thread.joinable()) continue;
+    const bool has_ended = worker->thread_end.wait_until(deadline) == std::future_status::ready;
+    has_ended ? worker->thread.join() : worker->thread.detach();
+    has_abandoned_workers_ |= !has_ended;
+  }
+}
+
 void ThreadExecutor::run_worker(Worker& worker) {
-  pthread_setname_np(pthread_self(), "nudge-worker");
-  if (!processors_.empty()) pin_thread(processors_.at(worker.get_index()));
+  pthread_setname_np(pthread_self(), kWorkerThreadName);
+  if (!processors_.empty()) pin_thread(processors_.at(worker.index));
   lower_thread_priority();
   request_huge_pages();
-  CrashReporter::ThreadScope scope(crash_reporter_);
   try {
+    worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {
       worker.sleep();
-      run_jobs(worker, scope);
+      run_jobs(worker);
     }
   } catch (...) {
     loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
   }
 }
 
-void ThreadExecutor::run_jobs(Worker& worker, CrashReporter::ThreadScope& scope) {
-  const auto is_active = [this] { return !loop_.is_stopped() && !crash_reporter_.has_crashed(); };
+void ThreadExecutor::run_jobs(Worker& worker) {
+  const auto is_active = [this] { return !loop_.is_stopped() && !CrashReporter::has_crashed(); };
   NodeLock& lock = loop_.get_lock();
   ThreadCpuClock cpu_clock;
   std::unique_lock guard(lock);
   while (is_active()) {
-    Job* job = source_->acquire_job(worker.get_index());
+    Job* job = source_->acquire_job(worker.index);
     if (job == nullptr) return sleeping_workers_.push_back(&worker);
     if (lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
     guard.unlock();
 
-    const Duration cpu_time = run_parts(*job, scope, cpu_clock);
+    const Duration cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
 
     // The results of unmeasured jobs are messages and ready tasks, so they are worth a short wait.
     if (job->is_measured() ? lock.try_lock() : lock.try_lock_polling()) {
       guard = std::unique_lock(lock, std::adopt_lock);
     } else {
-      if (Job* reserve_job = source_->take_reserve_job(worker.get_index())) run_parts(*reserve_job, scope, cpu_clock);
+      if (Job* reserve_job = source_->take_reserve_job(worker.index))
+        run_parts(*reserve_job, worker.progress_count, cpu_clock);
       guard.lock();
       cpu_clock.invalidate_reading();
     }
-    if (is_active()) source_->complete_job(worker.get_index(), cpu_time);
+    if (is_active()) source_->complete_job(worker.index, cpu_time);
   }
 }
 

@@ -2,18 +2,21 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "platform/crash_reporter.h"
+#include "platform/call_scope.h"
 #include "platform/event_loop.h"
 #include "platform/executor.h"
 
 namespace nudge {
 
+inline constexpr const char* kWorkerThreadName = "nudge-worker";
+
 /// A worker completes one job and acquires the next under one acquisition of the node lock.
 class ThreadExecutor final : public Executor {
  public:
-  ThreadExecutor(EventLoop& loop, CrashReporter& crash_reporter, std::size_t worker_count);
+  ThreadExecutor(EventLoop& loop, std::size_t worker_count);
   ~ThreadExecutor() override;
 
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
@@ -23,21 +26,32 @@ class ThreadExecutor final : public Executor {
   /// Before run_with_loop. If `processors` is not empty, each worker binds itself to the element at its index.
   void set_processors(std::vector<unsigned> processors) { processors_ = std::move(processors); }
   /// Runs the workers, and the loop on the calling thread. Returns when the loop has stopped and the running jobs have
-  /// returned. Rethrows an exception of a callback or of the job source.
+  /// returned, or 2 s later. Rethrows an exception of a callback or of the job source.
   void run_with_loop();
+  /// After run_with_loop. If true, a worker still refers to this object and to its job, so neither may be destroyed.
+  [[nodiscard]] bool has_abandoned_workers() const { return has_abandoned_workers_; }
+
+  // For the detection of hung jobs, under the node lock.
+  /// Changes with each part of a job. Nothing while the worker has no job and has not been woken.
+  [[nodiscard]] std::optional<std::uint64_t> get_progress_count(std::size_t worker_index) const;
+  /// See CallSlot::inspect_call.
+  void inspect_call(std::size_t worker_index, const std::function<void(const ApplicationCall&)>& inspect) const;
+  /// See CrashReporter::interrupt_thread.
+  void interrupt_worker(std::size_t worker_index);
 
  private:
-  class Worker;
+  struct Worker;
 
   void run_worker(Worker& worker);
-  void run_jobs(Worker& worker, CrashReporter::ThreadScope& scope);
+  void run_jobs(Worker& worker);
+  void stop_workers();
 
   EventLoop& loop_;
-  CrashReporter& crash_reporter_;
   JobSource* source_ = nullptr;
   std::vector<unsigned> processors_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<Worker*> sleeping_workers_;  ///< The last one has the warmest cache.
+  bool has_abandoned_workers_ = false;
 };
 
 }  // namespace nudge

@@ -39,7 +39,6 @@ struct Recorder final : NetworkHandler, JobSource, Job {
   void complete_job(std::size_t /*worker_index*/, Duration cpu_time) override { job_times.push_back(cpu_time); }
   void run() override { charge_simulated_time(10ms); }
   [[nodiscard]] bool is_measured() const override { return true; }
-  std::size_t describe(char* /*output*/, std::size_t /*capacity*/) const override { return 0; }
 
   NodeId last_source;
   std::vector<MessageType> types;

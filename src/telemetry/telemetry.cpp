@@ -57,6 +57,10 @@ Telemetry::Telemetry(TelemetrySources sources)
 RunTotals Telemetry::get_totals() const {
   RunTotals totals = earlier_totals_;
   totals += epoch_totals_;
+  if (view_ && !has_run_ended_) {
+    const Duration open_gap = sources_.platform.clock.get_time() - accounted_time_;
+    totals.wall_time += std::max(open_gap - kSampleInterval, Duration::zero());
+  }
   return totals;
 }
 

@@ -31,6 +31,7 @@ class Telemetry final : public NodeObserver {
   Telemetry(const Platform& platform, Node& node);
 
   /// Exact as to commits. The resource use lags by a few seconds until is_final.
+  /// While nothing commits, the wall time goes on growing, so the rate of a stalled run falls.
   [[nodiscard]] RunTotals get_totals() const;
   /// This node's counters, once a second. The times are relative to now. Empty before the first view.
   [[nodiscard]] NodeTimeline get_timeline() const;

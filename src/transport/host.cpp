@@ -7,7 +7,6 @@
 #include "platform/crash_reporter.h"
 #include "platform/linux_process.h"
 #include "platform/process_tuning.h"
-#include "platform/thread_executor.h"
 #include "transport/rerouting_network.h"
 #include "transport/tcp_network.h"
 
@@ -38,8 +37,7 @@ class Host::Implementation {
         network(create_tcp_network(
             loop, {process.get_node_id(), options.listen_address, options.secret, {}, options.uses_unix_sockets})),
         rerouting_network(loop, process, *network),
-        crash_reporter(loop, options.crash_report_file),
-        executor(loop, crash_reporter, options.worker_count),
+        executor(loop, options.worker_count),
         signals(loop.get_io_context()) {
     executor.set_processors(setup.pinned_processors);
     wait_for_signal();
@@ -58,7 +56,6 @@ class Host::Implementation {
   LinuxProcess process;
   std::unique_ptr<TcpNetwork> network;
   ReroutingNetwork rerouting_network;
-  CrashReporter crash_reporter;
   ThreadExecutor executor;
   asio::signal_set signals;
   std::map<int, std::function<void()>> signal_handlers;
@@ -68,8 +65,17 @@ Host::Host(const HostOptions& options) : implementation_(std::make_unique<Implem
 Host::~Host() = default;
 
 HostOutcome Host::run() {
-  implementation_->executor.run_with_loop();
-  const HostOutcome& outcome = implementation_->process.get_outcome();
+  const auto has_abandoned_threads = [this] {
+    return get_executor().has_abandoned_workers() || CrashReporter::has_crashed();
+  };
+  try {
+    get_executor().run_with_loop();
+  } catch (const std::exception& error) {
+    if (!has_abandoned_threads()) throw;
+    return {.exit_code = ExitCode::kFailed, .reason = error.what(), .has_abandoned_threads = true};
+  }
+  HostOutcome outcome = implementation_->process.get_outcome();
+  outcome.has_abandoned_threads = has_abandoned_threads();
   if (!outcome.is_restart) implementation_->network->shut_down(kFlushTimeout);
   return outcome;
 }
@@ -79,14 +85,10 @@ void Host::set_signal_handler(int signal_number, std::function<void()> handler) 
   implementation_->signals.add(signal_number);
 }
 
-void Host::set_task_crash_handler(TaskCrashHandler handler) {
-  implementation_->crash_reporter.set_handler(std::move(handler));
-}
-
 const Address& Host::get_listen_address() const { return implementation_->network->get_listen_address(); }
 EventLoop& Host::get_event_loop() { return implementation_->loop; }
 Network& Host::get_network() { return implementation_->rerouting_network; }
-Executor& Host::get_executor() { return implementation_->executor; }
+ThreadExecutor& Host::get_executor() { return implementation_->executor; }
 Process& Host::get_process() { return implementation_->process; }
 
 }  // namespace nudge

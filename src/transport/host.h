@@ -11,6 +11,7 @@
 #include "platform/event_loop.h"
 #include "platform/linux_process.h"
 #include "platform/platform.h"
+#include "platform/thread_executor.h"
 
 namespace nudge {
 
@@ -24,16 +25,12 @@ struct HostOptions {
   std::optional<std::size_t> first_pinned_core;
   std::filesystem::path log_file;  ///< JSON lines are appended. Empty for no log.
   LogLevel log_level = LogLevel::kInfo;
-  std::filesystem::path crash_report_file;  ///< Receives a line if a task raises a fatal signal. May be empty.
 };
 
 /// Construct the Host, then the disks and the node, start the node, and call run(). No other thread of the Host is
 /// active before or after run(), so no lock is needed there. Destroy them in the reverse order.
 class Host {
  public:
-  /// `task` is the job's description.
-  using TaskCrashHandler = std::function<void(const std::string& task, int signal_number)>;
-
   /// Throws Error if the address or the log file is unusable.
   explicit Host(const HostOptions& options);
   ~Host();
@@ -43,16 +40,13 @@ class Host {
 
   /// Runs `handler` under the node lock each time the process receives `signal_number`.
   void set_signal_handler(int signal_number, std::function<void()> handler);
-  /// When a task raises a fatal signal, the workers stop and `handler` runs under the node lock. The loop goes on for
-  /// one second so that the report can reach the coordinator, and then the signal ends the process.
-  void set_task_crash_handler(TaskCrashHandler handler);
 
   /// With the port that was bound. Empty for a client.
   [[nodiscard]] const Address& get_listen_address() const;
   /// Also the Clock.
   [[nodiscard]] EventLoop& get_event_loop();
   [[nodiscard]] Network& get_network();
-  [[nodiscard]] Executor& get_executor();
+  [[nodiscard]] ThreadExecutor& get_executor();
   [[nodiscard]] Process& get_process();
   [[nodiscard]] Platform get_platform(Disk& disk, Disk* archive = nullptr) {
     return {get_event_loop(), get_network(), disk, get_executor(), get_process(), archive};

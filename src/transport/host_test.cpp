@@ -11,6 +11,7 @@
 
 #include "base/testing/temporary_directory.h"
 #include "platform/cpu_clock.h"
+#include "platform/crash_reporter.h"
 
 namespace nudge {
 namespace {
@@ -44,9 +45,6 @@ class RepeatedJob final : public JobSource, private Job {
  private:
   void run() override { body_(); }
   [[nodiscard]] bool is_measured() const override { return true; }
-  std::size_t describe(char* output, std::size_t capacity) const override {
-    return std::string_view("task diffuse").copy(output, capacity);
-  }
 
   Host& host_;
   std::size_t job_count_;
@@ -143,19 +141,28 @@ TEST(HostDeathTest, PinningConfinesTheWorkersInEveryIncarnation) {
   EXPECT_EXIT(_exit(count_worker_cores() * 10 + count_worker_cores()), testing::ExitedWithCode(11), "");
 }
 
-TEST(HostDeathTest, FatalSignalInAJobIsReportedBeforeTheProcessDies) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path report_file = directory.get_path() / "crash-report";
-  const auto run_crashing_job = [&] {
-    Host host({.secret = "secret", .worker_count = 1, .crash_report_file = report_file});
-    host.set_task_crash_handler([](const std::string& task, int signal_number) {
-      fmt::print(stderr, "reported {} with signal {}\n", task, signal_number);
+TEST(HostDeathTest, LoopOutlivesAFatalSignalInApplicationCode) {
+  const auto run_crashing_job = [] {
+    Host host({.secret = "secret", .worker_count = 1});
+    const CrashReporter reporter([&](const CallFault& fault) {
+      host.get_event_loop().post([&] { host.get_process().exit(ExitCode::kFailed, fault.describe_cause()); });
     });
+    const RepeatedJob jobs(host, 1, [] { std::thread(std::abort).join(); });
+    const HostOutcome outcome = host.run();
+    fmt::print(stderr, "{}\n", outcome.reason);
+    _exit(outcome.has_abandoned_threads ? 3 : 4);
+  };
+  EXPECT_EXIT(run_crashing_job(), testing::ExitedWithCode(3), "raised SIGABRT");
+}
+
+TEST(HostDeathTest, FatalSignalInTheRuntimeEndsTheProcess) {
+  const auto run_crashing_job = [] {
+    Host host({.secret = "secret", .worker_count = 1});
+    const CrashReporter reporter([](const CallFault&) {});
     const RepeatedJob jobs(host, 1, [] { std::abort(); });
     std::ignore = host.run();
   };
-  EXPECT_EXIT(run_crashing_job(), testing::KilledBySignal(SIGABRT), "reported task diffuse with signal 6");
-  EXPECT_EQ(read_line(report_file), "SIGABRT in task diffuse");
+  EXPECT_EXIT(run_crashing_job(), testing::KilledBySignal(SIGABRT), "");
 }
 
 }  // namespace

@@ -1,0 +1,120 @@
+#include "node/incident_log.h"
+
+#include <algorithm>
+#include <set>
+
+#include "consensus/replicated_state.h"
+
+namespace nudge {
+namespace {
+
+/// Also the number of incidents that are kept for each node.
+constexpr std::size_t kCrashCountOfFailure = 3;
+/// A task that is slow on two nodes is probably long. The factor bounds the time that is lost on abandoning it.
+constexpr double kTimeoutFactorPerRepetition = 8;
+/// If the tasks of many nodes are long, the number that restart grows only with the logarithm of the task time.
+constexpr double kTimeoutFactorPerOtherTask = 2;
+constexpr double kMaxTimeoutSeconds = 1e9;
+
+}  // namespace
+
+std::string encode_incidents(const std::vector<Incident>& incidents) {
+  if (incidents.empty()) return {};
+  const auto newest = std::span(incidents).last(std::min(incidents.size(), kCrashCountOfFailure));
+  const Buffer bytes = flatten_chain(encode(std::vector(newest.begin(), newest.end())));
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+IncidentLog::IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
+                         Epoch first_epoch)
+    : view_(view), committed_step_(committed_step) {
+  for (auto entry = variables.lower_bound(kIncidentVariablePrefix);
+       entry != variables.end() && entry->first.starts_with(kIncidentVariablePrefix); ++entry) {
+    for (Incident& incident : decode<std::vector<Incident>>({Buffer::copy_from(as_bytes(std::span(entry->second)))})) {
+      if (incident.epoch >= first_epoch) incidents_.push_back(std::move(incident));
+    }
+  }
+}
+
+std::vector<Incident> IncidentLog::list_incidents_of(const std::string& node_name) const {
+  const auto range = std::ranges::equal_range(incidents_, node_name, {}, &Incident::node_name);
+  return {range.begin(), range.end()};
+}
+
+std::vector<std::string> IncidentLog::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const Incident& incident : incidents_) {
+    const bool is_current = incident.kind == Incident::Kind::kOverdue ? is_of_member(incident) : is_open(incident);
+    if (is_current && !incident.is_crash()) warnings.push_back(incident.format_message());
+  }
+  return warnings;
+}
+
+std::optional<StepFailure> IncidentLog::find_step_failure() const {
+  std::vector<const Incident*> crashes;
+  for (const Incident& incident : incidents_) {
+    if (incident.is_crash() && is_open(incident) && !is_short_of_memory(incident.node_name))
+      crashes.push_back(&incident);
+  }
+  std::ranges::stable_sort(crashes, {}, &Incident::step);
+  for (const Incident* crash : crashes) {
+    if (const Incident* repetition = find_repetition(*crash)) {
+      return StepFailure{crash->step, fmt::format("{} and on {}", crash->format_message(), repetition->node_name)};
+    }
+    if (crashes.size() >= kCrashCountOfFailure) {
+      return StepFailure{crash->step, fmt::format("{}, which is one of {} crashes since the last commit",
+                                                  crash->format_message(), crashes.size())};
+    }
+  }
+  return std::nullopt;
+}
+
+Duration IncidentLog::compute_timeout(const Incident& overdue, Duration base_timeout) const {
+  double timeout_s = to_seconds(base_timeout);
+  for (const Incident& other : incidents_) {
+    if (other.kind == Incident::Kind::kTimeout && is_open(other)) {
+      timeout_s *= other.task == overdue.task ? kTimeoutFactorPerRepetition : kTimeoutFactorPerOtherTask;
+    } else if (other.kind == Incident::Kind::kOverdue && other.node_name < overdue.node_name && is_of_member(other)) {
+      timeout_s *= kTimeoutFactorPerOtherTask;
+    }
+  }
+  return from_seconds(std::min(timeout_s, kMaxTimeoutSeconds));
+}
+
+bool IncidentLog::has_enough_healthy_members() const {
+  std::set<NodeId> leaving_ids;
+  for (const Incident& incident : incidents_) {
+    if (incident.kind != Incident::Kind::kOverdue) leaving_ids.insert(incident.node_id);
+  }
+  const auto is_healthy = [&](const Member& member) { return !member.is_draining && !leaving_ids.contains(member.id); };
+  return std::cmp_greater_equal(std::ranges::count_if(view_.get_members(), is_healthy), kMinNodeCount);
+}
+
+bool IncidentLog::should_node_exit(const Incident& incident, Duration longest_task_time) const {
+  if (is_short_of_memory(incident.node_name)) return true;
+  // A failing run needs the disks of all nodes to commit and archive its last step.
+  if (!has_enough_healthy_members() || find_step_failure()) return false;
+  if (incident.is_crash()) return true;
+  // The node has hung before, in a task that was not long on the node that ran it again.
+  return std::ranges::any_of(list_incidents_of(incident.node_name), [&](const Incident& earlier) {
+    return earlier.kind == Incident::Kind::kTimeout && earlier.task != incident.task &&
+           earlier.elapsed_time > longest_task_time && find_repetition(earlier) == nullptr;
+  });
+}
+
+bool IncidentLog::is_short_of_memory(const std::string& node_name) const {
+  const std::vector<Incident> incidents = list_incidents_of(node_name);
+  return std::cmp_equal(std::ranges::count(incidents, Incident::Kind::kOutOfMemory, &Incident::kind),
+                        kCrashCountOfFailure) &&
+         std::ranges::adjacent_find(incidents, std::ranges::not_equal_to{}, &Incident::task) != incidents.end();
+}
+
+const Incident* IncidentLog::find_repetition(const Incident& incident) const {
+  const auto found = std::ranges::find_if(incidents_, [&](const Incident& other) {
+    return other.node_name != incident.node_name && other.is_crash() == incident.is_crash() &&
+           other.task == incident.task;
+  });
+  return found != incidents_.end() ? &*found : nullptr;
+}
+
+}  // namespace nudge

@@ -1,0 +1,78 @@
+// The crashes and hangs of all nodes, and the rules that tell a faulty task from a faulty node.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "collective/view.h"
+#include "engine/step_failure.h"
+
+namespace nudge {
+
+/// Followed by a node's name. That node's newest incidents are the value of this replicated variable.
+/// The variables are stored, so a change of the encoding needs another prefix.
+inline constexpr const char* kIncidentVariablePrefix = "incidents/1/";
+
+struct Incident {
+  enum class Kind : std::uint8_t {
+    kOverdue,  ///< The task still runs. The incident is withdrawn if it finishes.
+    kTimeout,  ///< The node has abandoned the task.
+    kCrash,
+    kOutOfMemory,
+  };
+
+  [[nodiscard]] bool is_crash() const { return kind == Kind::kCrash || kind == Kind::kOutOfMemory; }
+  [[nodiscard]] std::string format_message() const { return fmt::format("{} {} on {}", task, cause, node_name); }
+
+  Kind kind = Kind::kCrash;
+  std::string node_name;
+  NodeId node_id;
+  Epoch epoch;
+  Step step;
+  std::string task;   ///< Its description, which is equal on all nodes.
+  std::string cause;  ///< See CallFault::describe_cause.
+  Duration elapsed_time{};
+  NUDGE_FIELDS(kind, node_name, node_id, epoch, step, task, cause, elapsed_time)
+};
+
+[[nodiscard]] std::string encode_incidents(const std::vector<Incident>& incidents);
+
+/// A snapshot of the replicated variables. An incident is *open* until its step is committed.
+class IncidentLog {
+ public:
+  /// Ignores the incidents before `first_epoch`, which belong to earlier invocations. `view` must outlive the log.
+  IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
+              Epoch first_epoch = {});
+
+  [[nodiscard]] std::vector<Incident> list_incidents_of(const std::string& node_name) const;
+  /// One line for each overdue task of a member.
+  [[nodiscard]] std::vector<std::string> list_warnings() const;
+
+  /// The application is at fault if one task crashes on two nodes, or if there are more open crashes than the two
+  /// node failures that a run tolerates.
+  [[nodiscard]] std::optional<StepFailure> find_step_failure() const;
+  /// Extends `base_timeout` by the evidence that the task of `overdue` is long, not hung.
+  [[nodiscard]] Duration compute_timeout(const Incident& overdue, Duration base_timeout) const;
+  /// True if kMinNodeCount members remain without those that have crashed or abandoned a task.
+  [[nodiscard]] bool has_enough_healthy_members() const;
+  /// True if the node of `incident`, which is in the log, is to exit. Otherwise it restarts.
+  [[nodiscard]] bool should_node_exit(const Incident& incident, Duration longest_task_time) const;
+
+ private:
+  [[nodiscard]] bool is_open(const Incident& incident) const { return incident.step > committed_step_; }
+  [[nodiscard]] bool is_of_member(const Incident& incident) const {
+    return view_.find_rank(incident.node_id).has_value();
+  }
+  /// True if the node keeps running out of memory, in different tasks.
+  [[nodiscard]] bool is_short_of_memory(const std::string& node_name) const;
+  /// An incident of the same task and class, crash or hang, on another node. Null if there is none.
+  [[nodiscard]] const Incident* find_repetition(const Incident& incident) const;
+
+  std::vector<Incident> incidents_;  ///< By node name, and then in the order of their occurrence.
+  const View& view_;
+  Step committed_step_;
+};
+
+}  // namespace nudge

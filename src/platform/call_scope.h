@@ -1,0 +1,45 @@
+// Records which call into the application each thread is executing.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+namespace nudge {
+
+struct ApplicationCall;  // Opaque here. See graph/application_call.h.
+
+/// One thread's current call, which other threads can inspect.
+class CallSlot {
+ public:
+  /// Async-signal-safe. Null if the thread has not called get_for_this_thread.
+  [[nodiscard]] static CallSlot* find_for_this_thread();
+  /// The first call also gives the thread a signal stack, on which it can report a stack overflow.
+  [[nodiscard]] static CallSlot& get_for_this_thread();
+  /// Async-signal-safe. If exactly one thread is in a call, returns the call, from which that thread never returns.
+  [[nodiscard]] static const ApplicationCall* pin_only_call();
+
+  /// For the slot's own thread. Null outside a call.
+  [[nodiscard]] const ApplicationCall* get_call() const { return call_.load(std::memory_order_relaxed); }
+  /// The call, if there is one, does not end while `inspect` runs.
+  void inspect_call(const std::function<void(const ApplicationCall&)>& inspect);
+
+ private:
+  friend class CallScope;
+
+  std::atomic<const ApplicationCall*> call_ = nullptr;
+  std::atomic<int> pin_count_ = 0;
+};
+
+/// Attributes the thread's faults to `call`, and passes an exception that leaves the scope to the CrashReporter.
+class CallScope {
+ public:
+  explicit CallScope(const ApplicationCall& call);
+  CallScope(const CallScope&) = delete;
+  CallScope& operator=(const CallScope&) = delete;
+  ~CallScope();
+
+ private:
+  CallSlot& slot_;
+};
+
+}  // namespace nudge
