@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "storage/archive_state.h"
-#include "storage/retention.h"
+#include "storage/prune_files.h"
 
 namespace nudge {
 namespace {
@@ -143,6 +143,14 @@ std::string ClientService::execute_command(const CommandRequest& request) {
       control.set_variable(kConsumerVariablePrefix + request.name, std::to_string(request.last_read_step.value));
       position_writer_.set_position(request.name, request.last_read_step);
       return {};
+    case CommandKind::kPrune: {
+      const std::optional<PruneRule> rule = parse_prune_rule(request.name, kPruneVariablePrefix);
+      if (!rule) return "the prune rule is invalid";
+      // The newest step always stays. This node may lag behind the client's, so the client just tries again.
+      const auto [key, value] = format_prune_variable(*rule);
+      if (rule->last_step < control.get_status().committed_step) control.set_variable(key, value);
+      return {};
+    }
     case CommandKind::kRemoveConsumer:
       if (!is_consumer_name(request.name)) return "the consumer name is invalid";
       control.set_variable(kConsumerVariablePrefix + request.name, "");

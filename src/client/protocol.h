@@ -93,7 +93,7 @@ struct SessionEnd {
   void serialize(Archive& /*archive*/) {}
 };
 
-enum class CommandKind : std::uint8_t { kStop, kDrainNode, kSetConsumer, kRemoveConsumer };
+enum class CommandKind : std::uint8_t { kStop, kDrainNode, kSetConsumer, kRemoveConsumer, kPrune };
 
 /// Commands are idempotent. Clients repeat them until the status shows their effect.
 struct CommandRequest {
@@ -101,7 +101,7 @@ struct CommandRequest {
   using Reply = CommandReply;
   std::uint64_t request_id = 0;
   CommandKind kind = CommandKind::kStop;
-  std::string name;  ///< Of the node or the consumer.
+  std::string name;  ///< Of the node, the consumer or the variable of the prune rule.
   Step last_read_step;
   NUDGE_FIELDS(request_id, kind, name, last_read_step)
 };

@@ -91,6 +91,11 @@ FaultScenario generate_fault_scenario(std::uint64_t seed) {
   const RunSettings& settings = cluster.node.control.settings;
   if (settings.final_step.value % settings.commit_interval == 0 && random.draw_boolean(0.3))
     scenario.resumed_step_count = 2;
+  if (SeededRandom settings_random(mix_bits(seed));
+      scenario.resumed_step_count > 0 && settings_random.draw_boolean(0.7)) {
+    scenario.settings_change = draw_settings_change(settings_random, settings);
+    scenario.resumed_step_count = settings_random.draw_integer(2, 8);
+  }
   return scenario;
 }
 
@@ -115,18 +120,19 @@ std::string describe_scenario(const FaultScenario& scenario) {
   return fmt::format(
       "{}\n{} nodes of {} workers, policy {}, {} + {} steps, commit interval {}, keep last {}, keep every {}, archive "
       "{}, "
-      "audit fraction {}, cost scale {:.3}, {} faults",
+      "audit fraction {}, cost scale {:.3}, {} faults, {}",
       stencil::format_workload(scenario.workload), cluster.node_count, cluster.machine.worker_count,
       cluster.node.policy, settings.final_step, scenario.resumed_step_count, settings.commit_interval,
       settings.keep_last, settings.keep_every, cluster.machine.has_archive, cluster.node.audit_fraction,
-      scenario.cost_scale, scenario.simulation.faults.fault_count);
+      scenario.cost_scale, scenario.simulation.faults.fault_count, describe_settings_change(scenario.settings_change));
 }
 
 std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver* observer) {
   const auto application = stencil::create_application(scenario.workload, 1, scenario.cost_scale);
   const RunSettings& settings = scenario.simulation.cluster.node.control.settings;
   const Step final_step = settings.final_step + scenario.resumed_step_count;
-  const ExpectedRun expected = compute_expected_run(*application, final_step, settings.commit_interval);
+  const ExpectedRun expected =
+      compute_expected_resumed_run(*application, settings, scenario.settings_change, final_step);
 
   SimulationRun run(*application, scenario.simulation);
   run.add_checkers(expected);
@@ -136,7 +142,7 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
     run_machine_turnover(run, scenario.turnover_event_count, scenario.simulation.cluster.simulator.seed);
   run.run_until_finished();
   if (scenario.resumed_step_count > 0) {
-    run.get_cluster().get_options().node.control.settings.final_step = final_step;
+    apply_settings_change(scenario.settings_change, final_step, run.get_cluster());
     run.get_fault_injector().restart_cluster();
     run.run_until_finished();
   }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "simulator/simulation_run.h"
+#include "simulator/testing/changed_settings.h"
 #include "stencil/workload.h"
 
 namespace nudge {
@@ -14,6 +15,7 @@ struct FaultScenario {
   SimulationOptions simulation;
   /// If nonzero, the finished cluster loses power, and maybe two disks, and then resumes for this many more steps.
   std::uint64_t resumed_step_count = 0;
+  SettingsChange settings_change;        ///< Of that resume.
   std::size_t turnover_event_count = 0;  ///< See run_machine_turnover.
 };
 
