@@ -91,8 +91,8 @@ def test_watch_survives_the_loss_of_the_first_eight_members(processes, tmp_path)
     addresses = [processes.reserve_address() for _ in range(12)]
     nodes = [processes.start_nudge("node", SMALL_WORKLOAD, "--listen", address, "--join", ",".join(addresses[-3:]),
                                    "--nodes", 12, "--scale", 1, "--steps", ENDLESS_STEP_COUNT, "--name", f"n{index:02}",
-                                   "--failure-domain", f"host{max(index, 7):02}", "--data-dir", tmp_path / f"n{index:02}",
-                                   "--secret-file", secret_file) for index, address in enumerate(addresses)]
+                                   "--failure-domain", f"host{max(index, 7):02}", "--secret-file", secret_file,
+                                   "--data-dir", tmp_path / f"n{index:02}") for index, address in enumerate(addresses)]
     watch = processes.start_nudge("watch", "--connect", addresses[0], "--secret-file", secret_file)
     watch.wait_for_lines(5)
     for node in nodes[:8]:
@@ -126,7 +126,8 @@ def test_lone_node_neither_denies_a_step_nor_calls_it_lost(start_cluster, tmp_pa
     assert "may have later steps" in get_export_error(acknowledged_step, tmp_path, "--data-dir",
                                                       cluster.nodes[3]["data_dir"])
     assert "may be stale" in run_nudge("list-steps", *location, expected_code=1).stderr
-    assert export_step(5, tmp_path / "step.raw", *location) == export_reference(SMALL_WORKLOAD, 3, 5, tmp_path / "5.raw")
+    expected = export_reference(SMALL_WORKLOAD, 3, 5, tmp_path / "expected.raw")
+    assert export_step(5, tmp_path / "step.raw", *location) == expected
     archive.rename(tmp_path / "unmounted")
     error = get_export_error(5, tmp_path, *location)
     assert "archive" in error and "no available disk" not in error
@@ -150,7 +151,8 @@ def test_saved_steps_are_listed_and_readable(start_cluster, tmp_path):
     assert client.list_saved_steps() == [nudge.SavedStep(step, step in on_nodes, step in archived)
                                          for step in sorted(on_nodes | archived)]
     assert all(list(client.read_patches(saved.step)) for saved in client.list_saved_steps())
-    assert run_nudge("list-steps", "--archive", archive).stdout == "".join(f"{step} archive\n" for step in sorted(archived))
+    listing = run_nudge("list-steps", "--archive", archive).stdout
+    assert listing == "".join(f"{step} archive\n" for step in sorted(archived))
     for step, cause in [(3, "--commit-interval"), (4, "retention"), (last_step + 2, "not committed")]:
         with pytest.raises(nudge.NudgeError, match=cause):
             list(client.read_patches(step))

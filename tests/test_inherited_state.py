@@ -18,7 +18,7 @@ SETUP_STATEMENTS = {
     "closed_streams": "os.closerange(0, 3)",
     "closed_stdout": "os.close(1)",
     "closed_stderr": "os.close(2)",
-    "descriptor_limit": "resource.setrlimit(resource.RLIMIT_NOFILE, (12, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))",
+    "descriptor_limit": "kind = resource.RLIMIT_NOFILE; resource.setrlimit(kind, (12, resource.getrlimit(kind)[1]))",
     "umask": "os.umask(0o777)",
     "deleted_working_directory": "os.chdir(tempfile.mkdtemp()); os.rmdir(os.getcwd())",
 }

@@ -138,4 +138,5 @@ def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO
         exit_code = int(printed[1])
     if exit_code != 0:
         outcome = "was terminated" if exit_code is None else f"exited with code {exit_code}"
-        raise NudgeError(f"{name} {outcome}: {EXIT_CODE_LINE.sub('', errors).rpartition('error: ')[2].strip()}") from None
+        message = EXIT_CODE_LINE.sub("", errors).rpartition("error: ")[2].strip()
+        raise NudgeError(f"{name} {outcome}: {message}") from None
