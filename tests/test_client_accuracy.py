@@ -117,7 +117,8 @@ def test_lone_node_neither_denies_a_step_nor_calls_it_lost(start_cluster, tmp_pa
     cluster.kill_nodes(3)
     cluster.wait_for_status(state="running", node_count=3)
     cluster.run.wait_for_more_lines()
-    acknowledged_step = len(cluster.run.read_lines())
+    # A multiple of 5 would be read from the archive.
+    acknowledged_step = len(cluster.run.read_lines()) // 5 * 5 - 1
     assert "is not committed: " in get_export_error(10**9, tmp_path, *cluster.get_connect_arguments(0))
     cluster.kill_nodes(0, 1, 2)
     cluster.restart_node(3).wait_for_stderr("paused")
