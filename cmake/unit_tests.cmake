@@ -36,6 +36,10 @@ add_test(NAME fault_campaign COMMAND fault_campaign --seeds 300 --timeout 600)
 add_executable(crashing_application tests/crashing_application.cpp)
 target_link_libraries(crashing_application PRIVATE nudge)
 
+find_package(OpenMP REQUIRED COMPONENTS CXX)
+add_executable(rule_breaking_application tests/rule_breaking_application.cpp)
+target_link_libraries(rule_breaking_application PRIVATE nudge OpenMP::OpenMP_CXX)
+
 add_executable(client_reader tests/client_reader.cpp)
 target_link_libraries(client_reader PRIVATE nudge::nudge)
 

@@ -24,9 +24,16 @@ inline constexpr std::uint64_t kChunkSizeBytes = 64 * 1024;
   return block.subspan(offset, std::min(kChunkSizeBytes, block.size() - offset));
 }
 
+/// A chunk's hash and serial. Chunks with equal keys are equal; an equal hash alone proves nothing.
+using ChunkKey = std::pair<Hash128, std::uint64_t>;
+
 struct Chunk {
   Hash128 hash;  ///< hash_bytes of the content.
   Buffer data;   ///< Empty if the chunk is unchanged since this node's previous record of the patch or its parent.
+  /// Numbers the hashed contents within one process, so it is not encoded. Zero in a decoded chunk.
+  std::uint64_t serial = 0;
+
+  [[nodiscard]] ChunkKey get_key() const { return {hash, serial}; }
   NUDGE_FIELDS(hash, data)
 };
 

@@ -95,6 +95,10 @@ void StepSummary::extend_id_range(PatchId first, PatchId last) {
   are_ids_sorted_ = false;
 }
 
+void merge_summaries(StepSummaries& total, const StepSummaries& other) {
+  for (const auto& [step, summary] : other) total[step].merge_summary(summary);
+}
+
 std::optional<std::string> find_reference_violation(std::vector<PatchReference> references,
                                                     std::vector<PatchReference> matches) {
   std::ranges::sort(references);

@@ -79,6 +79,7 @@ class StepSummary {
 
 /// The summaries of the steps that commit together.
 using StepSummaries = std::map<Step, StepSummary>;
+void merge_summaries(StepSummaries& total, const StepSummaries& other);
 
 /// `matches` are the results of append_matches for `references`, over all activations.
 [[nodiscard]] std::optional<std::string> find_reference_violation(std::vector<PatchReference> references,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/setting_options.h"
+#include "graph/patch_state.h"
 
 namespace nudge {
 namespace {
@@ -51,6 +52,7 @@ Workload load_workload(const WorkloadOptions& options, std::uint64_t default_sca
   check_input_file(options);
   Workload workload{.scale = options.scale.value_or(default_scale)};
   workload.application = create_application({options.path, workload.scale, options.cost_scale});
+  std::ignore = count_initial_patches(*workload.application);
   workload.final_step = {options.step_count.value_or(workload.application->get_step_count())};
   return workload;
 }

@@ -111,7 +111,7 @@ void Reducer::update_partial(ReductionKey key, const PartialReduction& prototype
   try {
     update(reduction);
   } catch (const Error& error) {
-    callbacks_.on_error(error.what());
+    callbacks_.on_error(key.step, error.what());
   }
 }
 

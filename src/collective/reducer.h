@@ -30,7 +30,7 @@ class Reducer {
     std::function<bool(ReductionKey)> is_locally_complete;
     /// find_result has more results. Never called from inside add_contribution.
     std::function<void()> on_results;
-    std::function<void(const std::string& reason)> on_error;
+    std::function<void(Step step, const std::string& reason)> on_error;
   };
 
   Reducer(const Platform& platform, Messenger& messenger, Callbacks callbacks);

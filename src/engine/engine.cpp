@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "graph/input_guard.h"
+
 namespace nudge {
 
 void FinishedStep::create_records(PatchState& state, Step step) {
@@ -17,7 +19,7 @@ Engine::Engine(const EngineContext& context)
       reducer_(context.platform, context.messenger,
                {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
-                .on_error = [this](const std::string& reason) { fail_run(reason); }}),
+                .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); }}),
       router_(context.platform, context.messenger, context.application,
               [this](PatchMessage& message) { return deliver_message(message); }),
       window_(context, table_, reducer_),
@@ -89,6 +91,16 @@ void Engine::fail_step(Step step, const std::string& reason) {
   report_step_failure_if_due();
 }
 
+void Engine::fail_modified_record(ActivationId id, std::optional<BlockId> block) {
+  // The write belongs to a later step, whose failure can now never become due. It probably names the task.
+  fail_step(
+      id.step,
+      fmt::format(
+          "write to an input: {} of patch {} changed while step {} was being stored, so that step is not committed. {}",
+          block ? describe_block(context_.application, *block) : "the descriptor", id.patch, id.step,
+          step_failure_ ? "After it, " + step_failure_->reason : "`reference --check` names the task"));
+}
+
 void Engine::report_step_failure_if_due() {
   if (step_failure_ && step_failure_->step <= window_.get_committed_step() + 1) fail_run(step_failure_->reason);
 }
@@ -145,9 +157,7 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   router_.set_stage_count(are_reductions_frequent(cost.stage_count, cost.reduction_count) ? 1 : cost.stage_count);
   cost_model_.finish_step(activation.cost);
   table_.move_to_finished(activation);
-  Token output_token = finished.end.continues ? state.get_token() : Token{};
-  for (const PatchState& child : finished.end.spawned) output_token += child.get_token();
-  window_.add_finished_work(activation, output_token);
+  window_.add_finished_work(activation, finished.end);
   context_.counters.computed_step = std::max(context_.counters.computed_step, step);
   schedule_deferred_calls();
 
@@ -214,7 +224,7 @@ void Engine::run_deferred_calls() {
 
 void Engine::make_live(Activation& activation) {
   if (!table_.add_live(activation)) {
-    return fail_run(fmt::format("two patches have the id {} in step {}", activation.id.patch, activation.id.step));
+    return fail_step(activation.id.step - 1, describe_duplicate_id(activation.id));
   }
   activation.phase = Activation::Phase::kGated;
   activation.update_sizes();

@@ -49,6 +49,8 @@ class Engine {
   /// Computes only the steps before `step`, and fails the run when they are committed, unless one of them fails too.
   /// If the preceding step is not stored, the DeadlockDetector finds when all nodes have finished it.
   void fail_step(Step step, const std::string& reason);
+  /// See ModifiedRecordHandler.
+  void fail_modified_record(ActivationId id, std::optional<BlockId> block);
 
   /// Returns the state in which `patch` starts `step`. `parent_cost` is null unless it was spawned.
   [[nodiscard]] ActivationState create_state(PatchState patch, Step step, const PatchCost* parent_cost = nullptr);

@@ -32,11 +32,14 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
   return std::nullopt;
 }
 
-void StepWindow::add_finished_work(const Activation& activation, const Token& output_token) {
+void StepWindow::add_finished_work(const Activation& activation, const StepEnd& step_end) {
   const Step step = activation.id.step;
   if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
   StepProgress& progress = table_.get_progress(get_commit_step(step));
   progress.unreported_work += {activation.work, activation.token};
+  activation.execution.add_to_summary(activation.token, step_end, progress.unreported_work.summaries[step]);
+  Token output_token = step_end.continues ? activation.execution.get_state().get_token() : Token{};
+  for (const PatchState& child : step_end.spawned) output_token += child.get_token();
   // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
   const std::uint64_t step_count = is_stored(step) ? step.value - get_previous_commit_step(step).value : 0;
   for (std::uint64_t count = 0; count < step_count; ++count) progress.unreported_work.token_balance -= output_token;

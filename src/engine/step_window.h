@@ -37,8 +37,7 @@ class StepWindow {
   /// The oldest reduction without which a step that is finished here cannot commit.
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
 
-  /// `output_token` is the sum over the finished activation's successors.
-  void add_finished_work(const Activation& activation, const Token& output_token);
+  void add_finished_work(const Activation& activation, const StepEnd& step_end);
   /// Tells storage, and `policy` unless it is null, of the steps up to which no activation is live.
   void report_finished_steps(StealingPolicy* policy);
 

@@ -38,7 +38,11 @@ void ChunkFetcher::fetch_chunks(const std::vector<ChunkRequest>& requests, std::
     const auto nodes =
         std::make_shared<const std::vector<NodeId>>(list_replicas_first(*context_.view, request.replicas));
     for (const auto chunks : split_into_runs(request.chunks)) {
-      Run& run = runs_[++last_request_id_] = {request.segment, {chunks.begin(), chunks.end()}, nodes};
+      Run& run = runs_[++last_request_id_] = {
+          request.segment,
+          {chunks.begin(), chunks.end()},
+          {request.keys.lower_bound(chunks.front().offset), request.keys.upper_bound(chunks.back().offset)},
+          nodes};
       ask_next_node(last_request_id_, run);
     }
   }
@@ -62,10 +66,11 @@ void ChunkFetcher::receive_run(const ExtentReply& reply) {
   Run& run = found->second;
   bool is_complete = true;
   for (const ChunkExtent& chunk : run.chunks) {
-    if (chunks_.contains(chunk.hash)) continue;
-    Buffer data = extract_verified_chunk(reply.bytes, run.chunks.front().offset, chunk);
-    is_complete &= !data.empty();
-    if (!data.empty()) chunks_.emplace(chunk.hash, std::move(data));
+    const Buffer data = extract_verified_chunk(reply.bytes, run.chunks.front().offset, chunk);
+    for (auto [entry, end] = run.keys.equal_range(chunk.offset); entry != end; ++entry) {
+      if (!data.empty()) chunks_.emplace(entry->second, data);
+      is_complete &= chunks_.contains(entry->second);
+    }
   }
   if (is_complete || ++run.answered_count == run.nodes->size()) {
     runs_.erase(found);

@@ -11,12 +11,13 @@
 
 namespace nudge {
 
-using ChunkMap = absl::flat_hash_map<Hash128, Buffer>;
+using ChunkMap = absl::flat_hash_map<ChunkKey, Buffer>;
 
 struct ChunkRequest {
   SegmentId segment;
   ReplicaDisks replicas;
-  std::vector<ChunkExtent> chunks;
+  std::vector<ChunkExtent> chunks;              ///< By offset.
+  std::multimap<std::uint64_t, ChunkKey> keys;  ///< By offset. Equal chunks may share one.
 };
 
 class ChunkFetcher {
@@ -33,7 +34,8 @@ class ChunkFetcher {
  private:
   struct Run {
     SegmentId segment;
-    std::vector<ChunkExtent> chunks;                   ///< Contiguous.
+    std::vector<ChunkExtent> chunks;  ///< Contiguous.
+    std::multimap<std::uint64_t, ChunkKey> keys;
     std::shared_ptr<const std::vector<NodeId>> nodes;  ///< In the order in which they are asked.
     std::size_t asked_count = 0;
     std::size_t answered_count = 0;

@@ -17,6 +17,10 @@ StepReport merge_reports(Step step, const std::map<NodeId, StepReport>& reports)
   return total;
 }
 
+bool is_report_complete(const StepReport& total) {
+  return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reductions;
+}
+
 Step find_next_commit_step(Step step, const RunSettings& settings) {
   const Step multiple{(step.value / settings.commit_interval + 1) * settings.commit_interval};
   return step < settings.final_step ? std::min(multiple, settings.final_step) : multiple;
@@ -25,7 +29,10 @@ Step find_next_commit_step(Step step, const RunSettings& settings) {
 }  // namespace
 
 CommitReporter::CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal)
-    : context_(context), on_proposal_(std::move(on_proposal)), forward_timer_(context.platform.clock, [this] {
+    : context_(context),
+      on_proposal_(std::move(on_proposal)),
+      validator_(context, [this] { propose_complete_steps(); }),
+      forward_timer_(context.platform.clock, [this] {
         for (auto& [step, aggregate] : aggregates_) {
           if (!aggregate.is_forwarded) forward_report(step, aggregate);
         }
@@ -36,6 +43,7 @@ CommitReporter::CommitReporter(StorageContext& context, std::function<void(const
 
 void CommitReporter::on_view() {
   aggregates_.clear();
+  validator_.on_view();
   forward_timer_.cancel();
   proposed_step_ = context_.committed_step;
   on_commit();
@@ -45,6 +53,8 @@ void CommitReporter::on_view() {
 void CommitReporter::on_commit() {
   local_steps_.erase(local_steps_.begin(), local_steps_.upper_bound(context_.committed_step));
   aggregates_.erase(aggregates_.begin(), aggregates_.upper_bound(context_.committed_step));
+  validator_.on_commit();
+  report_violation();
 }
 
 void CommitReporter::count_record(const PatchRecord& record) {
@@ -58,8 +68,9 @@ void CommitReporter::finish_step(Step step, const FinishedWork& work,
                                  std::optional<std::vector<ReductionResult>> reductions) {
   if (step <= context_.committed_step) return;
   LocalStep& last = local_steps_[step];
-  last.report.work += work;
-  if (work.token_balance != Token{} || work.applied.task_count > 0) last.is_reported = false;
+  last.report.work += {work.applied, work.token_balance};
+  validator_.add_local_summaries(step, work.summaries);
+  if (work.token_balance != Token{} || work.applied.task_count > 0 || !work.summaries.empty()) last.is_reported = false;
   if (reductions && !last.report.reductions) {
     last.report.reductions = std::move(reductions);
     last.is_reported = false;
@@ -78,6 +89,7 @@ void CommitReporter::report_synced_steps(
     local.report.domain_count = *domain_count;
     local.is_reported = true;
     local.report.step = step;
+    local.report.work.summaries = validator_.create_local_report(step);
     add_report(context_.messenger.get_self(), local.report);
   }
 }
@@ -86,8 +98,13 @@ void CommitReporter::add_report(NodeId source, StepReport report) {
   const Step step = report.step;
   if (step <= context_.committed_step) return;
   Aggregate& aggregate = aggregates_[step];
+  if (source != context_.messenger.get_self()) validator_.set_child_report(step, source, report.work.summaries);
   aggregate.reports[source] = std::move(report);
-  if (context_.is_root()) return propose_complete_steps();
+  if (context_.is_root()) {
+    const StepReport total = merge_reports(step, aggregate.reports);
+    validator_.validate_total(step, total.work.summaries, is_report_complete(total));
+    return propose_complete_steps();
+  }
   aggregate.is_forwarded = false;
   if (aggregate.reports.size() > context_.tree.children.size()) return forward_report(step, aggregate);
   forward_timer_.start_unless_pending(kForwardTimeout);
@@ -99,11 +116,12 @@ void CommitReporter::forward_report(Step step, Aggregate& aggregate) {
 }
 
 void CommitReporter::propose_complete_steps() {
+  report_violation();
   while (true) {
     const auto next = aggregates_.find(find_next_commit_step(proposed_step_, context_.control.get_settings()));
-    if (next == aggregates_.end()) return;
+    if (next == aggregates_.end() || !validator_.is_valid(next->first)) return;
     StepReport total = merge_reports(next->first, next->second.reports);
-    if (total.tally.token_sum != kTotalToken || total.work.token_balance != Token{} || !total.reductions) return;
+    if (!is_report_complete(total)) return;
     on_proposal_(total);
     context_.control.propose_commit(context_.view->get_epoch(), {.step = total.step,
                                                                  .previous_step = proposed_step_,
@@ -114,6 +132,11 @@ void CommitReporter::propose_complete_steps() {
                                                                  .work = total.work.applied});
     proposed_step_ = total.step;
   }
+}
+
+void CommitReporter::report_violation() {
+  const Step next_step = find_next_commit_step(context_.committed_step, context_.control.get_settings());
+  if (const auto violation = validator_.take_violation(next_step)) context_.control.report_failure(*violation);
 }
 
 }  // namespace nudge

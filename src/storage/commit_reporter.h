@@ -6,6 +6,7 @@
 #include "storage/context.h"
 #include "storage/messages.h"
 #include "storage/record_tally.h"
+#include "storage/step_validator.h"
 
 namespace nudge {
 
@@ -48,9 +49,12 @@ class CommitReporter {
   void add_report(NodeId source, StepReport report);
   void forward_report(Step step, Aggregate& aggregate);
   void propose_complete_steps();
+  /// Fails the run if the next commit is invalid. So the commits before it are kept.
+  void report_violation();
 
   StorageContext& context_;
   std::function<void(const StepReport&)> on_proposal_;
+  StepValidator validator_;
   std::map<Step, LocalStep> local_steps_;
   std::map<Step, Aggregate> aggregates_;
   Step proposed_step_;

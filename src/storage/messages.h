@@ -35,6 +35,8 @@ enum class StorageMessage : std::uint8_t {
   kArchiveFileReply,
   kIdleSubscription,
   kIdleNotice,
+  kLookupRequest,
+  kLookupReply,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,
@@ -69,9 +71,10 @@ struct AppendReply {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAppendReply);
   SegmentId segment;
   std::uint64_t end_offset = 0;
-  bool is_stored = false;  ///< Everything before end_offset is synced, and none of it is known to be corrupt.
-  std::string disk_error;  ///< Set if the disk is full or failing.
-  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error)
+  bool is_stored = false;   ///< Everything before end_offset is synced, and none of it is known to be corrupt.
+  std::string disk_error;   ///< Set if the disk is full or failing.
+  bool is_corrupt = false;  ///< The batch does not match its hashes, as disk_error says.
+  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error, is_corrupt)
 };
 
 struct RepairReply {

@@ -23,11 +23,24 @@ std::vector<Chunk*> list_chunks(std::vector<PatchRecord>& records) {
   return chunks;
 }
 
+/// Returns a block whose bytes no longer have the hashes of `record`.
+std::optional<BlockId> find_modified_block(const PatchRecord& record) {
+  auto chunk = record.chunks.begin();
+  for (BlockId block = 0; block < record.block_sizes.size(); ++block) {
+    for (std::uint64_t index = 0; index < count_chunks(record.block_sizes[block]); ++index, ++chunk) {
+      if (!chunk->data.empty() && hash_bytes(chunk->data.get_bytes()) != chunk->hash) return block;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_progress)
+RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_progress,
+                           ModifiedRecordHandler on_modified_record)
     : context_(context),
       on_progress_(std::move(on_progress)),
+      on_modified_record_(std::move(on_modified_record)),
       selector_(context, [this] { handle_writable_disk(); }),
       fetcher_(context),
       progress_timer_(context.platform.clock, [this] { check_progress(); }) {
@@ -136,7 +149,7 @@ void RecordWriter::send_flushed_groups() {
 
 void RecordWriter::append_flushed_groups() {
   for (auto& [step, group] : groups_) {
-    if (!group.is_flushed || group.segment) continue;
+    if (!group.is_flushed || group.segment || group.is_modified) continue;
     const SegmentPointer segment = open_segment(step);
     if (!segment) return set_pause_reason(selector_.explain_shortage());
     if (!supply_missing_chunks(group, *segment)) return;
@@ -172,21 +185,21 @@ void RecordWriter::close_segment(const SegmentPointer& segment) {
 bool RecordWriter::supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment) {
   ChunkMap missing_chunks;
   for (const Chunk* chunk : list_chunks(group.records)) {
-    if (chunk->data.empty() && !segment.get_encoder().find_chunk(chunk->hash)) missing_chunks[chunk->hash];
+    if (chunk->data.empty() && !segment.get_encoder().find_chunk(chunk->get_key())) missing_chunks[chunk->get_key()];
   }
   if (missing_chunks.empty()) return true;
 
-  const auto offer_chunk = [&](const Hash128& hash, const Buffer& data) {
-    if (const auto found = missing_chunks.find(hash); found != missing_chunks.end()) found->second = data;
+  const auto offer_chunk = [&](const ChunkKey& key, const Buffer& data) {
+    if (const auto found = missing_chunks.find(key); found != missing_chunks.end()) found->second = data;
   };
-  for (const auto& [hash, data] : fetched_chunks_) offer_chunk(hash, data);
+  for (const auto& [key, data] : fetched_chunks_) offer_chunk(key, data);
   for (auto& [step, other] : groups_) {
     for (const Chunk* chunk : list_chunks(other.records)) {
-      if (!chunk->data.empty()) offer_chunk(chunk->hash, chunk->data);
+      if (!chunk->data.empty()) offer_chunk(chunk->get_key(), chunk->data);
     }
   }
   for (Chunk* chunk : list_chunks(group.records)) {
-    const auto found = missing_chunks.find(chunk->hash);
+    const auto found = missing_chunks.find(chunk->get_key());
     if (!chunk->data.empty() || found == missing_chunks.end()) continue;
     chunk->data = found->second;
     group.data_bytes += chunk->data.size();
@@ -205,9 +218,12 @@ void RecordWriter::fetch_missing_chunks(RecordGroup& group, const ChunkMap& miss
     const SegmentEncoder& encoder = segment->get_encoder();
     ChunkRequest request{encoder.get_id(), encoder.get_replicas()};
     for (const Chunk* chunk : list_chunks(group.records)) {
-      const std::optional<ChunkExtent> extent = encoder.find_chunk(chunk->hash);
-      if (!extent || extent->offset >= segment->get_synced_offset() || !missing_chunks.contains(chunk->hash)) continue;
-      if (unlocated_chunks.erase(chunk->hash) != 0 || has_fetch_failed_) request.chunks.push_back(*extent);
+      const std::optional<ChunkExtent> extent = encoder.find_chunk(chunk->get_key());
+      if (!extent || extent->offset >= segment->get_synced_offset() || !missing_chunks.contains(chunk->get_key()))
+        continue;
+      if (unlocated_chunks.erase(chunk->get_key()) == 0 && !has_fetch_failed_) continue;
+      request.chunks.push_back(*extent);
+      request.keys.emplace(extent->offset, chunk->get_key());
     }
     std::ranges::sort(request.chunks, {}, &ChunkExtent::offset);
     request.chunks.erase(std::ranges::unique(request.chunks, {}, &ChunkExtent::offset).begin(), request.chunks.end());
@@ -244,9 +260,26 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
     if (segment->get_synced_offset() != previous_offset) on_progress_();
     return;
   }
-  if (!reply.disk_error.empty()) selector_.exclude_unwritable(source, reply.disk_error, count_unsynced_bytes());
+  const bool is_writer_at_fault = reply.is_corrupt && withdraw_modified_groups(*segment);
+  if (!is_writer_at_fault && !reply.disk_error.empty())
+    selector_.exclude_unwritable(source, reply.disk_error, count_unsynced_bytes());
   abandon_segment(segment, false);
   send_flushed_groups();
+}
+
+bool RecordWriter::withdraw_modified_groups(const ReplicatedSegment& segment) {
+  bool has_found_group = false;
+  for (auto& [step, group] : groups_) {
+    if (group.segment.get() != &segment || group.is_synced()) continue;
+    for (const PatchRecord& record : group.records) {
+      const std::optional<BlockId> block = find_modified_block(record);
+      if (!block && compute_patch_hash(record) == record.hash) continue;
+      has_found_group = group.is_modified = true;
+      on_modified_record_({record.patch, step}, block);
+      break;
+    }
+  }
+  return has_found_group;
 }
 
 void RecordWriter::abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups) {

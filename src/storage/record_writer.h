@@ -14,7 +14,7 @@ namespace nudge {
 class RecordWriter {
  public:
   /// `on_progress` is called when count_synced_domains may have changed.
-  RecordWriter(StorageContext& context, std::function<void()> on_progress);
+  RecordWriter(StorageContext& context, std::function<void()> on_progress, ModifiedRecordHandler on_modified_record);
 
   void on_view();
   void on_commit();
@@ -40,7 +40,8 @@ class RecordWriter {
     std::vector<PatchRecord> records;
     std::uint64_t data_bytes = 0;
     bool is_flushed = false;
-    SegmentPointer segment;  ///< Null until the group is appended.
+    bool is_modified = false;  ///< The application has changed its bytes, so it is never stored.
+    SegmentPointer segment;    ///< Null until the group is appended.
     std::uint64_t end_offset = 0;
 
     [[nodiscard]] bool is_synced() const { return segment && segment->get_synced_offset() >= end_offset; }
@@ -60,6 +61,8 @@ class RecordWriter {
   void fetch_missing_chunks(RecordGroup& group, const ChunkMap& missing_chunks);
 
   void handle_reply(NodeId source, const AppendReply& reply);
+  /// After a replica has found a batch corrupt. Returns false if the unsynced groups of `segment` are intact here.
+  [[nodiscard]] bool withdraw_modified_groups(const ReplicatedSegment& segment);
   /// Its groups that are not synced, or all with `rewrites_synced_groups`, are appended again.
   void abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups);
   void check_progress();
@@ -70,6 +73,7 @@ class RecordWriter {
 
   StorageContext& context_;
   std::function<void()> on_progress_;
+  ModifiedRecordHandler on_modified_record_;
   ReplicaSelector selector_;
   ChunkFetcher fetcher_;
   std::multimap<Step, RecordGroup> groups_;  ///< Only the last group of a step can be unflushed.

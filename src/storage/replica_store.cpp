@@ -13,6 +13,7 @@ constexpr std::size_t kCachedCatalogCount = 3;
 constexpr Duration kRepairIdleTimeout = 30s;
 constexpr Duration kFailureMemory = 5s;
 constexpr const char* kProbeFileName = "write-probe";
+constexpr const char* kCorruptBatchError = "a received batch does not match its hashes";
 
 }  // namespace
 
@@ -83,13 +84,20 @@ void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& h
   if (const std::string error = explain_missing_space(size_bytes); !error.empty()) {
     return send_append_reply(requester, header, error);
   }
+  // This node's own batches share their bytes with running patches, so only a check after the write is conclusive.
+  const bool is_own = requester.id == context_.messenger.get_self();
+  if (!is_own && !is_batch_intact(header.segment, header.location, bytes)) {
+    return send_append_reply(requester, header, kCorruptBatchError, true);
+  }
+  const auto on_written = [this, header, unverified = is_own ? bytes : BufferChain()](std::error_code error) {
+    finish_append(header, error, !unverified.empty() && !is_batch_intact(header.segment, header.location, unverified));
+  };
   unfinished_appends_[{header.segment, offset}] = {requester};
   unfinished_bytes_ += size_bytes;
-  disk_.write(format_segment_name(header.segment), offset, std::move(bytes),
-              [this, header](std::error_code error) { finish_append(header, error); });
+  disk_.write(format_segment_name(header.segment), offset, std::move(bytes), on_written);
 }
 
-void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error) {
+void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error, bool is_corrupt) {
   const BatchLocation& batch = header.location;
   const auto requesters = unfinished_appends_.extract({header.segment, batch.offset});
   unfinished_bytes_ -= batch.get_end_offset() - batch.offset;
@@ -102,12 +110,14 @@ void ReplicaStore::finish_append(const BatchHeader& header, std::error_code erro
     segment.mark_corrupt(batch.offset);
     last_failure_time_ = context_.platform.clock.get_time();
     if (error == std::errc::no_such_file_or_directory) check_all_segments();
+  } else if (is_corrupt) {
+    segment.mark_corrupt(batch.offset);
   } else {
     context_.counters.stored_bytes += batch.get_end_offset() - batch.offset;
   }
-  for (const Requester& requester : requesters.mapped()) {
-    send_append_reply(requester, header, error ? error.message() : "");
-  }
+  std::string disk_error = is_corrupt ? kCorruptBatchError : "";
+  if (error) disk_error = error.message();
+  for (const Requester& requester : requesters.mapped()) send_append_reply(requester, header, disk_error, is_corrupt);
 }
 
 void ReplicaStore::check_all_segments() {
@@ -115,13 +125,13 @@ void ReplicaStore::check_all_segments() {
 }
 
 void ReplicaStore::send_append_reply(const Requester& requester, const BatchHeader& header,
-                                     const std::string& disk_error) {
+                                     const std::string& disk_error, bool is_corrupt) {
   if (context_.find_member(requester.id) == nullptr) return;
   if (requester.is_repair) return context_.messenger.send(requester.id, RepairReply{disk_error.empty()});
   const std::uint64_t end_offset = header.location.get_end_offset();
   const SegmentIndex* segment = find_segment(header.segment);
   const bool is_stored = segment != nullptr && covers_extent(segment->get_intact_extents(), {0, end_offset});
-  context_.messenger.send(requester.id, AppendReply{header.segment, end_offset, is_stored, disk_error});
+  context_.messenger.send(requester.id, AppendReply{header.segment, end_offset, is_stored, disk_error, is_corrupt});
 }
 
 void ReplicaStore::probe_disk(NodeId source, std::uint64_t size_bytes) {

@@ -13,6 +13,7 @@ namespace nudge {
 inline constexpr std::uint64_t kRepairWindowBytes = 1 << 20;
 
 /// Appends the batches that writers and repair send, and deletes the segments that retention has dropped.
+/// A batch is acknowledged only after its hashes were verified.
 class ReplicaStore {
  public:
   /// Indexes the segment files. `on_corruption` is called when a read finds a segment corrupt.
@@ -45,10 +46,11 @@ class ReplicaStore {
   void index_file(const FileInfo& file);
   void append_batches(const Requester& requester, const BufferChain& batches);
   void append_batch(const Requester& requester, const BatchHeader& header, BufferChain bytes);
-  void finish_append(const BatchHeader& header, std::error_code error);
+  void finish_append(const BatchHeader& header, std::error_code error, bool is_corrupt);
   /// After another process has deleted one of the files.
   void check_all_segments();
-  void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error);
+  void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error,
+                         bool is_corrupt = false);
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.
   [[nodiscard]] std::string explain_missing_space(std::uint64_t size_bytes) const;

@@ -10,6 +10,8 @@ constexpr std::uint64_t kChecksumBytes = sizeof(Hash128);
 constexpr std::uint64_t kMaxSectionBytes = std::uint64_t{1} << 32U;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 60U;
 constexpr const char* kSegmentSuffix = ".segment";
+/// Beyond this, a segment stores further repeated chunks every time.
+constexpr std::uint64_t kMaxCopiedBytes = 256 << 20;
 
 /// Binds the metadata to its position, so that a misdirected write is detected.
 std::uint64_t compute_metadata_seed(const SegmentId& segment, const BatchLocation& location) {
@@ -49,6 +51,18 @@ bool has_valid_extents(const BatchMetadata& metadata, const BatchLocation& locat
            return std::ranges::all_of(record.chunks,
                                       [&](const ChunkExtent& chunk) { return lies_within(chunk, 0, end_offset); });
          });
+}
+
+bool has_valid_record_hashes(const BatchMetadata& metadata) {
+  PatchRecord record;  // Reused, with its allocations.
+  return std::ranges::all_of(metadata.records, [&](const StoredRecord& stored) {
+    record.patch = stored.patch;
+    record.descriptor = stored.descriptor;
+    record.block_sizes = stored.block_sizes;
+    record.chunks.clear();
+    for (const ChunkExtent& chunk : stored.chunks) record.chunks.push_back({chunk.hash});
+    return compute_patch_hash(record) == stored.hash;
+  });
 }
 
 }  // namespace
@@ -95,15 +109,21 @@ std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment, con
   }
 }
 
-bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const Buffer& bytes) {
-  if (bytes.size() != location.get_end_offset() - location.offset) return false;
-  const std::optional<BatchHeader> header = decode_batch_header({bytes});
+bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const BufferChain& bytes) {
+  if (get_size_bytes(bytes) != location.get_end_offset() - location.offset) return false;
+  const std::optional<BatchHeader> header = decode_batch_header(bytes);
   if (!header || header->segment != segment || header->location.offset != location.offset) return false;
-  const std::optional<BatchMetadata> metadata = decode_batch_metadata(
-      segment, location, bytes.slice(kBatchHeaderBytes + location.data_bytes, location.metadata_bytes));
-  return metadata && std::ranges::all_of(metadata->chunks, [&](const ChunkExtent& chunk) {
-           return hash_bytes(bytes.get_bytes().subspan(chunk.offset - location.offset, chunk.size_bytes)) == chunk.hash;
-         });
+  Decoder sections(bytes);
+  std::ignore = sections.read_chain(kBatchHeaderBytes);
+  const BufferChain data = sections.read_chain(location.data_bytes);
+  const std::optional<BatchMetadata> metadata =
+      decode_batch_metadata(segment, location, sections.read_buffer(location.metadata_bytes));
+  if (!metadata || !has_valid_record_hashes(*metadata)) return false;
+  Decoder chunks(data);
+  return std::ranges::all_of(metadata->chunks, [&](const ChunkExtent& chunk) {
+    return chunk.offset == location.get_metadata_offset() - chunks.get_remaining_bytes() &&
+           hash_bytes(chunks.read_buffer(chunk.size_bytes).get_bytes()) == chunk.hash;
+  });
 }
 
 std::vector<EncodedBatch> SegmentEncoder::encode_records(const std::vector<PatchRecord>& records) {
@@ -122,21 +142,40 @@ std::vector<EncodedBatch> SegmentEncoder::encode_records(const std::vector<Patch
   return batches;
 }
 
-std::optional<ChunkExtent> SegmentEncoder::find_chunk(const Hash128& hash) const {
-  const auto found = offsets_and_sizes_.find(hash);
-  if (found == offsets_and_sizes_.end()) return std::nullopt;
-  return ChunkExtent{hash, found->second.first, found->second.second};
+std::optional<ChunkExtent> SegmentEncoder::find_chunk(const ChunkKey& key) const {
+  const auto& [hash, serial] = key;
+  const auto first = first_chunks_.find(hash);
+  if (first == first_chunks_.end()) return std::nullopt;
+  if (first->second.serial == serial) return ChunkExtent{hash, first->second.offset, first->second.size_bytes};
+  const auto later = later_chunks_.find(key);
+  return later == later_chunks_.end() ? std::nullopt : std::optional(later->second);
+}
+
+std::optional<ChunkExtent> SegmentEncoder::find_equal_chunk(const Chunk& chunk) {
+  if (chunk.serial != 0 || chunk.data.empty()) {
+    if (const std::optional<ChunkExtent> extent = find_chunk(chunk.get_key())) return extent;
+  }
+  const auto copy = copied_chunks_.find(chunk.hash);
+  if (copy == copied_chunks_.end() || copy->second.second != chunk.data) return std::nullopt;
+  return later_chunks_[chunk.get_key()] = copy->second.first;
 }
 
 ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
-  const auto [entry, is_new] =
-      offsets_and_sizes_.try_emplace(chunk.hash, header_.location.get_metadata_offset(), chunk.data.size());
-  const ChunkExtent extent{chunk.hash, entry->second.first, entry->second.second};
-  if (!is_new) {
-    referenced_bytes_ += extent.size_bytes;
-    return extent;
+  if (const std::optional<ChunkExtent> stored = find_equal_chunk(chunk)) {
+    referenced_bytes_ += stored->size_bytes;
+    return *stored;
   }
   NUDGE_CHECK(!chunk.data.empty());
+  const ChunkExtent extent{chunk.hash, header_.location.get_metadata_offset(),
+                           static_cast<std::uint32_t>(chunk.data.size())};
+  if (!first_chunks_.try_emplace(chunk.hash, FirstChunk{chunk.serial, extent.offset, extent.size_bytes}).second) {
+    later_chunks_[chunk.get_key()] = extent;
+    if (copied_bytes_ < kMaxCopiedBytes && !copied_chunks_.contains(chunk.hash)) {
+      // Sharing the bytes would keep their whole block alive.
+      copied_chunks_[chunk.hash] = {extent, Buffer::copy_from(chunk.data.get_bytes())};
+      copied_bytes_ += extent.size_bytes;
+    }
+  }
   metadata_.chunks.push_back(extent);
   pieces_.push_back(chunk.data);
   header_.location.data_bytes += chunk.data.size();

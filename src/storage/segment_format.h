@@ -88,10 +88,15 @@ struct EncodedBatch {
 /// `bytes` are read from the batch's metadata offset. Returns nothing if they are corrupt.
 [[nodiscard]] std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment,
                                                                  const BatchLocation& location, const Buffer& bytes);
-/// Checks the header, the metadata and every chunk of the batch in `bytes`.
-[[nodiscard]] bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const Buffer& bytes);
+/// Checks the header, the metadata, every chunk and every record hash of the batch in `bytes`.
+[[nodiscard]] bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const BufferChain& bytes);
+[[nodiscard]] inline bool is_batch_intact(const SegmentId& segment, const BatchLocation& location,
+                                          const Buffer& bytes) {
+  return is_batch_intact(segment, location, BufferChain{bytes});
+}
 
-/// Lays out one segment. Stores equal chunks once, and neither copies nor hashes chunk data.
+/// Lays out one segment, without hashing chunk data. A record refers to a stored chunk only if that has the same
+/// ChunkKey or was compared byte by byte. For such comparisons, the encoder copies a chunk whose hash it sees again.
 class SegmentEncoder {
  public:
   SegmentEncoder(const SegmentId& segment, const ReplicaDisks& replicas) : header_{segment, replicas} {}
@@ -99,7 +104,7 @@ class SegmentEncoder {
   /// `records` are of one step, and each of their chunks has its data or is in this segment.
   [[nodiscard]] std::vector<EncodedBatch> encode_records(const std::vector<PatchRecord>& records);
 
-  [[nodiscard]] std::optional<ChunkExtent> find_chunk(const Hash128& hash) const;
+  [[nodiscard]] std::optional<ChunkExtent> find_chunk(const ChunkKey& key) const;
   [[nodiscard]] const SegmentId& get_id() const { return header_.segment; }
   [[nodiscard]] const ReplicaDisks& get_replicas() const { return header_.replicas; }
   [[nodiscard]] std::uint64_t get_end_offset() const { return header_.location.offset; }
@@ -107,13 +112,24 @@ class SegmentEncoder {
   [[nodiscard]] std::uint64_t get_referenced_bytes() const { return referenced_bytes_; }
 
  private:
+  /// The first chunk that had a hash.
+  struct FirstChunk {
+    std::uint64_t serial;
+    std::uint64_t offset;
+    std::uint32_t size_bytes;
+  };
+
   [[nodiscard]] ChunkExtent add_chunk(const Chunk& chunk);
+  [[nodiscard]] std::optional<ChunkExtent> find_equal_chunk(const Chunk& chunk);
   [[nodiscard]] EncodedBatch finish_batch();
 
   BatchHeader header_;  ///< Of the unfinished batch, as are the next two.
   BatchMetadata metadata_;
   BufferChain pieces_{Buffer()};  ///< The first is for the header.
-  absl::flat_hash_map<Hash128, std::pair<std::uint64_t, std::uint32_t>> offsets_and_sizes_;
+  absl::flat_hash_map<Hash128, FirstChunk> first_chunks_;
+  absl::flat_hash_map<ChunkKey, ChunkExtent> later_chunks_;  ///< Those whose hash was in first_chunks_ already.
+  absl::flat_hash_map<Hash128, std::pair<ChunkExtent, Buffer>> copied_chunks_;
+  std::uint64_t copied_bytes_ = 0;
   std::uint64_t referenced_bytes_ = 0;
 };
 

@@ -179,7 +179,7 @@ class NodeStorage final : public Storage {
   ReplicaStore store_{context_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); }};
   RecordServer server_{context_, store_};
   RecordSource source_{context_, store_, server_};
-  RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }};
+  RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }, callbacks_.on_modified_record};
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
   IdleFlusher idle_flusher_{context_, [this](Step step) { flush_records(step); }};
   CommitReporter reporter_{

@@ -9,6 +9,7 @@
 #include "base/commit_record.h"
 #include "base/counters.h"
 #include "base/patch_record.h"
+#include "base/step_summary.h"
 #include "membership/control_plane.h"
 
 namespace nudge {
@@ -40,13 +41,15 @@ struct FinishedWork {
   AppliedWork applied;
   /// Zero over all activations. It makes the commit wait for those that leave no record, so the counts are exact.
   Token token_balance;
+  StepSummaries summaries;
 
   FinishedWork& operator+=(const FinishedWork& other) {
     applied += other.applied;
     token_balance += other.token_balance;
+    merge_summaries(summaries, other.summaries);
     return *this;
   }
-  NUDGE_FIELDS(applied, token_balance)
+  NUDGE_FIELDS(applied, token_balance, summaries)
 };
 
 /// Lower bounds over all records of all saved steps, at most 3, as far as the members have detected their failures.
@@ -56,9 +59,13 @@ struct Redundancy {
   std::vector<std::string> warnings;
 };
 
+/// A block of a record, or else its descriptor, has changed since it was hashed. The record's step never commits.
+using ModifiedRecordHandler = std::function<void(ActivationId, std::optional<BlockId>)>;
+
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
+  ModifiedRecordHandler on_modified_record;
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.

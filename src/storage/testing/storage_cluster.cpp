@@ -39,7 +39,11 @@ class StorageCluster::TestNode final : public ControlPlane {
       const std::optional<Rank> rank = view ? view->find_rank(id) : std::nullopt;
       return rank ? std::optional(view->get_members()[*rank].address) : std::nullopt;
     });
-    storage = create_storage(platform, messenger, *this, counters, {[] {}});
+    const auto on_modified_record = [this](ActivationId id, std::optional<BlockId> block) {
+      report_failure(
+          fmt::format("modified step {}, {}", id.step, block ? fmt::format("block {}", *block) : "descriptor"));
+    };
+    storage = create_storage(platform, messenger, *this, counters, {[] {}, on_modified_record});
   }
 
   void start(ControlObserver& /*observer*/) override {}
