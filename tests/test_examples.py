@@ -13,6 +13,7 @@ from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, Pr
 
 SMALL_INPUTS = {
     "heat": None,
+    "cylinder": None,
     "blob": "[mesh]\nroot_patches = 3\npatch_cells = 4\nmax_level = 1\n[solver]\ntolerance = 1e-2\n",
     "shock_tube": "[mesh]\nroot_patches = 6\npatch_cells = 8\n",
 }
@@ -60,6 +61,21 @@ def test_heat_matches_the_spreading_gaussian(tmp_path: Path) -> None:
     spread = 0.002 + 4 * (step_count - setup_step_count) * 0.2 / 512**2
     expected = 0.002 / spread * np.exp(-(x * x + y * y) / spread)
     np.testing.assert_allclose(np.asarray(cells["boxlib", "temperature"]), expected, atol=2e-4)
+
+
+@pytest.mark.parametrize("name, step_count, radius_exponent", [("heat", 4000, 0), ("cylinder", 1000, 1)])
+def test_heat_is_conserved(name: str, step_count: int, radius_exponent: int, tmp_path: Path) -> None:
+    def integrate_heat(step: int) -> tuple[float, int]:
+        output = tmp_path / f"plt{step}"
+        run_program(name, "reference", "--steps", step, "--export-step", step, "--format", "plotfile",
+                    "--output", output)
+        cells = yt.load(str(output)).all_data()
+        weights = np.asarray(cells["index", "dx"])**2 * np.asarray(cells["index", "x"])**radius_exponent
+        return float(np.sum(np.asarray(cells["boxlib", "temperature"]) * weights)), len(weights)
+
+    (initial_heat, initial_cell_count), (final_heat, final_cell_count) = integrate_heat(2), integrate_heat(step_count)
+    assert final_cell_count != initial_cell_count
+    assert abs(final_heat / initial_heat - 1) < 1e-12
 
 
 @pytest.mark.parametrize("name", ["blob", "shock_tube"])

@@ -95,13 +95,31 @@ Index get_origin_in_neighbor(const Topology& topology, const Link& link) {
   return {-link.offset[0] * half_patch, -link.offset[1] * half_patch, -link.offset[2] * half_patch};
 }
 
-/// True if the fine patch's own cells enter its ghost values. Not with corner ghosts, which several patches share: they
-/// must get equal values, or their fluxes through a common face would differ.
-bool uses_fine_cells(const FieldSpec& field, const Link& link) { return link.is_face() && !field.corner_ghosts; }
+/// Several patches share such ghost cells. They must get equal values, or their fluxes through a common face would
+/// differ. So each uses all neighbors of the coarse cell, which are among its own cells and ghost cells.
+bool prolongs_from_ghosts(const Topology& topology, const FieldSpec& field) {
+  const MeshOptions& options = topology.get_options();
+  return field.corner_ghosts && field.prolongation == Prolongation::kLimited && options.max_level > 0 &&
+         options.patch_cells > 2;
+}
 
-/// Fills `box` of the message for the finer neighbor at `link`.
-void pack_coarse_values(const FieldSpec& field, const Link& link, const InputView& source, const OutputView& message,
-                        const Box& box) {
+/// The faces of the patch at `coarse` beyond which its finer neighbor at `link` has values of its own.
+FaceFlags find_known_faces(const Topology& topology, const FieldSpec& field, const PatchLocation& coarse,
+                           const Link& link) {
+  FaceFlags is_known{};
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    for (const bool is_upper : {false, true}) {
+      const bool is_shared_face = link.is_face() && link.direction[axis] == (is_upper ? 1 : -1);
+      is_known[axis][is_upper] = prolongs_from_ghosts(topology, field) ? !topology.touches_wall(coarse, axis, is_upper)
+                                                                       : is_shared_face && !field.corner_ghosts;
+    }
+  }
+  return is_known;
+}
+
+/// Fills `box` of the message for a finer neighbor.
+void pack_coarse_values(const FieldSpec& field, const FaceFlags& is_known, const InputView& source,
+                        const OutputView& message, const Box& box) {
   Box owned = box;
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     owned.lower[axis] = std::max(box.lower[axis], 0);
@@ -110,35 +128,52 @@ void pack_coarse_values(const FieldSpec& field, const Link& link, const InputVie
   if (owned != box) std::fill_n(message.get_address(box.lower), field.count_values(box), 0.0);
   copy_values(field, source, message, owned);
   for (int axis = 0; axis < field.dimension_count; ++axis) {
-    const int shared_side = uses_fine_cells(field, link) ? link.direction[axis] : 0;
-    if (box.lower[axis] < 0 && shared_side >= 0) {
+    if (box.lower[axis] < 0 && !is_known[axis][0]) {
       extrapolate_layer(field, source, message, axis, get_layer(owned, axis, -1));
     }
-    if (box.upper[axis] > owned.upper[axis] && shared_side <= 0) {
+    if (box.upper[axis] > owned.upper[axis] && !is_known[axis][1]) {
       extrapolate_layer(field, source, message, axis, get_layer(owned, axis, owned.upper[axis]));
     }
   }
 }
 
-/// Fills the ghost cells of `padded` that `link` covers. Returns the end of the values that it has used.
-const double* unpack_ghosts(const Topology& topology, const FieldSpec& field, const Link& link, const double* values,
-                            const InputView& owned, const OutputView& padded) {
-  const Box ghosts = get_ghost_box(topology, field, link);
-  if (ghosts.is_empty()) return values;
-  if (!link.is_coarser()) {
-    copy_values(field, make_view(values, ghosts), padded, ghosts);
-    if (field.repeats_last_ghost && link.is_finer()) repeat_last_ghost(field, link, ghosts, padded);
-    return values + field.count_values(ghosts);
-  }
-  const Box sent_box = get_sent_box(topology, field, link);
-  const Index origin = get_origin_in_neighbor(topology, link);
-  const Index neighbor_origin{-origin[0], -origin[1], -origin[2]};
-  CoarsePatch coarse{make_view(values, sent_box)};
-  if (const int axis = link.get_face_axis(); uses_fine_cells(field, link)) {
-    coarse.fine_neighbor = {move_origin(owned, neighbor_origin), axis, link.direction[axis] < 0};
-  }
-  prolong_values(field, coarse, move_origin(padded, neighbor_origin), shift_box(ghosts, origin));
-  return values + field.count_values(sent_box);
+/// The values that a coarser neighbor has sent.
+struct CoarseHalo {
+  const Link* link;
+  InputView values;
+};
+
+/// Fills the ghost cells under coarser neighbors. `padded` has all other values but those beyond walls.
+void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<const CoarseHalo> halos,
+                    const OutputView& padded) {
+  const Topology& topology = stage.program.topology;
+  // Calls function(halo, shift, ghosts). `shift` moves a view to the neighbor's origin, from which `ghosts` counts.
+  const auto for_each_halo = [&](const auto& function) {
+    for (const CoarseHalo& halo : halos) {
+      const Index origin = get_origin_in_neighbor(topology, *halo.link);
+      const auto shift = [&](const OutputView& view) {
+        return move_origin(view, {-origin[0], -origin[1], -origin[2]});
+      };
+      function(halo, shift, shift_box(get_ghost_box(topology, field, *halo.link), origin));
+    }
+  };
+  const auto prolong_into = [&](const OutputView& target) {
+    for_each_halo([&](const CoarseHalo& halo, const auto& shift, const Box& ghosts) {
+      const PatchLocation coarse = get_neighbor_location(stage.get_location(), *halo.link);
+      const FaceFlags is_known = find_known_faces(topology, field, coarse, halo.link->get_reverse());
+      prolong_values(field, {halo.values, {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
+    });
+  };
+  if (!prolongs_from_ghosts(topology, field)) return prolong_into(padded);
+  for_each_halo([&](const CoarseHalo& halo, const auto& shift, const Box& ghosts) {
+    prolong_constant(field, halo.values, shift(padded), ghosts);
+  });
+  thread_local std::vector<double> buffer;
+  const OutputView results = make_scratch_view(buffer, field, field.grow_box(field.get_padded_box(), 1));
+  prolong_into(results);
+  for_each_halo([&](const CoarseHalo& /*halo*/, const auto& shift, const Box& ghosts) {
+    copy_values(field, make_input_view(shift(results)), shift(padded), ghosts);
+  });
 }
 
 }  // namespace
@@ -146,9 +181,9 @@ const double* unpack_ghosts(const Topology& topology, const FieldSpec& field, co
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   if (!field.corner_ghosts && !link.is_face()) return {};
   const int patch_cells = topology.get_options().patch_cells;
-  const auto get_margin = [&](int axis) {
-    return link.direction[axis] != 0 || field.corner_ghosts ? field.halo_width : 0;
-  };
+  // Whole coarse cells.
+  const int width = field.halo_width + (prolongs_from_ghosts(topology, field) ? field.halo_width % 2 : 0);
+  const auto get_margin = [&](int axis) { return link.direction[axis] != 0 || field.corner_ghosts ? width : 0; };
   const auto get_lower = [&](int axis) { return std::max(link.offset[axis] * (patch_cells / 2), -get_margin(axis)); };
   const auto get_upper = [&](int axis) {
     return std::min((link.offset[axis] + link.size) * (patch_cells / 2), patch_cells + get_margin(axis)) +
@@ -209,7 +244,8 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
       const Box box = get_sent_box(program.topology, spec, reverse);
       if (box.is_empty()) continue;
       if (link.is_finer()) {
-        pack_coarse_values(spec, link, sources[index], make_view(values, box), box);
+        pack_coarse_values(spec, find_known_faces(program.topology, spec, stage_.get_location(), link), sources[index],
+                           make_view(values, box), box);
       } else {
         (link.is_coarser() ? restrict_values : copy_values)(spec, sources[index], make_view(values, box), box);
       }
@@ -245,12 +281,24 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
   for (std::size_t field_index = 0; field_index < fields_.size(); ++field_index) {
     const FieldSpec& field = specs_[fields_[field_index].index];
     const OutputView padded = arrays[fields_[field_index].index].get_view(field);
+    thread_local std::vector<CoarseHalo> coarse_halos;
+    coarse_halos.clear();
     for (std::size_t index = 0; index < links.size(); ++index) {
-      unread_values[index] =
-          unpack_ghosts(program.topology, field, links[index], unread_values[index], views[field_index], padded);
+      const Link& link = links[index];
+      const Box box = (link.is_coarser() ? get_sent_box : get_ghost_box)(program.topology, field, link);
+      if (box.is_empty()) continue;
+      const InputView values = make_view(unread_values[index], box);
+      unread_values[index] += field.count_values(box);
+      if (link.is_coarser()) {
+        coarse_halos.push_back({&link, values});
+        continue;
+      }
+      copy_values(field, values, padded, box);
+      if (field.repeats_last_ghost && link.is_finer()) repeat_last_ghost(field, link, box, padded);
     }
     // After the halos, so that the patch keeps its own values on the faces that it shares.
     copy_values(field, views[field_index], padded, field.owned_box);
+    if (!coarse_halos.empty()) prolong_ghosts(stage_, field, coarse_halos, padded);
     if (field.wall) fill_walls(stage_, field, padded);
     views[field_index] = make_input_view(padded);
   }

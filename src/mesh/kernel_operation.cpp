@@ -4,7 +4,6 @@
 
 #include "mesh/halo.h"
 #include "mesh/halo_prefetch.h"
-#include "mesh/limited_prolongation.h"
 #include "mesh/state_checks.h"
 
 namespace nudge::mesh {
@@ -33,8 +32,7 @@ int compute_boundary_width(const Program& program) {
   int width = 0;
   for (const FieldSpec& field : program.fields) {
     if (field.halo_width == 0) continue;
-    const int coarse_depth = field.corner_ghosts ? kSmoothnessCellCount : kProlongationDepth;
-    const int depth = has_levels ? std::max(2 * field.halo_width, coarse_depth) : field.halo_width;
+    const int depth = has_levels ? std::max(2 * field.halo_width, kProlongationDepth) : field.halo_width;
     width = std::max(width, depth + (field.face_axis ? 1 : 0));
   }
   return width;

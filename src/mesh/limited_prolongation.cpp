@@ -8,6 +8,8 @@ namespace {
 
 /// Data counts as smooth to the extent that this many cells lie on one parabola.
 constexpr int kSmoothnessCellCount = 6;
+/// The foot of a captured shock misses a parabola by more than this share of its slope.
+constexpr double kMaxSmoothError = 1.0 / 32;
 
 double compute_minmod(double left, double right) {
   return std::max(std::min(left, right), 0.0) + std::min(std::max(left, right), 0.0);
@@ -23,14 +25,14 @@ double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_cou
     max_error = std::max(max_error, std::abs(get_difference(index) - predict_difference(index)));
   }
   const double difference = predict_difference(-1);
-  return edge[0] + std::copysign(std::max(std::abs(difference) - 2 * max_error, 0.0), difference);
+  return edge[0] + std::copysign(std::max(std::abs(difference) - max_error / kMaxSmoothError, 0.0), difference);
 }
 
 /// Divides the coarse cells of one field.
 class CellDivider {
  public:
-  CellDivider(const FieldSpec& field, const InputView& source, const std::optional<FineNeighbor>& fine_neighbor)
-      : field_(field), source_(source), fine_neighbor_(fine_neighbor) {
+  CellDivider(const FieldSpec& field, const InputView& source, const FineSurroundings& surroundings)
+      : field_(field), source_(source), surroundings_(surroundings) {
     for (int axis = 0; axis < field.dimension_count; ++axis) {
       if (field.face_axis != axis) axes_[axis_count_++] = axis;
     }
@@ -61,16 +63,26 @@ class CellDivider {
     double max_change;  ///< The most by which the children at that face may differ from the cell.
   };
 
-  /// The mean of the fine neighbor's cells that lie `distance` layers beyond the coarse cell of `first_child`.
-  [[nodiscard]] double average_fine_layer(Index first_child, int component, int distance) const {
-    const auto& [values, normal, is_upper] = *fine_neighbor_;
+  /// The fine values that lie `distance` layers beyond a face of the coarse cell of `first_child`: the means of their
+  /// lower and upper halves along `split_axis`, or twice the mean of all if that is the `normal`.
+  [[nodiscard]] std::array<double, 2> average_fine_layer(Index first_child, int component, int normal, bool is_upper,
+                                                         int distance, int split_axis) const {
+    const InputView& values = surroundings_.values;
+    if (field_.face_axis) first_child[*field_.face_axis] *= 2;
     first_child[normal] += is_upper ? 2 + distance : -1 - distance;
-    const double* first = values.get_address(first_child, component);
     std::array<std::ptrdiff_t, 2> strides{};
     for (int slot = 0, count = 0; slot < axis_count_; ++slot) {
-      if (axes_[slot] != normal) strides[count++] = values.strides[axes_[slot]];
+      if (axes_[slot] != normal && axes_[slot] != split_axis) strides[count++] = values.strides[axes_[slot]];
     }
-    return 0.25 * ((first[0] + first[strides[0] + strides[1]]) + (first[strides[0]] + first[strides[1]]));
+    const auto average_from = [&](const double* first) {
+      return 0.25 * ((first[0] + first[strides[0] + strides[1]]) + (first[strides[0]] + first[strides[1]]));
+    };
+    const double* first = values.get_address(first_child, component);
+    return {average_from(first), average_from(first + (split_axis == normal ? 0 : values.strides[split_axis]))};
+  }
+
+  [[nodiscard]] bool has_fine_side(const Index& cell, int axis, bool is_upper) const {
+    return surroundings_.is_known[axis][is_upper] && is_at_edge(cell, axis, is_upper);
   }
 
   [[nodiscard]] bool is_at_edge(const Index& cell, int axis, bool is_upper) const {
@@ -97,16 +109,31 @@ class CellDivider {
     const double* center = source_.get_address(cell, component);
     double min_bound = *center;
     double max_bound = *center;
+    const auto include_in_bounds = [&](double value) {
+      min_bound = std::min(min_bound, value);
+      max_bound = std::max(max_bound, value);
+      return value;
+    };
     const auto get_side = [&](int axis, bool is_upper) {
-      const bool is_fine = fine_neighbor_ && fine_neighbor_->axis == axis && fine_neighbor_->is_upper == is_upper &&
-                           is_at_edge(cell, axis, is_upper);
-      const double nearest =
-          is_fine ? average_fine_layer(first_child, component, 0) : center[(is_upper ? 1 : -1) * source_.strides[axis]];
-      min_bound = std::min(min_bound, nearest);
-      max_bound = std::max(max_bound, nearest);
+      if (has_fine_side(cell, axis, is_upper)) {
+        const double nearest =
+            include_in_bounds(average_fine_layer(first_child, component, axis, is_upper, 0, axis)[0]);
+        const double next = average_fine_layer(first_child, component, axis, is_upper, 1, axis)[0];
+        return Side{0.5 * (nearest + next) - *center, nearest - *center};
+      }
+      const double coarse_difference = include_in_bounds(center[(is_upper ? 1 : -1) * source_.strides[axis]]) - *center;
+      double max_rise = std::max(coarse_difference, 0.0);
+      double max_fall = std::min(coarse_difference, 0.0);
+      // That neighbor was extrapolated, with caution. Fine cells beyond another face show the slope too.
+      for (int face = 0; face < 2 * axis_count_ && is_at_edge(cell, axis, is_upper); ++face) {
+        if (!has_fine_side(cell, axes_[face / 2], face % 2 == 1)) continue;
+        const std::array halves = average_fine_layer(first_child, component, axes_[face / 2], face % 2 == 1, 0, axis);
+        const double fine_difference = 2 * (include_in_bounds(halves[is_upper]) - halves[!is_upper]);
+        max_rise = std::max(max_rise, fine_difference);
+        max_fall = std::min(max_fall, fine_difference);
+      }
       // A coarse neighbor is divided too, so each of the two cells may use half of the difference.
-      if (!is_fine) return Side{nearest - *center, 0.5 * (nearest - *center)};
-      return Side{0.5 * (nearest + average_fine_layer(first_child, component, 1)) - *center, nearest - *center};
+      return Side{max_rise + max_fall, 0.5 * (max_rise + max_fall)};
     };
     std::array<double, 3> linear{};
     std::array<double, 3> cross{};  // By the sum of the two slots, minus 1.
@@ -136,7 +163,7 @@ class CellDivider {
 
   const FieldSpec& field_;
   const InputView& source_;
-  const std::optional<FineNeighbor>& fine_neighbor_;
+  const FineSurroundings& surroundings_;
   std::array<int, 3> axes_{};  ///< Those along which cells are divided.
   int axis_count_ = 0;
 };
@@ -164,9 +191,9 @@ void extrapolate_layer(const FieldSpec& field, const InputView& source, const Ou
   }
 }
 
-void prolong_limited(const FieldSpec& field, const InputView& source, const std::optional<FineNeighbor>& fine_neighbor,
+void prolong_limited(const FieldSpec& field, const InputView& source, const FineSurroundings& surroundings,
                      const OutputView& target, const Box& box) {
-  const CellDivider divider(field, source, fine_neighbor);
+  const CellDivider divider(field, source, surroundings);
   coarsen_box(field, box).for_each_index([&](const Index& cell) { divider.divide_cell(cell, target, box); });
 }
 

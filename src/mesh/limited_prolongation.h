@@ -2,20 +2,19 @@
 // See journal/mesh-prolongation.md.
 #pragma once
 
-#include <optional>
+#include <array>
 
 #include "mesh/transfer.h"
 
 namespace nudge::mesh {
 
-/// Data counts as smooth to the extent that this many cells lie on one parabola.
-inline constexpr int kSmoothnessCellCount = 6;
+/// By axis, then lower and upper.
+using FaceFlags = std::array<std::array<bool, 2>, 3>;
 
-/// The fine patch beyond one face of a coarse patch. Its cells replace the coarse layer beyond that face.
-struct FineNeighbor {
+/// The values around a coarse patch, at twice its resolution.
+struct FineSurroundings {
   InputView values;
-  int axis = 0;
-  bool is_upper = false;
+  FaceFlags is_known{};  ///< Beyond these faces they replace the outermost layer of the coarse values.
 };
 
 /// The coarse cells under the fine `box`. Indices along the face_axis stay as they are.
@@ -27,7 +26,7 @@ void extrapolate_layer(const FieldSpec& field, const InputView& source, const Ou
                        const Box& layer);
 
 /// Fills `box` of `target`, which has twice the resolution along every axis but the face_axis.
-void prolong_limited(const FieldSpec& field, const InputView& source, const std::optional<FineNeighbor>& fine_neighbor,
+void prolong_limited(const FieldSpec& field, const InputView& source, const FineSurroundings& surroundings,
                      const OutputView& target, const Box& box);
 
 }  // namespace nudge::mesh

@@ -79,14 +79,14 @@ void prolong_tensor_product(const FieldSpec& field, InputView source, const Outp
 
 void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
   if (field.prolongation != Prolongation::kLimited) return prolong_tensor_product(field, coarse.values, target, box);
-  if (!field.face_axis) return prolong_limited(field, coarse.values, coarse.fine_neighbor, target, box);
+  if (!field.face_axis) return prolong_limited(field, coarse.values, coarse.surroundings, target, box);
   const int axis = *field.face_axis;
   Box coarse_faces = box;
   coarse_faces.lower[axis] = box.lower[axis] / 2;
   coarse_faces.upper[axis] = box.upper[axis] / 2 + 1;
   thread_local std::vector<double> buffer;
   const OutputView divided_faces = make_scratch_view(buffer, field, coarse_faces);
-  prolong_limited(field, coarse.values, coarse.fine_neighbor, divided_faces, coarse_faces);
+  prolong_limited(field, coarse.values, coarse.surroundings, divided_faces, coarse_faces);
   prolong_axis(field, axis, make_input_view(divided_faces), target, box);
 }
 
@@ -193,6 +193,10 @@ void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const Out
     if (field.is_admissible && !child_cells.are_admissible()) child_cells.set_to_mean();
   });
   copy_values(field, make_input_view(fine), target, box);
+}
+
+void prolong_constant(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
+  prolong_tensor_product(field, source, target, box);
 }
 
 }  // namespace nudge::mesh

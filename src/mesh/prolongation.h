@@ -11,7 +11,7 @@ namespace nudge::mesh {
 /// The source of a prolongation. Index 0 of every view is the coarse patch's lower corner.
 struct CoarsePatch {
   InputView values;  ///< Covers get_prolongation_stencil.
-  std::optional<FineNeighbor> fine_neighbor;
+  FineSurroundings surroundings;
   std::optional<PatchGeometry> geometry;  ///< If set, the integral with the field's volume_weight is conserved.
 };
 
@@ -21,5 +21,7 @@ struct CoarsePatch {
 
 /// Fills `box` of `target`, which has twice the resolution.
 void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box);
+/// As prolong_values, without slopes. Not for Prolongation::kQuadratic.
+void prolong_constant(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
 
 }  // namespace nudge::mesh
