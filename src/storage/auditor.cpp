@@ -51,7 +51,7 @@ void Auditor::Findings::merge_result(const Findings& other) {
   min_failure_domains = std::min(min_failure_domains, other.min_failure_domains);
   incomplete_segment_count += other.incomplete_segment_count;
   missing_bytes += other.missing_bytes;
-  for (const auto& [step, count] : other.record_counts) record_counts[step] += count;
+  for (const auto& [step, sum] : other.record_sums) record_sums[step] += sum;
 }
 
 Auditor::Auditor(StorageContext& context, const ReplicaStore& store, std::function<void()> on_round)
@@ -62,7 +62,7 @@ Auditor::Auditor(StorageContext& context, const ReplicaStore& store, std::functi
                       [this](const Scope& scope, auto callback) { send_inventories(scope, callback); }),
       evaluation_wave_(context.messenger, context.tree,
                        [this](const auto& unwritable_ids, auto callback) { callback(order_repairs(unwritable_ids)); }),
-      loss_detector_(context),
+      loss_detector_(context, store),
       round_timer_(context.platform.clock, [this] { start_round(); }) {
   context.messenger.subscribe<AuditRequest>([this](NodeId, AuditRequest) {
     redundancy_.reset();
@@ -156,7 +156,8 @@ void Auditor::start_round() {
     const Scope scope{context_.committed_step, counted_steps, context_.retention.get_target_state()};
     inventory_wave_.start_wave(scope, [this, scope](const DiskSurvey& survey) {
       evaluation_wave_.start_wave(survey.unwritable_ids, [this, scope, survey](const Findings& findings) {
-        finish_round(scope, survey, findings);
+        loss_detector_.check_page(scope.counted_steps, findings.record_sums,
+                                  [=, this] { finish_round(scope, survey, findings); });
       });
     });
   });
@@ -173,7 +174,7 @@ SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& sco
     copy.needed_end = batch.get_end_offset();
     copy.last_step = std::max(copy.last_step, batch.step);
     if (scope.counted_steps.contains(batch.step) && covers_extent(copy.intact_extents, {0, copy.needed_end})) {
-      copy.record_counts[batch.step] += batch.record_count;
+      copy.record_sums[batch.step] += {batch.record_count, batch.digest};
     }
   }
   return copy;
@@ -215,8 +216,8 @@ Auditor::Findings Auditor::order_repairs(const std::vector<NodeId>& unwritable_i
     for (const auto& [source, order] : plan.orders) context_.messenger.send(context_.view->get_id(source), order);
     Findings of_segment{plan.copy_count, plan.domain_count, plan.needs_repair ? 1U : 0U, plan.missing_bytes};
     for (const auto& [holder, copy] : copies) {
-      for (const auto& [step, count] : copy.record_counts) {
-        of_segment.record_counts[step] = std::max(of_segment.record_counts[step], count);
+      for (const auto& [step, sum] : copy.record_sums) {
+        of_segment.record_sums[step] = std::max(of_segment.record_sums[step], sum);
       }
     }
     findings.merge_result(of_segment);
@@ -245,7 +246,6 @@ void Auditor::update_redundancy(const DiskSurvey& survey, const Findings& findin
 
 void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, const Findings& findings) {
   is_round_running_ = false;
-  loss_detector_.check_page(scope.counted_steps, findings.record_counts);
   const bool is_counted = loss_detector_.is_scan_complete();
   if (!is_counted && scope.counted_steps.last_step > scope.counted_steps.after_step) return round_timer_.start({});
   if (is_counted) {

@@ -54,9 +54,9 @@ class Auditor {
     std::uint32_t min_failure_domains = kReplicaCount;
     std::uint64_t incomplete_segment_count = 0;
     std::uint64_t missing_bytes = 0;
-    std::map<Step, std::uint64_t> record_counts;
+    std::map<Step, RecordSum> record_sums;
     void merge_result(const Findings& other);
-    NUDGE_FIELDS(min_copies, min_failure_domains, incomplete_segment_count, missing_bytes, record_counts)
+    NUDGE_FIELDS(min_copies, min_failure_domains, incomplete_segment_count, missing_bytes, record_sums)
   };
 
   void schedule_round();

@@ -9,6 +9,8 @@ namespace {
 
 /// Bounds the record counts in the messages of one audit round.
 constexpr std::ptrdiff_t kCommitsPerPage = 4096;
+/// A page ends once the steps that must be listed have this many records.
+constexpr std::uint64_t kMaxListedRecordCount = 1 << 18;
 
 }  // namespace
 
@@ -45,7 +47,8 @@ void LossDetector::load_commits(const std::function<void()>& on_completion) {
   const auto add_commits = [this, on_completion](const std::vector<CommitRecord>& commits) {
     if (commits.empty()) return on_completion();
     for (const CommitRecord& commit : commits) {
-      if (context_.retention.is_saved(commit.step)) saved_commits_.push_back({commit.step, commit.patch_count});
+      if (context_.retention.is_saved(commit.step))
+        saved_commits_.push_back({commit.step, {commit.patch_count, commit.digest.low}});
     }
     loaded_step_ = commits.back().step;
     load_commits(on_completion);
@@ -53,23 +56,48 @@ void LossDetector::load_commits(const std::function<void()>& on_completion) {
   context_.control.read_commits(loaded_step_ + 1, kCommitsPerPage, context_.bind_to_epoch(add_commits));
 }
 
-void LossDetector::check_page(const StepPage& page, const std::map<Step, std::uint64_t>& record_counts) {
+void LossDetector::check_page(const StepPage& page, const std::map<Step, RecordSum>& record_sums,
+                              std::function<void()> on_completion) {
+  scanned_step_ = std::max(scanned_step_, page.last_step);
+  std::vector<SavedCommit> listed_commits;
+  std::vector<Step> listed_steps;
+  std::uint64_t listed_record_count = 0;
   for (auto commit = std::ranges::upper_bound(saved_commits_, page.after_step, {}, &SavedCommit::step);
        commit != saved_commits_.end() && page.contains(commit->step); ++commit) {
-    const auto found = record_counts.find(commit->step);
-    const std::uint64_t record_count = found == record_counts.end() ? 0 : found->second;
-    if (record_count >= commit->patch_count || !context_.retention.is_saved(commit->step)) continue;
-    if (lost_step_count_++ == 0) first_lost_step_ = commit->step;
-    newest_loss_ = fmt::format(
-        "{}. `nudge export --step {}` names them",
-        describe_missing_count({.step = commit->step, .patch_count = commit->patch_count}, record_count), commit->step);
+    if (listed_record_count >= kMaxListedRecordCount) {
+      scanned_step_ = commit->step - 1;
+      break;
+    }
+    const auto found = record_sums.find(commit->step);
+    const RecordSum sum = found == record_sums.end() ? RecordSum{} : found->second;
+    if (sum.record_count < commit->sum.record_count) {
+      check_record_count(*commit, sum.record_count);
+    } else if (sum != commit->sum) {
+      listed_commits.push_back(*commit);
+      listed_steps.push_back(commit->step);
+      listed_record_count += sum.record_count;
+    }
   }
-  scanned_step_ = std::max(scanned_step_, page.last_step);
+  counter_.count_records(std::move(listed_steps),
+                         [this, listed_commits, on_completion = std::move(on_completion)](auto record_counts) {
+                           for (const SavedCommit& commit : listed_commits)
+                             check_record_count(commit, record_counts[commit.step]);
+                           on_completion();
+                         });
+}
+
+void LossDetector::check_record_count(const SavedCommit& commit, std::uint64_t record_count) {
+  if (record_count >= commit.sum.record_count || !context_.retention.is_saved(commit.step)) return;
+  if (lost_step_count_++ > 0 && first_lost_step_ < commit.step) return;
+  first_lost_step_ = commit.step;
+  first_loss_ = fmt::format(
+      "{}. `nudge export --step {}` names them",
+      describe_missing_count({.step = commit.step, .patch_count = commit.sum.record_count}, record_count), commit.step);
 }
 
 std::string LossDetector::describe_lost_steps() const {
-  if (lost_step_count_ <= 1) return lost_step_count_ == 0 ? "" : newest_loss_;
-  return fmt::format("{}. In all, {} saved steps from step {} on are incomplete", newest_loss_, lost_step_count_,
+  if (lost_step_count_ <= 1) return lost_step_count_ == 0 ? "" : first_loss_;
+  return fmt::format("{}. In all, {} saved steps from step {} on are incomplete", first_loss_, lost_step_count_,
                      first_lost_step_);
 }
 

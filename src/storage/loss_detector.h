@@ -4,7 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "storage/context.h"
+#include "storage/distinct_record_counter.h"
+#include "storage/repair_plan.h"
 
 namespace nudge {
 
@@ -16,11 +17,12 @@ struct StepPage {
   NUDGE_FIELDS(after_step, last_step)
 };
 
-/// On the root. A scan compares the members' record counts with the commits of all saved steps, one page per audit
-/// round.
+/// A scan by the root compares the members' records with the commits of all saved steps, one page per audit round. A
+/// step is complete if their count and digest equal the commit's. If they differ because of duplicates, the step is
+/// listed.
 class LossDetector {
  public:
-  explicit LossDetector(StorageContext& context) : context_(context) {}
+  LossDetector(StorageContext& context, const ReplicaStore& store) : context_(context), counter_(context, store) {}
 
   /// Discards the result and any unfinished scan.
   void on_view();
@@ -29,7 +31,9 @@ class LossDetector {
   /// Passes the steps whose records the next round must count: none unless a scan is due. Calls back only in this
   /// epoch.
   void prepare_page(const std::function<void(StepPage)>& callback);
-  void check_page(const StepPage& page, const std::map<Step, std::uint64_t>& record_counts);
+  /// May leave the end of `page` to the next round. Calls back only in this epoch.
+  void check_page(const StepPage& page, const std::map<Step, RecordSum>& record_sums,
+                  std::function<void()> on_completion);
 
   /// False until the last scan that began has covered every step that was committed then.
   [[nodiscard]] bool is_scan_complete() const { return scanned_step_ >= scan_end_step_; }
@@ -39,13 +43,15 @@ class LossDetector {
  private:
   struct SavedCommit {
     Step step;
-    std::uint64_t patch_count = 0;
+    RecordSum sum;
   };
 
   /// Stops early if this node's commit history is still being fetched.
   void load_commits(const std::function<void()>& on_completion);
+  void check_record_count(const SavedCommit& commit, std::uint64_t record_count);
 
   StorageContext& context_;
+  DistinctRecordCounter counter_;
   std::vector<SavedCommit> saved_commits_;  ///< By step, up to loaded_step_.
   Step loaded_step_;
   Step scanned_step_;
@@ -53,7 +59,7 @@ class LossDetector {
   bool is_scan_requested_ = false;
   std::uint64_t lost_step_count_ = 0;
   Step first_lost_step_;
-  std::string newest_loss_;
+  std::string first_loss_;  ///< Describes first_lost_step_.
 };
 
 }  // namespace nudge

@@ -35,6 +35,8 @@ enum class StorageMessage : std::uint8_t {
   kArchiveFileReply,
   kIdleSubscription,
   kIdleNotice,
+  kListingWave,
+  kListingWaveReply,
   kLookupRequest,
   kLookupReply,
 };

@@ -9,6 +9,20 @@
 
 namespace nudge {
 
+/// Of some records of one step.
+struct RecordSum {
+  std::uint64_t record_count = 0;
+  std::uint64_t digest = 0;  ///< See BatchLocation::digest.
+
+  RecordSum& operator+=(const RecordSum& other) {
+    record_count += other.record_count;
+    digest += other.digest;
+    return *this;
+  }
+  friend auto operator<=>(const RecordSum&, const RecordSum&) = default;
+  NUDGE_FIELDS(record_count, digest)
+};
+
 /// What one disk holds of a segment.
 struct SegmentCopy {
   SegmentId segment;
@@ -17,8 +31,8 @@ struct SegmentCopy {
   std::uint64_t needed_end = 0;  ///< Of the last intact batch of a saved step. What follows needs no copies.
   Step last_step;                ///< The newest saved step.
   /// Of the steps that the round counts. Ends at the first missing or corrupt batch, to which later ones may refer.
-  std::map<Step, std::uint64_t> record_counts;
-  NUDGE_FIELDS(segment, intact_extents, is_from_repair, needed_end, last_step, record_counts)
+  std::map<Step, RecordSum> record_sums;
+  NUDGE_FIELDS(segment, intact_extents, is_from_repair, needed_end, last_step, record_sums)
 };
 
 /// What a copy adds to its segment, in ascending order of urgency.

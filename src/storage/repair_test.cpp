@@ -199,6 +199,24 @@ TEST(Repair, ReportsZeroCopiesIfASavedStepRefersToCorruptChunksOfADroppedOne) {
   EXPECT_TRUE(cluster.wait_for_min_copies(0));
 }
 
+TEST(Repair, DuplicateRecordsNeitherHideNorImitateALoss) {
+  StorageCluster cluster(9, {.patch_count = 9});
+  // Node 1 stores its record on the nodes 1, 4 and 7, and dies before the slow disk lets the step commit.
+  cluster.get_machine(8).get_volume().slowdown = 100;
+  cluster.compute_step({1});
+  ASSERT_FALSE(cluster.wait_for_commit({1}, 20ms));
+  cluster.restart_node(1);
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.commit_steps(1));
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.wait_for_min_copies(3));
+
+  // The members still hold 9 records, of 8 patches.
+  for (const std::size_t index : {2, 5, 8}) cluster.get_machine(index).kill();
+  cluster.start_epoch();
+  EXPECT_TRUE(cluster.wait_for_min_copies(0));
+}
+
 TEST(Repair, RepairsCorruptSurplusCopy) {
   StorageCluster cluster(4, kRepairLayout);
   ASSERT_TRUE(cluster.commit_steps(3));

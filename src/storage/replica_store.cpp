@@ -32,6 +32,7 @@ ReplicaStore::ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandl
 void ReplicaStore::index_file(const FileInfo& file) {
   std::optional<SegmentIndex> index = scan_segment(disk_, file);
   if (!index) return context_.log(LogLevel::kWarning, "segment file {} has no intact batch", file.name);
+  index->read_digests(disk_);
   const std::uint64_t last_offset = index->get_batches().back().offset;
   for (const BatchLocation& batch : index->get_batches()) {
     if (batch.offset + kRepairWindowBytes < last_offset) continue;
@@ -86,19 +87,24 @@ void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& h
   }
   // This node's own batches share their bytes with running patches, so only a check after the write is conclusive.
   const bool is_own = requester.id == context_.messenger.get_self();
-  if (!is_own && !is_batch_intact(header.segment, header.location, bytes)) {
-    return send_append_reply(requester, header, kCorruptBatchError, true);
-  }
-  const auto on_written = [this, header, unverified = is_own ? bytes : BufferChain()](std::error_code error) {
-    finish_append(header, error, !unverified.empty() && !is_batch_intact(header.segment, header.location, unverified));
+  const auto verify_bytes = [header](const BufferChain& chain) {
+    return compute_verified_digest(header.segment, header.location, chain);
+  };
+  const std::optional<std::uint64_t> digest = is_own ? std::nullopt : verify_bytes(bytes);
+  if (!is_own && !digest) return send_append_reply(requester, header, kCorruptBatchError, true);
+  const auto on_written = [=, this, unverified = is_own ? bytes : BufferChain()](std::error_code error) {
+    finish_append(header, error, is_own ? verify_bytes(unverified) : digest);
   };
   unfinished_appends_[{header.segment, offset}] = {requester};
   unfinished_bytes_ += size_bytes;
   disk_.write(format_segment_name(header.segment), offset, std::move(bytes), on_written);
 }
 
-void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error, bool is_corrupt) {
-  const BatchLocation& batch = header.location;
+void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error,
+                                 std::optional<std::uint64_t> digest) {
+  const bool is_corrupt = !digest;
+  BatchLocation batch = header.location;
+  batch.digest = digest.value_or(0);
   const auto requesters = unfinished_appends_.extract({header.segment, batch.offset});
   unfinished_bytes_ -= batch.get_end_offset() - batch.offset;
   // Also after an error, so that the partly written file is deleted with the step.

@@ -109,21 +109,29 @@ std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment, con
   }
 }
 
-bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const BufferChain& bytes) {
-  if (get_size_bytes(bytes) != location.get_end_offset() - location.offset) return false;
+std::uint64_t BatchMetadata::compute_digest() const {
+  std::uint64_t digest = 0;
+  for (const StoredRecord& record : records) digest += record.hash.low;
+  return digest;
+}
+
+std::optional<std::uint64_t> compute_verified_digest(const SegmentId& segment, const BatchLocation& location,
+                                                     const BufferChain& bytes) {
+  if (get_size_bytes(bytes) != location.get_end_offset() - location.offset) return std::nullopt;
   const std::optional<BatchHeader> header = decode_batch_header(bytes);
-  if (!header || header->segment != segment || header->location.offset != location.offset) return false;
+  if (!header || header->segment != segment || header->location.offset != location.offset) return std::nullopt;
   Decoder sections(bytes);
   std::ignore = sections.read_chain(kBatchHeaderBytes);
   const BufferChain data = sections.read_chain(location.data_bytes);
   const std::optional<BatchMetadata> metadata =
       decode_batch_metadata(segment, location, sections.read_buffer(location.metadata_bytes));
-  if (!metadata || !has_valid_record_hashes(*metadata)) return false;
+  if (!metadata || !has_valid_record_hashes(*metadata)) return std::nullopt;
   Decoder chunks(data);
-  return std::ranges::all_of(metadata->chunks, [&](const ChunkExtent& chunk) {
+  const bool has_intact_chunks = std::ranges::all_of(metadata->chunks, [&](const ChunkExtent& chunk) {
     return chunk.offset == location.get_metadata_offset() - chunks.get_remaining_bytes() &&
            hash_bytes(chunks.read_buffer(chunk.size_bytes).get_bytes()) == chunk.hash;
   });
+  return has_intact_chunks ? std::optional(metadata->compute_digest()) : std::nullopt;
 }
 
 std::vector<EncodedBatch> SegmentEncoder::encode_records(const std::vector<PatchRecord>& records) {

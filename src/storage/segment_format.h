@@ -37,6 +37,8 @@ struct BatchLocation {
   std::uint64_t record_count = 0;
   std::uint64_t data_bytes = 0;
   std::uint64_t metadata_bytes = 0;
+  /// The low half of the sum of the record hashes. The header lacks it, so only ReplicaStore's index has it.
+  std::uint64_t digest = 0;
 
   [[nodiscard]] std::uint64_t get_metadata_offset() const { return offset + kBatchHeaderBytes + data_bytes; }
   /// After the padding.
@@ -72,6 +74,9 @@ struct StoredRecord {
 struct BatchMetadata {
   std::vector<ChunkExtent> chunks;  ///< Those in this batch.
   std::vector<StoredRecord> records;
+
+  /// See BatchLocation::digest.
+  [[nodiscard]] std::uint64_t compute_digest() const;
   NUDGE_FIELDS(chunks, records)
 };
 
@@ -89,10 +94,13 @@ struct EncodedBatch {
 [[nodiscard]] std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment,
                                                                  const BatchLocation& location, const Buffer& bytes);
 /// Checks the header, the metadata, every chunk and every record hash of the batch in `bytes`.
-[[nodiscard]] bool is_batch_intact(const SegmentId& segment, const BatchLocation& location, const BufferChain& bytes);
+/// Returns its BatchLocation::digest, or nothing if it is corrupt.
+[[nodiscard]] std::optional<std::uint64_t> compute_verified_digest(const SegmentId& segment,
+                                                                   const BatchLocation& location,
+                                                                   const BufferChain& bytes);
 [[nodiscard]] inline bool is_batch_intact(const SegmentId& segment, const BatchLocation& location,
                                           const Buffer& bytes) {
-  return is_batch_intact(segment, location, BufferChain{bytes});
+  return compute_verified_digest(segment, location, {bytes}).has_value();
 }
 
 /// Lays out one segment, without hashing chunk data. A record refers to a stored chunk only if that has the same

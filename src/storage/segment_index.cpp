@@ -37,8 +37,25 @@ void SegmentIndex::add_batch(const BatchLocation& batch) {
     batches_.push_back(batch);
     return append_intact_extent(batch);
   }
-  if (position->offset != batch.offset) batches_.insert(position, batch);
+  if (position->offset == batch.offset) {
+    *position = batch;
+  } else {
+    batches_.insert(position, batch);
+  }
   corrupt_offsets_.erase(batch.offset);
+  rebuild_intact_extents();
+}
+
+void SegmentIndex::read_digests(Disk& disk) {
+  for (BatchLocation& batch : batches_) {
+    if (batch.record_count == 0) continue;
+    const Buffer bytes = read_or_return_empty(disk, file_name_, batch.get_metadata_offset(), batch.metadata_bytes);
+    if (const std::optional<BatchMetadata> metadata = decode_batch_metadata(id_, batch, bytes)) {
+      batch.digest = metadata->compute_digest();
+    } else {
+      corrupt_offsets_.insert(batch.offset);
+    }
+  }
   rebuild_intact_extents();
 }
 

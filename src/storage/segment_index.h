@@ -34,6 +34,8 @@ class SegmentIndex {
 
   /// Replaces a corrupt batch at the same offset.
   void add_batch(const BatchLocation& batch);
+  /// Reads the metadata of every batch, and sets its digest or marks it corrupt. Blocks.
+  void read_digests(Disk& disk);
   /// The batch stays listed, because other records in it may be intact.
   void mark_corrupt(std::uint64_t offset);
 
