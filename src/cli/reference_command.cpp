@@ -23,7 +23,8 @@ void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
   add_workload_options(command, options.workload);
   command.add_option("--threads", options.thread_count, "Threads; does not affect the output")
       ->check(require_integer(1, 1024));
-  command.add_flag("--check", options.check_determinism, "Run each task twice, and name one that is nondeterministic");
+  command.add_flag("--check", options.check_determinism,
+                   "Repeat each call, and name one that is nondeterministic or writes to an input");
   CLI::Option* output = add_export_options(command, options.export_target);
   output->needs(command.add_option("--export-step", options.export_step, "Write this step as `export` does")
                     ->check(require_integer(1))

@@ -115,16 +115,22 @@ std::vector<BackgroundCopier::ChunkCopy> BackgroundCopier::take_next_chunks(cons
     if (bytes.size() <= kChunkSizeBytes) continue;
     SentBlock& sent = copy.blocks.try_emplace(block, SentBlock{bytes.size()}).first->second;
     if (sent.size_bytes != bytes.size()) continue;
-    while (sent.hashes.size() < count_chunks(bytes.size()) && chunks.size() < kChunksPerSlice) {
-      const std::uint64_t index = sent.hashes.size();
-      if (!sent.hashes.emplace_back(state.find_chunk_hash(block, index))) continue;
+    while (sent.keys.size() < count_chunks(bytes.size()) && chunks.size() < kChunksPerSlice) {
+      const std::uint64_t index = sent.keys.size();
+      if (!sent.keys.emplace_back(state.find_chunk_key(block, index))) continue;
       chunks.push_back({block, bytes.size(), index, Buffer::copy_from(get_chunk_bytes(bytes, index))});
     }
   }
   return chunks;
 }
 
-void BackgroundCopier::hand_over(Activation& activation, const OutgoingCopy& copy) {
+void BackgroundCopier::hand_over(Activation& activation, OutgoingCopy& copy) {
+  // Before the state is encoded, which drops the serials.
+  for (auto& [block, sent] : copy.blocks) {
+    for (std::uint64_t index = 0; index < sent.keys.size(); ++index) {
+      if (sent.keys[index] != activation.execution.get_state().find_chunk_key(block, index)) sent.keys[index].reset();
+    }
+  }
   Slice slice{.patch = activation.id.patch, .is_last = true};
   auto state = decode<ActivationState>(engine_.remove_activation(activation, copy.thief));
   PatchState& patch = state.execution.get_state();
@@ -133,7 +139,7 @@ void BackgroundCopier::hand_over(Activation& activation, const OutgoingCopy& cop
     const Buffer data = patch.exchange_block_data(block, {});
     slice.staged_blocks.push_back(block);
     for (std::uint64_t index = 0; index < count_chunks(data.size()); ++index) {
-      if (sent.hashes.at(index) && sent.hashes[index] == patch.find_chunk_hash(block, index)) continue;
+      if (sent.keys.at(index)) continue;
       const std::size_t size_bytes = get_chunk_bytes(data.get_bytes(), index).size();
       slice.chunks.push_back({block, data.size(), index, data.slice(index * kChunkSizeBytes, size_bytes)});
       context_.counters.migrated_bytes += size_bytes;

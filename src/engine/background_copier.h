@@ -28,7 +28,7 @@ class BackgroundCopier {
 
   struct SentBlock {
     std::uint64_t size_bytes = 0;
-    std::vector<std::optional<Hash128>> hashes;  ///< Of the chunks that the pass has reached.
+    std::vector<std::optional<ChunkKey>> keys;  ///< Of the chunks that the pass has reached.
   };
   struct OutgoingCopy {
     NodeId thief;
@@ -40,7 +40,7 @@ class BackgroundCopier {
   /// Returns false when the copy has ended.
   [[nodiscard]] bool continue_copy(PatchId patch, OutgoingCopy& copy);
   [[nodiscard]] static std::vector<ChunkCopy> take_next_chunks(const PatchState& state, OutgoingCopy& copy);
-  void hand_over(Activation& activation, const OutgoingCopy& copy);
+  void hand_over(Activation& activation, OutgoingCopy& copy);
   void receive_slice(NodeId victim, const Slice& slice);
 
   const EngineContext& context_;

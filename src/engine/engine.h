@@ -98,6 +98,8 @@ class Engine {
   void queue_ready_tasks(Activation& activation);
   void queue_advance(Activation& activation);
   bool deliver_message(PatchMessage& message);
+  /// After PatchExecution::deliver_message has thrown.
+  void fail_activation(Activation& activation, const std::string& reason);
   void deliver_results();
   void fill_reductions(Activation& activation);
   void republish_outputs(const TaskOutputs& outputs, const Token& token);

@@ -98,7 +98,7 @@ void Engine::enter_stage(Activation& activation) {
     std::erase_if(activation.inbox,
                   [&](const auto& message) { return execution.deliver_message(message, ready_tasks_); });
   } catch (const Error& error) {
-    fail_run(error.what());
+    fail_activation(activation, error.what());
   }
   fill_reductions(activation);
   ready_tasks_.clear();
@@ -173,10 +173,15 @@ bool Engine::deliver_message(PatchMessage& message) {
       activation->inbox.push_back(std::move(message));
     }
   } catch (const Error& error) {
-    fail_run(error.what());
+    fail_activation(*activation, error.what());
   }
   queue_ready_tasks(*activation);
   return true;
+}
+
+void Engine::fail_activation(Activation& activation, const std::string& reason) {
+  ++activation.running_task_count;  // A thief would build the stage again, and so unblock the task.
+  fail_step(activation.id.step, reason);
 }
 
 void Engine::deliver_results() {

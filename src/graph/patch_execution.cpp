@@ -109,8 +109,11 @@ bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<Ta
       input = {true, message.token, message.payload};
       release_blocker(ports[index].task, ready_tasks);
     } else if (blocker_counts_[ports[index].task] > 0 && input.payload != message.payload) {
-      throw_error("two executions of patch {} in step {} disagree: they sent different bytes to patch {} with tag {}",
-                  message.source, step_, state_.get_id(), message.tag);
+      ++blocker_counts_[ports[index].task];  // It never runs, so the step cannot commit.
+      throw_error(
+          "two executions of patch {} in step {} disagree: they sent different bytes to patch {} with tag {}. "
+          "A task is nondeterministic, or two patches have the id {}",
+          message.source, step_, state_.get_id(), message.tag, message.source);
     }
   }
   return is_received;

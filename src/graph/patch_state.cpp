@@ -1,7 +1,7 @@
 #include "graph/patch_state.h"
 
 #include <algorithm>
-#include <array>
+#include <atomic>
 
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kBlockAlignment = 16;
 /// Hashing speed that the simulator charges.
 constexpr std::uint64_t kHashedBytesPerNanosecond = 20;
+
+std::atomic<std::uint64_t> last_chunk_serial = 0;
 
 }  // namespace
 
@@ -158,10 +160,12 @@ void PatchState::discard_step_blocks() {
   }
 }
 
-std::optional<Hash128> PatchState::find_chunk_hash(BlockId block, std::uint64_t chunk_index) const {
+std::optional<ChunkKey> PatchState::find_chunk_key(BlockId block, std::uint64_t chunk_index) const {
   const auto& chunks = blocks_[block].chunks;
-  if (chunk_index >= chunks.size() || chunks[chunk_index].status == ChunkStatus::kChanged) return std::nullopt;
-  return chunks[chunk_index].hash;
+  if (chunk_index >= chunks.size() || chunks[chunk_index].status == ChunkStatus::kChanged ||
+      chunks[chunk_index].serial == 0)
+    return std::nullopt;
+  return ChunkKey{chunks[chunk_index].hash, chunks[chunk_index].serial};
 }
 
 std::optional<std::uint64_t> PatchState::verify_unchanged_chunks(BlockId block_id, std::uint64_t max_chunk_count,
@@ -223,7 +227,9 @@ void PatchState::append_chunks(Block& block, std::vector<Chunk>& chunks) {
       state.hash = hash_bytes(chunk.data.get_bytes());
       charge_simulated_time(Duration(chunk.data.size() / kHashedBytesPerNanosecond));
     }
+    if (state.status == ChunkStatus::kChanged || state.serial == 0) state.serial = ++last_chunk_serial;
     state.status = ChunkStatus::kStored;
+    chunk.serial = state.serial;
     chunk.hash = state.hash;
     offset += kChunkSizeBytes;
   }

@@ -46,8 +46,8 @@ class PatchState final : public PatchEditor {
   void discard_step_blocks();
 
   [[nodiscard]] BlockId get_block_count() const { return static_cast<BlockId>(blocks_.size()); }
-  /// Nothing if the chunk has changed since it was hashed, or may be changing.
-  [[nodiscard]] std::optional<Hash128> find_chunk_hash(BlockId block, std::uint64_t chunk_index) const;
+  /// Nothing if the chunk has changed since its last record in this process, or may be changing.
+  [[nodiscard]] std::optional<ChunkKey> find_chunk_key(BlockId block, std::uint64_t chunk_index) const;
   /// Hashes up to `max_chunk_count` chunks of `block` again that no write was declared for since they were hashed.
   /// `seed` selects them. Returns how many bytes it hashed, or nothing if a hash differs.
   [[nodiscard]] std::optional<std::uint64_t> verify_unchanged_chunks(BlockId block, std::uint64_t max_chunk_count,
@@ -70,6 +70,7 @@ class PatchState final : public PatchEditor {
   struct ChunkState {
     Hash128 hash;
     ChunkStatus status = ChunkStatus::kChanged;
+    std::uint64_t serial = 0;  ///< See Chunk.
     NUDGE_FIELDS(hash, status)
   };
   struct Block {

@@ -33,8 +33,11 @@ class Node::Components final : public ControlObserver {
         adopt_settings(options.adopt_settings),
         messenger(platform.clock, platform.network, platform.process),
         control(create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive))),
-        storage(create_storage(platform, messenger, *control, counters,
-                               {.on_congestion_change = [this] { engine.open_window(); }})),
+        storage(create_storage(
+            platform, messenger, *control, counters,
+            {.on_congestion_change = [this] { engine.open_window(); },
+             .on_modified_record = [this](ActivationId id,
+                                          std::optional<BlockId> block) { engine.fail_modified_record(id, block); }})),
         trace(application),
         context{platform, messenger, application, *control, *storage, counters, trace},
         engine(context),
