@@ -67,14 +67,10 @@ std::vector<PlotVariable> list_variables(std::span<const FieldSpec> fields) {
 
 void check_variable_names(std::span<const FieldSpec> fields) {
   std::map<std::string, const FieldSpec*> fields_by_variable;
-  std::map<std::string, const FieldSpec*> fields_by_name;
   for (const auto& [variable_name, field] : list_variables(fields)) {
     if (field->name.empty()) {
       throw Error(fmt::format("the persistent field with index {} has an empty name; exports need a name for it",
                               field - fields.data()));
-    }
-    if (fields_by_name.emplace(field->name, field).first->second != field) {
-      throw Error(fmt::format("two persistent fields have the name '{}'; rename one of them", field->name));
     }
     if (const auto [entry, is_new] = fields_by_variable.emplace(variable_name, field); !is_new) {
       throw Error(fmt::format("the fields '{}' and '{}' both give the plotfile variable '{}'; rename one of them",

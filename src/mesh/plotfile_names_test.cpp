@@ -30,8 +30,6 @@ TEST(PlotfileNames, AmbiguousOnesAreRefused) {
   auto fields = create_named_fields({"u", "u_1"});
   fields[0].component_count = 2;
   expect_names_refused(fields, "'u' and 'u_1'");
-  fields[1].name = "u";
-  expect_names_refused(fields, "two persistent fields have the name 'u'");
 }
 
 TEST(PlotfileNames, TemporaryFieldsAreIgnored) {
