@@ -6,6 +6,7 @@ namespace nudge {
 namespace {
 
 constexpr Duration kStatusDetectionTimeout = std::chrono::seconds(30);
+constexpr Duration kFinalCountTimeout = std::chrono::seconds(120);
 
 }  // namespace
 
@@ -39,6 +40,17 @@ void StatusChecker::check_state() {
 }
 
 void StatusChecker::check_final_state() {
+  const auto reports_three_copies = [](const Machine* machine) {
+    return SimulatedCluster::find_node(*machine)->get_storage().get_redundancy().value_or(Redundancy{}).min_copies == 3;
+  };
+  Simulator& simulator = cluster_.get_simulator();
+  const Duration deadline = simulator.get_time() + kFinalCountTimeout;
+  while (std::ranges::none_of(cluster_.list_running_machines(), reports_three_copies)) {
+    if (simulator.get_time() > deadline) {
+      return report_violation("no node reports min_copies 3 after the repair{}", cluster_.describe_nodes());
+    }
+    simulator.run_for(std::chrono::milliseconds(100));
+  }
   for (auto& [index, observation] : observations_) observation.verified_step = {};
   check_state();
 }

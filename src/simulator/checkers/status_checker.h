@@ -22,6 +22,7 @@ class StatusChecker final : public Checker {
   void on_view(Machine& machine, const ViewPointer& view) override;
   void on_commit(Machine& machine, const CommitRecord& commit) override;
   void check_state() override;
+  /// Also runs the cluster until a node reports 3 copies, so that always reporting fewer does not pass.
   void check_final_state() override;
 
  private:
