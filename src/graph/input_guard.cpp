@@ -11,7 +11,7 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kSliceCount = 16;
-constexpr std::size_t kSliceBytes = InputGuard::kSampleBytes / kSliceCount;
+constexpr std::size_t kSliceBytes = 128;
 
 std::string describe_input(const Application& application, InputName name) {
   switch (name.kind) {
@@ -50,7 +50,7 @@ void InputGuard::add_input(InputName name, ConstBytes bytes) const {
     snapshot_.copies.insert(snapshot_.copies.end(), slice.begin(), slice.end());
   };
   if (bytes.empty()) return;
-  if (is_exhaustive_ || bytes.size() <= kSampleBytes) return add_slice(bytes);
+  if (is_exhaustive_ || bytes.size() <= kMaxWholeInputBytes) return add_slice(bytes);
   const std::size_t stride_bytes = bytes.size() / kSliceCount;
   const std::size_t max_first_offset = bytes.size() - (kSliceCount - 1) * stride_bytes - kSliceBytes;
   const std::size_t first_offset = mix_bits(sample_seed_) % (max_first_offset + 1);

@@ -18,8 +18,8 @@ struct InputName {
 /// Copies inputs before a task and compares them afterwards. A thread has one guard at a time.
 class InputGuard {
  public:
-  /// Of a larger input, only evenly spaced slices of this size in all are compared, unless the guard is exhaustive.
-  static constexpr std::size_t kSampleBytes = 8 << 10;
+  /// Of a larger input, only evenly spaced slices are compared, unless the guard is exhaustive.
+  static constexpr std::size_t kMaxWholeInputBytes = 8 << 10;
 
   /// `sample_seed` selects the slices.
   InputGuard(bool is_exhaustive, std::uint64_t sample_seed);

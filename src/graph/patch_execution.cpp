@@ -297,7 +297,7 @@ void PatchExecution::verify_large_inputs(const Application& application) {
     const auto is_read = [block](const StageGraph::Access& access) {
       return access.block == block && access.mode == AccessMode::kRead;
     };
-    if (state_.read_block(block).size() <= InputGuard::kSampleBytes ||
+    if (state_.read_block(block).size() <= InputGuard::kMaxWholeInputBytes ||
         std::ranges::none_of(graph_.get_accesses(), is_read))
       continue;
     if (const auto hashed_bytes =
