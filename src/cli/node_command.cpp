@@ -76,7 +76,7 @@ bool inherit_options(ClientConnection& connection, const std::vector<Address>& a
     // A conflicting --scale must be refused, not ignored.
     if (!options.workload.scale) options.workload.scale = shared.workload.scale;
     if (reply->epoch != Epoch{}) {
-      adopt_settings({.assumed = shared.settings.merge_values(), .is_resume = true}, options);
+      adopt_settings({.assumed = reply->settings, .is_resume = true}, options);
     } else if (!is_founding) {
       adopt_settings(shared.settings, options);
     }

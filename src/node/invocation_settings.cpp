@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "storage/retention.h"
+#include "storage/prune_files.h"
 
 namespace nudge {
 
@@ -18,6 +18,7 @@ void resolve_invocation_settings(SettingsRequest request, const RunSettings& for
   const std::vector<std::string> consumers =
       absl::StrSplit(get_setting(values, kConsumerSetting), ',', absl::SkipEmpty());
   for (const std::string& consumer : consumers) state.variables.emplace(kConsumerVariablePrefix + consumer, "0");
+  limit_prune_rules(state.committed_step, state.variables);
   preserve_kept_steps(apply_settings({}, stored), state.settings, state.committed_step, state.variables);
 }
 

@@ -25,4 +25,14 @@ void add_prune_variables(Disk& disk, Variables& variables) {
   for (const PruneRule& rule : read_prune_files(disk)) variables.insert(format_prune_variable(rule));
 }
 
+void limit_prune_rules(Step base_step, Variables& variables) {
+  for (PruneRule rule : parse_retention_state(variables).prune_rules) {
+    if (rule.last_step < base_step) continue;
+    variables.erase(format_prune_variable(rule).first);
+    if (base_step == Step{}) continue;
+    rule.last_step = base_step - 1;
+    variables.insert(format_prune_variable(rule));
+  }
+}
+
 }  // namespace nudge

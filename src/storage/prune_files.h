@@ -15,5 +15,8 @@ namespace nudge {
 [[nodiscard]] Variables::value_type format_prune_variable(const PruneRule& rule);
 /// Adds the rules of read_prune_files.
 void add_prune_variables(Disk& disk, Variables& variables);
+/// Restricts the rules to the steps before `base_step`. A run that continues from an earlier step than the one at which
+/// it was pruned, as from its archive, would otherwise delete the steps that it computes again.
+void limit_prune_rules(Step base_step, Variables& variables);
 
 }  // namespace nudge

@@ -148,6 +148,13 @@ void RecordWriter::send_flushed_groups() {
 }
 
 void RecordWriter::append_flushed_groups() {
+  // After a prune command, the replicas compact the segments that have been written so far.
+  const std::size_t rule_count = context_.retention.get_logged_state().prune_rules.size();
+  if (std::exchange(prune_rule_count_, rule_count) != rule_count) {
+    for (const SegmentPointer& segment : {periodic_segment_, rolling_segment_}) {
+      if (segment) close_segment(segment);
+    }
+  }
   for (auto& [step, group] : groups_) {
     if (!group.is_flushed || group.segment || group.is_modified) continue;
     const SegmentPointer segment = open_segment(step);

@@ -190,17 +190,48 @@ void ReplicaStore::delete_dropped_segments() {
   std::erase_if(repair_deadlines_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(segments_, [&](const auto& entry) {
     if (!is_deletable(entry.second)) return false;
-    disk_.remove(entry.second.get_file_name(), [this, name = entry.second.get_file_name()](std::error_code error) {
-      if (error) context_.log(LogLevel::kWarning, "cannot delete {}: {}", name, error.message());
-    });
+    remove_file(entry.second.get_file_name());
     return true;
   });
   std::erase_if(catalogs_, [&](const auto& cached) { return context_.retention.is_deletable(cached->step); });
 }
 
+bool ReplicaStore::replace_segment(const SegmentIndex& source, const SegmentIndex& compacted) {
+  const SegmentIndex* current = find_segment(source.get_id());
+  if (current == nullptr || current->get_batches().size() != source.get_batches().size() ||
+      has_unfinished_append(source.get_id())) {
+    return false;
+  }
+  for (const BatchLocation& batch : compacted.get_batches()) {
+    // Repair or an interrupted compaction may have indexed a part of it.
+    segments_
+        .try_emplace(compacted.get_id(), compacted.get_file_name(),
+                     BatchHeader{compacted.get_id(), compacted.get_replicas()})
+        .first->second.add_batch(batch);
+  }
+  segments_.erase(source.get_id());
+  catalogs_.clear();
+  remove_file(source.get_file_name());
+  return true;
+}
+
+void ReplicaStore::remove_unindexed_file(const SegmentId& id) {
+  if (find_segment(id) == nullptr && !has_unfinished_append(id)) remove_file(format_segment_name(id));
+}
+
+void ReplicaStore::remove_file(const std::string& name) {
+  disk_.remove(name, [this, name](std::error_code error) {
+    if (error) context_.log(LogLevel::kWarning, "cannot delete {}: {}", name, error.message());
+  });
+}
+
+bool ReplicaStore::has_unfinished_append(const SegmentId& id) const {
+  const auto append = unfinished_appends_.lower_bound({id, 0});
+  return append != unfinished_appends_.end() && append->first.first == id;
+}
+
 bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
-  const auto append = unfinished_appends_.lower_bound({segment.get_id(), 0});
-  return (append == unfinished_appends_.end() || append->first.first != segment.get_id()) &&
+  return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
          !repair_deadlines_.contains(segment.get_id()) &&
          std::ranges::all_of(segment.get_batches(),
                              [&](const BatchLocation& batch) { return context_.retention.is_deletable(batch.step); });

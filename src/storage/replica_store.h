@@ -30,6 +30,12 @@ class ReplicaStore {
   /// Passes the bytes of the batch. If they are corrupt, records that and passes none.
   void read_verified_batch(const SegmentId& id, const BatchLocation& batch, std::function<void(Buffer)> callback);
   void delete_dropped_segments();
+  /// Protects the file that is being written from deletion: its indexed part may hold only dropped steps.
+  void set_compaction_output(std::optional<SegmentId> id) { compaction_output_ = id; }
+  /// Indexes the synced file of `compacted`, and deletes `source`. Returns false instead if `source` has changed.
+  bool replace_segment(const SegmentIndex& source, const SegmentIndex& compacted);
+  /// Deletes the file of `id`, unless it is indexed or being appended to.
+  void remove_unindexed_file(const SegmentId& id);
 
  private:
   struct Requester {
@@ -52,9 +58,11 @@ class ReplicaStore {
   void check_all_segments();
   void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error,
                          bool is_corrupt = false);
+  void remove_file(const std::string& name);
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.
   [[nodiscard]] std::string explain_missing_space(std::uint64_t size_bytes) const;
+  [[nodiscard]] bool has_unfinished_append(const SegmentId& id) const;
   [[nodiscard]] bool is_deletable(const SegmentIndex& segment) const;
 
   StorageContext& context_;
@@ -65,6 +73,7 @@ class ReplicaStore {
   std::uint64_t unfinished_bytes_ = 0;
   /// A copy under repair may hold only dropped steps so far, and is not deleted before this time.
   std::map<SegmentId, TimePoint> repair_deadlines_;
+  std::optional<SegmentId> compaction_output_;
   std::optional<TimePoint> last_failure_time_;
   std::vector<std::shared_ptr<CachedCatalog>> catalogs_;  ///< Oldest first.
 };

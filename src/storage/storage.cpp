@@ -9,6 +9,7 @@
 #include "storage/flush_scheduler.h"
 #include "storage/idle_flusher.h"
 #include "storage/placement_rotator.h"
+#include "storage/pruner.h"
 #include "storage/record_source.h"
 #include "storage/record_writer.h"
 #include "storage/scrubber.h"
@@ -44,6 +45,7 @@ class NodeStorage final : public Storage {
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     context_.committed_step = std::max(context_.committed_step, view->get_base_step());
+    pruner_.on_view();
     update_retention();
     writer_.on_view();
     progress_timer_.start_unless_pending({});
@@ -133,7 +135,7 @@ class NodeStorage final : public Storage {
   }
 
   void update_retention() {
-    context_.retention = {context_.control.get_settings(), context_.control.get_variables(), context_.committed_step};
+    pruner_.update_retention();
     if (context_.is_root()) retention_timer_.start_unless_pending(kRetentionInterval);
   }
 
@@ -189,6 +191,8 @@ class NodeStorage final : public Storage {
   PlacementRotator rotator_{context_, store_};
   Scrubber scrubber_{context_.platform.clock, store_, [this] { auditor_.request_audit(); }};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
+  Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },
+                 [this] { auditor_.request_audit(); }};
   DiskForecaster forecaster_{context_};
   Timer progress_timer_{context_.platform.clock, [this] { report_progress(); }};
   Timer retention_timer_{context_.platform.clock, [this] { log_retention(); }};

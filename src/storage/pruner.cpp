@@ -1,0 +1,115 @@
+#include "storage/pruner.h"
+
+#include <algorithm>
+
+#include "storage/prune_files.h"
+#include "storage/segment_compaction.h"
+
+namespace nudge {
+namespace {
+
+/// Passes repeat at doubling intervals, for the segments that were in use or corrupt, or that repair has brought since.
+constexpr Duration kMinPassInterval = std::chrono::milliseconds(500);
+constexpr Duration kMaxPassInterval = std::chrono::minutes(5);
+/// A corrupt copy waits this long for repair, which is impossible once the other holders have compacted theirs.
+constexpr Duration kSalvageDelay = std::chrono::minutes(1);
+
+}  // namespace
+
+Pruner::Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::CorruptionHandler on_failure,
+               std::function<void()> on_replacement)
+    : context_(context),
+      store_(store),
+      on_failure_(std::move(on_failure)),
+      on_replacement_(std::move(on_replacement)),
+      unlogged_rules_(read_prune_files(context.platform.disk)),
+      pass_timer_(context.platform.clock, [this] { begin_pass(); }) {}
+
+void Pruner::on_view() {
+  for (const PruneRule& rule : std::exchange(unlogged_rules_, {})) {
+    if (rule.last_step < context_.committed_step) {
+      const auto [key, value] = format_prune_variable(unlogged_rules_.emplace_back(rule));
+      context_.control.set_variable(key, value, context_.view->get_epoch());
+    } else {
+      // It is left over from another run in this directory, and must not delete this run's future steps.
+      context_.platform.disk.remove(format_prune_file_name(rule), [](std::error_code) {});
+    }
+  }
+}
+
+void Pruner::update_retention() {
+  const Variables& logged_variables = context_.control.get_variables();
+  std::erase_if(unlogged_rules_,
+                [&](const PruneRule& rule) { return logged_variables.contains(format_prune_variable(rule).first); });
+  Variables variables = unlogged_rules_.empty() ? Variables{} : logged_variables;
+  for (const PruneRule& rule : unlogged_rules_) variables.insert(format_prune_variable(rule));
+  context_.retention = {context_.control.get_settings(), variables.empty() ? logged_variables : variables,
+                        context_.committed_step};
+
+  const std::size_t rule_count = context_.retention.get_logged_state().prune_rules.size();
+  if (std::exchange(rule_count_, rule_count) == rule_count) return;
+  pass_interval_ = kMinPassInterval;
+  if (!is_in_pass_) pass_timer_.start(pass_interval_);
+}
+
+void Pruner::begin_pass() {
+  is_in_pass_ = true;
+  for (const auto& [id, segment] : store_.get_segments()) {
+    if (needs_compaction(segment)) pending_segments_.push_back(id);
+  }
+  compact_next_segment();
+}
+
+void Pruner::compact_next_segment() {
+  const RetentionState& retention = context_.retention.get_logged_state();
+  while (!pending_segments_.empty()) {
+    const SegmentIndex* segment = store_.find_segment(pending_segments_.back());
+    pending_segments_.pop_back();
+    if (segment == nullptr || !needs_compaction(*segment) || !can_compact(*segment)) continue;
+    const auto failure = first_failure_times_.find(segment->get_id());
+    const bool is_salvage =
+        failure != first_failure_times_.end() && context_.platform.clock.get_time() > failure->second + kSalvageDelay;
+    const std::uint64_t nonce = is_salvage ? context_.platform.process.generate_random() | 1U : 0;
+    const SegmentId compacted_id = compute_compacted_id(*segment, retention, nonce);
+    store_.set_compaction_output(compacted_id);
+    return compact_segment(context_.platform.disk, *segment, retention, nonce,
+                           std::bind_front(&Pruner::finish_compaction, this, *segment, compacted_id));
+  }
+  is_in_pass_ = false;
+  if (std::exchange(has_replaced_segment_, false)) on_replacement_();
+  pass_timer_.start(std::exchange(pass_interval_, std::min(2 * pass_interval_, kMaxPassInterval)));
+}
+
+void Pruner::finish_compaction(const SegmentIndex& source, const SegmentId& compacted_id,
+                               const std::optional<SegmentIndex>& compacted) {
+  store_.set_compaction_output(std::nullopt);
+  if (compacted && store_.replace_segment(source, *compacted)) {
+    has_replaced_segment_ = true;
+    first_failure_times_.erase(source.get_id());
+  } else {
+    store_.remove_unindexed_file(compacted_id);
+  }
+  if (!compacted && store_.find_segment(source.get_id()) != nullptr &&
+      first_failure_times_.emplace(source.get_id(), context_.platform.clock.get_time()).second) {
+    context_.log(LogLevel::kWarning, "cannot compact {} yet: a read or a write failed", source.get_file_name());
+    on_failure_(source.get_id());
+  }
+  compact_next_segment();
+}
+
+bool Pruner::needs_compaction(const SegmentIndex& segment) const {
+  const RetentionState& retention = context_.retention.get_logged_state();
+  return count_pruned_bytes(segment, retention) > 0 && has_saved_step(segment, retention);
+}
+
+bool Pruner::can_compact(const SegmentIndex& segment) const {
+  // A writer's next records refer to the chunks of its newest ones by their offsets.
+  const bool is_in_use =
+      context_.find_member(segment.get_id().writer) != nullptr &&
+      std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step >= context_.committed_step;
+  const std::uint64_t kept_bytes = segment.get_batches().back().get_end_offset() -
+                                   count_pruned_bytes(segment, context_.retention.get_logged_state());
+  return !is_in_use && kept_bytes + kBatchTargetBytes < context_.platform.disk.get_free_bytes();
+}
+
+}  // namespace nudge

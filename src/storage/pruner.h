@@ -1,0 +1,47 @@
+// Applies the rules of `prune` on a running node.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "storage/replica_store.h"
+
+namespace nudge {
+
+/// ReplicaStore deletes the segments without a saved step. This compacts the others, one at a time.
+class Pruner {
+ public:
+  /// Reads the rules that `prune` has left in the data directory while the node was stopped. `on_failure` gets
+  /// a segment that may be corrupt. `on_replacement` is called after a pass that has replaced segments.
+  Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::CorruptionHandler on_failure,
+         std::function<void()> on_replacement);
+
+  /// Submits those rules to the log. Before update_retention.
+  void on_view();
+  /// Sets the context's retention from the log and those rules, and starts compacting if there is a new rule.
+  void update_retention();
+
+ private:
+  void begin_pass();
+  void compact_next_segment();
+  void finish_compaction(const SegmentIndex& source, const SegmentId& compacted_id,
+                         const std::optional<SegmentIndex>& compacted);
+  [[nodiscard]] bool needs_compaction(const SegmentIndex& segment) const;
+  [[nodiscard]] bool can_compact(const SegmentIndex& segment) const;
+
+  StorageContext& context_;
+  ReplicaStore& store_;
+  StepCatalog::CorruptionHandler on_failure_;
+  std::function<void()> on_replacement_;
+  std::vector<PruneRule> unlogged_rules_;
+  std::size_t rule_count_ = 0;
+  std::vector<SegmentId> pending_segments_;  ///< Of the current pass over the store.
+  std::map<SegmentId, TimePoint> first_failure_times_;
+  bool is_in_pass_ = false;
+  bool has_replaced_segment_ = false;  ///< In the current pass.
+  Duration pass_interval_{};
+  Timer pass_timer_;
+};
+
+}  // namespace nudge

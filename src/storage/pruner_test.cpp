@@ -1,0 +1,96 @@
+#include "storage/prune_files.h"
+#include "storage/segment_format.h"
+#include "storage/testing/matchers.h"
+#include "storage/testing/storage_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// 45 saved steps, of which kRule leaves 20, 40 and 45. Later records refer to unchanged chunks of the first step.
+class PrunerTest : public testing::Test {
+ protected:
+  static constexpr PruneRule kRule{{44}, 20};
+
+  void SetUp() override { ASSERT_TRUE(cluster_.commit_steps(45)); }
+
+  void log_rule() {
+    cluster_.update_log([](SharedLog& log) { log.variables.insert(format_prune_variable(kRule)); });
+  }
+
+  void restart_nodes() {
+    for (std::size_t index = 0; index < 3; ++index) {
+      cluster_.get_machine(index).cut_power();
+      cluster_.restart_node(index);
+    }
+    cluster_.start_epoch();
+  }
+
+  void expect_pruned_steps() {
+    for (const Step step : {Step{1}, Step{21}, Step{44}}) EXPECT_EQ(cluster_.verify_step(step).min_copies, 0);
+    for (const Step step : {Step{20}, Step{40}, Step{45}}) {
+      EXPECT_GE(cluster_.verify_step(step).min_copies, 3);
+      EXPECT_EQ(cluster_.export_from_cluster(step, 0), cluster_.get_expected_export(step));
+    }
+    EXPECT_TRUE(cluster_.wait_for_min_copies(3));
+  }
+
+  StorageCluster cluster_{3, {.patch_count = 3, .static_chunk_count = 2}};
+};
+
+TEST_F(PrunerTest, FreesSpaceOnRunningNodes) {
+  const std::uint64_t size_bytes = cluster_.count_used_bytes();
+  log_rule();
+  ASSERT_TRUE(cluster_.commit_steps(2));
+  cluster_.get_simulator().run_for(5s);
+  expect_pruned_steps();
+  EXPECT_LT(cluster_.count_used_bytes(), size_bytes / 4);
+  EXPECT_THAT([&] { return cluster_.export_from_cluster({21}, 1); }, throws_error_with("prune"));
+}
+
+TEST_F(PrunerTest, PowerLossDuringCompactionLosesNoCopy) {
+  log_rule();
+  for (Duration delay = 500ms; delay < 530ms; delay += 700us) {
+    restart_nodes();
+    cluster_.get_simulator().run_for(delay);
+    ASSERT_GE(cluster_.verify_step({20}).min_copies, 3);
+  }
+  cluster_.get_simulator().run_for(100s);
+  expect_pruned_steps();
+}
+
+TEST_F(PrunerTest, CorruptCopyIsReplaced) {
+  for (auto& [name, file] : cluster_.get_machine(1).get_volume().files) {
+    if (!is_segment_name(name)) continue;
+    for (std::uint64_t offset = 1000; offset < file.get_size_bytes() * 2 / 3; offset += kBatchAlignmentBytes) {
+      file.write(offset, encode(offset));
+    }
+  }
+  log_rule();
+  ASSERT_TRUE(cluster_.commit_steps(2));
+  cluster_.get_simulator().run_for(200s);
+  expect_pruned_steps();
+  EXPECT_EQ(cluster_.verify_step({20}).corrupt_copy_count, 0);
+}
+
+TEST_F(PrunerTest, RuleOfOneStoppedDirectoryReachesAllNodes) {
+  auto& files = cluster_.get_machine(2).get_volume().files;
+  files.try_emplace(format_prune_file_name(kRule));
+  // A rule beyond the committed step is of another run.
+  files.try_emplace(format_prune_file_name({{1000}}));
+  restart_nodes();
+  cluster_.get_simulator().run_for(100s);
+  expect_pruned_steps();
+}
+
+TEST(PruneRules, SpareStepsThatAreComputedAgain) {
+  Variables variables{format_prune_variable({{90}})};
+  limit_prune_rules({30}, variables);
+  EXPECT_TRUE(parse_retention_state(variables).is_pruned({29}));
+  EXPECT_FALSE(parse_retention_state(variables).is_pruned({30}));
+  EXPECT_FALSE(parse_retention_state(variables).is_pruned({31}));
+}
+
+}  // namespace
+}  // namespace nudge
