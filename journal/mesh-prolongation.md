@@ -59,7 +59,8 @@ for the same ghost cell, so MUSCL-Hancock gave them different fluxes through the
 its energy in 160 steps, where its test allows 1e-14. A shared ghost value must not depend on who reads it. The next attempt gave those
 fields only the sender's extrapolation: the quadratic prediction of the next difference, shrunk by twice its largest error on
 the last 6 cells. It conserved, but 25 of 40 oblique tanh fronts got new extrema, by up to 0.46 of a jump of 2: the foot of a
-front is a good parabola. Now such a field exchanges whole coarse cells, so every reader has all neighbours of a coarse cell
+front is a good parabola. The same overshoot took the chaotic stencil out of [0, 1] and on to NaN in one of about 3,000
+campaign seeds. Now such a field exchanges whole coarse cells, so every reader has all neighbours of a coarse cell
 among its own ghosts, in one round. Only walls, and the tangential slope at a coarse corner without `corner_ghosts`, still
 extrapolate, and the error counts 32 times. That alone cost 3D diffusion its order in the maximum norm (1.15 between 18 and 30
 cells per wavelength), so a corner also takes the slope of the fine cells across the interface, which are real bounds.

@@ -35,7 +35,7 @@ int main(int argc, char** argv) {
     const OutputView values = region.write(temperature);
     region.for_each_cell([&](const Index& cell) {
       const Point center = region.get_geometry().get_cell_center(cell);
-      values(cell) = std::exp(-std::pow(std::hypot(center[0] - 0.4, center[1]) / 0.04, 2));
+      values(cell) = std::exp(-std::pow(std::hypot(center[0] - 0.4, center[1]) / 0.02, 2));
     });
   });
 
@@ -54,7 +54,7 @@ int main(int argc, char** argv) {
     const InputView u = region.read(temperature);
     double peak = 0;
     region.for_each_cell([&](const Index& cell) { peak = std::fmax(peak, u(cell)); });
-    return peak > 0.01 ? Refinement::kRefine : Refinement::kCoarsen;
+    return peak > 0.001 ? Refinement::kRefine : Refinement::kCoarsen;
   });
   return nudge::run_main(argc, argv, simulation);
 }

@@ -25,7 +25,10 @@ double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_cou
     max_error = std::max(max_error, std::abs(get_difference(index) - predict_difference(index)));
   }
   const double difference = predict_difference(-1);
-  return edge[0] + std::copysign(std::max(std::abs(difference) - max_error / kMaxSmoothError, 0.0), difference);
+  // Noise passes one test as often as it passes three with the cube root of the tolerance.
+  const double tolerance =
+      kMaxSmoothError * (cell_count < kSmoothnessCellCount ? kMaxSmoothError * kMaxSmoothError : 1);
+  return edge[0] + std::copysign(std::max(std::abs(difference) - max_error / tolerance, 0.0), difference);
 }
 
 /// Divides the coarse cells of one field.

@@ -3,13 +3,22 @@
 #include "nudge/mesh.h"
 
 namespace nudge {
+namespace {
+
+/// Refuses an invalid program before any patch exists that the error could be blamed on.
+std::shared_ptr<const Application> check_program(std::shared_ptr<const Application> simulation) {
+  static_cast<void>(simulation->get_configuration());
+  return simulation;
+}
+
+}  // namespace
 
 int run_main(int argc, char** argv, const mesh::SimulationBase& simulation) {
   return run_main(argc, argv, [&](const ApplicationOptions& options) {
     if (!options.workload_path.empty()) {
       throw Error("this program takes no input file, but was given " + options.workload_path.string());
     }
-    return std::make_shared<const mesh::SimulationBase>(simulation);
+    return check_program(std::make_shared<const mesh::SimulationBase>(simulation));
   });
 }
 
@@ -19,7 +28,7 @@ int run_main(int argc, char** argv, const std::function<mesh::SimulationBase(Par
     auto simulation = std::make_shared<mesh::SimulationBase>(create_simulation(parameters));
     parameters.refuse_unknown_keys();
     for (const auto& [key, value] : parameters.get_used_values()) simulation->add_configuration("input." + key, value);
-    return simulation;
+    return check_program(simulation);
   });
 }
 
