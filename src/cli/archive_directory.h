@@ -2,15 +2,23 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
 
 namespace nudge {
 
-/// Creates it unless the path is empty. Throws Error if it is not writable, or if its file system does not answer.
-void prepare_archive_directory(const std::filesystem::path& archive_directory);
+// Each function ignores an empty `archive_directory`.
 
-/// Of the stopped cluster in `data_directory`, archives the steps after the archive's newest that --keep-every selects,
-/// and the last one. Needs one copy of each record, and no quorum. Throws Error.
-void archive_remaining_steps(const std::filesystem::path& data_directory,
-                             const std::filesystem::path& archive_directory);
+/// Creates it. Throws Error if its file system does not answer, or if a new run cannot write it. An existing run, in
+/// `data_directory` or in the archive, starts with a warning and archives its steps when it can.
+void prepare_archive_directory(const std::filesystem::path& archive_directory,
+                               const std::filesystem::path& data_directory);
+
+/// For `run`, whose nodes cannot archive without a quorum. Returns the error, if the archive still lacks a kept step.
+[[nodiscard]] std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
+                                                          const std::filesystem::path& data_directory);
+
+/// For a `node` that exits before its cluster has completed the archive. Prints the outcome.
+void contribute_to_archive(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory);
 
 }  // namespace nudge

@@ -232,7 +232,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   check_output_path(config.run.workload.report_path);
   initialize_settings(config.run, config.process.consumers);
   keep_stored_settings(config.data_directory, config.run);
-  prepare_archive_directory(config.run.archive_directory);
+  prepare_archive_directory(config.run.archive_directory, config.data_directory);
   keep_stored_settings(config.run.archive_directory, config.run);
   if (std::error_code error; std::filesystem::equivalent(config.run.archive_directory, config.data_directory, error)) {
     throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
@@ -260,6 +260,10 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   while (outcome.is_restart) {
     outcome = run_incarnation(config, workload, identity, secret, state);
     config.is_new_run = false;
+  }
+  // `run`, whose nodes use Unix sockets, archives from all of their directories at once.
+  if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.uses_unix_sockets) {
+    contribute_to_archive(config.run.archive_directory, config.data_directory);
   }
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
   // The control plane ends a node before the run ends only when it is drained.

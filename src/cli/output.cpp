@@ -86,14 +86,4 @@ void check_output_path(const std::filesystem::path& path) {
   }
 }
 
-void prepare_output_directory(const std::filesystem::path& directory) {
-  if (directory.empty()) return;
-  try {
-    create_private_directory(std::filesystem::absolute(directory));
-    check_system_call(access((directory / ".").c_str(), W_OK));
-  } catch (const std::system_error& error) {
-    throw_error("cannot write to the directory {}: {}", directory.string(), error.code().message());
-  }
-}
-
 }  // namespace nudge

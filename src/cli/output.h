@@ -45,7 +45,5 @@ void write_report_file(const std::filesystem::path& path, const RunTotals& total
 void write_text_file(const std::filesystem::path& path, std::string_view text);
 /// Throws Error if `path` is not empty and cannot be written. Leaves no file.
 void check_output_path(const std::filesystem::path& path);
-/// Creates `directory` with mode 0700 if needed. Throws Error if it cannot be written. Ignores an empty path.
-void prepare_output_directory(const std::filesystem::path& directory);
 
 }  // namespace nudge

@@ -28,6 +28,7 @@ struct ProcessState {
   /// The end of the run as an incarnation has seen it, and that incarnation's measurements.
   std::optional<RunStatus> end_status;
   RunTotals end_totals;
+  bool is_archive_settled = false;  ///< The cluster has completed the archive, or has given up.
 };
 
 }  // namespace nudge

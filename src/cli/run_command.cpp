@@ -37,20 +37,6 @@ void bind_options(CLI::App& command, RunCommandOptions& options) {
   add_process_options(command, options.process);
 }
 
-/// The nodes cannot archive without a quorum, and their log does not say in which directory a step was archived.
-/// Returns the error, if any.
-std::optional<std::string> complete_archive(const RunCommandOptions& options) {
-  if (options.run.archive_directory.empty() || is_abort_requested()) return std::nullopt;
-  try {
-    prepare_archive_directory(options.run.archive_directory);
-    archive_remaining_steps(options.directory, options.run.archive_directory);
-    return std::nullopt;
-  } catch (const Error& error) {
-    return fmt::format("the --archive directory {} lacks steps, which stay on the nodes' disks: {}",
-                       options.run.archive_directory.string(), error.what());
-  }
-}
-
 /// After the nodes have exited.
 void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
   // The directories of the nodes, as this process holds the lock on their parent.
@@ -76,7 +62,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   check_output_path(options.dashboard_path);
   initialize_settings(options.run, options.process.consumers);
   keep_stored_settings(options.directory, options.run);
-  prepare_archive_directory(options.run.archive_directory);
+  prepare_archive_directory(options.run.archive_directory, options.directory);
   keep_stored_settings(options.run.archive_directory, options.run);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);
   const std::filesystem::path secret_file =
@@ -107,7 +93,8 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
     if (!report) fmt::print(stderr, "no report was written, as no node saw the end of the run\n");
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
-  const std::optional<std::string> archive_failure = complete_archive(options);
+  const std::optional<std::string> archive_failure =
+      is_abort_requested() ? std::nullopt : complete_archive(options.run.archive_directory, options.directory);
   if (code == ExitCode::kFailed) {
     print_node_crash_report(options.directory, status.reason);
     throw Error(format_outcome(status, workload.final_step));

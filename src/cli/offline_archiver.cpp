@@ -1,0 +1,302 @@
+#include "cli/offline_archiver.h"
+
+#include <random>
+#include <thread>
+
+#include "client/endpoint_file.h"
+#include "client/stored_cluster.h"
+#include "platform/directory.h"
+#include "platform/linux_disk.h"
+#include "storage/archive_format.h"
+#include "storage/record_tally.h"
+
+namespace nudge {
+namespace {
+
+/// Follows the name of a part. The file is a manifest with only that part.
+constexpr const char* kContributionExtension = ".contribution";
+/// A node takes itself for the last contributor after this long, so that not every node reads all contributions.
+constexpr Duration kContributionQuietTime = std::chrono::seconds(1);
+
+CatalogPointer load_catalog_blocking(Disk& disk, Step step, std::vector<SegmentFile> files) {
+  CatalogPointer result;
+  StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(files), create_blocking_read_function(disk),
+                                                          [](const SegmentId&) {}),
+                            [&](CatalogPointer catalog) { result = std::move(catalog); });
+  return result;
+}
+
+/// The segments of the nodes in one directory.
+class NodeSegments {
+ public:
+  explicit NodeSegments(const std::filesystem::path& data_directory) {
+    for (const std::filesystem::path& directory : expand_directories({data_directory})) {
+      auto& [disk, segments] = disks_.emplace_back(open_directory_read_only(directory), std::vector<SegmentIndex>{});
+      for (const FileInfo& file : disk->list_files()) {
+        if (!is_segment_name(file.name)) continue;
+        if (std::optional<SegmentIndex> index = scan_segment(*disk, file)) segments.push_back(std::move(*index));
+      }
+    }
+  }
+
+  /// Passes the intact records of `step`, each patch once.
+  void read_records(Step step, const std::function<void(PatchRecord)>& consume_record) const {
+    std::set<PatchId> patches;
+    for (const auto& [disk, segments] : disks_) {
+      std::vector<SegmentFile> files;
+      for (const SegmentIndex& segment : segments) {
+        if (auto file = select_step_batches(segment, step, {})) files.push_back(std::move(*file));
+      }
+      const CatalogPointer catalog = load_catalog_blocking(*disk, step, std::move(files));
+      for (const ListedRecord& listed : catalog->list_records()) {
+        if (patches.contains(listed.summary.patch)) continue;
+        catalog->read_record(listed.summary.patch, [&](std::optional<PatchRecord> record) {
+          if (record && patches.insert(record->patch).second) consume_record(std::move(*record));
+        });
+      }
+    }
+  }
+
+ private:
+  std::vector<std::pair<std::unique_ptr<Disk>, std::vector<SegmentIndex>>> disks_;
+};
+
+class OfflineArchiver {
+ public:
+  OfflineArchiver(const std::filesystem::path& data_directory, const std::filesystem::path& archive_directory)
+      : data_directory_(data_directory),
+        directory_(archive_directory),
+        stored_({data_directory}),
+        archive_(open_directory_read_only(archive_directory)),
+        writer_(archive_directory, FileAccess::kShared) {}
+
+  /// Newest first: the next invocation resumes from that one. Throws the first Error after trying all steps.
+  void write_missing_steps(bool allows_contributions) {
+    if (!stored_.has_run()) return;
+    const std::vector<Step> archived_steps = list_archived_steps(*archive_);
+    // The run has gone on without these disks.
+    if (!archived_steps.empty() && archived_steps.back() > stored_.get_run().committed_step) return;
+    std::optional<std::string> first_error;
+    const std::vector<Step> steps = list_missing_steps();
+    for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
+      try {
+        write_step(create_manifest(*step), allows_contributions);
+      } catch (const std::runtime_error& error) {
+        if (!first_error) first_error = fmt::format("cannot archive step {}: {}", *step, error.what());
+      }
+    }
+    if (first_error) throw Error(*first_error);
+  }
+
+  void combine_contributions() {
+    if (contribution_counts_.empty()) return;
+    do {
+      std::this_thread::sleep_for(kContributionQuietTime);
+    } while (join_other_contributions());
+    for (const auto& [step, contribution_count] : contribution_counts_) {
+      const std::vector<std::string> names = list_contributions(format_step_directory_name(step));
+      if (names.size() != contribution_count) continue;
+      ArchiveManifest manifest = read_contribution(names.front());
+      manifest.parts.clear();
+      for (const std::string& name : names) manifest.parts.push_back(read_contribution(name).parts.at(0));
+      if (find_loss(manifest).empty()) publish_manifest(manifest);
+    }
+  }
+
+  [[nodiscard]] StepSet get_published_steps() const { return StepSet(published_steps_); }
+
+ private:
+  /// Also completes kept_steps_.
+  [[nodiscard]] std::vector<Step> list_missing_steps() {
+    const StoredRun& run = stored_.get_run();
+    const RetentionState retention = Retention(run.settings, run.variables, run.committed_step).get_target_state();
+    kept_steps_ = parse_archive_state(run.variables).kept_steps;
+    std::vector<Step> steps;
+    for (Step step = retention.archived + 1; step <= run.committed_step; ++step.value) {
+      const bool is_kept =
+          retention.is_periodic(step) || retention.end_steps.contains(step.value) || step == run.committed_step;
+      if (!is_kept || retention.is_pruned(step)) continue;
+      const bool is_missing = !is_in_archive(step);
+      if (is_missing && !is_committed(step)) continue;
+      kept_steps_.append_step(step);
+      if (is_missing) steps.push_back(step);
+    }
+    return steps;
+  }
+
+  [[nodiscard]] bool is_committed(Step step) const {
+    Step next_step;
+    stored_.read_commits(step, [&](const CommitRecord& commit) {
+      next_step = commit.step;
+      return false;
+    });
+    return next_step == step;
+  }
+
+  [[nodiscard]] std::optional<ArchiveManifest> find_manifest(Step step) const {
+    try {
+      return read_manifest(*archive_, step);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  [[nodiscard]] bool is_in_archive(Step step) const {
+    const std::optional<ArchiveManifest> manifest = find_manifest(step);
+    return manifest && std::ranges::none_of(manifest->parts, [this](const ArchivePart& part) {
+             return read_or_return_empty(*archive_, part.file_name, part.get_size_bytes() - 1, 1).empty();
+           });
+  }
+
+  /// Without parts.
+  [[nodiscard]] ArchiveManifest create_manifest(Step step) const {
+    StepSet kept_steps = kept_steps_;
+    kept_steps.erase_after(step);
+    ArchiveManifest manifest{.run_identity = stored_.get_run().identity,
+                             .variables = select_archived_variables(stored_.get_run().variables, kept_steps)};
+    Step previous_step = step;
+    while (manifest.commits.empty() && previous_step != Step{}) {
+      previous_step = kept_steps.find_floor(previous_step - 1);
+      if (const auto previous = find_manifest(previous_step))
+        manifest.commits = select_repeated_commits(*previous, kept_steps);
+    }
+    stored_.read_commits(previous_step + 1, [&](const CommitRecord& commit) {
+      manifest.commits.push_back(commit);
+      return commit.step < step;
+    });
+    return manifest;
+  }
+
+  void write_step(ArchiveManifest manifest, bool allows_contribution) {
+    const Buffer owner = archive_->read_blocking(kArchiveIdentityName, 0, kMaxManifestBytes);
+    const std::string difference = describe_identity_difference(
+        decode_manifest(kArchiveIdentityName, owner).run_identity, stored_.get_run().identity);
+    if (!difference.empty()) throw_error("the directory belongs to another run: {}", difference);
+
+    const Step step = manifest.commits.back().step;
+    manifest.parts = {write_part(step)};
+    const std::string loss = find_loss(manifest);
+    if (loss.empty()) return publish_manifest(manifest);
+    const ArchivePart& part = manifest.parts.front();
+    if (!allows_contribution) {
+      writer_.remove_file(part.file_name);
+      throw Error(loss);
+    }
+    if (part.batches.empty()) return;
+    writer_.replace_file(part.file_name + kContributionExtension, encode_manifest(manifest));
+    contribution_counts_[step] = list_contributions(format_step_directory_name(step)).size();
+  }
+
+  /// The file is synced and read back. It is not created if these disks have no record of `step`.
+  [[nodiscard]] ArchivePart write_part(Step step) {
+    written_steps_.insert(step);
+    std::random_device random;
+    const SegmentId segment{NodeId{stored_.get_run().disk.value},
+                            std::uniform_int_distribution<std::uint64_t>()(random)};
+    ArchivePart part{format_part_name(step, segment), segment, {}, kAllPatches};
+    std::vector<BatchLocation> batches;
+    if (const std::error_code error = capture_error([&] { batches = write_batches(step, part); })) {
+      capture_error([&] { writer_.remove_file(part.file_name); });
+      throw_error("cannot write {}: {}", part.file_name, error.message());
+    }
+    SequentialReader reader;
+    for (const BatchLocation& batch : batches) {
+      const Buffer bytes =
+          reader.read_range(directory_ / part.file_name, batch.offset, batch.get_end_offset() - batch.offset);
+      if (!is_batch_intact(segment, batch, bytes)) throw_error("{} is corrupt when read back", part.file_name);
+      if (batch.record_count > 0) part.batches.push_back(batch);
+    }
+    return part;
+  }
+
+  [[nodiscard]] std::vector<BatchLocation> write_batches(Step step, const ArchivePart& part) {
+    SegmentEncoder encoder(part.segment, {});
+    std::vector<BatchLocation> batches;
+    std::vector<PatchRecord> records;
+    std::uint64_t size_bytes = 0;
+    const auto flush_records = [&] {
+      for (const EncodedBatch& batch : encoder.encode_records(std::exchange(records, {}))) {
+        writer_.write_file(part.file_name, batch.location.offset, batch.bytes);
+        batches.push_back(batch.location);
+      }
+      size_bytes = 0;
+    };
+    if (!segments_) segments_.emplace(data_directory_);
+    segments_->read_records(step, [&](PatchRecord record) {
+      size_bytes += summarize_record(records.emplace_back(std::move(record))).size_bytes;
+      if (size_bytes >= kBatchTargetBytes) flush_records();
+    });
+    flush_records();
+    if (!batches.empty()) writer_.sync_file(part.file_name);
+    return batches;
+  }
+
+  /// Empty if the parts of `manifest` are its whole step.
+  [[nodiscard]] std::string find_loss(const ArchiveManifest& manifest) const {
+    const CommitRecord& commit = manifest.commits.back();
+    const auto records =
+        load_catalog_blocking(*archive_, commit.step, select_parts(manifest, kAllPatches))->list_records();
+    RecordTally tally;
+    for (const ListedRecord& record : records) tally.add_record(record);
+    return tally.matches_commit(commit) ? "" : describe_loss(commit, list_summaries(records), {});
+  }
+
+  void publish_manifest(const ArchiveManifest& manifest) {
+    writer_.replace_file(format_manifest_name(manifest.commits.back().step), encode_manifest(manifest));
+    published_steps_.insert(manifest.commits.back().step);
+  }
+
+  /// Nodes without a quorum may know different last steps. Returns true if another node's step was new to this one.
+  bool join_other_contributions() {
+    const std::size_t former_count = written_steps_.size();
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      const std::optional<Step> step = parse_step_directory_name(entry.path().filename());
+      if (!step || written_steps_.contains(*step) || exists(directory_ / format_manifest_name(*step))) continue;
+      const std::vector<std::string> names = list_contributions(entry.path().filename());
+      if (!names.empty()) write_step(read_contribution(names.front()), true);
+    }
+    return written_steps_.size() > former_count;
+  }
+
+  [[nodiscard]] std::vector<std::string> list_contributions(const std::filesystem::path& step_directory) const {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_ / step_directory)) {
+      if (entry.path().extension() == kContributionExtension) names.push_back(step_directory / entry.path().filename());
+    }
+    return names;
+  }
+
+  [[nodiscard]] ArchiveManifest read_contribution(const std::string& name) const {
+    return decode_manifest(name, archive_->read_blocking(name, 0, kMaxManifestBytes));
+  }
+
+  std::filesystem::path data_directory_;
+  std::filesystem::path directory_;
+  StoredCluster stored_;
+  std::optional<NodeSegments> segments_;  ///< Indexed when the first step is written.
+  std::unique_ptr<Disk> archive_;
+  DirectoryWriter writer_;
+  StepSet kept_steps_;
+  std::set<Step> written_steps_;
+  std::set<Step> published_steps_;
+  std::map<Step, std::size_t> contribution_counts_;  ///< Of all nodes, just after this node's own.
+};
+
+}  // namespace
+
+void archive_remaining_steps(const std::filesystem::path& data_directory,
+                             const std::filesystem::path& archive_directory) {
+  OfflineArchiver(data_directory, archive_directory).write_missing_steps(false);
+}
+
+StepSet contribute_remaining_steps(const std::filesystem::path& data_directory,
+                                   const std::filesystem::path& archive_directory) {
+  OfflineArchiver archiver(data_directory, archive_directory);
+  archiver.write_missing_steps(true);
+  if (const std::error_code error = capture_error([&] { archiver.combine_contributions(); })) {
+    throw_error("cannot combine the nodes' parts: {}", error.message());
+  }
+  return archiver.get_published_steps();
+}
+
+}  // namespace nudge
