@@ -23,6 +23,7 @@ struct CampaignOptions {
   std::optional<std::size_t> fault_count;
   std::vector<std::string> fault_names;
   bool has_turnover = false;
+  bool has_archive = false;
 };
 
 struct RunningSeed {
@@ -32,6 +33,7 @@ struct RunningSeed {
 
 int run_seed(const CampaignOptions& options, std::uint64_t seed) {
   FaultScenario scenario = options.has_turnover ? generate_turnover_scenario(seed) : generate_fault_scenario(seed);
+  scenario.simulation.cluster.machine.has_archive |= options.has_archive;
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
   if (!options.fault_names.empty()) faults.kinds.clear();
@@ -104,6 +106,7 @@ int main(int argc, char** argv) {
   parser.add_option("--fault-kinds", options.fault_names, "Replaces the scenarios' kinds of faults")
       ->delimiter(',')
       ->check(CLI::IsMember(nudge::list_fault_names()));
+  parser.add_flag("--archive", options.has_archive, "Gives every scenario an archive");
   parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
       ->excludes("--fault-count", "--fault-kinds");
   CLI11_PARSE(parser, argc, argv);

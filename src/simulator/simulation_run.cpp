@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "base/check.h"
+#include "simulator/checkers/archive_checker.h"
 #include "simulator/checkers/bit_identity_checker.h"
 #include "simulator/checkers/commit_order_checker.h"
 #include "simulator/checkers/durability_checker.h"
 #include "simulator/checkers/exactly_once_checker.h"
 #include "simulator/checkers/pause_checker.h"
 #include "simulator/checkers/status_checker.h"
-#include "simulator/volume_reader.h"
 #include "storage/archive_format.h"
 
 namespace nudge {
@@ -25,12 +25,18 @@ constexpr Duration kCommitTimeout = 1h;
 constexpr Duration kVoterLossTime = 20s;
 constexpr Duration kTelemetryTimeout = 10s;
 
+/// They are not among the selectable kinds.
+std::size_t count_archive_faults(const SimulationOptions& options) {
+  return options.cluster.machine.has_archive && options.faults.kinds.empty() ? options.faults.fault_count : 0;
+}
+
 }  // namespace
 
 SimulationRun::SimulationRun(const Application& application, const SimulationOptions& options)
     : options_(options),
       cluster_(application, options.cluster),
       injector_(cluster_, options.faults, mix_bits(options.cluster.simulator.seed + 1)),
+      archive_injector_(cluster_, count_archive_faults(options), mix_bits(options.cluster.simulator.seed + 3)),
       outages_(cluster_.get_simulator(), mix_bits(options.cluster.simulator.seed + 2),
                [this] { return cluster_.find_coordinator(); }),
       recorder_(cluster_.get_simulator(), outages_) {
@@ -38,6 +44,7 @@ SimulationRun::SimulationRun(const Application& application, const SimulationOpt
   if (options.faults.fault_count == 0) return;
   NUDGE_CHECK(options.cluster.simulator.thread_count == 1);
   cluster_.add_observer(injector_);
+  if (count_archive_faults(options) > 0) cluster_.add_observer(archive_injector_);
 }
 
 void SimulationRun::add_checkers(const ExpectedRun& expected) {
@@ -52,6 +59,9 @@ void SimulationRun::add_checkers(const ExpectedRun& expected) {
   checkers_.push_back(std::make_unique<CommitOrderChecker>(cluster_));
   checkers_.push_back(std::make_unique<PauseChecker>(cluster_));
   checkers_.push_back(std::make_unique<StatusChecker>(cluster_, *inspector_));
+  if (options_.cluster.machine.has_archive) {
+    checkers_.push_back(std::make_unique<ArchiveChecker>(cluster_, expected, archive_injector_));
+  }
   for (const auto& checker : checkers_) cluster_.add_observer(*checker);
 }
 
@@ -74,11 +84,12 @@ void SimulationRun::run_until_finished() {
   Simulator& simulator = cluster_.get_simulator();
   const Step final_step = cluster_.get_options().node.control.settings.final_step;
   has_restarted_for_archive_ = false;
+  archive_injector_.inject_fault();
   Step step;
   std::uint64_t task_count = 0;
   Duration commit_time = simulator.get_time();
   Duration task_time = commit_time;
-  while (step < final_step || !injector_.is_healed()) {
+  while (step < final_step || !injector_.is_healed() || !archive_injector_.is_healed()) {
     run_for(kCheckInterval);
     const Duration now = simulator.get_time();
     const Step previous_step = std::exchange(step, cluster_.get_acknowledged_step());
@@ -118,13 +129,15 @@ void SimulationRun::recover_after_finish() {
 void SimulationRun::complete_archive() {
   Simulator& simulator = cluster_.get_simulator();
   const Duration deadline = simulator.get_time() + kTaskTimeout;
-  VolumeReader archive(simulator.get_archive());
   for (Duration delay = kCheckInterval;; delay *= 2) {
     throw_on_violation();
-    if (!cluster_.find_failure_reason().empty()) {
+    // A resume may have filled the mount point, with a warning.
+    const bool has_used_mount_point = archive_injector_.has_fault_at_end() &&
+                                      simulator.get_archive_mount_point().files.contains(kUnconfirmedArchiveName);
+    if (!cluster_.find_failure_reason().empty() || (has_used_mount_point && !has_restarted_for_archive_)) {
       has_restarted_for_archive_ = true;
       for (Machine* machine : cluster_.list_running_machines()) machine->restart();
-    } else if (std::ranges::count(list_archived_steps(archive), cluster_.get_acknowledged_step()) > 0) {
+    } else if (is_archive_complete()) {
       return;
     }
     if (simulator.get_time() > deadline) {
@@ -134,9 +147,17 @@ void SimulationRun::complete_archive() {
   }
 }
 
+bool SimulationRun::is_archive_complete() {
+  return std::ranges::any_of(cluster_.list_running_machines(), [this](const Machine* machine) {
+    const Variables& variables = SimulatedCluster::find_node(*machine)->get_control().get_variables();
+    return parse_archive_state(variables).completed_epoch == cluster_.get_newest_view()->get_epoch() &&
+           SimulatedCluster::find_node(*machine)->get_messenger().get_epoch() != Epoch{};
+  });
+}
+
 bool SimulationRun::is_excused_failure(const std::string& reason) const {
-  return injector_.has_failed_archive_at_end() && !has_restarted_for_archive_ &&
-         reason.find("cannot archive step") != std::string::npos;
+  return (injector_.has_failed_archive_at_end() || archive_injector_.has_fault_at_end()) &&
+         !has_restarted_for_archive_ && reason.find("cannot archive step") != std::string::npos;
 }
 
 RunTotals SimulationRun::collect_totals() {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "simulator/archive_fault_injector.h"
 #include "simulator/checkers/checker.h"
 #include "simulator/checkers/disk_inspector.h"
 #include "simulator/checkers/expected_run.h"
@@ -45,9 +46,10 @@ class SimulationRun {
  private:
   /// Finished nodes whose voters are lost do not ask for `recover`, but those of the next invocation must.
   void recover_after_finish();
-  /// An archive that is full or failing at the end fails the invocation. Then the same command must complete it
-  /// afterwards.
+  /// An archive that is full, failing or unmounted at the end may stay incomplete. Then the same command must complete
+  /// it afterwards.
   void complete_archive();
+  [[nodiscard]] bool is_archive_complete();
   [[nodiscard]] bool is_excused_failure(const std::string& reason) const;
   void throw_on_violation();
   [[nodiscard]] std::uint64_t count_executed_tasks();
@@ -58,6 +60,7 @@ class SimulationRun {
   std::vector<std::unique_ptr<Checker>> checkers_;
   SimulatedCluster cluster_;
   FaultInjector injector_;
+  ArchiveFaultInjector archive_injector_;
   OutageScheduler outages_;
   DisruptionRecorder recorder_;
 };

@@ -1,0 +1,32 @@
+// Promise: an invocation that ends normally leaves every kept step in the archive.
+#pragma once
+
+#include <set>
+
+#include "simulator/archive_fault_injector.h"
+#include "simulator/checkers/checker.h"
+#include "simulator/checkers/expected_run.h"
+
+namespace nudge {
+
+/// Reads back, from the archive alone, each step that a --keep-every has selected and each at which an invocation has
+/// ended, and compares it and the whole commit history with the reference's.
+class ArchiveChecker final : public Checker {
+ public:
+  ArchiveChecker(SimulatedCluster& cluster, const ExpectedRun& expected, const ArchiveFaultInjector& injector)
+      : Checker("archive"), cluster_(cluster), expected_(expected), injector_(injector) {}
+
+  void check_final_state() override;
+
+ private:
+  [[nodiscard]] bool is_kept(Step step) const;
+  void check_step(Disk& archive, Step step);
+  void check_history(Disk& archive);
+
+  SimulatedCluster& cluster_;
+  const ExpectedRun& expected_;
+  const ArchiveFaultInjector& injector_;
+  std::set<Step> end_steps_;
+};
+
+}  // namespace nudge
