@@ -40,6 +40,10 @@ A first version let the root create `run.identity` wherever it saw none. With th
 test of all pairs of bad mounts left that file in the mount point, after which the probe called the mount healthy. A new
 identity is now withdrawn unless most members see it.
 
+A second version restored a missing `run.identity` if the directory had a known step's manifest. The campaign broke that in 1 of its first
+400 seeds: an unmount just before a manifest's rename left it in the mount point, which then passed for the archive, and the step was
+lost. A manifest without the identity file now proves nothing.
+
 ## Bad mounts
 
 Excluding the failing part writer was not enough: the root wrote the manifests, and its mount is as likely to fail as any.

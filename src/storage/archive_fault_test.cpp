@@ -80,6 +80,20 @@ TEST(ArchiveFault, ResumeOnAnEmptyMountPointDeletesNoKeptStep) {
   EXPECT_THAT(cluster.list_warnings(), IsEmpty());
 }
 
+TEST(ArchiveFault, StrayStepInTheMountPointDoesNotMakeItTheArchive) {
+  ArchivingCluster cluster;
+  cluster.commit_and_wait(5);
+  auto& stray_files = cluster.get_simulator().get_archive_mount_point().files;
+  stray_files = cluster.volume.files;
+  stray_files.erase(kArchiveIdentityName);
+  cluster.set_all_mounts(MountState::kUnmounted);
+  cluster.commit_and_wait(4);
+  cluster.resume_run();
+  cluster.commit_and_wait(4);
+  cluster.set_all_mounts(MountState::kMounted);
+  cluster.expect_archived_steps({{4}, {8}, {12}, {13}});
+}
+
 TEST(ArchiveFault, StaleCopyThatIsMountedForAWhileReleasesNoStep) {
   ArchivingCluster cluster;
   cluster.commit_and_wait(5);

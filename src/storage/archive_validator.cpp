@@ -1,6 +1,13 @@
 #include "storage/archive_validator.h"
 
 namespace nudge {
+namespace {
+
+/// In the identity file of a directory that was empty when the run already had an archive. Only an operator confirms
+/// it.
+constexpr const char* kReplacementVariable = "is_replacement";
+
+}  // namespace
 
 std::string describe_unconfirmed_archive() {
   return fmt::format(
@@ -18,7 +25,8 @@ void ArchiveValidator::claim_directory(Step released_step, const std::function<v
     const Step known_step = std::max(released_step, state_.kept_steps.find_successor({}));
     test_file_exists(kArchiveIdentityName, [=, this](bool has_identity) {
       test_file_exists(format_manifest_name(known_step), [=, this](bool has_known_step) {
-        if (has_known_step) return has_identity ? validate() : write_identity(probe_and_validate);
+        // A manifest alone proves nothing: a write that raced with an unmount may have left it in the mount point.
+        if (has_identity && has_known_step) return validate();
         if (has_identity || probe.has_lost_identity || !probe.readers.empty()) return report_unmounted(probe);
         create_identity(released_step, probe_and_validate);
       });
@@ -35,8 +43,8 @@ void ArchiveValidator::create_identity(Step released_step, const std::function<v
       report_unmounted(probe);
     });
   };
-  if (!state_.is_claimed) return write_identity(check_visibility);
-  write_mark(released_step, [=, this] { write_identity(check_visibility); });
+  if (!state_.is_claimed) return write_identity({}, check_visibility);
+  write_mark(released_step, [=, this] { write_identity({{kReplacementVariable, "true"}}, check_visibility); });
 }
 
 void ArchiveValidator::report_unmounted(const ArchiveResult& probe) {
@@ -46,21 +54,22 @@ void ArchiveValidator::report_unmounted(const ArchiveResult& probe) {
 void ArchiveValidator::validate_directory(Step released_step, const std::function<void()>& callback) {
   const auto on_identity = [=, this](std::error_code error, const Buffer& file) {
     if (error) return on_error_({fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())});
-    RunIdentity owner;
+    ArchiveManifest owner;
     try {
-      owner = decode_manifest(kArchiveIdentityName, file).run_identity;
+      owner = decode_manifest(kArchiveIdentityName, file);
     } catch (const Error& decode_error) {
       context_.log(LogLevel::kWarning, "{}", decode_error.what());
-      return write_identity([=, this] { update_mark(released_step, callback); });
+      return write_identity({}, [=, this] { update_mark(released_step, true, callback); });
     }
-    const std::string difference = describe_identity_difference(owner, context_.control.get_run_identity());
-    if (difference.empty()) return update_mark(released_step, callback);
+    const std::string difference =
+        describe_identity_difference(owner.run_identity, context_.control.get_run_identity());
+    if (difference.empty()) return update_mark(released_step, owner.variables.contains(kReplacementVariable), callback);
     on_error_({"the --archive directory belongs to another run: " + difference, ArchiveError::Kind::kForeignRun});
   };
   mounts_.read_file(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
 }
 
-void ArchiveValidator::update_mark(Step released_step, const std::function<void()>& callback) {
+void ArchiveValidator::update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback) {
   state_.is_claimed = true;
   test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
     is_unconfirmed_ = has_mark;
@@ -69,7 +78,7 @@ void ArchiveValidator::update_mark(Step released_step, const std::function<void(
       if (!has_released_step) {
         return state_.marked_step == released_step ? callback() : write_mark(released_step, callback);
       }
-      if (std::exchange(is_unconfirmed_, false)) mounts_.remove_file(kUnconfirmedArchiveName);
+      if (!is_replacement && std::exchange(is_unconfirmed_, false)) mounts_.remove_file(kUnconfirmedArchiveName);
       state_.marked_step = {};
       callback();
     });
@@ -85,8 +94,9 @@ void ArchiveValidator::write_mark(Step released_step, const std::function<void()
   });
 }
 
-void ArchiveValidator::write_identity(const std::function<void()>& callback) {
-  write_file(kArchiveIdentityName, encode_manifest({context_.control.get_run_identity()}), callback);
+void ArchiveValidator::write_identity(const Variables& variables, const std::function<void()>& callback) {
+  write_file(kArchiveIdentityName,
+             encode_manifest({.run_identity = context_.control.get_run_identity(), .variables = variables}), callback);
 }
 
 void ArchiveValidator::write_file(const std::string& name, const BufferChain& data,

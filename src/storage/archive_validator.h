@@ -36,9 +36,9 @@ class ArchiveValidator {
   /// Withdraws the new file unless most members see it: the delegate's directory may be an empty mount point.
   void create_identity(Step released_step, const std::function<void()>& callback);
   void report_unmounted(const ArchiveResult& probe);
-  void update_mark(Step released_step, const std::function<void()>& callback);
+  void update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback);
   void write_mark(Step released_step, const std::function<void()>& callback);
-  void write_identity(const std::function<void()>& callback);
+  void write_identity(const Variables& variables, const std::function<void()>& callback);
   void write_file(const std::string& name, const BufferChain& data, const std::function<void()>& callback);
   void test_file_exists(const std::string& name, const std::function<void(bool)>& callback);
   [[nodiscard]] bool is_majority(const std::vector<NodeId>& nodes) const;
