@@ -64,6 +64,17 @@ def test_stored_run_is_read_whole(version: str, location: str, tmp_path: Path) -
 
 
 @pytest.mark.parametrize("version", ["0.1"])
+def test_absent_steps_of_a_stored_archive_are_named(version: str, tmp_path: Path) -> None:
+    with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:
+        tar_file.extractall(tmp_path)
+    arguments = ["--data-dir", tmp_path / "cluster", "--archive", tmp_path / "archive"]
+    run_nudge("verify", *arguments)
+    for step in (2, 5):
+        (tmp_path / f"archive/step-{step:010}.manifest").unlink()
+    assert "steps 2, 5." in run_nudge("verify", *arguments, expected_code=1).stderr
+
+
+@pytest.mark.parametrize("version", ["0.1"])
 def test_stored_timeline_gives_the_report_of_its_run(version: str, tmp_path: Path) -> None:
     """VERSION.timeline and VERSION.report.json are the files `timeline` and `report.json` of one node of a `run`."""
     with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:

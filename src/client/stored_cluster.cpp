@@ -193,11 +193,11 @@ std::vector<AbsentStep> StoredCluster::list_absent_steps() const {
   const RetentionState retention = parse_retention_state(get_run().variables);
   StepSet logged_steps = logged_archive_state_.kept_steps;
   // The retention state is logged separately, and release 0.1 logged nothing else.
-  if (logged_steps.get_last_step() < retention.archived) {
+  if (logged_steps.get_last_step() < logged_archive_state_.stored_step) {
     read_commits(logged_steps.get_last_step() + 1, [&](const CommitRecord& commit) {
-      if (retention.is_periodic(commit.step) || commit.step == retention.archived)
+      if (retention.is_periodic(commit.step) || retention.end_steps.contains(commit.step.value))
         logged_steps.append_step(commit.step);
-      return commit.step < retention.archived;
+      return commit.step < logged_archive_state_.stored_step;
     });
   }
   std::vector<Step> kept_steps;

@@ -96,9 +96,9 @@ bool Archiver::is_settled() const {
 bool Archiver::is_kept(Step step) const {
   const Retention& retention = context_.retention;
   if (retention.get_target_state().is_pruned(step)) return false;
-  return retention.is_periodic(step) || step == progress_.released_step ||
-         (progress_.end_time && step == context_.committed_step) ||
-         retention.get_target_state().end_steps.contains(step.value);
+  // A resume from the archive starts with a released step.
+  const bool is_last_step = step == context_.committed_step && (progress_.end_time || step == progress_.released_step);
+  return is_last_step || retention.is_periodic(step) || retention.get_target_state().end_steps.contains(step.value);
 }
 
 Step Archiver::find_newest_released_step() const {

@@ -192,7 +192,8 @@ bool Retention::is_saved(Step step) const { return !target_state_.is_dropped(ste
 std::optional<std::string> Retention::explain_drop(Step step) const {
   if (is_saved(step)) return std::nullopt;
   if (target_state_.is_pruned(step)) return fmt::format("step {} was dropped by the prune command", step);
-  if (is_periodic(step) || step == target_state_.archived) {
+  // With end steps, `archived` may be the horizon of a state from release 0.1.
+  if (is_periodic(step) || (step == target_state_.archived && target_state_.end_steps.empty())) {
     return fmt::format("step {} was dropped from the nodes by retention, and is in the --archive directory", step);
   }
   return fmt::format("step {} was dropped by retention (--keep-last, --keep-every); every step after {} is saved", step,
