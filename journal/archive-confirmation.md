@@ -44,6 +44,9 @@ A second version restored a missing `run.identity` if the directory had a known 
 400 seeds: an unmount just before a manifest's rename left it in the mount point, which then passed for the archive, and the step was
 lost. A manifest without the identity file now proves nothing.
 
+Checking the identity only after the read-back failed in 1 of 5,000 seeds: a whole step was written and read back during an outage of
+15 ms, and the check saw the remounted archive. It now also precedes every inspection.
+
 ## Bad mounts
 
 Excluding the failing part writer was not enough: the root wrote the manifests, and its mount is as likely to fail as any.

@@ -137,6 +137,7 @@ void SimulationRun::complete_archive() {
     if (!cluster_.find_failure_reason().empty() || (has_used_mount_point && !has_restarted_for_archive_)) {
       has_restarted_for_archive_ = true;
       for (Machine* machine : cluster_.list_running_machines()) machine->restart();
+      recover_after_finish();
     } else if (is_archive_complete()) {
       return;
     }

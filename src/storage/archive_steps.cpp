@@ -187,9 +187,7 @@ void ArchiveSteps::publish_manifest() {
   // effect.
   mounts_.replace_file(name, encode_manifest(std::exchange(manifest_, {})), [this, name](std::error_code error) {
     if (error) return fail_write({fmt::format("cannot write {}: {}", name, error.message())});
-    load_manifest(step_, [this](const ArchiveManifest&, const std::string& defect) {
-      defect.empty() ? std::exchange(on_written_, {})() : fail_write({defect});
-    });
+    std::exchange(on_written_, {})();
   });
 }
 

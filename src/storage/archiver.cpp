@@ -197,19 +197,19 @@ void Archiver::store_step(Step step) {
   };
   const bool is_last_step = progress_.end_time && step == context_.committed_step;
   const Depth depth = is_last_step || step == progress_.damaged_step ? Depth::kContents : Depth::kSizes;
-  steps_.inspect_step(step, depth, [=, this](const std::string& defect) {
+  const auto confirm_write = [=, this](const std::string& defect) {
+    if (!defect.empty()) return fail_job({defect});
+    context_.log(LogLevel::kInfo, "archived step {}", step);
+    on_stored();
+  };
+  inspect_step(step, depth, [=, this](const std::string& defect) {
     if (defect.empty() || !is_kept(step)) return on_stored();
-    validate_directory([=, this] {
-      steps_.write_step(step, state_.kept_steps, [=, this] {
-        context_.log(LogLevel::kInfo, "archived step {}", step);
-        on_stored();
-      });
-    });
+    steps_.write_step(step, state_.kept_steps, [=, this] { inspect_step(step, Depth::kSizes, confirm_write); });
   });
 }
 
 void Archiver::release_step(Step step) {
-  steps_.inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+  inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
     validate_directory([=, this] {
       if (!defect.empty() && is_kept(step)) {
         context_.log(LogLevel::kWarning, "writing step {} to the archive again: {}", step, defect);
@@ -288,6 +288,10 @@ void Archiver::complete_archive() {
     clear_error();
     finish_job();
   });
+}
+
+void Archiver::inspect_step(Step step, Depth depth, const ArchiveSteps::DefectCallback& callback) {
+  validate_directory([=, this] { steps_.inspect_step(step, depth, callback); });
 }
 
 void Archiver::validate_directory(const std::function<void()>& callback) {

@@ -70,6 +70,8 @@ class Archiver {
   void fail_job(const ArchiveError& error);
   void abandon_archive(const std::string& reason);
   void publish_state();
+  /// Validates the directory first: an outage may have left a whole step in the mount point.
+  void inspect_step(Step step, ArchiveSteps::Depth depth, const ArchiveSteps::DefectCallback& callback);
   void validate_directory(const std::function<void()>& callback);
   [[nodiscard]] bool is_kept(Step step) const;
   /// Zero if there is none, or all are pruned.
