@@ -49,7 +49,8 @@ void DiskInspector::add_disks_of(const Incarnation& incarnation, DiskSet& set) c
   auto losses = losses_ | std::views::reverse |
                 std::views::filter([&](const DataLoss& loss) { return loss.last_incarnation.machine_index == owner; });
   // A record may refer to an older chunk that a fault has corrupted, so the faults are undone in place, newest first.
-  const auto add_without_corruption = [&](Volume volume, auto&& earlier_losses) {
+  const auto add_without_corruption = [&](const Volume& damaged, auto&& earlier_losses) {
+    Volume volume = damaged;
     for (const DataLoss& loss : earlier_losses) {
       for (auto& [name, file] : volume.files) {
         const auto earlier = loss.volume.files.find(name);
