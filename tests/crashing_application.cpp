@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdlib>
@@ -32,6 +33,16 @@ int fill_stack(int frame_count) {
                           : fill_stack(frame_count - 1) + frame[static_cast<std::size_t>(frame_count) % frame.size()];
 }
 
+/// The allocator finds the damage while it holds its lock, and aborts.
+void overrun_heap_array() {
+  constexpr std::size_t kSizeBytes = 5000;
+  void* volatile array = std::malloc(kSizeBytes);
+  void* volatile next_array = std::malloc(kSizeBytes);
+  std::fill_n(static_cast<volatile char*>(array), kSizeBytes + 8, 0x71);
+  std::free(array);
+  std::free(next_array);
+}
+
 [[gnu::noinline]] void fail_if_selected() {
   const std::string failure = read_variable("NUDGE_TEST_FAILURE");
   const std::string marker_path = read_variable("NUDGE_TEST_MARKER");
@@ -39,6 +50,7 @@ int fill_stack(int frame_count) {
   if (failure == "exception") throw std::runtime_error("negative density");
   if (failure == "bad_alloc") throw std::bad_alloc();
   if (failure == "abort") std::abort();
+  if (failure == "heap_overrun") overrun_heap_array();
   if (failure == "stack_overflow") fill_stack(1 << 30);
   if (failure == "large_stack") fill_stack(4096);
   if (failure == "exit") {

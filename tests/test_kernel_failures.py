@@ -14,7 +14,8 @@ from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, BackgroundProcess
 
 APPLICATION = BINARY_DIRECTORY / "crashing_application"
 CAUSES = {"exception": "negative density", "abort": "SIGABRT", "stack_overflow": "SIGSEGV", "exit": "called exit(0)",
-          "_exit": "called _exit(0)", "exit_in_thread": "called quick_exit(0)", "bad_alloc": "out of memory"}
+          "_exit": "called _exit(0)", "exit_in_thread": "called quick_exit(0)", "bad_alloc": "out of memory",
+          "heap_overrun": "SIGABRT"}
 
 Starter = Callable[..., BackgroundProcess]
 
@@ -53,7 +54,8 @@ def replay_task(start_failing: Starter, process: BackgroundProcess, failure: str
 
 
 @pytest.mark.parametrize("failure, node_count", [("exception", 8), ("abort", 8), ("stack_overflow", 8), ("exit", 3),
-                                                 ("_exit", 4), ("exit_in_thread", 4), ("bad_alloc", 3)])
+                                                 ("_exit", 4), ("exit_in_thread", 4), ("bad_alloc", 3),
+                                                 ("heap_overrun", 3), ("heap_overrun", 5)])
 def test_failing_task_stops_the_run(failure: str, node_count: int, start_failing: Starter, expected_lines: list[str],
                                     tmp_path: Path) -> None:
     data_directory, archive = tmp_path / "the lab's data", tmp_path / "archive"
@@ -83,7 +85,8 @@ def test_exit_in_every_patch_stops_the_run(callback: str, node_count: int, start
                         callback=callback)
     step = 1 if callback == "initialize_patch" else 4
     function_name = r"task increment\(0\)" if callback == "run_task" else callback
-    assert re.search(rf"after step {step - 1}: {function_name} of patch \d+ in step {step}.* called exit", read_error(run))
+    pattern = rf"after step {step - 1}: {function_name} of patch \d+ in step {step}.* called exit"
+    assert re.search(pattern, read_error(run))
 
 
 @pytest.mark.parametrize("command", [["reference"], ["reference", "--threads", 3], ["simulate", "--nodes", 3]])
@@ -134,6 +137,13 @@ def test_fault_of_one_node_does_not_stop_the_run(failure: str, node_count: int, 
     assert "warning: task advance_density" in run.read_stderr()
 
 
+def test_allocation_failure_of_one_node_during_the_start_does_not_stop_the_run(start_failing: Starter,
+                                                                              data_directory: Path) -> None:
+    run = start_failing("bad_alloc", APPLICATION, "run", "--nodes", 4, "--data-dir", data_directory,
+                        callback="initialize_patch", is_once=True)
+    assert len(run.wait_for_exit()) == 8
+
+
 def test_task_that_exceeds_the_timeout_everywhere_finishes(start_failing: Starter, expected_lines: list[str],
                                                            data_directory: Path) -> None:
     run = start_failing("long_task", APPLICATION, "run", "--nodes", 3, "--data-dir", data_directory, "--task-timeout", 2)
@@ -146,6 +156,7 @@ def test_endless_task_is_named_lowers_the_rate_and_does_not_block_the_exit(start
     run = start_failing("hang", APPLICATION, "run", "--nodes", 3, "--data-dir", data_directory)
     run.wait_for_stderr("has been running for")
     location = ["--data-dir", data_directory]
+    wait_until(lambda: "advance_density" in str(get_status(*location)["warnings"]), "the status names the task")
     initial_rate = get_status(*location)["report"]["steps_per_hour"]
     wait_until(lambda: get_status(*location)["report"]["steps_per_hour"] < 0.9 * initial_rate, "the rate falls")
     run_program(APPLICATION, "stop", *location)

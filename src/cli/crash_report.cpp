@@ -9,8 +9,10 @@
 
 #include "cli/node_config.h"
 #include "cli/output.h"
+#include "node/incident_log.h"
 #include "platform/blocking_call.h"
 #include "platform/fault_hooks.h"
+#include "platform/linux_process.h"
 #include "platform/process_image.h"
 
 // Null unless the application links libgfortran.
@@ -61,7 +63,7 @@ void print_last_node_output(const std::filesystem::path& node_directory, const s
   std::ifstream stream(node_directory / kStderrFileName);
   std::deque<std::string> lines;
   for (std::string line; std::getline(stream, line) && !line.ends_with(report_line);) {
-    if (!line.starts_with(status_prefix)) lines.push_back(line);
+    if (!line.starts_with(status_prefix) && !line.starts_with(kWarningPrefix)) lines.push_back(line);
     if (lines.size() > kShownOutputLineCount) lines.pop_front();
   }
   if (lines.empty()) return;
@@ -82,52 +84,58 @@ void flush_application_output() {
   }
 }
 
-CrashReport::CrashReport(const CallFault& fault, const Workload& workload, const WorkloadOptions& options)
+CrashReport::CrashReport(const CallFault& fault, const Workload& workload)
     : fault_(fault),
-      call_description_(fault.call != nullptr ? fault.call->describe_call(*workload.application, false)
-                                              : "a thread outside any task") {
-  if (fault.call == nullptr || fault.call->backup == nullptr) return;
+      workload_(workload),
+      call_description_(fault.call != nullptr ? fault.call->describe_call(*workload.application, false) : "") {}
+
+std::string CrashReport::format_summary() const { return format_fault(call_description_, fault_.describe_cause()); }
+
+void CrashReport::publish_backtrace(const std::filesystem::path& directory) {
+  if (fault_.is_fatal()) flush_application_output();
+  append_text(fmt::format("{}\nbacktrace:\n{}", format_summary(),
+                          fault_.backtrace.format_frames("nudge::PatchExecution::run_task")),
+              directory);
+}
+
+void CrashReport::copy_task_inputs(const std::filesystem::path& workload_path) {
+  if (fault_.call == nullptr || fault_.call->backup == nullptr) return;
   std::error_code ignored_error;
   saved_task_ = {std::filesystem::current_path(ignored_error),
-                 options.path,
-                 workload.scale,
-                 workload.application->get_configuration(),
-                 encode(*fault.call->execution),
-                 fault.call->task,
-                 *fault.call->backup};
+                 workload_path,
+                 workload_.scale,
+                 workload_.application->get_configuration(),
+                 encode(*fault_.call->execution),
+                 fault_.call->task,
+                 *fault_.call->backup};
 }
 
-std::string CrashReport::format_summary() const { return call_description_ + " " + fault_.describe_cause(); }
-
-std::string CrashReport::print_backtrace() const {
-  if (fault_.is_fatal()) flush_application_output();
-  std::string text = fmt::format("{}\nbacktrace:\n{}", format_summary(), fault_.backtrace.format_frames());
-  std::fputs(text.c_str(), stderr);
-  return text;
-}
-
-void CrashReport::publish_report(std::optional<std::filesystem::path> directory) const {
-  std::string text = print_backtrace();
+void CrashReport::publish_saved_task(const std::filesystem::path& directory) {
+  if (!saved_task_) return;
   try {
-    if (saved_task_) {
-      const std::filesystem::path task_path = (directory ? *directory : create_report_directory()) / kSavedTaskFileName;
-      write_saved_task(task_path, *saved_task_);
-      const std::string advice =
-          fmt::format("to run this task alone:\n  {}\n", format_debugger_command(fault_, task_path));
-      std::fputs(advice.c_str(), stderr);
-      text += advice;
-    }
-    if (directory) write_text_file(*directory / kCrashReportFileName, text);
+    const std::filesystem::path task_path =
+        (directory.empty() ? create_report_directory() : directory) / kSavedTaskFileName;
+    write_saved_task(task_path, *saved_task_);
+    append_text(fmt::format("to run this task alone:\n  {}\n", format_debugger_command(fault_, task_path)), directory);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "warning: cannot save the crash report: {}\n", error.what());
+    append_text(fmt::format("cannot save the task's inputs: {}\n", error.what()), directory);
   }
+}
+
+void CrashReport::append_text(const std::string& text, const std::filesystem::path& directory) {
+  std::fputs(text.c_str(), stderr);
+  text_ += text;
+  // Without a sync, which could delay the rest of the report. After an error the text is still on stderr.
+  if (!directory.empty()) std::ofstream(directory / kCrashReportFileName) << text_;
 }
 
 CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options) {
   return CrashReporter([&workload, options, has_reported = false](const CallFault& fault) mutable {
     if (std::exchange(has_reported, true) && !fault.is_fatal()) return;
-    const CrashReport report(fault, workload, options != nullptr ? *options : WorkloadOptions{});
-    options != nullptr ? report.publish_report(std::nullopt) : void(report.print_backtrace());
+    CrashReport report(fault, workload);
+    report.publish_backtrace({});
+    if (options != nullptr) report.copy_task_inputs(options->path);
+    report.publish_saved_task({});
     if (!fault.is_fatal()) return;
     fmt::print(stderr, "error: {}\n", report.format_summary());
     exit_immediately(static_cast<int>(ExitCode::kFailed));

@@ -16,19 +16,25 @@ void flush_application_output();
 
 class CrashReport {
  public:
-  /// Copies the inputs of a task, so on a node it needs the node lock. `options` has the workload's path.
-  CrashReport(const CallFault& fault, const Workload& workload, const WorkloadOptions& options);
+  CrashReport(const CallFault& fault, const Workload& workload);
 
+  /// Empty if the fault is not attributed to a call.
   [[nodiscard]] const std::string& get_call_description() const { return call_description_; }
   [[nodiscard]] std::string format_summary() const;
-  /// Writes the summary and the backtrace to stderr, and returns that text.
-  std::string print_backtrace() const;  // NOLINT(modernize-use-nodiscard)
-  /// Also saves the task and the report in `directory`, or else the task in a temporary one, and prints the command.
-  void publish_report(std::optional<std::filesystem::path> directory) const;
+  /// Writes the summary and the backtrace to stderr, and to the crash report file in `directory` unless that is empty.
+  void publish_backtrace(const std::filesystem::path& directory);
+  /// Does nothing unless the call is a task. On a node it needs the node lock.
+  void copy_task_inputs(const std::filesystem::path& workload_path);
+  /// Saves the copied inputs in `directory`, or in a temporary one if that is empty, and adds the debugger command.
+  void publish_saved_task(const std::filesystem::path& directory);
 
  private:
+  void append_text(const std::string& text, const std::filesystem::path& directory);
+
   CallFault fault_;
+  const Workload& workload_;
   std::string call_description_;
+  std::string text_;
   std::optional<SavedTask> saved_task_;
 };
 

@@ -15,6 +15,8 @@ constexpr Duration kLeaveDelay = std::chrono::milliseconds(1500);
 constexpr Duration kIncidentLogTimeout = std::chrono::seconds(15);
 /// Long enough for the eviction of the old incarnation, so that other nodes get its tasks.
 constexpr Duration kRejoinDelay = std::chrono::seconds(4);
+constexpr Duration kLockAttemptInterval = std::chrono::milliseconds(1);
+constexpr int kMaxLockAttemptCount = 700;
 /// The time in nanoseconds of the longest overdue task that has finished.
 constexpr const char* kLongestTaskVariable = "tasks/longest_ns";
 
@@ -33,41 +35,85 @@ FaultMonitor::FaultMonitor(const NodeConfig& config, const Workload& workload, P
   node.add_observer(*this);
 }
 
+void FaultMonitor::finish_reports() {
+  CrashReporter::set_emergency_restart(nullptr);
+  crash_reporter_.reset();
+}
+
 void FaultMonitor::on_view(const ViewPointer& view) {
   view_ = view;
   if (state_.first_epoch == Epoch{}) {
     state_.first_epoch = view->get_epoch();
     if (view->get_id(0) == host_.get_process().get_node_id()) erase_earlier_invocations();
   }
-  tick_timer_.start_unless_pending(kMonitorTickInterval);
+  {
+    const std::lock_guard guard(reporter_mutex_);
+    reporter_state_ = static_cast<const ImageState&>(state_);
+    incident_template_ = {.node_name = config_.name,
+                          .node_id = host_.get_process().get_node_id(),
+                          .epoch = view->get_epoch(),
+                          .step = view->get_base_step() + 1};
+  }
+  if (!tick_timer_.is_pending()) {
+    tick_timer_.start(kMonitorTickInterval);
+    // The previous image may have been unable to.
+    if (!state_.incidents.empty()) publish_incidents();
+  }
   on_status_change();
+}
+
+void FaultMonitor::on_commit(const CommitRecord& commit) {
+  const std::lock_guard guard(reporter_mutex_);
+  incident_template_.step = commit.step + 1;
 }
 
 void FaultMonitor::on_status_change() {
   if (!view_) return;
-  if (const auto failure = read_incident_log().find_step_failure()) node_.fail_step(failure->step, failure->reason);
+  IncidentLog log = read_incident_log();
+  // Before the first task, so that a node whose incidents never reach the log does not restart forever.
+  if (phase_ != Phase::kLeaving) log.replace_incidents_of(config_.name, state_.incidents);
+  if (const auto failure = log.find_step_failure()) node_.fail_step(failure->step, failure->reason);
 }
 
 void FaultMonitor::handle_fault(const CallFault& fault) {
-  std::unique_lock guard(host_.get_event_loop().get_lock(), std::defer_lock);
   if (!fault.is_fatal()) {
     // The run reports the earliest step that fails.
     if (reported_exception_step_ && *reported_exception_step_ <= fault.call->get_step()) return;
     reported_exception_step_ = fault.call->get_step();
   }
-  // The thread of a build_stage that throws may hold the lock itself.
-  if (fault.is_fatal() || fault.call->backup != nullptr) guard.lock();
-  const CrashReport report(fault, workload_, config_.run.workload);
-  if (fault.is_fatal() && phase_ != Phase::kLeaving && view_ && !host_.get_event_loop().is_stopped()) {
-    const bool is_out_of_memory = fault.kind == CallFault::Kind::kOutOfMemory;
-    incident_ = create_incident(is_out_of_memory ? Incident::Kind::kOutOfMemory : Incident::Kind::kCrash,
-                                report.get_call_description());
-    incident_.cause = fault.describe_cause();
-    if (fault.call != nullptr) incident_.step = fault.call->get_step();
-    begin_leaving();
+  CrashReport report(fault, workload_);
+  if (fault.is_fatal()) handle_crash(fault, report.get_call_description());
+  report.publish_backtrace(config_.data_directory);
+  if (fault.call == nullptr || fault.call->backup == nullptr) return;
+  {
+    // A deadlocked holder of the lock changes nothing any more, so the copy does not wait for it.
+    std::unique_lock guard(host_.get_event_loop().get_lock(), std::defer_lock);
+    for (int attempt = 0; !guard.try_lock() && (!fault.is_fatal() || attempt < kMaxLockAttemptCount); ++attempt) {
+      std::this_thread::sleep_for(kLockAttemptInterval);
+    }
+    report.copy_task_inputs(config_.run.workload.path);
   }
-  guard = {};
-  report.publish_report(config_.data_directory);
+  report.publish_saved_task(config_.data_directory);
+}
+
+void FaultMonitor::handle_crash(const CallFault& fault, const std::string& task) {
+  Incident incident = create_incident();
+  if (incident.epoch == Epoch{}) throw_error("the application {} before the node joined", fault.describe_cause());
+  if (fault.kind == CallFault::Kind::kOutOfMemory) incident.kind = Incident::Kind::kOutOfMemory;
+  if (fault.kind == CallFault::Kind::kInterruption) incident.kind = Incident::Kind::kTimeout;
+  if (fault.call != nullptr) incident.step = fault.call->get_step();
+  incident.task = task;
+  incident.cause = fault.describe_cause();
+  {
+    const std::lock_guard guard(reporter_mutex_);
+    reporter_state_.incidents.push_back(incident);
+    CrashReporter::set_emergency_restart(reporter_state_.prepare_reexecution());
+  }
+  host_.get_event_loop().post([this, incident] {
+    if (phase_ == Phase::kLeaving) return;
+    incident_ = incident;
+    begin_leaving();
+  });
 }
 
 void FaultMonitor::handle_tick() {
@@ -97,8 +143,8 @@ void FaultMonitor::check_for_overdue_job() {
   }
   phase_ = Phase::kOverdue;
   overdue_worker_index_ = worker - workers_.begin();
-  incident_ = create_incident(Incident::Kind::kOverdue,
-                              fmt::format("worker {} of {}, outside any task,", overdue_worker_index_, config_.name));
+  incident_ = create_incident();
+  incident_.kind = Incident::Kind::kOverdue;
   host_.get_executor().inspect_call(overdue_worker_index_, [this](const ApplicationCall& call) {
     incident_.task = call.describe_call(*workload_.application, true);
     incident_.step = call.get_step();
@@ -106,7 +152,7 @@ void FaultMonitor::check_for_overdue_job() {
   incident_.elapsed_time = worker->stalled_time;
   incident_.cause = fmt::format("has been running for over {} s", to_seconds(worker->stalled_time));
   host_.get_process().log(LogLevel::kWarning, incident_.format_message());
-  publish_incident();
+  publish_incidents();
 }
 
 void FaultMonitor::check_overdue_job() {
@@ -119,7 +165,7 @@ void FaultMonitor::check_overdue_job() {
       node_.get_control().set_variable(kLongestTaskVariable, std::to_string(task_time.count()));
     }
     phase_ = Phase::kWatching;
-    return publish_incident();
+    return publish_incidents();
   }
   incident_.elapsed_time = stalled_time;
   // Without the log no other node could take the task over, or learn of the timeout.
@@ -136,7 +182,8 @@ void FaultMonitor::check_overdue_job() {
 void FaultMonitor::begin_leaving() {
   phase_ = Phase::kLeaving;
   remaining_time_ = kIncidentLogTimeout;
-  publish_incident();
+  state_.incidents.push_back(incident_);
+  publish_incidents();
   host_.get_process().log(LogLevel::kWarning, incident_.format_message());
 }
 
@@ -162,19 +209,14 @@ void FaultMonitor::leave_if_due() {
   process.restart();
 }
 
-Incident FaultMonitor::create_incident(Incident::Kind kind, std::string task) const {
-  return {.kind = kind,
-          .node_name = config_.name,
-          .node_id = host_.get_process().get_node_id(),
-          .epoch = view_->get_epoch(),
-          .step = node_.get_control().get_status().committed_step + 1,
-          .task = std::move(task)};
+Incident FaultMonitor::create_incident() const {
+  const std::lock_guard guard(reporter_mutex_);
+  return incident_template_;
 }
 
-void FaultMonitor::publish_incident() {
-  std::vector<Incident> incidents = read_incident_log().list_incidents_of(config_.name);
-  std::erase_if(incidents, [this](const Incident& logged) { return logged.node_id == incident_.node_id; });
-  if (phase_ != Phase::kWatching) incidents.push_back(incident_);
+void FaultMonitor::publish_incidents() {
+  std::vector<Incident> incidents = state_.incidents;
+  if (phase_ == Phase::kOverdue) incidents.push_back(incident_);
   node_.get_control().set_variable(kIncidentVariablePrefix + config_.name, encode_incidents(incidents));
 }
 

@@ -1,6 +1,7 @@
 // Contains the crashes and hangs of one real node's workers.
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -20,9 +21,10 @@ class FaultMonitor final : public NodeObserver {
   FaultMonitor(const NodeConfig& config, const Workload& workload, ProcessState& state, Host& host, Node& node);
 
   /// After Host::run. Waits until a crash report that is being written is complete.
-  void finish_reports() { crash_reporter_.reset(); }
+  void finish_reports();
 
   void on_view(const ViewPointer& view) override;
+  void on_commit(const CommitRecord& commit) override;
   void on_status_change() override;
 
  private:
@@ -39,6 +41,7 @@ class FaultMonitor final : public NodeObserver {
 
   /// On the reporter's thread, without the node lock.
   void handle_fault(const CallFault& fault);
+  void handle_crash(const CallFault& fault, const std::string& task);
   void handle_tick();
   void update_stalled_times();
   void check_for_overdue_job();
@@ -46,9 +49,8 @@ class FaultMonitor final : public NodeObserver {
   void begin_leaving();
   void leave_if_due();
 
-  [[nodiscard]] Incident create_incident(Incident::Kind kind, std::string task) const;
-  /// Replaces this incarnation's incident in the log by `incident_`, or by none in Phase::kWatching.
-  void publish_incident();
+  [[nodiscard]] Incident create_incident() const;
+  void publish_incidents();
   void erase_earlier_invocations();
   [[nodiscard]] IncidentLog read_incident_log() const;
   [[nodiscard]] Duration get_longest_task_time() const;
@@ -65,8 +67,13 @@ class FaultMonitor final : public NodeObserver {
   std::vector<WorkerWatch> workers_;
   std::size_t overdue_worker_index_ = 0;
   Duration remaining_time_{};  ///< Until the node leaves.
-  std::optional<Step> reported_exception_step_;
   Timer tick_timer_;
+
+  // The reporter's thread has its own copies, because the holder of the node lock may be deadlocked.
+  mutable std::mutex reporter_mutex_;
+  ImageState reporter_state_;
+  Incident incident_template_;
+  std::optional<Step> reported_exception_step_;
   std::optional<CrashReporter> crash_reporter_;
 };
 

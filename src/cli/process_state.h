@@ -1,26 +1,34 @@
 // What outlives the incarnations of one node's process.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "cli/stop_signal.h"
 #include "membership/control_plane.h"
+#include "node/incident_log.h"
+#include "platform/process_image.h"
 #include "telemetry/run_totals.h"
 
 namespace nudge {
 
-struct ProcessState {
-  /// Takes over the state that reexecute_program has passed on, if any.
-  ProcessState();
+/// What is also passed to a new process image, which ends suspended and hung threads.
+struct ImageState {
+  [[nodiscard]] std::unique_ptr<Reexecution> prepare_reexecution() const;
 
-  /// Starts the next incarnation in a new process image, which ends suspended and hung threads. Throws Error.
-  [[noreturn]] void reexecute_program() const;
-
-  // These are passed to a new process image.
   TimePoint start_time = std::chrono::steady_clock::now();
   Epoch first_epoch;  ///< Of the first view of any incarnation.
   Duration rejoin_delay{};
+  std::vector<Incident> incidents;  ///< Those that ended earlier images.
+};
+
+struct ProcessState : ImageState {
+  /// Takes over the ImageState of the previous image, if there was one.
+  ProcessState();
+
+  /// Throws Error.
+  [[noreturn]] void reexecute_program() const;
 
   bool is_reexecuted = false;  ///< Until the first view of this process image.
   StopSignalLatch signal_latch;

@@ -1,5 +1,7 @@
 #include "node/incident_log.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <set>
 
@@ -18,11 +20,21 @@ constexpr double kMaxTimeoutSeconds = 1e9;
 
 }  // namespace
 
+std::string format_fault(const std::string& task, const std::string& cause) {
+  return (task.empty() ? "a thread outside any task" : task) + " " + cause;
+}
+
 std::string encode_incidents(const std::vector<Incident>& incidents) {
   if (incidents.empty()) return {};
   const auto newest = std::span(incidents).last(std::min(incidents.size(), kCrashCountOfFailure));
   const Buffer bytes = flatten_chain(encode(std::vector(newest.begin(), newest.end())));
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+  return absl::Base64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+std::vector<Incident> decode_incidents(const std::string& text) {
+  std::string bytes;
+  if (text.empty() || !absl::Base64Unescape(text, &bytes)) return {};
+  return decode<std::vector<Incident>>({Buffer::copy_from(as_bytes(std::span(bytes)))});
 }
 
 IncidentLog::IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
@@ -30,10 +42,15 @@ IncidentLog::IncidentLog(const std::map<std::string, std::string>& variables, co
     : view_(view), committed_step_(committed_step) {
   for (auto entry = variables.lower_bound(kIncidentVariablePrefix);
        entry != variables.end() && entry->first.starts_with(kIncidentVariablePrefix); ++entry) {
-    for (Incident& incident : decode<std::vector<Incident>>({Buffer::copy_from(as_bytes(std::span(entry->second)))})) {
+    for (Incident& incident : decode_incidents(entry->second)) {
       if (incident.epoch >= first_epoch) incidents_.push_back(std::move(incident));
     }
   }
+}
+
+void IncidentLog::replace_incidents_of(const std::string& node_name, const std::vector<Incident>& incidents) {
+  const auto range = std::ranges::equal_range(incidents_, node_name, {}, &Incident::node_name);
+  incidents_.insert(incidents_.erase(range.begin(), range.end()), incidents.begin(), incidents.end());
 }
 
 std::vector<Incident> IncidentLog::list_incidents_of(const std::string& node_name) const {
@@ -73,7 +90,7 @@ Duration IncidentLog::compute_timeout(const Incident& overdue, Duration base_tim
   double timeout_s = to_seconds(base_timeout);
   for (const Incident& other : incidents_) {
     if (other.kind == Incident::Kind::kTimeout && is_open(other)) {
-      timeout_s *= other.task == overdue.task ? kTimeoutFactorPerRepetition : kTimeoutFactorPerOtherTask;
+      timeout_s *= other.has_same_task(overdue) ? kTimeoutFactorPerRepetition : kTimeoutFactorPerOtherTask;
     } else if (other.kind == Incident::Kind::kOverdue && other.node_name < overdue.node_name && is_of_member(other)) {
       timeout_s *= kTimeoutFactorPerOtherTask;
     }
@@ -97,8 +114,9 @@ bool IncidentLog::should_node_exit(const Incident& incident, Duration longest_ta
   if (incident.is_crash()) return true;
   // The node has hung before, in a task that was not long on the node that ran it again.
   return std::ranges::any_of(list_incidents_of(incident.node_name), [&](const Incident& earlier) {
-    return earlier.kind == Incident::Kind::kTimeout && earlier.task != incident.task &&
-           earlier.elapsed_time > longest_task_time && find_repetition(earlier) == nullptr;
+    return earlier.kind == Incident::Kind::kTimeout && earlier.node_id != incident.node_id &&
+           !earlier.has_same_task(incident) && earlier.elapsed_time > longest_task_time &&
+           find_repetition(earlier) == nullptr;
   });
 }
 
@@ -106,13 +124,13 @@ bool IncidentLog::is_short_of_memory(const std::string& node_name) const {
   const std::vector<Incident> incidents = list_incidents_of(node_name);
   return std::cmp_equal(std::ranges::count(incidents, Incident::Kind::kOutOfMemory, &Incident::kind),
                         kCrashCountOfFailure) &&
-         std::ranges::adjacent_find(incidents, std::ranges::not_equal_to{}, &Incident::task) != incidents.end();
+         std::ranges::adjacent_find(incidents, std::not_fn(&Incident::has_same_task)) != incidents.end();
 }
 
 const Incident* IncidentLog::find_repetition(const Incident& incident) const {
   const auto found = std::ranges::find_if(incidents_, [&](const Incident& other) {
     return other.node_name != incident.node_name && other.is_crash() == incident.is_crash() &&
-           other.task == incident.task;
+           other.has_same_task(incident);
   });
   return found != incidents_.end() ? &*found : nullptr;
 }

@@ -15,6 +15,9 @@ namespace nudge {
 /// The variables are stored, so a change of the encoding needs another prefix.
 inline constexpr const char* kIncidentVariablePrefix = "incidents/1/";
 
+/// `task` may be empty.
+[[nodiscard]] std::string format_fault(const std::string& task, const std::string& cause);
+
 struct Incident {
   enum class Kind : std::uint8_t {
     kOverdue,  ///< The task still runs. The incident is withdrawn if it finishes.
@@ -24,20 +27,22 @@ struct Incident {
   };
 
   [[nodiscard]] bool is_crash() const { return kind == Kind::kCrash || kind == Kind::kOutOfMemory; }
-  [[nodiscard]] std::string format_message() const { return fmt::format("{} {} on {}", task, cause, node_name); }
+  [[nodiscard]] std::string format_message() const { return format_fault(task, cause) + " on " + node_name; }
+  [[nodiscard]] bool has_same_task(const Incident& other) const { return !task.empty() && task == other.task; }
 
   Kind kind = Kind::kCrash;
   std::string node_name;
   NodeId node_id;
   Epoch epoch;
   Step step;
-  std::string task;   ///< Its description, which is equal on all nodes.
+  std::string task;   ///< Its description, which is equal on all nodes. Empty outside application code.
   std::string cause;  ///< See CallFault::describe_cause.
   Duration elapsed_time{};
   NUDGE_FIELDS(kind, node_name, node_id, epoch, step, task, cause, elapsed_time)
 };
 
 [[nodiscard]] std::string encode_incidents(const std::vector<Incident>& incidents);
+[[nodiscard]] std::vector<Incident> decode_incidents(const std::string& text);
 
 /// A snapshot of the replicated variables. An incident is *open* until its step is committed.
 class IncidentLog {
@@ -46,6 +51,8 @@ class IncidentLog {
   IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
               Epoch first_epoch = {});
 
+  /// For incidents that may not have reached the variables yet.
+  void replace_incidents_of(const std::string& node_name, const std::vector<Incident>& incidents);
   [[nodiscard]] std::vector<Incident> list_incidents_of(const std::string& node_name) const;
   /// One line for each overdue task of a member.
   [[nodiscard]] std::vector<std::string> list_warnings() const;

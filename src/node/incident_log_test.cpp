@@ -49,6 +49,12 @@ TEST_F(IncidentLogTest, RepeatedCrashFailsOnlyItsOwnInvocationAndUncommittedStep
   EXPECT_FALSE(read_log(8, Step{3}, Epoch{3}).find_step_failure());
 }
 
+TEST_F(IncidentLogTest, FaultsOutsideTasksAreNoRepetition) {
+  add_incident(IncidentKind::kOutOfMemory, 1, "");
+  add_incident(IncidentKind::kOutOfMemory, 2, "");
+  EXPECT_FALSE(read_log(6).find_step_failure());
+}
+
 TEST_F(IncidentLogTest, ThirdCrashFailsTheEarliestStep) {
   add_incident(IncidentKind::kCrash, 1, "a", Step{6});
   add_incident(IncidentKind::kCrash, 2, "b", Step{4});

@@ -12,7 +12,7 @@ namespace nudge {
 
 void Backtrace::capture_frames() { frame_count_ = backtrace(addresses_.data(), static_cast<int>(addresses_.size())); }
 
-std::string Backtrace::format_frames() const {
+std::string Backtrace::format_frames(std::string_view last_function) const {
   constexpr int kSkippedFrameCount = 2;
   std::string text;
   for (int index = kSkippedFrameCount; index < frame_count_; ++index) {
@@ -29,6 +29,7 @@ std::string Backtrace::format_frames() const {
                           reinterpret_cast<std::uintptr_t>(address) - object->l_addr);
     }
     text += '\n';
+    if (std::string_view(name.data()).starts_with(last_function)) break;
   }
   return text;
 }

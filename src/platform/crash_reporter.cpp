@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <semaphore.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -14,6 +15,7 @@ namespace nudge {
 namespace {
 
 constexpr auto kFaultPollInterval = std::chrono::milliseconds(2);
+constexpr auto kEmergencyRestartTimeout = std::chrono::seconds(2);
 constexpr auto kLivenessTimeout = std::chrono::seconds(10);
 
 std::atomic<pid_t> reporting_process = 0;  ///< Differs from getpid() in a child that a task forks.
@@ -21,10 +23,13 @@ std::atomic<const CallFault*> pending_fault = nullptr;
 sem_t pending_fault_semaphore;
 std::atomic<bool> has_fatal_fault = false;
 std::atomic<int> poll_count_since_liveness = 0;
+std::atomic<const Reexecution*> emergency_restart = nullptr;
 
 /// Counts polls instead of reading a clock, so that a pause of the whole process does not expire the timeout.
 [[noreturn]] void suspend_faulting_thread() {
   while (++poll_count_since_liveness < kLivenessTimeout / kFaultPollInterval) {
+    if (poll_count_since_liveness == kEmergencyRestartTimeout / kFaultPollInterval)
+      CrashReporter::execute_emergency_restart();
     std::this_thread::sleep_for(kFaultPollInterval);
   }
   constexpr std::string_view kMessage = "error: the process is deadlocked after a fault in application code\n";
@@ -100,5 +105,18 @@ void CrashReporter::interrupt_thread(pthread_t thread) { pthread_kill(thread, ge
 bool CrashReporter::has_crashed() { return has_fatal_fault.load(std::memory_order_relaxed); }
 
 void CrashReporter::report_liveness() { poll_count_since_liveness = 0; }
+
+void CrashReporter::set_emergency_restart(std::unique_ptr<Reexecution> reexecution) {
+  emergency_restart = reexecution.release();
+}
+
+void CrashReporter::execute_emergency_restart() {
+  const Reexecution* reexecution = emergency_restart;
+  if (reexecution == nullptr) return;
+  if (syscall(SYS_gettid) == getpid()) return reexecution->execute_program();
+  // The main thread handles signals even while it waits for a lock, and its handler calls this function.
+  syscall(SYS_tgkill, getpid(), getpid(), get_interruption_signal());
+  std::this_thread::sleep_for(kEmergencyRestartTimeout);
+}
 
 }  // namespace nudge

@@ -5,11 +5,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <thread>
 
 #include "platform/backtrace.h"
 #include "platform/call_scope.h"
+#include "platform/process_image.h"
 
 namespace nudge {
 
@@ -45,8 +47,14 @@ class CrashReporter {
   static void interrupt_thread(pthread_t thread);
   /// True after a fatal fault. Application code must not run any more.
   [[nodiscard]] static bool has_crashed();
-  /// The suspended thread may hold a lock that the others need. It ends the process after 10 s without this call.
+  /// The suspended thread may hold a lock that the others need. Without this call it starts the emergency restart after
+  /// 2 s, and ends the process after 10 s.
   static void report_liveness();
+  /// For the handler of a fatal fault: what to execute if the rest of the process then deadlocks or crashes.
+  /// Null cancels it. The object is never destroyed, because a signal handler may be using it.
+  static void set_emergency_restart(std::unique_ptr<Reexecution> reexecution);
+  /// Async-signal-safe. Returns if none is set, or if it fails.
+  static void execute_emergency_restart();
 
  private:
   std::jthread thread_;

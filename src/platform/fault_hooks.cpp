@@ -52,7 +52,9 @@ const ApplicationCall* find_faulting_call() {
 void handle_fault_signal(int signal_number, siginfo_t* info, void* /*context*/) {
   const bool is_hardware_fault = info->si_code > 0 && signal_number != SIGQUIT;  // The terminal's has SI_KERNEL.
   const bool is_interruption = signal_number == get_interruption_signal();
-  if ((is_hardware_fault || info->si_pid == getpid()) && (is_interruption || is_application_thread())) {
+  const bool is_own_signal = is_hardware_fault || info->si_pid == getpid();
+  if (is_own_signal && !is_application_thread()) CrashReporter::execute_emergency_restart();
+  if (is_own_signal && (is_interruption || is_application_thread())) {
     CallFault fault{.kind = is_interruption ? CallFault::Kind::kInterruption : CallFault::Kind::kSignal,
                     .call = find_faulting_call(),
                     .code = signal_number};
@@ -70,10 +72,10 @@ void handle_fault_signal(int signal_number, siginfo_t* info, void* /*context*/) 
   CallFault fault{CallFault::Kind::kExit, find_faulting_call(), function_name, status};
   fault.backtrace.capture_frames();
   CrashReporter::report_fault(fault);
-  std::fputs(
-      fmt::format("backtrace:\n{}error: the application {}\n", fault.backtrace.format_frames(), fault.describe_cause())
-          .c_str(),
-      stderr);
+  std::fputs(fmt::format("backtrace:\n{}error: the application {}\n", fault.backtrace.format_frames("main"),
+                         fault.describe_cause())
+                 .c_str(),
+             stderr);
   return EXIT_FAILURE;
 }
 
