@@ -115,6 +115,8 @@ void RunFollower::report_deaths() {
     const std::optional<int> code = node->get_exit_code();
     const bool is_clean =
         code == static_cast<int>(ExitCode::kFinished) || code == static_cast<int>(ExitCode::kResumable);
+    // Application code runs only in a cluster that has formed.
+    has_formed_ |= std::filesystem::exists(node->data_directory / kCrashReportFileName);
     if (code && !is_clean && !has_formed_) throw Error(node->describe_exit());
     if (!is_clean && !is_stopping_) display_.show_message(node->describe_exit());
     if (!is_clean && !node->is_killed()) last_failure_ = node->describe_exit();

@@ -33,6 +33,7 @@ std::vector<std::string> list_warnings(const ClusterStatus& status, const Status
   }
   warnings.insert(warnings.end(), reply.copy_warnings.begin(), reply.copy_warnings.end());
   warnings.insert(warnings.end(), reply.archive_warnings.begin(), reply.archive_warnings.end());
+  warnings.insert(warnings.end(), reply.task_warnings.begin(), reply.task_warnings.end());
   return warnings;
 }
 

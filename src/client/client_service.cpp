@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/incident_log.h"
 #include "storage/archive_state.h"
 #include "storage/prune_files.h"
 
@@ -122,6 +123,9 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
     reply.min_copies = redundancy->min_copies;
     reply.min_failure_domains = redundancy->min_failure_domains;
     reply.copy_warnings = redundancy->warnings;
+  }
+  if (!has_ended(reply.status.state)) {
+    reply.task_warnings = IncidentLog(reply.variables, *view_, reply.status.committed_step).list_warnings();
   }
   if (reply.status.state == RunState::kRunning && clock_.get_time() - progress_time_ > kStuckTime) {
     reply.waiting_tasks = node_.describe_waiting_tasks();

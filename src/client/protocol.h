@@ -34,6 +34,7 @@ struct StatusReply {
   std::optional<std::uint32_t> min_failure_domains;
   std::vector<std::string> copy_warnings;
   std::vector<std::string> archive_warnings;
+  std::vector<std::string> task_warnings;
   std::map<std::string, std::uint64_t> consumers;
   std::string waiting_tasks;  ///< Empty unless the run is stuck.
   RunTotals totals;
@@ -45,8 +46,8 @@ struct StatusReply {
   std::vector<NodeId> drained_ids;  ///< The latest members that have handed over all of their copies.
   Buffer shared_options;            ///< See ClientService.
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
-               copy_warnings, archive_warnings, consumers, waiting_tasks, totals, identity, settings, run_settings,
-               variables, drained_ids, shared_options)
+               copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks, totals, identity, settings,
+               run_settings, variables, drained_ids, shared_options)
 };
 
 struct StatusRequest {
