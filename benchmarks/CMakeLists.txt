@@ -29,3 +29,4 @@ target_link_libraries(membership_benchmark PRIVATE nudge_testing nudge_stencil)
 
 add_executable(repair_benchmark repair_benchmark.cpp)
 target_link_libraries(repair_benchmark PRIVATE nudge_testing nudge_stencil)
+add_subdirectory(mesh_peers)
