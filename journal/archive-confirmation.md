@@ -20,6 +20,11 @@ An audit lost kept steps with exit code 0 and an approving `verify`:
 | Count the read-back of the write as the confirmation if the release follows at once | Rejected on paper: it saves one read, but the directory can change between the parts and the manifest, and it is a second path to test. |
 | Let `archived` mean *released*: never above the horizon, and advanced only by a job that has just read every byte | Chosen. A 40 TB campaign reads 40 TB more, which is 15 MB/s over 30 days for the whole cluster. |
 
+The extra checks show only when tiny steps are all archived. For 200 steps of `tests/small.toml` on 3 nodes of a busy machine, in three
+alternating runs of 0.1 and an `-O1` build, `--keep-every 50` took 1.4, 1.4 and 2.3 s against 1.4, 2.5 and 2.2 s, and `--keep-every 1`
+2.1, 1.6 and 2.3 s against 2.5, 3.4 and 4.6 s. Jobs handle one step at a time; batching them is the next gain. Keeping a part open cut
+the calls for a 64 MiB step on 3 nodes from 33 `mkdir`, 102 `openat` and 68 `fsync` to 3, 21 and 8.
+
 The step at which an invocation ends was not periodic, so the horizon dropped it whatever the archive held. It is now in
 `end_steps` until its release. A 0.1 state with `archived` above the horizon is read as not yet released.
 

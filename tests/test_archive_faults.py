@@ -58,10 +58,12 @@ def test_history_survives_corrupt_old_manifests(damaged_steps, first_intact_step
     for step in damaged_steps:
         corrupt_byte(get_manifest_path(archive, step), 100)
     expected_lines = compute_reference(SMALL_WORKLOAD, 3, 30)[first_intact_step - 1:]
-    result = run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 30, "--data-dir", data_directory, "--archive", archive)
+    result = run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 30, "--data-dir", data_directory,
+                       "--archive", archive)
     assert result.stdout.splitlines() == expected_lines
     assert ("steps 1 to 4 are lost" in result.stderr) == (first_intact_step > 1)
-    assert run_nudge("watch", "--data-dir", data_directory, "--from", first_intact_step).stdout.splitlines() == expected_lines
+    result = run_nudge("watch", "--data-dir", data_directory, "--from", first_intact_step)
+    assert result.stdout.splitlines() == expected_lines
 
 
 @pytest.mark.parametrize("node_count", [3, 4])
@@ -117,7 +119,8 @@ int fcntl(int descriptor, int command, void* argument) {
 
 def test_file_system_without_locks(start_cluster, archive, tmp_path, monkeypatch):
     library = tmp_path / "refuse_locks.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=LOCK_REFUSAL_SOURCE, text=True, check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=LOCK_REFUSAL_SOURCE, text=True,
+                   check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
     cluster = start_cluster(3, "--archive", archive)
