@@ -45,6 +45,9 @@ that from a deletion by the new rule. So a smaller window pins the former one. A
 job of a campaign would leave N steps behind. Pinned steps are not periodic ones with period 1: those would count as archived,
 and be deleted from the nodes without ever having been copied.
 
+The fault campaign resumes with random new rules, and its checkers restate these rules without the code of retention. With the
+preservation turned off, 6 of its first 300 seeds fail.
+
 ## Freeing the space
 
 Segments are deleted whole, and one written under `--keep-every 50` holds steps 50, 100, 150 and 200. Thinning to 200 would
@@ -59,6 +62,9 @@ free nothing.
 Holders with different prefixes get different ids. That only costs space, since repair triples each. A corrupt copy is the hard
 case: once the others have compacted theirs, nothing can repair it. After a minute its holder keeps the intact records under a
 random id.
+
+Thinning 1,211 steps of a stopped 5-node run to every 50th took its directories from 2,331 MiB to 148 MiB in 4.3 s, in one run on a
+busy machine.
 
 A stopped cluster has no log to append to, and editing its log files offline would bypass the restart rule. The command leaves an
 empty file named after its rule instead, and a node submits that to the log at the next start. Rules only accumulate, so the order

@@ -66,12 +66,14 @@ def start_node(processes, tmp_path):
 def test_founding_nodes_that_disagree_are_refused(start_node, shared_options):
     options = [*shared_options, "--steps", 4]
     first = start_node(0, *options, "--keep-last", 2)
-    refused = [start_node(1, *options), start_node(2, *options, "--keep-last", 2, "--policy", "none", "--consumer", "a")]
+    refused = [start_node(1, *options),
+               start_node(2, *options, "--keep-last", 2, "--policy", "none", "--consumer", "a")]
     for node in refused:
         node.wait_for_exit(1)
     assert "the run has --keep-last 2 and this node has no --keep-last" in refused[0].read_stderr()
     assert "--policy none" in refused[1].read_stderr() and "--consumer a" in refused[1].read_stderr()
-    agreeing = [start_node(1, *options, "--keep-last", 2), start_node(2, *options, "--keep-last", 2, "--policy", "brokered")]
+    agreeing = [start_node(1, *options, "--keep-last", 2),
+                start_node(2, *options, "--keep-last", 2, "--policy", "brokered")]
     for node in [first, *agreeing]:
         node.wait_for_exit()
 
