@@ -11,10 +11,11 @@ using IncidentKind = Incident::Kind;
 class IncidentLogTest : public testing::Test {
  protected:
   Incident add_incident(IncidentKind kind, std::uint64_t node_number, const std::string& task, Step step = {5}) {
-    const Incident incident{kind, fmt::format("n{}", node_number), {node_number}, Epoch{2}, step, task, "failed", 10s};
     std::vector<Incident>& incidents = incidents_by_node_[node_number];
-    incidents.push_back(incident);
-    variables_[kIncidentVariablePrefix + incident.node_name] = encode_incidents(incidents);
+    // An incarnation has at most one incident.
+    const NodeId node_id{node_number + 100 * incidents.size()};
+    incidents.push_back({kind, fmt::format("n{}", node_number), node_id, Epoch{2}, step, task, "failed", 10s});
+    variables_[kIncidentVariablePrefix + incidents.back().node_name] = encode_incidents(incidents);
     return incidents.back();
   }
 
