@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <memory>
 #include <string>
 #include <thread>
 
@@ -12,11 +13,16 @@ namespace nudge {
 
 /// Calls `function` on a new thread, and returns its result or rethrows its exception. After `timeout`, throws Error
 /// with `subject` and leaves the thread behind, so `function` must own all that it uses.
+/// A process that has no memory for a thread calls it directly, without the timeout.
 template <typename Function>
 auto call_with_timeout(const std::string& subject, Duration timeout, Function function) {
-  std::packaged_task<decltype(function())()> task(std::move(function));
-  auto result = task.get_future();
-  std::thread(std::move(task)).detach();
+  const auto task = std::make_shared<std::packaged_task<decltype(function())()>>(std::move(function));
+  auto result = task->get_future();
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error&) {
+    (*task)();
+  }
   if (result.wait_for(timeout) != std::future_status::ready) {
     throw_error("{} has not answered for {} s", subject, to_seconds(timeout));
   }
