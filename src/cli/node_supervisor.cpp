@@ -12,17 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A paused run may be unable to log a stop. The node then exits on its own, which loses no committed step.
-constexpr Duration kStopTimeout = 3s;
-/// After the end, for clients that are between two nodes.
-constexpr Duration kLingerTime = 2s;
-/// After the end, the archive needs the log. A node exits once this many checks have found that unavailable.
-constexpr int kMaxBlockedCheckCount = 8;
-constexpr Duration kArchiveCheckInterval = 1s;
-/// A node that was evicted after the end looks for the cluster for this long.
-constexpr Duration kRejoinTimeout = 8s;
-/// The run may also have ended while the program was being executed again, but all nodes may just be restarting.
-constexpr Duration kReexecutedRejoinTimeout = 90s;
 /// For the report and the timeline, which are written on the event loop.
 constexpr Duration kOutputFileTimeout = 10s;
 /// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.
@@ -39,22 +28,20 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       telemetry_(telemetry),
       service_(service),
       setup_time_(std::chrono::steady_clock::now() - state.start_time),
-      wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }),
-      stop_timer_(host.get_event_loop(), [this] { exit_if_stop_is_blocked(); }),
-      linger_timer_(host.get_event_loop(), [this] { exit_if_ready(); }),
-      archive_timer_(host.get_event_loop(), [this] { exit_if_archive_is_blocked(); }),
-      rejoin_timer_(host.get_event_loop(), [this] { exit_if_cluster_is_gone(); }) {
+      wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }) {
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
                             [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
   }
-  telemetry.add_final_callback([this] { begin_exit(); });
+  node.get_control().set_exit_hooks({.complete_invocation = std::bind_front(&NodeSupervisor::complete_invocation, this),
+                                     .exit_process = std::bind_front(&NodeSupervisor::exit_process, this),
+                                     .needs_log = !config.run.archive_directory.empty(),
+                                     .has_seen_end = state.end_status.has_value(),
+                                     .may_have_missed_end = state.is_reexecuted});
   node.add_observer(*this);
 }
 
 void NodeSupervisor::start() {
-  if (state_.is_reexecuted) rejoin_timer_.start(kReexecutedRejoinTimeout);
-  if (state_.end_status) rejoin_timer_.start(kRejoinTimeout);
   if (state_.stop_reason) return request_stop(*state_.stop_reason);
   if (const std::optional<int> signal_number = state_.signal_latch.poll_signal()) {
     return request_stop(describe_stop_signal(config_.name, *signal_number));
@@ -83,61 +70,42 @@ void NodeSupervisor::on_status_change() {
 
 void NodeSupervisor::request_stop(const std::string& reason) {
   if (!state_.stop_reason) state_.stop_reason = reason;
-  if (end_status_) return exit_if_ready();
-  node_.get_control().request_stop(reason);
-  stop_timer_.start_unless_pending(kStopTimeout);
+  node_.get_control().request_exit(reason);
 }
 
-void NodeSupervisor::exit_if_stop_is_blocked() {
-  if (end_status_) return;
-  const RunStatus status = node_.get_control().get_status();
-  if (status.state != RunState::kPaused || (state_.end_status && rejoin_timer_.is_pending()))
-    return stop_timer_.start(kStopTimeout);
-  host_.get_process().exit(ExitCode::kResumable, fmt::format("{}, while the run was {}",
-                                                             state_.stop_reason.value_or(""), format_status(status)));
-}
-
-void NodeSupervisor::begin_exit() {
+void NodeSupervisor::complete_invocation(const std::function<void()>& callback) {
+  if (!telemetry_.is_final()) return telemetry_.add_final_callback([this, callback] { complete_invocation(callback); });
   write_report();
   write_timeline();
-  linger_timer_.start(kLingerTime);
-  const auto on_archive_complete = [this] {
-    is_archive_complete_ = true;
-    exit_if_ready();
-  };
   const bool has_failed = end_status_.value().state == RunState::kFailed;
-  if (!final_step_ || (has_failed && config_.run.archive_directory.empty())) return on_archive_complete();
-  node_.get_storage().prepare_exit(on_archive_complete);
-  if (!config_.run.archive_directory.empty()) archive_timer_.start(kArchiveCheckInterval);
+  if (!final_step_ || (has_failed && config_.run.archive_directory.empty())) return callback();
+  node_.get_storage().prepare_exit(callback);
 }
 
-void NodeSupervisor::exit_if_archive_is_blocked() {
-  if (is_archive_complete_) return;
-  blocked_check_count_ = node_.get_control().is_log_available() ? 0 : blocked_check_count_ + 1;
-  if (blocked_check_count_ < kMaxBlockedCheckCount) return archive_timer_.start(kArchiveCheckInterval);
-  if (end_status_.value().state == RunState::kFailed) {
-    is_archive_complete_ = true;
-    return exit_if_ready();
+void NodeSupervisor::exit_process(ExitCause cause) {
+  switch (cause) {
+    case ExitCause::kCompleted:
+      return service_.wait_for_clients([this] { exit_with_outcome(end_status_.value()); });
+    case ExitCause::kStoppedWhilePaused:
+      return host_.get_process().exit(ExitCode::kResumable,
+                                      fmt::format("{}, while the run was {}", state_.stop_reason.value_or(""),
+                                                  format_status(node_.get_control().get_status())));
+    case ExitCause::kLogLost:
+      return exit_without_log();
   }
-  exit_without_archive(end_status_.value().committed_step);
 }
 
-void NodeSupervisor::exit_if_cluster_is_gone() {
-  if (end_status_ || final_step_) return;
-  if (node_.get_control().is_log_available()) return rejoin_timer_.start(kRejoinTimeout);
+void NodeSupervisor::exit_without_log() {
   if (!state_.end_status) {
     return host_.get_process().exit(ExitCode::kResumable, "this node found no running cluster after its restart");
   }
-  const RunStatus& status = *state_.end_status;
-  write_report();
-  config_.run.archive_directory.empty() ? exit_with_outcome(status) : exit_without_archive(status.committed_step);
-}
-
-void NodeSupervisor::exit_without_archive(Step step) {
+  const RunStatus status = *state_.end_status;
+  if (!telemetry_.is_final()) write_report();
+  if (config_.run.archive_directory.empty()) return exit_with_outcome(status);
   host_.get_process().exit(ExitCode::kResumable,
                            fmt::format("too few nodes remain to confirm that step {} is archived. It is on the nodes' "
                                        "disks, and the same command archives it",
-                                       step));
+                                       status.committed_step));
 }
 
 void NodeSupervisor::write_report() {
@@ -168,11 +136,6 @@ void NodeSupervisor::write_timeline() const {
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: {}\n", error.what());
   }
-}
-
-void NodeSupervisor::exit_if_ready() {
-  if (!is_archive_complete_ || (linger_timer_.is_pending() && !state_.stop_reason)) return;
-  service_.wait_for_clients([this] { exit_with_outcome(end_status_.value()); });
 }
 
 void NodeSupervisor::exit_with_outcome(const RunStatus& status) {

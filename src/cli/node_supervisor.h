@@ -1,4 +1,4 @@
-// Decides when one incarnation of a real node stops and exits.
+// Connects one incarnation of a real node to its process: signals, the wall time, the report and the exit code.
 #pragma once
 
 #include <optional>
@@ -12,7 +12,7 @@
 namespace nudge {
 
 /// A signal to any node stops the whole run through the log, so all nodes agree on the last step whenever their own
-/// signals arrive. After the end, a node exits once the report, the archive and its clients are complete.
+/// signals arrive. The control plane's Shutdown decides when the node exits.
 class NodeSupervisor final : public NodeObserver {
  public:
   /// Adds itself to the observers of `node`, which has not started. All arguments must outlive it.
@@ -27,15 +27,12 @@ class NodeSupervisor final : public NodeObserver {
 
  private:
   void request_stop(const std::string& reason);
-  void exit_if_stop_is_blocked();
-  void begin_exit();
+  void complete_invocation(const std::function<void()>& callback);
   void write_report();
   void write_timeline() const;
-  void exit_if_ready();
-  void exit_if_archive_is_blocked();
-  void exit_if_cluster_is_gone();
+  void exit_process(ExitCause cause);
+  void exit_without_log();
   void exit_with_outcome(const RunStatus& status);
-  void exit_without_archive(Step step);
 
   const NodeConfig& config_;
   ProcessState& state_;
@@ -47,14 +44,8 @@ class NodeSupervisor final : public NodeObserver {
   std::optional<Step> final_step_;
   std::optional<RunStatus> end_status_;
   std::string printed_status_;
-  bool is_archive_complete_ = false;
   bool is_report_failed_ = false;
   Timer wall_timer_;
-  Timer stop_timer_;
-  Timer linger_timer_;
-  Timer archive_timer_;
-  Timer rejoin_timer_;
-  int blocked_check_count_ = 0;  ///< Consecutive checks that found the log unavailable.
 };
 
 }  // namespace nudge

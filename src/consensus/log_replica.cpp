@@ -8,18 +8,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr LogIndex kCompactionEntryCount = 2048;
-/// Voters campaign in configuration order, this far apart, so that the votes rarely split.
-constexpr Duration kElectionStagger = 25ms;
-constexpr Duration kWriteRetryDelay = 250ms;
 /// libraft's deadline stays in the past while it has nothing to send to an unresponsive server.
 constexpr Duration kMinTimerDelay = 2ms;
 
 }  // namespace
 
-LogReplica::LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history,
-                       const StoredLog& stored, std::function<void()> on_change)
+LogReplica::LogReplica(const Platform& platform, Messenger& messenger, Duration election_timeout,
+                       const CommitHistory& history, const StoredLog& stored, std::function<void()> on_change)
     : platform_(platform),
       messenger_(messenger),
+      election_timeout_(election_timeout),
       history_(history),
       former_log_(stored.state),
       on_change_(std::move(on_change)),
@@ -55,7 +53,7 @@ void LogReplica::start_server(Generation generation, std::optional<Snapshot> sna
   generation_ = generation;
   peers_.clear();
   core_ = std::make_unique<RaftCore>(messenger_.get_self(), std::move(snapshot), platform_.clock.get_time(),
-                                     platform_.process.generate_random());
+                                     platform_.process.generate_random(), election_timeout_);
   is_retired_ = false;
   is_file_of_server_ = false;
 }
@@ -108,11 +106,12 @@ void LogReplica::handle_link_reset(NodeId peer) {
   operate_server([&](RaftCore& core, TimePoint now) { core.expedite_election(get_election_delay(peer), now); });
 }
 
+/// Voters campaign in configuration order, one after another, so that the votes rarely split.
 Duration LogReplica::get_election_delay(NodeId failed_leader) const {
   Duration delay{};
   for (const Server& server : core_->get_configuration()) {
     if (server.id == messenger_.get_self()) break;
-    if (server.is_voter && server.id != failed_leader) delay += kElectionStagger;
+    if (server.is_voter && server.id != failed_leader) delay += election_timeout_ / 40;
   }
   return delay;
 }
@@ -159,7 +158,7 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
   }
   written_index_ = last_index;
   auto callback = [this, position, truncation_count = truncation_count_](bool is_synced) {
-    if (!is_synced) return write_retry_timer_.start_unless_pending(kWriteRetryDelay);
+    if (!is_synced) return write_retry_timer_.start_unless_pending(election_timeout_ / 4);
     if (std::max(generation_, promised_generation_) != position.generation) return;
     // A pending write supersedes these entries, even if a further leader has put the same ones back since.
     if (truncation_count != truncation_count_) return;

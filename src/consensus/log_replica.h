@@ -28,8 +28,8 @@ class LogReplica {
  public:
   /// `stored` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
   /// inside a method of this class.
-  LogReplica(const Platform& platform, Messenger& messenger, const CommitHistory& history, const StoredLog& stored,
-             std::function<void()> on_change);
+  LogReplica(const Platform& platform, Messenger& messenger, Duration election_timeout, const CommitHistory& history,
+             const StoredLog& stored, std::function<void()> on_change);
 
   /// Gives a new data directory its log file, so that a missing one counts as lost.
   void create_empty_log();
@@ -84,6 +84,7 @@ class LogReplica {
 
   Platform platform_;
   Messenger& messenger_;
+  Duration election_timeout_;
   const CommitHistory& history_;
   std::optional<ReplicatedState> former_log_;  ///< The latest of the disk at the start and of earlier generations.
   std::function<void()> on_change_;

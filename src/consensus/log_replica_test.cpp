@@ -32,7 +32,7 @@ class LogReplicaTest : public testing::Test {
   }
 
   LogReplica& start_replica() {
-    replica_ = std::make_unique<LogReplica>(follower_.get_platform(), get_messenger(follower_), history_,
+    replica_ = std::make_unique<LogReplica>(follower_.get_platform(), get_messenger(follower_), 1s, history_,
                                             read_stored_log(get_disk()), [] {});
     return *replica_;
   }

@@ -7,25 +7,29 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kHeartbeatInterval{300};
-constexpr milliseconds kSnapshotTimeout{3000};
-/// Doubles with each failed round, up to kElectionTimeout, so that slow links also reach a result.
-constexpr milliseconds kExpeditedElectionTimeout{20};
 constexpr unsigned kMaxInflightEntryCount = 256;
 
 unsigned long long to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<milliseconds>(duration).count();
 }
 
+unsigned long long get_heartbeat_ms(Duration election_timeout) { return to_milliseconds(3 * election_timeout / 10); }
+
 }  // namespace
 
-RaftCore::RaftCore(NodeId id, std::optional<Snapshot> snapshot, TimePoint now, std::uint64_t seed, RaftGuards guards)
-    : raft_(std::make_unique<raft>()), guards_(guards), now_(now), earliest_election_time_(now) {
+RaftCore::RaftCore(NodeId id, std::optional<Snapshot> snapshot, TimePoint now, std::uint64_t seed,
+                   Duration election_timeout, RaftGuards guards)
+    : raft_(std::make_unique<raft>()),
+      guards_(guards),
+      now_(now),
+      earliest_election_time_(now),
+      normal_election_timeout_(election_timeout),
+      election_timeout_(election_timeout) {
   NUDGE_CHECK(raft_init(raft_.get(), nullptr, nullptr, id.value, "") == 0);
   raft_seed(raft_.get(), static_cast<unsigned>(seed));
-  raft_set_election_timeout(raft_.get(), kElectionTimeout.count());
-  raft_set_heartbeat_timeout(raft_.get(), kHeartbeatInterval.count());
-  raft_set_install_snapshot_timeout(raft_.get(), kSnapshotTimeout.count());
+  raft_set_election_timeout(raft_.get(), to_milliseconds(election_timeout));
+  raft_set_heartbeat_timeout(raft_.get(), get_heartbeat_ms(normal_election_timeout_));
+  raft_set_install_snapshot_timeout(raft_.get(), to_milliseconds(3 * election_timeout));
   raft_set_max_inflight_entries(raft_.get(), kMaxInflightEntryCount);
   raft_set_pre_vote(raft_.get(), true);
 
@@ -56,7 +60,7 @@ void RaftCore::receive_message(NodeId source, RaftMessage message, TimePoint now
   }
   if (is_from_leader) {
     leader_contact_time_ = now;
-    set_election_timeout(kElectionTimeout);
+    set_election_timeout(normal_election_timeout_);
   }
   if (message.kind == RaftMessageKind::kAppendEntries) {
     receive_entries(source, std::move(message));
@@ -116,7 +120,7 @@ bool RaftCore::receive_batch(NodeId source, const RaftMessage& message, std::siz
 
 void RaftCore::receive_vote_request(NodeId source, RaftMessage message) {
   // libraft refuses votes until its own randomized timer expires, however long the leader has been silent.
-  if (!is_leader() && (!leader_contact_time_ || now_ - *leader_contact_time_ >= kElectionTimeout)) {
+  if (!is_leader() && (!leader_contact_time_ || now_ - *leader_contact_time_ >= normal_election_timeout_)) {
     message.is_transfer = true;
   }
   // Guard: the candidate may hold this server's promotion, and need its vote.
@@ -149,7 +153,7 @@ void RaftCore::handle_timeout(TimePoint now) {
   if (now < get_deadline()) return;
   raft_event event{.type = RAFT_TIMEOUT};
   run_step(event);
-  if (!is_leader()) set_election_timeout(std::min<Duration>(2 * election_timeout_, kElectionTimeout));
+  if (!is_leader()) set_election_timeout(std::min<Duration>(2 * election_timeout_, normal_election_timeout_));
   finish_event();
 }
 
@@ -169,7 +173,7 @@ void RaftCore::expedite_election(Duration delay, TimePoint now) {
   if (is_leader()) return;
   leader_contact_time_.reset();
   earliest_election_time_ = now + delay;
-  set_election_timeout(kExpeditedElectionTimeout);
+  set_election_timeout(normal_election_timeout_ / 50);
 }
 
 void RaftCore::submit_command(Buffer command, TimePoint now) {
@@ -193,7 +197,7 @@ void RaftCore::submit_entry(LogEntry entry) {
   // sends it entries only with heartbeats. So after an idle period, the heartbeats are made due.
   if (get_commit_index() == get_last_index()) raft_set_heartbeat_timeout(raft_.get(), 0);
   run_step(event, entries);
-  raft_set_heartbeat_timeout(raft_.get(), kHeartbeatInterval.count());
+  raft_set_heartbeat_timeout(raft_.get(), get_heartbeat_ms(normal_election_timeout_));
 }
 
 void RaftCore::transfer_leadership(NodeId voter, TimePoint now) {
@@ -265,7 +269,7 @@ void RaftCore::finish_event() {
     run_step(event);
   }
   if (!is_leader()) return;
-  set_election_timeout(kElectionTimeout);
+  set_election_timeout(normal_election_timeout_);
   leader_contact_time_.reset();
   if (guards_.commits_own_term_first && find_term(get_last_index()) != get_term()) submit_entry({.term = get_term()});
 }

@@ -18,8 +18,6 @@ struct raft_update;
 
 namespace nudge {
 
-inline constexpr std::chrono::milliseconds kElectionTimeout{1000};
-
 /// Each guard corrects a defect of libraft 0.22.1 (journal/raft-adapter.md). Only the tests that reproduce the defects
 /// turn one off.
 struct RaftGuards {
@@ -40,7 +38,8 @@ struct RaftOutput {
 class RaftCore {
  public:
   /// Without a snapshot the server is empty, and waits for a leader's. The time never decreases between calls.
-  RaftCore(NodeId id, std::optional<Snapshot> snapshot, TimePoint now, std::uint64_t seed, RaftGuards guards = {});
+  RaftCore(NodeId id, std::optional<Snapshot> snapshot, TimePoint now, std::uint64_t seed, Duration election_timeout,
+           RaftGuards guards = {});
   RaftCore(const RaftCore&) = delete;
   RaftCore& operator=(const RaftCore&) = delete;
   ~RaftCore();
@@ -110,7 +109,9 @@ class RaftCore {
   RaftOutput output_;
   std::optional<TimePoint> leader_contact_time_;  ///< Empty once the leader is known to be gone.
   TimePoint earliest_election_time_;
-  Duration election_timeout_ = kElectionTimeout;
+  Duration normal_election_timeout_;
+  /// Short in an expedited election. It doubles with each failed round, so that slow links also reach a result.
+  Duration election_timeout_;
 };
 
 }  // namespace nudge

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 using Ids = std::set<std::uint64_t>;
 
 constexpr LogIndex kBaseIndex = 2;
+constexpr Duration kElectionTimeout = 1s;
 
 Configuration make_configuration(const Ids& voters, const Ids& standbys = {}) {
   Ids ids = voters;
@@ -38,7 +39,8 @@ class RaftGroup {
  public:
   RaftGroup(const Configuration& configuration, RaftGuards guards) {
     for (const Server& server : configuration) {
-      cores_.try_emplace(server.id.value, server.id, make_snapshot(configuration), now_, server.id.value, guards);
+      cores_.try_emplace(server.id.value, server.id, make_snapshot(configuration), now_, server.id.value,
+                         kElectionTimeout, guards);
     }
   }
 
@@ -122,7 +124,7 @@ TEST(RaftCoreTest, NewLeaderCommitsInItsTermBeforeItChangesTheConfiguration) {
 
 /// A batch has a command and then this server's removal, which the next leader overwrites.
 bool campaigns_after_a_rolled_back_removal(RaftGuards guards) {
-  RaftCore core(NodeId{3}, make_snapshot(make_configuration({1, 2, 3, 4})), {}, 0, guards);
+  RaftCore core(NodeId{3}, make_snapshot(make_configuration({1, 2, 3, 4})), {}, 0, kElectionTimeout, guards);
   core.receive_message(NodeId{1}, make_append(2, kBaseIndex, 1, kBaseIndex, {{2}, {2, make_configuration({1, 2, 4})}}),
                        {});
   core.receive_message(NodeId{2}, make_append(3, kBaseIndex + 1, 2, kBaseIndex, {{3}}), {});
@@ -168,7 +170,7 @@ TEST(RaftCoreTest, PreVoteRefusalCarriesTheRefusersTerm) {
 }
 
 LogIndex get_commit_index_after_a_resent_prefix(RaftGuards guards) {
-  RaftCore core(NodeId{2}, make_snapshot(make_configuration({1, 2, 3})), {}, 0, guards);
+  RaftCore core(NodeId{2}, make_snapshot(make_configuration({1, 2, 3})), {}, 0, kElectionTimeout, guards);
   core.receive_message(NodeId{1}, make_append(2, kBaseIndex, 1, kBaseIndex + 3, {{2}, {2}, {2}}), {});
   core.receive_message(NodeId{1}, make_append(2, kBaseIndex, 1, kBaseIndex + 4, {{2}}), {});
   return core.get_commit_index();
@@ -181,7 +183,7 @@ TEST(RaftCoreTest, CommitIndexNeverMovesBackwards) {
 
 TEST(RaftCoreTest, RejectsASnapshotOfAnOldTerm) {
   const Snapshot snapshot = make_snapshot(make_configuration({1, 2, 3}));
-  RaftCore core(NodeId{2}, snapshot, {}, 0);
+  RaftCore core(NodeId{2}, snapshot, {}, 0, kElectionTimeout);
   core.receive_message(NodeId{1}, make_append(3, kBaseIndex, 1, kBaseIndex), {});
   core.receive_message(NodeId{1}, {.kind = RaftMessageKind::kInstallSnapshot, .term = 2, .snapshot = snapshot}, {});
   const RaftMessage reply = core.take_output().messages.back().second;
@@ -191,7 +193,7 @@ TEST(RaftCoreTest, RejectsASnapshotOfAnOldTerm) {
 }
 
 TEST(RaftCoreTest, IgnoresMalformedMessages) {
-  RaftCore core(NodeId{2}, make_snapshot(make_configuration({1, 2, 3})), {}, 0);
+  RaftCore core(NodeId{2}, make_snapshot(make_configuration({1, 2, 3})), {}, 0, kElectionTimeout);
   const std::vector<RaftMessage> messages{
       make_append(2, kBaseIndex, 0, 0),
       make_append(2, kBaseIndex, 1, 0, {{3}}),

@@ -3,28 +3,11 @@
 #include <algorithm>
 
 #include "membership/pause_reason.h"
-#include "membership/timing.h"
 #include "membership/voter_plan.h"
 
 namespace nudge {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// With fewer nodes than expected, a generation starts once none has arrived for this long.
-constexpr Duration kStartupQuietTime = 10s;
-/// The same if at most 2% are missing. A few of many machines are usually late, and can join in a later epoch.
-constexpr Duration kStragglerQuietTime = 4s;
-constexpr Duration kContinuationQuietTime = 2s;
-/// A disk that was restored from a backup looks intact, and only the absent voters can reveal it. The longer wait
-/// applies if they may be running behind a partition, or if the quorum has only 2 disks.
-constexpr Duration kDeadVoterWait = 5s;
-constexpr Duration kSilentVoterWait = 30s;
-/// Time for a new generation's first election.
-constexpr Duration kInstallationTime = 3s;
-/// A coordinator announces itself to the first join address on every tick, so a founder that has lost its disk hears
-/// of the run within this time.
-constexpr Duration kFoundingDelay = kTickInterval + 200ms;
 constexpr unsigned kGenerationRandomBits = 24;
 /// The position of a generation's first snapshot. libraft never sends a snapshot whose index is 1.
 constexpr Term kBaseTerm = 1;
@@ -70,7 +53,7 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
       joiners_(joiners),
       archive_(platform, options, history),
       survey_(messenger, options.join_addresses, std::move(has_run)),
-      founding_time_(platform.clock.get_time() + (options.is_new_run ? Duration{} : kFoundingDelay)) {
+      founding_time_(platform.clock.get_time() + (options.is_new_run ? Duration{} : 7 * options_.timeouts.tick / 5)) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
 }
 
@@ -87,10 +70,13 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   for (const JoinRequest* joiner : joiners) {
     if (joiner->has_commits) run_holder_name_ = joiner->member.name;
   }
-  if (joiners.size() < kMinNodeCount) return {.is_paused = true, .reason = describe_shortage(joiners, former)};
-  const Plan plan = plan_generation(joiners, is_founder);
-  if (plan.voters.empty()) return {.is_paused = plan.is_paused, .reason = plan.reason};
-  begin_round(plan, joiners);
+  if (joiners.size() < kMinNodeCount) return announce_pause(describe_shortage(joiners, former));
+  const std::vector<const JoinRequest*> candidates = select_candidates(joiners);
+  const std::optional<LatestLog> latest = find_latest_log(candidates);
+  Delay delay = latest ? check_restart(joiners, candidates, *latest) : check_founding(joiners, is_founder);
+  if (!delay) delay = check_attendance(joiners, latest);
+  if (delay) return *delay;
+  begin_round(joiners, choose_participants(candidates, latest), latest ? latest->log.position : LogPosition{});
   return describe_round();
 }
 
@@ -116,10 +102,10 @@ RootAnnouncement Bootstrapper::describe_round() const {
     if (joiner != nullptr && round_ && round_->participants.contains(id) && is_unreachable(id))
       names.push_back(joiner->member.name);
   }
-  if (names.empty()) return {.reason = "starting the log"};
-  return {.is_paused = true,
-          .reason = fmt::format("{} can't start the log without a link to {}. The run continues when the links work.",
-                                options_.name, format_names(names))};
+  if (names.empty()) return announce_formation("starting the log");
+  return announce_pause(
+      fmt::format("{} can't start the log without a link to {}. The run continues when the links work.", options_.name,
+                  format_names(names)));
 }
 
 std::string Bootstrapper::describe_shortage(Joiners joiners, std::span<const Member> former) const {
@@ -147,61 +133,60 @@ std::string Bootstrapper::describe_missing_founders(std::size_t joiner_count) co
 
 bool Bootstrapper::is_startup_over() const {
   const std::size_t expected_count = options_.expected_node_count;
+  // A few of many machines are usually late, and can join in a later epoch.
   const bool is_nearly_complete =
       joiners_.get_size() < expected_count && 50 * joiners_.get_size() >= 49 * expected_count;
   return platform_.clock.get_time() - joiners_.get_growth_time() >=
-         (is_nearly_complete ? kStragglerQuietTime : kStartupQuietTime + 4 * get_scale_margin(expected_count));
+         (is_nearly_complete ? 2 * options_.timeouts.startup / 5
+                             : options_.timeouts.startup + 4 * options_.timeouts.get_scale_margin(expected_count));
 }
 
-Bootstrapper::Plan Bootstrapper::plan_generation(Joiners joiners, bool is_founder) {
-  const bool is_forced = is_abandoned(joiners);
-  const std::vector<const JoinRequest*> candidates = select_candidates(joiners);
-  const std::optional<LatestLog> latest = find_latest_log(candidates);
-  const LogSummary* log = latest ? &latest->log : nullptr;
-  for (const JoinRequest* joiner : joiners) {
-    if (!latest || !joiner->log || joiner->log->acknowledged_step <= log->committed_step) continue;
-    return {.is_paused = true,
-            .reason = describe_diverged_logs(joiner->member.name, joiner->log->acknowledged_step, latest->holder.name,
-                                             log->committed_step)};
-  }
-  Plan plan = !latest     ? plan_founding(joiners, is_founder)
-              : is_forced ? Plan{.voters = choose_new_voters(joiners)}
-                          : plan_resumption(candidates, *latest);
-  if (plan.voters.empty()) return plan;
-
-  const bool is_continuation = log != nullptr && find_member_epoch(joiners) != Epoch{};
-  const std::size_t expected_count = is_continuation ? log->member_count : options_.expected_node_count;
-  const Duration quiet_time = platform_.clock.get_time() - joiners_.get_growth_time();
-  if (joiners.size() < expected_count && (is_continuation ? quiet_time < kContinuationQuietTime : !is_startup_over())) {
-    return {.reason = describe_formation(joiners.size(), expected_count)};
-  }
-  const bool has_all_voters = log != nullptr && !is_forced &&
-                              match_voters(log->configuration, candidates).intact_ids.size() == plan.voters.size();
-  if (!has_all_voters && platform_.clock.get_time() < founding_time_)
-    return {.reason = "listening for an existing run"};
-  for (const Server& voter : plan.voters) {
-    if (std::ranges::count(candidates, joiners_.find_joiner(voter.id)) > 0) plan.participants.insert(voter.id);
-  }
-  if (latest) {
-    plan.participants.insert(latest->holder.id);
-    plan.position = log->position;
-  }
-  return plan;
+Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::optional<LatestLog>& latest) const {
+  const TimePoint now = platform_.clock.get_time();
+  const bool is_continuation = latest && find_member_epoch(joiners) != Epoch{};
+  const std::size_t expected_count =
+      latest && is_continuation ? latest->log.member_count : options_.expected_node_count;
+  const bool is_quiet = is_continuation
+                            ? now - joiners_.get_growth_time() >= options_.timeouts.get_election_grace_period()
+                            : is_startup_over();
+  if (joiners.size() < expected_count && !is_quiet)
+    return announce_formation(describe_formation(joiners.size(), expected_count));
+  const bool has_all_voters =
+      latest && !is_abandoned(joiners) && match_voters(latest->log.configuration, joiners).is_complete();
+  if (!has_all_voters && now < founding_time_) return announce_formation("listening for an existing run");
+  return std::nullopt;
 }
 
-Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder) {
+std::set<NodeId> Bootstrapper::choose_participants(Joiners candidates, const std::optional<LatestLog>& latest) const {
+  std::set<NodeId> ids;
+  if (latest) ids.insert(latest->holder.id);
+  if (latest && !is_abandoned(candidates)) {
+    const VoterQuorum quorum = match_voters(latest->log.configuration, candidates);
+    ids.insert(quorum.intact_ids.begin(), quorum.intact_ids.end());
+    return ids;
+  }
+  // Links are not rerouted before the first epoch, so a second attempt relies only on those that are open.
+  std::vector<const JoinRequest*> linked(candidates.begin(), candidates.end());
+  std::erase_if(linked, [&](const JoinRequest* joiner) {
+    return !unanswering_ids_.empty() && !has_open_link(joiner->member.id);
+  });
+  for (const Server& voter : choose_new_voters(linked.size() >= kMinNodeCount ? linked : candidates))
+    ids.insert(voter.id);
+  return ids;
+}
+
+Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founder) {
   if (const auto holder = std::ranges::find_if(joiners, &JoinRequest::has_commits); holder != joiners.end()) {
-    return {.is_paused = true,
-            .reason = fmt::format(
-                "{} holds committed steps, but no reachable node has a readable control.log. The run continues when "
-                "one joins. To found a new run instead, restart the nodes on empty data directories.",
-                (*holder)->member.name)};
+    return announce_pause(fmt::format(
+        "{} holds committed steps, but no reachable node has a readable control.log. The run continues when "
+        "one joins. To found a new run instead, restart the nodes on empty data directories.",
+        (*holder)->member.name));
   }
   if (run_holder_name_) {
-    return {.is_paused = true,
-            .reason = fmt::format("{} holds a run with committed steps and is no longer reachable. The run continues "
-                                  "when it returns. To found a new run instead, restart {}.",
-                                  *run_holder_name_, options_.name)};
+    return announce_pause(
+        fmt::format("{} holds a run with committed steps and is no longer reachable. The run continues "
+                    "when it returns. To found a new run instead, restart {}.",
+                    *run_holder_name_, options_.name));
   }
   const std::size_t expected_count = options_.expected_node_count;
   // No disk held a run when the nodes started, but those behind a partition may have founded one since.
@@ -210,48 +195,47 @@ Bootstrapper::Plan Bootstrapper::plan_founding(Joiners joiners, bool is_founder)
   // Without this condition, each small tree of a large cluster that is starting would contact all seeds.
   if (has_node_quorum || is_startup_over()) survey_.poll_seeds(joiners_);
   if (const std::optional<Address> holder = survey_.find_run_holder(joiners_)) {
-    return {.is_paused = true,
-            .reason = fmt::format("the --join address {} holds a run, and has not joined.", *holder)};
+    return announce_pause(fmt::format("the --join address {} holds a run, and has not joined.", *holder));
   }
   const std::size_t seed_count = survey_.get_seed_count();
   const std::size_t missing_count = survey_.list_missing_seeds(joiners_).size();
   if (!is_startup_over() && (!is_founder || missing_count > 0 || joiners.size() < expected_count)) {
-    return {.reason = describe_formation(joiners.size(), expected_count)};
+    return announce_formation(describe_formation(joiners.size(), expected_count));
   }
   if (!has_node_quorum || !(options_.is_new_run || is_founding_quorum(seed_count - missing_count, seed_count))) {
-    return {.is_paused = true,
-            .reason = fmt::format("{} of {} nodes are reachable. {}", joiners.size(),
-                                  std::max(expected_count, joiners.size() + missing_count),
-                                  describe_missing_founders(joiners.size()))};
+    return announce_pause(fmt::format("{} of {} nodes are reachable. {}", joiners.size(),
+                                      std::max(expected_count, joiners.size() + missing_count),
+                                      describe_missing_founders(joiners.size())));
   }
-  std::vector<const JoinRequest*> candidates(joiners.begin(), joiners.end());
-  // Links are not rerouted before the first epoch, so a second attempt relies only on those that are open.
-  std::erase_if(candidates, [&](const JoinRequest* joiner) {
-    return !unanswering_ids_.empty() && !has_open_link(joiner->member.id);
-  });
-  return {.voters = choose_new_voters(candidates.size() >= kMinNodeCount ? candidates : joiners)};
+  return std::nullopt;
 }
 
-Bootstrapper::Plan Bootstrapper::plan_resumption(Joiners joiners, const LatestLog& latest) {
-  VoterQuorum quorum = match_voters(latest.log.configuration, joiners);
-  if (!quorum.is_sufficient()) return {.is_paused = true, .reason = describe_lost_quorum(quorum, latest.holder.name)};
+Bootstrapper::Delay Bootstrapper::check_restart(Joiners joiners, Joiners candidates, const LatestLog& latest) {
+  for (const JoinRequest* joiner : joiners) {
+    if (!joiner->log || joiner->log->acknowledged_step <= latest.log.committed_step) continue;
+    return announce_pause(describe_diverged_logs(joiner->member.name, joiner->log->acknowledged_step,
+                                                 latest.holder.name, latest.log.committed_step));
+  }
+  if (is_abandoned(joiners)) return std::nullopt;
+  const VoterQuorum quorum = match_voters(latest.log.configuration, candidates);
+  if (!quorum.is_sufficient()) return announce_pause(describe_lost_quorum(quorum, latest.holder.name));
   Duration wait{};
   for (const Server& voter : quorum.absent_voters) {
+    // The wait is short if the voter can't be running behind a partition, and the quorum outnumbers 2 restored disks.
     const bool is_dead = refusing_addresses_.contains(voter.address);
-    wait = std::max(wait, is_dead && quorum.intact_ids.size() >= kMinNodeCount ? kDeadVoterWait : kSilentVoterWait);
+    wait = std::max(wait, is_dead && quorum.intact_ids.size() >= kMinNodeCount ? options_.timeouts.absent_voter / 6
+                                                                               : options_.timeouts.absent_voter);
   }
-  if (platform_.clock.get_time() - joiners_.get_growth_time() >= wait)
-    return {.voters = std::move(quorum.configuration)};
+  if (platform_.clock.get_time() - joiners_.get_growth_time() >= wait) return std::nullopt;
   for (const Server& voter : quorum.absent_voters) messenger_.send_to_address(voter.address, Heartbeat{});
-  return {.is_paused = true,
-          .reason = fmt::format("waiting up to {} s for the voters {}, whose logs may be newer.", to_seconds(wait),
-                                format_server_names(quorum.absent_voters))};
+  return announce_pause(fmt::format("waiting up to {} s for the voters {}, whose logs may be newer.", to_seconds(wait),
+                                    format_server_names(quorum.absent_voters)));
 }
 
-void Bootstrapper::begin_round(const Plan& plan, Joiners joiners) {
-  Round round{.deadline = platform_.clock.get_time() + kFirstContactTimeout,
-              .participants = plan.participants,
-              .position = plan.position,
+void Bootstrapper::begin_round(Joiners joiners, const std::set<NodeId>& participants, const LogPosition& position) {
+  Round round{.deadline = platform_.clock.get_time() + options_.timeouts.first_contact,
+              .participants = participants,
+              .position = position,
               .is_forced = is_abandoned(joiners),
               .member_epoch = find_member_epoch(joiners)};
   for (const JoinRequest* joiner : joiners) {
@@ -264,14 +248,14 @@ void Bootstrapper::begin_round(const Plan& plan, Joiners joiners) {
   // The random bits keep the generations of competing roots distinct.
   round.generation.value = ((round.generation.value >> kGenerationRandomBits) + 1) << kGenerationRandomBits |
                            platform_.process.generate_random() >> (64 - kGenerationRandomBits);
-  messenger_.send_to_all({plan.participants.begin(), plan.participants.end()}, Prepare{round.generation});
+  messenger_.send_to_all({participants.begin(), participants.end()}, Prepare{round.generation});
   round_ = std::move(round);
 }
 
 void Bootstrapper::receive_promise(NodeId source, Promise promise) {
   if (!round_ || promise.generation != round_->generation || !round_->participants.contains(source)) return;
   if (!promise.is_granted) {
-    earliest_round_time_ = platform_.clock.get_time() + kTickInterval;
+    earliest_round_time_ = platform_.clock.get_time() + options_.timeouts.tick;
     return round_.reset();
   }
   round_->promises[source] = std::move(promise);
@@ -292,7 +276,7 @@ void Bootstrapper::finish_round(const Round& round) {
   for (const auto& [id, promise] : round.promises) acceptors.push_back(&promise.join);
   const std::optional<LatestLog> latest = find_latest_log(acceptors);
   const std::optional<ReplicatedState> previous = latest ? round.promises.at(latest->holder.id).state : std::nullopt;
-  earliest_round_time_ = platform_.clock.get_time() + kTickInterval;
+  earliest_round_time_ = platform_.clock.get_time() + options_.timeouts.tick;
   if (previous ? previous->committed_step < round.acknowledged_step : round.epoch != Epoch{}) return;
   // A log that has grown during the round may have a voter that started after its disk had promised.
   if (previous && previous->position > round.position) return;
@@ -330,7 +314,7 @@ void Bootstrapper::finish_round(const Round& round) {
   for (const Server& voter : state.configuration) {
     if (round.promises.contains(voter.id)) messenger_.send(voter.id, installation);
   }
-  earliest_round_time_ = platform_.clock.get_time() + kInstallationTime;
+  earliest_round_time_ = platform_.clock.get_time() + options_.timeouts.get_installation_timeout();
 }
 
 void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, LinkFailure failure) {

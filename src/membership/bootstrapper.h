@@ -28,22 +28,19 @@ class Bootstrapper {
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
   /// This node is no longer a root without a coordinator.
   void cancel_round();
-  /// Until then, a generation starts only if all voters have intact logs.
+  /// A running coordinator announces itself to the first seed on every tick. Until that seed must have heard it, a
+  /// generation starts only if all voters have intact logs.
   [[nodiscard]] TimePoint get_founding_time() const { return founding_time_; }
 
  private:
-  struct Plan {
-    Configuration voters;  ///< Empty if a generation can't start yet.
-    std::set<NodeId> participants;
-    LogPosition position;  ///< Of the latest log.
-    bool is_paused = false;
-    std::string reason;
-  };
+  /// Why no generation can start yet, if so.
+  using Delay = std::optional<RootAnnouncement>;
+
   struct Round {
     Generation generation;
     TimePoint deadline;
     std::set<NodeId> participants;
-    LogPosition position;
+    LogPosition position;  ///< Of the latest log when the round began.
     std::map<NodeId, Promise> promises;
     bool is_forced = false;
     Epoch member_epoch;
@@ -57,14 +54,16 @@ class Bootstrapper {
   /// Leaves out the unreachable joiners, as if they were silent, if the others have a quorum of the voters' disks.
   [[nodiscard]] std::vector<const JoinRequest*> select_candidates(Joiners joiners) const;
   [[nodiscard]] RootAnnouncement describe_round() const;
-  [[nodiscard]] Plan plan_generation(Joiners joiners, bool is_founder);
-  [[nodiscard]] Plan plan_founding(Joiners joiners, bool is_founder);
+  [[nodiscard]] Delay check_attendance(Joiners joiners, const std::optional<LatestLog>& latest) const;
+  [[nodiscard]] Delay check_founding(Joiners joiners, bool is_founder);
   [[nodiscard]] std::string describe_shortage(Joiners joiners, std::span<const Member> former) const;
   [[nodiscard]] std::string describe_missing_founders(std::size_t joiner_count) const;
   /// True once no node has arrived for so long that the first epoch starts without the missing ones.
   [[nodiscard]] bool is_startup_over() const;
-  [[nodiscard]] Plan plan_resumption(Joiners joiners, const LatestLog& latest);
-  void begin_round(const Plan& plan, Joiners joiners);
+  [[nodiscard]] Delay check_restart(Joiners joiners, Joiners candidates, const LatestLog& latest);
+  /// The holder of the latest log, and the voters of the next generation.
+  [[nodiscard]] std::set<NodeId> choose_participants(Joiners candidates, const std::optional<LatestLog>& latest) const;
+  void begin_round(Joiners joiners, const std::set<NodeId>& participants, const LogPosition& position);
   void receive_promise(NodeId source, Promise promise);
   void finish_round(const Round& round);
 

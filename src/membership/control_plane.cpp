@@ -7,18 +7,10 @@
 #include "membership/failure_detector.h"
 #include "membership/join_client.h"
 #include "membership/root_role.h"
-#include "membership/timing.h"
+#include "membership/shutdown.h"
 
 namespace nudge {
 namespace {
-
-/// The end of an invocation is shown once it is on this node's disk, or after this long.
-constexpr Duration kFinalSaveTimeout = std::chrono::seconds(2);
-/// A node that arrives after the finish shows it once it is a member, or after this long.
-constexpr Duration kFinalAdmissionTimeout = std::chrono::seconds(6);
-constexpr Duration kQuorumLifetime = 3 * kElectionTimeout / 2;
-/// By then a new coordinator has found its dead members, and announces the pause itself.
-constexpr Duration kShortageDetectionTimeout = std::chrono::seconds(10);
 
 StoredLog read_matching_log(Disk& disk, const RunIdentity& identity) {
   StoredLog log = read_stored_log(disk);
@@ -37,25 +29,30 @@ class ReplicatedControlPlane final : public ControlPlane {
         options_(std::move(options)),
         stored_(read_matching_log(platform.disk, options_.run_identity)),
         history_(platform.disk),
-        replica_(platform, messenger, history_, stored_, [this] { root_.handle_server_change(); }),
+        replica_(platform, messenger, options_.timeouts.election, history_, stored_,
+                 [this] { root_.handle_server_change(); }),
         tree_(platform, messenger, options_, state_, stored_,
               {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
                .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
-               .has_quorum = [this] { return replica_.has_quorum_since(platform_.clock.get_time() - kQuorumLifetime); },
+               .has_quorum =
+                   [this] {
+                     return replica_.has_quorum_since(platform_.clock.get_time() - 3 * options_.timeouts.election / 2);
+                   },
                .on_superseded = [this](const std::string& reason) { report_failure(reason); }}),
-        stream_(platform, messenger, tree_, state_, stored_.state,
+        stream_(platform, messenger, options_.timeouts, tree_, state_, stored_.state,
                 [this](bool is_significant) { follow_state(is_significant); }),
-        requests_(platform.clock, messenger, tree_,
+        requests_(platform.clock, messenger, options_.timeouts, tree_,
                   [this](Request request) { root_.handle_request(std::move(request)); }),
-        detector_(platform, messenger),
+        detector_(platform, messenger, options_.timeouts),
         history_service_(platform, messenger, options_, tree_, history_, state_, [this] { notify_observer(); }),
         feed_(messenger.get_self(), history_service_, state_, options_.settings, [this] { notify_observer(); }),
         join_client_(platform, messenger, options_, tree_, requests_, replica_, history_, state_,
                      [this] { root_.handle_server_change(); }),
         root_(platform, messenger, options_, tree_, replica_, stream_, history_, feed_, state_),
+        shutdown_(platform, options_.timeouts, *this, join_client_, feed_, replica_, history_, state_,
+                  [this] { notify_observer(); }),
         tick_timer_(platform.clock, [this] { handle_tick(); }),
-        route_timer_(platform.clock, [this] { follow_route(); }),
-        final_save_timer_(platform.clock, [this] { show_outcome(); }) {
+        route_timer_(platform.clock, [this] { follow_route(); }) {
     messenger.set_address_resolver([this](NodeId peer) { return find_address(peer); });
     messenger.set_member_filter([this](NodeId peer) { return is_listed_ && members_->find_member(peer) != nullptr; });
     messenger.add_link_failure_handler(
@@ -75,21 +72,23 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }
 
   [[nodiscard]] bool is_log_available() const override {
-    return tree_.is_current() && !tree_.get_route().root.is_paused;
+    return tree_.is_current() && tree_.get_route().root.state != RootState::kPaused;
   }
 
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
     if (!feed_.get_view()) status.committed_step = std::max(status.committed_step, stored_.acknowledged_step);
-    if (is_outcome_visible() && state_) {
+    if (shutdown_.has_ended() && state_) {
       status.state = state_->outcome == Outcome::kFailed ? RunState::kFailed : RunState::kFinished;
       status.reason = state_->outcome_reason;
-    } else if (!root.reason.empty()) {
-      if (root.is_paused) status.state = RunState::kPaused;
-    } else if (!pause_reason_.empty() && !can_end_pause()) {
+    } else if (root.state == RootState::kPaused) {
       status.state = RunState::kPaused;
-      status.reason = pause_reason_;
+    } else if (root.state == RootState::kForming) {
+      status.state = RunState::kRecovering;
+    } else if (pause_reason_ && !can_end_pause()) {
+      status.state = RunState::kPaused;
+      status.reason = *pause_reason_;
     } else if (!state_ || !tree_.is_current()) {
       status.reason = "looking for the coordinator";
     } else if (!feed_.has_delivered_view()) {
@@ -127,6 +126,11 @@ class ReplicatedControlPlane final : public ControlPlane {
   void request_stop(const std::string& reason) override {
     requests_.submit_command("end", EndInvocation{Outcome::kFinished, reason});
   }
+  void set_exit_hooks(ExitHooks hooks) override { shutdown_.set_exit_hooks(std::move(hooks)); }
+  void request_exit(const std::string& reason) override {
+    if (!shutdown_.has_ended()) request_stop(reason);
+    shutdown_.request_exit();
+  }
   void request_drain(const std::string& node_name) override {
     requests_.submit_command("drain/" + node_name, DrainNode{node_name});
   }
@@ -136,8 +140,8 @@ class ReplicatedControlPlane final : public ControlPlane {
 
  private:
   void handle_tick() {
-    tick_timer_.start(kTickInterval);
-    if (is_leaving_) return;
+    tick_timer_.start(options_.timeouts.tick);
+    if (shutdown_.has_left()) return;
     detector_.handle_tick();
     for (const NodeId id : detector_.get_silent_peers()) tree_.handle_link_failure(id);
     tree_.handle_tick(detector_.get_delay_margin());
@@ -150,6 +154,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     replica_.write_sync_mark();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
+    shutdown_.handle_tick();
   }
 
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
@@ -177,21 +182,22 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!suspicions.empty()) requests_.send_request({.suspicions = std::move(suspicions)});
   }
 
-  /// Two nodes can elect a coordinator, but an acknowledged entry of its term takes three.
+  /// Two nodes can elect a coordinator, but an acknowledged entry of its term takes three. After the start-up time,
+  /// a coordinator has found its dead members and announces the pause itself.
   [[nodiscard]] bool can_end_pause() const {
     const Route& route = tree_.get_route();
     if (!route.has_coordinator() || !state_) return route.has_coordinator();
     return (state_->position.generation == route.root.generation && state_->position.term == route.root.term) ||
-           platform_.clock.get_time() - last_leaderless_time_ > kShortageDetectionTimeout;
+           platform_.clock.get_time() - last_leaderless_time_ > options_.timeouts.startup;
   }
 
   void update_pause_reason() {
     const Route& route = tree_.get_route();
     if (!route.has_coordinator()) last_leaderless_time_ = platform_.clock.get_time();
-    if (route.root.is_paused) {
+    if (route.root.state == RootState::kPaused) {
       pause_reason_ = route.root.reason;
     } else if (can_end_pause()) {
-      pause_reason_.clear();
+      pause_reason_.reset();
     }
   }
 
@@ -223,11 +229,7 @@ class ReplicatedControlPlane final : public ControlPlane {
       replica_.retire_if_removed(state);
       detector_.update_peers(state);
       if (state.has_epoch_in_generation() && state.members != members_) follow_members(state.members);
-      if (state.outcome == Outcome::kNone) {
-        outcome_time_.reset();
-      } else if (!outcome_time_) {
-        save_outcome(state);
-      }
+      shutdown_.follow_state();
       // Until this is on the disk, the disk counts as empty toward the founding of another run.
       if (!stored_.state && state.epoch != Epoch{} && !std::exchange(has_saved_run_, true))
         replica_.save_state(state, [] {});
@@ -249,61 +251,18 @@ class ReplicatedControlPlane final : public ControlPlane {
     tree_.seek_preferred_parent();
   }
 
-  void save_outcome(const ReplicatedState& state) {
-    outcome_time_ = platform_.clock.get_time();
-    is_outcome_saved_ = false;
-    final_save_timer_.start(kFinalSaveTimeout);
-    replica_.save_state(state,
-                        [this] { history_.flush_commits([this] { final_save_timer_.start(Duration::zero()); }); });
-  }
-
-  void show_outcome() {
-    is_outcome_saved_ = true;
-    notify_observer();
-  }
-
-  [[nodiscard]] bool is_outcome_visible() const {
-    if (!state_ || !outcome_time_ || !is_outcome_saved_ || feed_.get_committed_step() != state_->committed_step)
-      return false;
-    // The archive and repair may need this node's disk, and its owner waits for them only if it has had a view.
-    return feed_.get_view() || state_->outcome == Outcome::kFailed ||
-           platform_.clock.get_time() - *outcome_time_ > kFinalAdmissionTimeout;
-  }
-
   void notify_observer() {
-    if (observer_ == nullptr || leave_if_due()) return;
+    if (observer_ == nullptr) return;
+    shutdown_.leave_if_due();
+    if (shutdown_.has_left()) return;
     feed_.deliver_updates(*observer_);
+    shutdown_.update_phase();
     RunStatus status = get_status();
     const bool has_new_status = status.state != notified_status_.state || status.reason != notified_status_.reason ||
                                 status.coordinator != notified_status_.coordinator;
     const bool has_new_settings = std::exchange(notified_settings_, get_settings()) != get_settings();
     notified_status_ = std::move(status);
     if (std::exchange(has_new_variables_, false) || has_new_status || has_new_settings) observer_->on_status_change();
-  }
-
-  /// Restarts an evicted node and ends a drained one. The observer learns of a finish first, because the cluster may
-  /// have exited before the next incarnation finds it.
-  bool leave_if_due() {
-    const Outcome outcome = state_ ? state_->outcome : Outcome::kNone;
-    if (is_leaving_ || outcome == Outcome::kFailed) return is_leaving_;
-    if (outcome == Outcome::kFinished && notified_status_.state != RunState::kFinished) return false;
-    if (const std::optional<std::string> cause = join_client_.find_restart_cause()) {
-      platform_.process.log(LogLevel::kWarning, fmt::format("restarting: {}", *cause));
-      platform_.process.restart();
-      is_leaving_ = true;
-    } else if (outcome == Outcome::kNone && is_drained()) {
-      history_.flush_commits([this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); });
-      is_leaving_ = true;
-    }
-    return is_leaving_;
-  }
-
-  [[nodiscard]] bool is_drained() const {
-    const Member* self = state_ ? state_->find_member(messenger_.get_self()) : nullptr;
-    if (self == nullptr || !self->is_draining || !state_) return false;
-    const auto repaired = variables_.find(kRepairedEpochVariable);
-    return repaired != variables_.end() && repaired->second == std::to_string(state_->epoch.value) &&
-           find_server(state_->configuration, self->id) == nullptr;
   }
 
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const {
@@ -335,23 +294,20 @@ class ReplicatedControlPlane final : public ControlPlane {
   ObserverFeed feed_;
   JoinClient join_client_;
   RootRole root_;
+  Shutdown shutdown_;
 
   Timer tick_timer_;
   Timer route_timer_;
-  Timer final_save_timer_;
   std::vector<NodeId> followed_path_;
   Term followed_term_ = 0;
   /// A pause lasts until a coordinator ends it, also if the root that announced it is lost.
-  std::string pause_reason_ = "this node has not found a running cluster yet.";
+  std::optional<std::string> pause_reason_ = "this node has not found a running cluster yet.";
   TimePoint last_leaderless_time_;
   RunStatus notified_status_;
   RunSettings notified_settings_;
   bool has_new_variables_ = false;
   bool has_unsaved_state_ = false;
   bool has_saved_run_ = false;
-  std::optional<TimePoint> outcome_time_;  ///< When the state got its outcome.
-  bool is_outcome_saved_ = false;
-  bool is_leaving_ = false;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "base/commit_record.h"
 #include "collective/view.h"
 #include "consensus/stored_settings.h"
+#include "membership/timeouts.h"
 #include "platform/platform.h"
 #include "transport/messenger.h"
 
@@ -50,6 +51,7 @@ struct ControlOptions {
   bool is_draining = false;  ///< Joins only to hand over what its disk holds.
   /// Optional. Called on the node that starts an invocation. Returns nothing for an empty archive. Throws Error.
   std::function<std::optional<ArchivedRun>()> open_archive;
+  Timeouts timeouts;
 };
 
 /// A draining node exits once this variable holds the current epoch in decimal.
@@ -63,6 +65,22 @@ struct RunStatus {
   Step committed_step;
   std::string coordinator;  ///< Its name, or empty.
   NUDGE_FIELDS(state, reason, committed_step, coordinator)
+};
+
+enum class ExitCause : std::uint8_t {
+  kCompleted,
+  kStoppedWhilePaused,  ///< The run could not log the stop. That loses no committed step.
+  kLogLost,             ///< The other nodes are gone before this one has completed the invocation.
+};
+
+/// The owner's part in the end of a node.
+struct ExitHooks {
+  /// Runs once the observer has seen the end of the invocation. Calls its argument when the node's work is complete.
+  std::function<void(std::function<void()>)> complete_invocation;
+  std::function<void(ExitCause)> exit_process;
+  bool needs_log = false;            ///< complete_invocation cannot finish while the log is unavailable.
+  bool has_seen_end = false;         ///< An earlier incarnation in this process has seen the end of the invocation.
+  bool may_have_missed_end = false;  ///< The process was executed again, and the invocation may have ended meanwhile.
 };
 
 /// Called in log order, never from inside a ControlPlane method.
@@ -113,6 +131,10 @@ class ControlPlane {
   virtual void report_archive_failure(const std::string& reason) = 0;
   /// Ends this invocation at a committed step: the state becomes kFinished, and nothing more is committed.
   virtual void request_stop(const std::string& reason) = 0;
+  /// Without hooks, the node keeps running after the end of the invocation.
+  virtual void set_exit_hooks(ExitHooks hooks) = 0;
+  /// As request_stop, and this node exits as early as it can, also if the run is paused.
+  virtual void request_exit(const std::string& reason) = 0;
   virtual void request_drain(const std::string& node_name) = 0;
 
   /// A small replicated map for other components: consumer positions, archive progress, repair results.

@@ -4,23 +4,10 @@
 #include <tuple>
 
 #include "membership/overlay.h"
-#include "membership/timing.h"
 
 namespace nudge {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// A child renews its subscription on every second tick, and drops its parent after a second unanswered one.
-constexpr Duration kSubscriptionInterval = 3 * kTickInterval / 2;
-constexpr Duration kParentTimeout = 7 * kTickInterval / 2;
-constexpr Duration kChildTimeout = 4s;
-constexpr Duration kConfirmationLifetime = kParentTimeout;
-constexpr Duration kExclusionTime = 4s;
-/// Nodes start at about the same time, so the founder may not listen yet.
-constexpr Duration kFirstSeedRetryDelay = 10ms;
-constexpr Duration kFirstOrphanRetryDelay = 40ms;
-constexpr Duration kFallbackStagger = 8ms;
 constexpr std::size_t kMaxJoinerChildCount = 24;
 /// A node that has a parent but no coordinator probes one member in this many ticks.
 constexpr std::uint64_t kSearchTickCount = 8;
@@ -48,7 +35,7 @@ ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const C
       route_(build_own_route()),
       coordinator_loss_time_(platform.clock.get_time()),
       seed_timer_(platform.clock, [this] { probe_seeds(); }),
-      seed_retry_delay_(kFirstSeedRetryDelay),
+      seed_retry_delay_(options_.timeouts.batch),
       orphan_timer_(platform.clock, [this] { probe_as_orphan(); }) {
   messenger.subscribe<Advertisement>(
       [this](NodeId source, const Advertisement& m) { receive_advertisement(source, m); });
@@ -63,16 +50,19 @@ void ControlTree::handle_tick(Duration delay_margin) {
   ++tick_count_;
   refuse_if_settings_conflict();
   std::erase_if(children_, [&](const auto& child) {
-    return now - child.second.arrival_time > kChildTimeout + delay_margin + get_joiner_margin();
+    return now - child.second.arrival_time >
+           options_.timeouts.get_tree_expiry_time() + delay_margin + get_joiner_margin();
   });
   std::erase_if(unreachable_until_, [&](const auto& entry) { return entry.second < now; });
   if (parent_ && now > parent_->deadline + delay_margin) return drop_parent(true);
   if (!parent_) return probe_for_parent();
 
-  const bool is_renewal_due = !parent_->confirmation_time || now - *parent_->confirmation_time > kSubscriptionInterval;
+  const bool is_renewal_due =
+      !parent_->confirmation_time || now - *parent_->confirmation_time > 3 * options_.timeouts.tick / 2;
   if (is_renewal_due && now >= parent_->retry_time) send_subscription();
   seek_preferred_parent();
-  if (get_leaderless_time() > kElectionGracePeriod && is_member() && tick_count_ % kSearchTickCount == 0) {
+  if (get_leaderless_time() > options_.timeouts.get_election_grace_period() && is_member() &&
+      tick_count_ % kSearchTickCount == 0) {
     const std::vector<NodeId>& ids = state_->members->get_sorted_ids();
     messenger_.send(ids[platform_.process.generate_random() % ids.size()], build_advertisement(true));
   }
@@ -81,13 +71,13 @@ void ControlTree::handle_tick(Duration delay_margin) {
 void ControlTree::handle_link_failure(NodeId peer, const Address& address) {
   seed_retry_times_.erase(address);
   if (peer == NodeId{}) {
-    if (parent_ || seed_retry_delay_ >= kTickInterval || seed_timer_.is_pending()) return;
+    if (parent_ || seed_retry_delay_ >= options_.timeouts.tick || seed_timer_.is_pending()) return;
     return seed_timer_.start(std::exchange(seed_retry_delay_, seed_retry_delay_ * 3 / 2));
   }
   children_.erase(peer);
   if (get_parent() == peer) return drop_parent(true);
   if (find_preferred_parent() != peer) return;
-  unreachable_until_[peer] = platform_.clock.get_time() + kExclusionTime;
+  unreachable_until_[peer] = platform_.clock.get_time() + options_.timeouts.get_tree_expiry_time();
   seek_preferred_parent();
 }
 
@@ -100,7 +90,7 @@ void ControlTree::seek_preferred_parent() {
 void ControlTree::probe_as_orphan() {
   if (parent_ || route_.has_coordinator()) return;
   probe_for_parent();
-  if (orphan_retry_delay_ < kTickInterval)
+  if (orphan_retry_delay_ < options_.timeouts.tick)
     orphan_timer_.start(std::exchange(orphan_retry_delay_, 2 * orphan_retry_delay_));
 }
 
@@ -125,10 +115,11 @@ void ControlTree::probe_for_parent() {
   const Configuration& voters = state_->configuration;
   if (!find_unexcluded_parent()) {
     for (const Server& voter : voters) peers.insert(voter.id);
-  } else if (!voters.empty() && get_leaderless_time() > kTickInterval / 2) {
+  } else if (!voters.empty() && get_leaderless_time() > options_.timeouts.tick / 2) {
     peers.insert(voters[(self_.value + tick_count_) % voters.size()].id);
   }
-  if (get_leaderless_time() > kElectionGracePeriod) peers.insert(ids[platform_.process.generate_random() % ids.size()]);
+  if (get_leaderless_time() > options_.timeouts.get_election_grace_period())
+    peers.insert(ids[platform_.process.generate_random() % ids.size()]);
   peers.erase(self_);
   messenger_.send_to_all({peers.begin(), peers.end()}, advertisement);
   seek_preferred_parent();
@@ -138,7 +129,8 @@ void ControlTree::probe_for_parent() {
 void ControlTree::probe_seeds() {
   const std::vector<Address>& seeds = options_.join_addresses;
   if (parent_ || seeds.empty()) return;
-  if (is_member() && !route_.has_coordinator() && get_leaderless_time() < kElectionGracePeriod) return;
+  if (is_member() && !route_.has_coordinator() && get_leaderless_time() < options_.timeouts.get_election_grace_period())
+    return;
   const TimePoint now = platform_.clock.get_time();
   const bool is_coordinating = route_.has_coordinator();
   Advertisement advertisement = build_advertisement(!is_coordinating);
@@ -150,7 +142,7 @@ void ControlTree::probe_seeds() {
   };
   probe_seed(is_coordinating && !is_founder() ? seeds.front() : join_list_.find_entry_seed());
   // That seed may be gone for good, and the nodes that a paused coordinator lacks may know only the other seeds.
-  if (is_coordinating ? announcement_.is_paused : is_fallback_due())
+  if (is_coordinating ? announcement_.state == RootState::kPaused : is_fallback_due())
     probe_seed(join_list_.find_fallback_seed(tick_count_));
   if (is_coordinating) probe_seed(find_outside_seed());
 }
@@ -170,7 +162,8 @@ std::optional<Address> ControlTree::find_outside_seed() const {
 bool ControlTree::is_fallback_due() const {
   const std::uint64_t turn =
       std::min<std::uint64_t>(join_list_.get_own_index(), mix_bits(self_.value) % (options_.expected_node_count + 1));
-  return is_founder() || get_leaderless_time() >= kTickInterval / 2 + turn * kFallbackStagger;
+  return is_founder() ||
+         get_leaderless_time() >= options_.timeouts.tick / 2 + turn * 2 * options_.timeouts.margin_per_node;
 }
 
 void ControlTree::set_announcement(RootAnnouncement announcement) {
@@ -300,7 +293,7 @@ void ControlTree::receive_route(NodeId source, const RouteUpdate& update) {
     drop_parent(false);
     return advertise_to({source});
   }
-  parent_->deadline = platform_.clock.get_time() + kParentTimeout + get_joiner_margin();
+  parent_->deadline = platform_.clock.get_time() + options_.timeouts.get_parent_timeout() + get_joiner_margin();
   parent_->retry_time = {};
   parent_->confirmation_time = TimePoint{update.echoed_time};
   const bool had_position = std::exchange(parent_->route_position, update.route_position).has_value();
@@ -324,7 +317,7 @@ void ControlTree::adopt_parent(NodeId id, const Address& address) {
   if (parent_) messenger_.send(parent_->id, Unsubscribe{});
   // A member that changes parents within a tree stays current, as the new parent advertised the same root.
   const Parent former = parent_ && route_.has_coordinator() ? *parent_ : Parent{};
-  parent_ = {id, address, platform_.clock.get_time() + kFirstContactTimeout + get_joiner_margin() / 2,
+  parent_ = {id, address, platform_.clock.get_time() + options_.timeouts.first_contact + get_joiner_margin() / 2,
              former.confirmation_time, former.route_position};
   send_subscription();
 }
@@ -332,14 +325,14 @@ void ControlTree::adopt_parent(NodeId id, const Address& address) {
 void ControlTree::drop_parent(bool is_unreachable) {
   if (!parent_) return;
   if (is_unreachable) {
-    unreachable_until_[parent_->id] = platform_.clock.get_time() + kExclusionTime;
+    unreachable_until_[parent_->id] = platform_.clock.get_time() + options_.timeouts.get_tree_expiry_time();
   } else {
     messenger_.send(parent_->id, Unsubscribe{});
   }
   parent_.reset();
   seed_retry_times_.clear();
   set_route(build_own_route());
-  orphan_retry_delay_ = kFirstOrphanRetryDelay;
+  orphan_retry_delay_ = 4 * options_.timeouts.batch;
   orphan_timer_.start(Duration::zero());
 }
 
@@ -397,7 +390,7 @@ bool ControlTree::can_follow_history(const Lineage& lineage, Step committed_step
   if (lineage.includes_origin(origin)) return true;
   // The histories have diverged, as after `recover`. Steps are deterministic, so a node whose own history has ended
   // loses nothing by joining one that has computed all of them again.
-  const bool is_own_history_running = is_member() && get_leaderless_time() < kFirstContactTimeout;
+  const bool is_own_history_running = is_member() && get_leaderless_time() < options_.timeouts.first_contact;
   return !is_own_history_running && committed_step >= origin.step;
 }
 
@@ -406,7 +399,7 @@ bool ControlTree::is_route_confirmed() const {
   if (!route_.has_coordinator()) return true;
   if (!parent_) return callbacks_.has_quorum();
   const TimePoint now = platform_.clock.get_time();
-  return parent_->confirmation_time ? now - *parent_->confirmation_time < kConfirmationLifetime
+  return parent_->confirmation_time ? now - *parent_->confirmation_time < options_.timeouts.get_parent_timeout()
                                     : now < parent_->deadline;
 }
 
@@ -435,7 +428,8 @@ std::optional<NodeId> ControlTree::find_unexcluded_parent() const {
 
 /// A seed may have a backlog of first contacts, which timeouts and repeated messages would only lengthen.
 Duration ControlTree::get_joiner_margin() const {
-  return is_member() || route_.has_coordinator() ? Duration::zero() : get_scale_margin(options_.expected_node_count);
+  return is_member() || route_.has_coordinator() ? Duration::zero()
+                                                 : options_.timeouts.get_scale_margin(options_.expected_node_count);
 }
 
 Authority ControlTree::get_authority() const {

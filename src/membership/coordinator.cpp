@@ -19,8 +19,8 @@ std::string describe_shortage_remedy(const ReplicatedState& head, const std::str
 
 }  // namespace
 
-Coordinator::Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, StateStream& stream,
-                         const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners)
+Coordinator::Coordinator(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, LogReplica& replica,
+                         StateStream& stream, const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners)
     : platform_(platform),
       replica_(replica),
       stream_(stream),
@@ -28,8 +28,8 @@ Coordinator::Coordinator(const Platform& platform, Messenger& messenger, LogRepl
       joiners_(joiners),
       term_(get_core().get_term()),
       head_(replica.build_head_state()),
-      epochs_(platform, messenger, head_, joiners),
-      voters_(platform, replica),
+      epochs_(platform, messenger, timeouts, head_, joiners),
+      voters_(platform, timeouts, replica),
       epoch_timer_(platform.clock, [this] { advance_log(); }) {}
 
 bool Coordinator::is_expired() const {
@@ -130,27 +130,30 @@ void Coordinator::publish_acknowledged_entries() {
 }
 
 RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, std::span<const Member> former) const {
-  RootAnnouncement announcement{head_.position.generation, term_, head_.run_id, head_.inherited_epoch, options.name};
+  RootAnnouncement announcement{head_.position.generation, term_,        head_.run_id,
+                                head_.inherited_epoch,     options.name, RootState::kReady};
   announcement.lineage = head_.lineage;
   const std::vector<std::string> stalled_names = voters_.get_stalled_voter_names();
   if (!head_.has_epoch_in_generation()) {
     const bool has_lost_nodes = !stalled_names.empty() || term_ > kFirstElectedTerm;
-    announcement.is_paused = has_lost_nodes && joiners_.get_size() < kMinNodeCount;
+    announcement.state =
+        has_lost_nodes && joiners_.get_size() < kMinNodeCount ? RootState::kPaused : RootState::kForming;
     announcement.reason = describe_formation(joiners_.get_size(), head_.member_count);
   } else if (head_.member_count < kMinNodeCount) {
-    announcement.is_paused = true;
+    announcement.state = RootState::kPaused;
     announcement.reason = fmt::format(
         "{} {}", describe_node_shortage(head_.members->get_view().get_members(), former, options.expected_node_count),
         describe_shortage_remedy(head_, options.name));
   } else if (!stalled_names.empty()) {
-    announcement.is_paused = true;
+    announcement.state = RootState::kPaused;
     announcement.reason = fmt::format(
         "the log can't be synced on {}, whose disks are full, failing or slow, and a commit needs {} nodes with a "
         "writable disk. The run continues when those disks work again or, if they are a minority of the voters, "
         "another node joins.",
         format_names(stalled_names), kMinNodeCount);
   }
-  if (announcement.is_paused && head_.has_epoch_in_generation() && head_.member_count <= kTargetVoterCount) {
+  if (announcement.state == RootState::kPaused && head_.has_epoch_in_generation() &&
+      head_.member_count <= kTargetVoterCount) {
     announcement.pending_epoch = head_.epoch;
     announcement.remaining_ids = head_.members->get_sorted_ids();
     for (const Server& server : head_.configuration) announcement.remaining_ids.push_back(server.id);

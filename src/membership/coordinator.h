@@ -13,8 +13,8 @@ namespace nudge {
 class Coordinator {
  public:
   /// `replica` is the leader. The object must be destroyed as soon as is_expired().
-  Coordinator(const Platform& platform, Messenger& messenger, LogReplica& replica, StateStream& stream,
-              const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners);
+  Coordinator(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, LogReplica& replica,
+              StateStream& stream, const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners);
 
   void handle_request(Request request);
   void handle_probe_reply(NodeId source);

@@ -3,41 +3,25 @@
 #include <algorithm>
 
 #include "consensus/disk_label.h"
-#include "membership/timing.h"
 
 namespace nudge {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// Joiners are admitted together, once none has arrived for kJoinQuietTime or the first has waited kMaxJoinDelay.
-/// Both grow with the cluster.
-constexpr Duration kJoinQuietTime = 100ms;
-constexpr Duration kMaxJoinDelay = 2s;
 /// A single joiner waits for this many scale margins.
 constexpr int kSingleJoinerMarginCount = 6;
-/// The quiet time for the first epoch of a generation, whose nodes were all present when it was bootstrapped.
-constexpr Duration kFormationQuietTime = 3s;
-/// The wait before a node may join again doubles with each eviction after the second.
-constexpr Duration kMinRejoinDelay = 1s;
-constexpr Duration kMaxRejoinDelay = 30s;
-/// Each eviction after the first also adds this many scale margins.
+/// Each eviction after the first delays a rejoin by this many scale margins.
 constexpr unsigned kRejoinMarginCount = 8;
-/// From the end of that wait.
-constexpr Duration kEvictionMemory = 60s;
-
-Duration get_rejoin_delay(unsigned eviction_count, std::size_t member_count) {
-  // In a large cluster, a machine that keeps failing costs far more than it contributes.
-  const Duration scale_delay = kRejoinMarginCount * (eviction_count - 1) * get_scale_margin(member_count);
-  if (eviction_count <= 2) return scale_delay;
-  return scale_delay + std::min(kMinRejoinDelay * (1U << std::min(eviction_count - 3, 8U)), kMaxRejoinDelay);
-}
 
 }  // namespace
 
-EpochPlanner::EpochPlanner(const Platform& platform, Messenger& messenger, const ReplicatedState& head,
-                           JoinerTable& joiners)
-    : platform_(platform), messenger_(messenger), head_(head), joiners_(joiners), suspicions_(messenger.get_self()) {
+EpochPlanner::EpochPlanner(const Platform& platform, Messenger& messenger, const Timeouts& timeouts,
+                           const ReplicatedState& head, JoinerTable& joiners)
+    : platform_(platform),
+      messenger_(messenger),
+      timeouts_(timeouts),
+      head_(head),
+      joiners_(joiners),
+      suspicions_(messenger.get_self(), timeouts) {
   for (const JoinRequest* request : joiners.get_joiners()) {
     if (!is_admissible(*request)) joiners.remove_joiner(request->member.id);
   }
@@ -90,18 +74,20 @@ std::optional<TimePoint> EpochPlanner::get_admission_time() const {
   if (count == 0) return std::nullopt;
   const TimePoint growth_time = joiners_.get_growth_time();
   if (head_.has_epoch_in_generation()) {
-    const Duration margin = get_scale_margin(head_.member_count);
+    const Duration margin = timeouts_.get_scale_margin(head_.member_count);
     const TimePoint first_time = first_join_time_.value_or(growth_time);
+    // Joiners are admitted together, once no further one arrives or the first has waited for some ticks.
     const TimePoint batch_time =
-        std::min(growth_time + kJoinQuietTime + margin / 2, first_time + kMaxJoinDelay + 2 * margin);
+        std::min(growth_time + 10 * timeouts_.batch + margin / 2, first_time + 4 * timeouts_.tick + 2 * margin);
     if (needs_joiners()) return batch_time;
     // An epoch interrupts every member, so the fewer nodes it would add to a large cluster, the longer they wait.
     return std::max(batch_time, first_time + kSingleJoinerMarginCount * margin / static_cast<std::int64_t>(count));
   }
   if (count < kMinNodeCount || joiners_.find_joiner(messenger_.get_self()) == nullptr) return std::nullopt;
   if (count >= head_.member_count) return growth_time;
-  return growth_time + std::max(kFormationQuietTime + 2 * get_scale_margin(head_.member_count),
-                                2 * get_join_interval(head_.member_count));
+  return growth_time +
+         std::max(timeouts_.get_installation_timeout() + 2 * timeouts_.get_scale_margin(head_.member_count),
+                  2 * timeouts_.get_join_interval(head_.member_count));
 }
 
 std::optional<TimePoint> EpochPlanner::get_deadline() const {
@@ -147,11 +133,19 @@ void EpochPlanner::evict_predecessors(const std::vector<Member>& added, Eviction
   }
 }
 
+/// The wait before a node may join again doubles with each eviction after the second.
+Duration EpochPlanner::get_rejoin_delay(unsigned eviction_count) const {
+  // In a large cluster, a machine that keeps failing costs far more than it contributes.
+  const Duration scale_delay =
+      kRejoinMarginCount * (eviction_count - 1) * timeouts_.get_scale_margin(head_.member_count);
+  if (eviction_count <= 2) return scale_delay;
+  return scale_delay + std::min(timeouts_.tick * (2U << std::min(eviction_count - 3, 8U)), timeouts_.penalty);
+}
+
 void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
   const TimePoint now = platform_.clock.get_time();
   Eviction& eviction = evictions_[member.disk];
-  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1, head_.member_count),
-              eviction.count + 1};
+  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1), eviction.count + 1};
   const bool is_expected = member.is_draining || head_.outcome != Outcome::kNone;
   platform_.process.log(
       is_expected ? LogLevel::kInfo : LogLevel::kWarning,
@@ -161,7 +155,7 @@ void EpochPlanner::record_eviction(const Member& member, const std::string& caus
 std::optional<ChangeMembers> EpochPlanner::plan_change() {
   const TimePoint now = platform_.clock.get_time();
   if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
-  std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.rejoin_time > kEvictionMemory; });
+  std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.rejoin_time > 2 * timeouts_.penalty; });
 
   EvictionDecision decision = suspicions_.take_decision(now);
   std::vector<Member> added;

@@ -14,7 +14,8 @@ namespace nudge {
 class EpochPlanner {
  public:
   /// `head` is the state with the whole log applied. The references must stay valid.
-  EpochPlanner(const Platform& platform, Messenger& messenger, const ReplicatedState& head, JoinerTable& joiners);
+  EpochPlanner(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, const ReplicatedState& head,
+               JoinerTable& joiners);
 
   void add_joiner(JoinRequest request);
   void add_suspicion(NodeId observer, const Suspicion& suspicion);
@@ -40,10 +41,12 @@ class EpochPlanner {
   [[nodiscard]] std::optional<TimePoint> get_admission_time() const;
   [[nodiscard]] std::vector<Member> take_joiners();
   void evict_predecessors(const std::vector<Member>& added, EvictionDecision& decision) const;
+  [[nodiscard]] Duration get_rejoin_delay(unsigned eviction_count) const;
   void record_eviction(const Member& member, const std::string& cause);
 
   Platform platform_;
   Messenger& messenger_;
+  const Timeouts& timeouts_;
   const ReplicatedState& head_;
   JoinerTable& joiners_;
   SuspicionTable suspicions_;

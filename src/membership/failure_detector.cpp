@@ -3,27 +3,24 @@
 #include <algorithm>
 
 #include "membership/overlay.h"
-#include "membership/timing.h"
 
 namespace nudge {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kSilenceTimeout = 1250ms;
-/// For messages that a peer does not acknowledge. A failed relay can cause that until it is evicted itself.
-constexpr Duration kStallTimeout = 5s;
 /// The longest run of silent predecessors that one node reports.
 constexpr std::size_t kMaxWatchDistance = 8;
 constexpr std::uint64_t kKeepAliveTickCount = 16;
-constexpr Duration kMaxObservedDelay = 2s;
 /// Per tick: a half-life of about 8 s.
 constexpr double kDelayDecay = 0.96;
 
 }  // namespace
 
-FailureDetector::FailureDetector(const Platform& platform, Messenger& messenger)
-    : clock_(platform.clock), network_(platform.network), messenger_(messenger), tick_time_(clock_.get_time()) {
+FailureDetector::FailureDetector(const Platform& platform, Messenger& messenger, const Timeouts& timeouts)
+    : clock_(platform.clock),
+      network_(platform.network),
+      messenger_(messenger),
+      timeouts_(timeouts),
+      tick_time_(clock_.get_time()) {
   messenger.subscribe<Heartbeat>([this](NodeId source, Heartbeat heartbeat) { receive_heartbeat(source, heartbeat); });
   messenger.subscribe<Probe>([this](NodeId source, Probe /*message*/) { messenger_.send(source, ProbeReply{}); });
 }
@@ -43,11 +40,11 @@ void FailureDetector::update_peers(const ReplicatedState& state) {
   if (!former) {
     admission_time_ = clock_.get_time();
     // This node is about to open most of its links, and has measured no delay yet.
-    observe_delay(get_scale_margin(ids.size()) / 4);
+    observe_delay(timeouts_.get_scale_margin(ids.size()) / 4);
   }
   for (const NodeId id : find_ring_predecessors(ids, self)) {
-    const Duration extra_timeout = !former                              ? get_first_contact_timeout(ids.size())
-                                   : former->find_member(id) == nullptr ? kFirstContactTimeout
+    const Duration extra_timeout = !former ? timeouts_.get_first_contact_timeout(ids.size())
+                                   : former->find_member(id) == nullptr ? timeouts_.first_contact
                                                                         : Duration{};
     peers_.emplace(id, Peer{clock_.get_time(), extra_timeout});
   }
@@ -71,7 +68,7 @@ void FailureDetector::update_failover_peers(const ReplicatedState& state) {
 void FailureDetector::handle_tick() {
   const TimePoint now = clock_.get_time();
   // While this node was not running, it could not receive heartbeats.
-  const Duration own_delay = std::max(now - std::exchange(tick_time_, now) - kTickInterval, Duration::zero());
+  const Duration own_delay = std::max(now - std::exchange(tick_time_, now) - timeouts_.tick, Duration::zero());
   peak_delay_ = std::chrono::duration_cast<Duration>(peak_delay_ * kDelayDecay);
   observe_delay(own_delay);
   for (auto& [id, peer] : peers_) peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
@@ -93,16 +90,17 @@ void FailureDetector::find_silent_predecessors() {
       messenger_.send(id, Heartbeat{.needs_reply = true});
     }
     const Peer& peer = peers[id] = peers_.emplace(id, Peer{tick_time_}).first->second;
-    if (tick_time_ - peer.arrival_time > kSilenceTimeout + peer.extra_timeout + get_delay_margin())
+    if (tick_time_ - peer.arrival_time > timeouts_.get_silence_timeout() + peer.extra_timeout + get_delay_margin())
       silent_peers_.push_back(id);
   }
   peers_ = std::move(peers);
 }
 
 void FailureDetector::find_stalled_peers(Duration own_delay) {
-  if (tick_time_ - admission_time_ < get_first_contact_timeout(members_->get_sorted_ids().size())) return;
+  if (tick_time_ - admission_time_ < timeouts_.get_first_contact_timeout(members_->get_sorted_ids().size())) return;
   for (const LinkStall& stall : network_.check_link_health().stalls) {
-    if (stall.duration - own_delay > kStallTimeout + get_delay_margin() && members_->find_member(stall.peer) != nullptr)
+    if (stall.duration - own_delay > timeouts_.stall + get_delay_margin() &&
+        members_->find_member(stall.peer) != nullptr)
       silent_peers_.push_back(stall.peer);
   }
   std::ranges::sort(silent_peers_);
@@ -114,13 +112,13 @@ void FailureDetector::receive_heartbeat(NodeId source, Heartbeat heartbeat) {
   const auto found = peers_.find(source);
   if (found == peers_.end()) return;
   const TimePoint now = clock_.get_time();
-  observe_delay(now - found->second.arrival_time - kTickInterval);
+  observe_delay(now - found->second.arrival_time - timeouts_.tick);
   found->second = {now};
   std::erase(silent_peers_, source);
 }
 
 void FailureDetector::observe_delay(Duration delay) {
-  peak_delay_ = std::max(peak_delay_, std::min(delay, kMaxObservedDelay));
+  peak_delay_ = std::max(peak_delay_, std::min(delay, 4 * timeouts_.tick));
 }
 
 bool FailureDetector::add_link_failure(NodeId peer, LinkFailure failure) {

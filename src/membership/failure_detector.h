@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "membership/messages.h"
+#include "membership/timeouts.h"
 
 namespace nudge {
 
 /// Every timeout is a constant plus get_delay_margin(). See journal/failure-detection.md.
 class FailureDetector {
  public:
-  FailureDetector(const Platform& platform, Messenger& messenger);
+  FailureDetector(const Platform& platform, Messenger& messenger, const Timeouts& timeouts);
 
   /// Watches the two predecessors on the ring.
   void update_peers(const ReplicatedState& state);
@@ -43,6 +44,7 @@ class FailureDetector {
   Clock& clock_;
   Network& network_;
   Messenger& messenger_;
+  const Timeouts& timeouts_;
   Epoch epoch_;
   MemberTablePointer members_;  ///< Null unless this node is one.
   TimePoint admission_time_;

@@ -1,7 +1,5 @@
 #include "membership/history_service.h"
 
-#include "membership/timing.h"
-
 namespace nudge {
 namespace {
 
@@ -16,6 +14,7 @@ HistoryService::HistoryService(const Platform& platform, Messenger& messenger, c
                                const std::optional<ReplicatedState>& state, std::function<void()> on_growth)
     : platform_(platform),
       messenger_(messenger),
+      timeouts_(options.timeouts),
       tree_(tree),
       history_(history),
       state_(state),
@@ -55,7 +54,7 @@ void HistoryService::handle_tick() {
 void HistoryService::request_commits() {
   if (!state_ || history_.get_last_step() >= state_->committed_step || history_.is_backlogged()) return;
   if (source_ == NodeId{}) source_ = choose_source();
-  request_deadline_ = platform_.clock.get_time() + kFirstContactTimeout / 2;
+  request_deadline_ = platform_.clock.get_time() + timeouts_.first_contact / 2;
   messenger_.send(source_, HistoryRequest{history_.get_last_step() + 1});
 }
 

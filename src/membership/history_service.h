@@ -30,6 +30,7 @@ class HistoryService {
 
   Platform platform_;
   Messenger& messenger_;
+  const Timeouts& timeouts_;
   const ControlTree& tree_;
   CommitHistory& history_;
   const std::optional<ReplicatedState>& state_;

@@ -4,15 +4,8 @@
 
 #include "consensus/validation.h"
 #include "membership/joiner_table.h"
-#include "membership/timing.h"
 
 namespace nudge {
-namespace {
-
-/// A Raft server gives an election this long to succeed before it promises a new generation.
-constexpr Duration kPromiseDelay = 3 * kElectionTimeout;
-
-}  // namespace
 
 JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const ControlOptions& options,
                        const ControlTree& tree, RequestQueue& requests, LogReplica& replica,
@@ -64,14 +57,15 @@ void JoinClient::request_admission(bool is_urgent) {
   }
   const Route& route = tree_.get_route();
   const bool is_member = state_ && state_->find_member(messenger_.get_self()) != nullptr;
-  if (is_member && (route.has_coordinator() ? route.root.generation == state_->position.generation
-                                            : tree_.get_leaderless_time() < kElectionGracePeriod / 2)) {
+  if (is_member &&
+      (route.has_coordinator() ? route.root.generation == state_->position.generation
+                               : tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period() / 2)) {
     return;
   }
   const TimePoint now = platform_.clock.get_time();
   if (!is_urgent && now < next_request_time_) return;
   const std::size_t node_count = std::max(options_.expected_node_count, state_ ? state_->member_count : 0);
-  next_request_time_ = now + get_join_interval(node_count) - kTickInterval / 2;
+  next_request_time_ = now + options_.timeouts.get_join_interval(node_count) - options_.timeouts.tick / 2;
   JoinRequest request = build_request(replica_.build_latest_state(state_));
   if (route.has_coordinator()) request.log.reset();
   requests_.send_request({.join = std::move(request)});
@@ -106,10 +100,12 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
 }
 
 void JoinClient::receive_prepare(NodeId source, Generation generation) {
-  const bool is_newly_installed =
-      installation_time_ && platform_.clock.get_time() - *installation_time_ < kPromiseDelay;
+  // A Raft server gives an election time to succeed before it promises a new generation.
+  const bool is_newly_installed = installation_time_ && platform_.clock.get_time() - *installation_time_ <
+                                                            options_.timeouts.get_installation_timeout();
   const bool may_elect =
-      replica_.get_server() != nullptr && (is_newly_installed || tree_.get_leaderless_time() < kPromiseDelay);
+      replica_.get_server() != nullptr &&
+      (is_newly_installed || tree_.get_leaderless_time() < options_.timeouts.get_installation_timeout());
   if (generation <= std::max(label_.promised_generation, replica_.get_generation()) || may_elect ||
       tree_.get_route().has_coordinator()) {
     return messenger_.send(source, Promise{generation, false});

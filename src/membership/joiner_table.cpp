@@ -2,14 +2,7 @@
 
 #include <algorithm>
 
-#include "membership/timing.h"
-
 namespace nudge {
-
-Duration get_join_interval(std::size_t node_count) {
-  constexpr Duration kRootTimePerJoin = std::chrono::milliseconds(1);
-  return std::max<Duration>(kTickInterval, kRootTimePerJoin * node_count);
-}
 
 void JoinerTable::add_joiner(JoinRequest request, TimePoint now) {
   const NodeId id = request.member.id;

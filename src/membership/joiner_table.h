@@ -9,9 +9,6 @@
 
 namespace nudge {
 
-/// Longer in a large cluster, so that the root's load stays constant.
-[[nodiscard]] Duration get_join_interval(std::size_t node_count);
-
 class JoinerTable {
  public:
   /// Replaces an earlier incarnation on the same address.

@@ -17,6 +17,13 @@ namespace nudge {
 
 // The control tree.
 
+enum class RootState : std::uint8_t {
+  kSearching,  ///< It has just lost its coordinator, and expects an election.
+  kForming,    ///< It waits for nodes or for the log, and continues by itself.
+  kPaused,     ///< It continues only when nodes return, or when the operator acts.
+  kReady,      ///< It is a coordinator that can acknowledge entries.
+};
+
 /// What the root of a control tree announces: the coordinator, or without one the node that bootstraps the log.
 struct RootAnnouncement {
   Generation generation;  ///< Nonzero if the root is a coordinator.
@@ -24,17 +31,23 @@ struct RootAnnouncement {
   RunId run_id;
   Epoch inherited_epoch;
   std::string name;
-  bool is_paused = false;
-  std::string reason;  ///< Why the root can't run an epoch, or empty.
+  RootState state = RootState::kSearching;
+  std::string reason;  ///< For kForming and kPaused.
   /// While a small cluster is paused, its evictions may not be acknowledged. These are the members and voters of
   /// `pending_epoch`, so that an evicted node can return.
   std::vector<NodeId> remaining_ids;
   Epoch pending_epoch;
   Lineage lineage;
   friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
-  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, is_paused, reason, remaining_ids, pending_epoch,
-               lineage)
+  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, state, reason, remaining_ids, pending_epoch, lineage)
 };
+
+[[nodiscard]] inline RootAnnouncement announce_pause(std::string reason) {
+  return {.state = RootState::kPaused, .reason = std::move(reason)};
+}
+[[nodiscard]] inline RootAnnouncement announce_formation(std::string reason) {
+  return {.state = RootState::kForming, .reason = std::move(reason)};
+}
 
 struct Route {
   RootAnnouncement root;

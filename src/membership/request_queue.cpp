@@ -1,16 +1,11 @@
 #include "membership/request_queue.h"
 
 namespace nudge {
-namespace {
 
-/// Joins of a subtree are batched for this long. Other requests leave at once.
-constexpr Duration kJoinBatchDelay = std::chrono::milliseconds(5);
-
-}  // namespace
-
-RequestQueue::RequestQueue(Clock& clock, Messenger& messenger, const ControlTree& tree,
+RequestQueue::RequestQueue(Clock& clock, Messenger& messenger, const Timeouts& timeouts, const ControlTree& tree,
                            std::function<void(Request)> on_request)
     : messenger_(messenger),
+      join_batch_delay_(timeouts.batch / 2),
       tree_(tree),
       on_request_(std::move(on_request)),
       command_timer_(clock, [this] { send_commands(); }),
@@ -94,7 +89,7 @@ void RequestQueue::send_request(Request request) {
 
 void RequestQueue::enqueue_request(Request request) {
   if (request.join) {
-    flush_timer_.start_unless_pending(kJoinBatchDelay);
+    flush_timer_.start_unless_pending(join_batch_delay_);
   } else {
     flush_timer_.start(Duration::zero());
   }

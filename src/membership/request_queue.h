@@ -14,7 +14,8 @@ namespace nudge {
 class RequestQueue {
  public:
   /// `on_request` receives the requests that reach this node while it is a root, never inside a method.
-  RequestQueue(Clock& clock, Messenger& messenger, const ControlTree& tree, std::function<void(Request)> on_request);
+  RequestQueue(Clock& clock, Messenger& messenger, const Timeouts& timeouts, const ControlTree& tree,
+               std::function<void(Request)> on_request);
 
   /// Commands with equal `key` take effect in order, and one that is still waiting is superseded.
   void submit_command(const std::string& key, Command command);
@@ -35,6 +36,7 @@ class RequestQueue {
   void send_commands();
 
   Messenger& messenger_;
+  Duration join_batch_delay_;  ///< For the joins of a subtree. Other requests leave at once.
   const ControlTree& tree_;
   std::function<void(Request)> on_request_;
   const ReplicatedState* state_ = nullptr;

@@ -1,7 +1,6 @@
 #include "membership/root_role.h"
 
 #include "membership/overlay.h"
-#include "membership/timing.h"
 
 namespace nudge {
 
@@ -36,7 +35,7 @@ void RootRole::handle_server_change() {
   if (!coordinator_ && server != nullptr && server->is_leader()) {
     platform_.process.log(LogLevel::kInfo, fmt::format("coordinating in term {}", server->get_term()));
     bootstrapper_.cancel_round();
-    coordinator_.emplace(platform_, messenger_, replica_, stream_, state_, joiners_);
+    coordinator_.emplace(platform_, messenger_, options_.timeouts, replica_, stream_, state_, joiners_);
     update_announcement();
     advertise_coordinator(true);
   }
@@ -60,8 +59,8 @@ void RootRole::handle_link_failure(NodeId peer, const Address& address, LinkFail
 void RootRole::handle_tick(Duration delay_margin) {
   const std::size_t node_count =
       std::max<std::size_t>({options_.expected_node_count, state_ ? state_->member_count : 0, joiners_.get_size()});
-  joiners_.expire_joiners(platform_.clock.get_time() - 4 * get_join_interval(node_count) -
-                          get_scale_margin(node_count));
+  joiners_.expire_joiners(platform_.clock.get_time() - 4 * options_.timeouts.get_join_interval(node_count) -
+                          options_.timeouts.get_scale_margin(node_count));
   if (coordinator_) {
     coordinator_->handle_tick(delay_margin);
     advertise_coordinator(false);
@@ -79,7 +78,7 @@ void RootRole::update_announcement() {
     return tree_.set_announcement({});
   }
   RootAnnouncement announcement = bootstrapper_.attempt_bootstrap(tree_.is_founder(), former);
-  if (tree_.get_leaderless_time() < kElectionGracePeriod) announcement = {};
+  if (tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period()) announcement = {};
   tree_.set_announcement(std::move(announcement));
 }
 

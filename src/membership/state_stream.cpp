@@ -2,15 +2,15 @@
 
 #include "consensus/log_file.h"
 #include "consensus/validation.h"
-#include "membership/timing.h"
 
 namespace nudge {
 
-StateStream::StateStream(const Platform& platform, Messenger& messenger, ControlTree& tree,
+StateStream::StateStream(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, ControlTree& tree,
                          std::optional<ReplicatedState>& state, const std::optional<ReplicatedState>& stored_state,
                          std::function<void(bool)> on_change)
     : platform_(platform),
       messenger_(messenger),
+      timeouts_(timeouts),
       tree_(tree),
       state_(state),
       stored_state_(stored_state),
@@ -52,7 +52,7 @@ void StateStream::request_state_if_behind(const LogPosition& parent_position) {
   const std::optional<NodeId> parent = tree_.get_parent();
   if (!parent || parent_position <= (state_ ? state_->position : LogPosition{})) return;
   const TimePoint now = platform_.clock.get_time();
-  if (*parent == requested_parent_ && now - request_time_ < kTickInterval) return;
+  if (*parent == requested_parent_ && now - request_time_ < timeouts_.tick) return;
   requested_parent_ = *parent;
   request_time_ = now;
   messenger_.send(*parent, StateRequest{state_ ? state_->epoch_position : LogPosition{}});

@@ -14,8 +14,9 @@ class StateStream {
  public:
   /// Updates `state`, and calls `on_change` after each entry or replacement, with false if only steps were committed.
   /// A coordinator's state of another run than `stored_state`'s ends the process.
-  StateStream(const Platform& platform, Messenger& messenger, ControlTree& tree, std::optional<ReplicatedState>& state,
-              const std::optional<ReplicatedState>& stored_state, std::function<void(bool is_significant)> on_change);
+  StateStream(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, ControlTree& tree,
+              std::optional<ReplicatedState>& state, const std::optional<ReplicatedState>& stored_state,
+              std::function<void(bool is_significant)> on_change);
 
   /// `entries` follow the state's position.
   void publish_entries(std::vector<LogEntry> entries);
@@ -29,6 +30,7 @@ class StateStream {
 
   Platform platform_;
   Messenger& messenger_;
+  const Timeouts& timeouts_;
   ControlTree& tree_;
   std::optional<ReplicatedState>& state_;
   const std::optional<ReplicatedState>& stored_state_;

@@ -3,27 +3,13 @@
 #include <algorithm>
 
 #include "membership/overlay.h"
-#include "membership/timing.h"
 
 namespace nudge {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// Nodes that fail together leave in one epoch, and the coordinator reads the replies that are already queued.
-constexpr Duration kBatchDelay = 30ms;
-/// Less than a tick, so that an observer's second report is the one that confirms a failure.
-constexpr Duration kProbeTimeout = 400ms;
-/// Many probes at once are slow, and many suspects at once suggest that the network is at fault.
-constexpr Duration kProbeTimeoutPerSuspect = 10ms;
-/// Added while a watcher of the suspect has not reported it, and is not a suspect itself.
-constexpr Duration kDissentTimeout = 1500ms;
-/// An observer repeats its report on every tick while the symptom lasts.
-constexpr Duration kReportLifetime = 3 * kTickInterval;
-/// A link's penalty grows by 1 for each second of uninterrupted silence, and by 2 for each epoch that loses messages.
+/// A link's penalty grows by 1 for each second tick of uninterrupted silence, and by 2 for each epoch that loses
+/// messages.
 constexpr unsigned kEvictionPenalty = 8;
-constexpr Duration kSilencePenaltyInterval = 900ms;
-constexpr Duration kLossPenaltyLifetime = 30s;
 
 bool may_lose_messages(Symptom symptom) { return symptom == Symptom::kLinkReset || symptom == Symptom::kLinkTimeout; }
 
@@ -33,7 +19,7 @@ bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, con
                                 TimePoint now) {
   epoch_ = head.epoch;
   std::erase_if(suspects_, [&](const auto& entry) {
-    return entry.second.cause.empty() && now - entry.second.report_time > kReportLifetime;
+    return entry.second.cause.empty() && now - entry.second.report_time > timeouts_.get_report_timeout();
   });
   const auto [entry, is_new] =
       suspects_.emplace(suspicion.suspect, SuspectRecord{.start_time = now, .probe_time = now});
@@ -46,19 +32,22 @@ bool SuspicionTable::add_report(NodeId observer, const Suspicion& suspicion, con
     return false;
   }
   if (is_new) {
-    if (suspicion.symptom == Symptom::kUnwatched) record.timeout = kFirstContactTimeout;
-    const Duration timeout = std::max(kProbeTimeout, delay_margin_) + kProbeTimeoutPerSuspect * (suspects_.size() - 1);
+    if (suspicion.symptom == Symptom::kUnwatched) record.timeout = timeouts_.first_contact;
+    // Many probes at once are slow, and many suspects at once suggest that the network is at fault.
+    const Duration timeout =
+        std::max(timeouts_.get_probe_timeout(), delay_margin_) + timeouts_.batch * (suspects_.size() - 1);
     for (auto& [suspect, other] : suspects_) other.timeout = std::max(other.timeout, timeout);
   }
   const auto is_reset = [](const auto& other) { return other.second.symptom == Symptom::kLinkReset; };
   if (std::ranges::count_if(record.reports, is_reset) >= 2) {
     record.cause = "its connections were reset";
   } else if (now - record.start_time >=
-             record.timeout + (has_dissenting_watcher(suspicion.suspect, head) ? kDissentTimeout : Duration{})) {
+             record.timeout +
+                 (has_dissenting_watcher(suspicion.suspect, head) ? timeouts_.get_report_timeout() : Duration{})) {
     record.cause = "it does not respond";
   }
   if (!record.cause.empty() && !finding_time_) finding_time_ = now;
-  if (!is_new && now - record.probe_time < kProbeTimeout) return false;
+  if (!is_new && now - record.probe_time < timeouts_.get_probe_timeout()) return false;
   record.probe_time = now;
   return true;
 }
@@ -93,8 +82,10 @@ void SuspicionTable::penalize_link(NodeId observer, const Suspicion& suspicion, 
   std::erase_if(links_, [&](const auto& link) { return now > link.second.expiry_time; });
   LinkRecord& link = links_[std::minmax(observer, suspicion.suspect)];
   const bool is_loss = may_lose_messages(suspicion.symptom);
-  link.expiry_time = std::max(link.expiry_time, now + (is_loss ? kLossPenaltyLifetime : kReportLifetime));
-  if (link.penalty > 0 && (is_loss ? link.epoch == epoch_ : now - link.time < kSilencePenaltyInterval)) return;
+  link.expiry_time = std::max(link.expiry_time, now + (is_loss ? timeouts_.penalty : timeouts_.get_report_timeout()));
+  if (link.penalty > 0 &&
+      (is_loss ? link.epoch == epoch_ : now - link.time < timeouts_.tick + timeouts_.get_probe_timeout()))
+    return;
   link = {link.penalty + (is_loss ? 2 : 1), now, link.expiry_time, epoch_, observer};
   if (link.penalty >= kEvictionPenalty && !finding_time_) finding_time_ = now;
 }
@@ -112,10 +103,12 @@ void SuspicionTable::erase_links(NodeId node) {
 /// An epoch with a failed member commits nothing, so a decision waits for the open cases, for a limited time.
 std::optional<TimePoint> SuspicionTable::get_deadline() const {
   if (!finding_time_) return std::nullopt;
-  Duration delay = kBatchDelay;
+  // Nodes that fail together leave in one epoch, and the coordinator reads the replies that are already queued.
+  Duration delay = 3 * timeouts_.batch;
   for (const auto& [suspect, record] : suspects_) {
     const bool is_unwatched = record.reports.begin()->second.symptom == Symptom::kUnwatched;
-    if (record.cause.empty() && !is_unwatched) delay = std::max(delay, 2 * record.timeout + kDissentTimeout);
+    if (record.cause.empty() && !is_unwatched)
+      delay = std::max(delay, 2 * record.timeout + timeouts_.get_report_timeout());
   }
   return *finding_time_ + delay;
 }

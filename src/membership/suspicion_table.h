@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "membership/messages.h"
+#include "membership/timeouts.h"
 
 namespace nudge {
 
@@ -19,7 +20,7 @@ struct EvictionDecision {
 /// is cut off or whose report was stale does not send. If the suspect answers, only the link is at fault.
 class SuspicionTable {
  public:
-  explicit SuspicionTable(NodeId coordinator) : coordinator_(coordinator) {}
+  SuspicionTable(NodeId coordinator, const Timeouts& timeouts) : coordinator_(coordinator), timeouts_(timeouts) {}
 
   /// The timeout of later probes is at least `margin`.
   void set_delay_margin(Duration margin) { delay_margin_ = margin; }
@@ -54,6 +55,7 @@ class SuspicionTable {
   [[nodiscard]] unsigned sum_penalties(NodeId node) const;
 
   NodeId coordinator_;
+  Timeouts timeouts_;
   Epoch epoch_;
   Duration delay_margin_{};
   std::map<NodeId, SuspectRecord> suspects_;  ///< By suspect.

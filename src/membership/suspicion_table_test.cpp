@@ -44,7 +44,7 @@ class SuspicionTableTest : public testing::Test {
   }
 
   ReplicatedState head_;
-  SuspicionTable table_{NodeId{kMemberCount}};
+  SuspicionTable table_{NodeId{kMemberCount}, Timeouts{}};
   TimePoint now_;
 };
 

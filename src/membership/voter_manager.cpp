@@ -1,16 +1,9 @@
 #include "membership/voter_manager.h"
 
-#include "membership/timing.h"
 #include "membership/voter_plan.h"
 
 namespace nudge {
 namespace {
-
-using namespace std::chrono_literals;
-
-/// For a voter to sync an entry. Longer than failure detection, which handles dead voters.
-constexpr Duration kSyncTimeout = 3s;
-constexpr Duration kStallPenaltyTime = 20s;
 
 std::string format_configuration(const Configuration& configuration) {
   std::string text;
@@ -54,10 +47,10 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
   for (const Server& server : core.get_configuration()) {
     Progress& progress = progress_[server.id];
     const LogIndex match_index = core.get_match_index(server.id);
-    const Duration timeout = server.is_voter ? kSyncTimeout : kSyncTimeout + kFirstContactTimeout;
+    const Duration timeout = server.is_voter ? timeouts_.sync : timeouts_.sync + timeouts_.first_contact;
     progress.committed.update_target(match_index, core.get_commit_index(), now, timeout);
     progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
-    if (progress.committed.is_late) stalled_until_[server.id] = now + kStallPenaltyTime;
+    if (progress.committed.is_late) stalled_until_[server.id] = now + timeouts_.penalty;
   }
   needs_review_ = true;
   const NodeId self = platform_.process.get_node_id();
@@ -75,7 +68,7 @@ void VoterManager::hand_over_leadership(const ReplicatedState& head) {
     platform_.process.log(LogLevel::kInfo, fmt::format("handing the coordination over to {}", server.name));
     const NodeId successor = server.id;
     // A transfer blocks proposals, the successor's eviction too, so after a failed one another voter is tried.
-    stalled_until_[successor] = platform_.clock.get_time() + kStallPenaltyTime;
+    stalled_until_[successor] = platform_.clock.get_time() + timeouts_.penalty;
     return replica_.operate_server(
         [&](RaftCore& leader, TimePoint now) { leader.transfer_leadership(successor, now); });
   }

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "consensus/log_replica.h"
+#include "membership/timeouts.h"
 
 namespace nudge {
 
 class VoterManager {
  public:
-  VoterManager(const Platform& platform, LogReplica& replica) : platform_(platform), replica_(replica) {}
+  VoterManager(const Platform& platform, const Timeouts& timeouts, LogReplica& replica)
+      : platform_(platform), timeouts_(timeouts), replica_(replica) {}
 
   /// The index up to which the log is committed and synced on all voters, or zero during a configuration change.
   [[nodiscard]] LogIndex find_acknowledged_index() const;
@@ -44,6 +46,7 @@ class VoterManager {
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
   Platform platform_;
+  const Timeouts& timeouts_;
   LogReplica& replica_;
   std::map<NodeId, Progress> progress_;
   std::map<NodeId, TimePoint> stalled_until_;

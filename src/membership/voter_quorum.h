@@ -21,6 +21,7 @@ struct VoterQuorum {
 
   [[nodiscard]] std::size_t get_majority_count() const { return configuration.size() / 2 + 1; }
   [[nodiscard]] bool is_sufficient() const { return intact_ids.size() >= get_majority_count(); }
+  [[nodiscard]] bool is_complete() const { return intact_ids.size() == configuration.size(); }
 };
 
 /// While a restarted voter replaces its former incarnation, `configuration` holds both. The result has the later one.

@@ -64,6 +64,22 @@ NodeOptions draw_node_options(SeededRandom& random, std::uint64_t step_count) {
   return node;
 }
 
+/// The defaults for half of the seeds. The ranges keep a pause within the limit of PauseChecker.
+Timeouts draw_timeouts(std::uint64_t seed) {
+  SeededRandom random(mix_bits(seed));
+  Timeouts timeouts;
+  if (random.draw_boolean(0.5)) return timeouts;
+  timeouts.tick = random.draw_log_uniform(150ms, 750ms);
+  timeouts.batch = random.draw_log_uniform(1ms, 50ms);
+  timeouts.election = random.draw_log_uniform(400ms, 2s);
+  timeouts.sync = random.draw_log_uniform(500ms, 10s);
+  timeouts.stall = random.draw_log_uniform(2s, 20s);
+  timeouts.first_contact = random.draw_log_uniform(3s, 8s);
+  timeouts.startup = random.draw_log_uniform(1s, 30s);
+  timeouts.penalty = random.draw_log_uniform(1s, 60s);
+  return timeouts;
+}
+
 }  // namespace
 
 FaultScenario generate_fault_scenario(std::uint64_t seed) {
@@ -80,6 +96,7 @@ FaultScenario generate_fault_scenario(std::uint64_t seed) {
   cluster.link_delay = random.draw_element(std::array{0ms, 0ms, 0ms, 10ms});
   cluster.nodes_per_failure_domain = random.draw_element(std::array{1, 1, 2, 1000});
   cluster.node = draw_node_options(random, scenario.workload.steps.count);
+  cluster.node.control.timeouts = draw_timeouts(seed);
   scenario.simulation.max_start_delay = random.draw_element(std::array{0ms, 10ms, 2000ms});
   scenario.simulation.faults.fault_count = random.draw_integer(1, random.draw_boolean(0.3) ? 30 : 8);
   if (random.draw_boolean(0.5)) {
@@ -111,6 +128,9 @@ FaultScenario generate_turnover_scenario(std::uint64_t seed) {
   cluster.simulator = {.seed = seed, .profile = draw_profile(random)};
   cluster.node_count = random.draw_element(std::array{3, 3, 3, 4, 5, 5, 6, 7, 9, 12});
   cluster.node = draw_node_options(random, scenario.workload.steps.count);
+  cluster.node.control.timeouts = draw_timeouts(seed);
+  // No disk is restored from a backup, so the restart rule must hold without this wait.
+  if (random.draw_boolean(0.5)) cluster.node.control.timeouts.absent_voter = {};
   return scenario;
 }
 

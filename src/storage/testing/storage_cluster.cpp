@@ -54,6 +54,8 @@ class StorageCluster::TestNode final : public ControlPlane {
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
   void report_recovered(Epoch /*epoch*/) override {}
+  void set_exit_hooks(ExitHooks /*hooks*/) override {}
+  void request_exit(const std::string& /*reason*/) override {}
   void request_stop(const std::string& /*reason*/) override {}
   void request_drain(const std::string& /*node_name*/) override {}
 

@@ -1,0 +1,115 @@
+#include "membership/shutdown.h"
+
+namespace nudge {
+
+Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const ControlPlane& control,
+                   const JoinClient& join_client, const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
+                   const std::optional<ReplicatedState>& state, std::function<void()> on_saved)
+    : platform_(platform),
+      timeouts_(timeouts),
+      control_(control),
+      join_client_(join_client),
+      feed_(feed),
+      replica_(replica),
+      history_(history),
+      state_(state),
+      on_saved_(std::move(on_saved)),
+      phase_time_(platform.clock.get_time()),
+      log_available_time_(phase_time_),
+      phase_timer_(platform.clock, [this] { handle_phase_timeout(); }) {}
+
+void Shutdown::enter_phase(Phase phase, std::optional<Duration> timeout) {
+  phase_ = phase;
+  phase_time_ = platform_.clock.get_time();
+  timeout ? phase_timer_.start(*timeout) : phase_timer_.cancel();
+}
+
+void Shutdown::request_exit() {
+  if (!exit_request_time_) exit_request_time_ = platform_.clock.get_time();
+  if (phase_ == Phase::kLingering) phase_timer_.start(Duration::zero());
+}
+
+void Shutdown::follow_state() {
+  NUDGE_CHECK(state_.has_value());
+  outcome_ = state_->outcome;
+  if ((outcome_ == Outcome::kNone) == (phase_ == Phase::kRunning)) return;
+  if (outcome_ == Outcome::kNone) return enter_phase(Phase::kRunning);
+  enter_phase(Phase::kSaving, timeouts_.sync);
+  replica_.save_state(*state_, [this] {
+    history_.flush_commits([this] {
+      if (phase_ == Phase::kSaving) phase_timer_.start(Duration::zero());
+    });
+  });
+}
+
+void Shutdown::update_phase() {
+  if (phase_ != Phase::kSaved || !state_ || feed_.get_committed_step() != state_->committed_step) return;
+  // The archive and repair may need the disk of a node that arrives after the finish, so it waits for its admission.
+  const bool awaits_admission = !feed_.get_view() && outcome_ == Outcome::kFinished &&
+                                platform_.clock.get_time() - phase_time_ <= timeouts_.first_contact;
+  if (!awaits_admission) enter_phase(Phase::kEnded, Duration::zero());
+}
+
+void Shutdown::handle_phase_timeout() {
+  if (has_left_) return;
+  if (phase_ == Phase::kSaving) {
+    enter_phase(Phase::kSaved);
+    on_saved_();
+  } else if (phase_ == Phase::kEnded && hooks_.exit_process) {
+    enter_phase(Phase::kCompleting);
+    hooks_.complete_invocation([this] { begin_lingering(); });
+  } else if (phase_ == Phase::kLingering) {
+    enter_phase(Phase::kExiting);
+    hooks_.exit_process(ExitCause::kCompleted);
+  }
+}
+
+void Shutdown::begin_lingering() {
+  if (phase_ != Phase::kCompleting) return;
+  enter_phase(Phase::kLingering, exit_request_time_ ? Duration::zero() : timeouts_.get_election_grace_period());
+}
+
+void Shutdown::handle_tick() {
+  if (!hooks_.exit_process || has_left_) return;
+  const TimePoint now = platform_.clock.get_time();
+  if (control_.is_log_available()) log_available_time_ = now;
+  const Duration unavailable_time = now - std::max(log_available_time_, phase_time_);
+  const bool is_log_lost = unavailable_time >= timeouts_.first_contact + timeouts_.get_election_grace_period();
+  if (phase_ == Phase::kCompleting && hooks_.needs_log && is_log_lost) {
+    return outcome_ == Outcome::kFailed ? begin_lingering() : hooks_.exit_process(ExitCause::kLogLost);
+  }
+  if (has_ended()) return;
+  if (hooks_.has_seen_end && !feed_.get_view()) {
+    if (is_log_lost) hooks_.exit_process(ExitCause::kLogLost);
+  } else if (hooks_.may_have_missed_end && !feed_.get_view() && unavailable_time >= 3 * timeouts_.absent_voter) {
+    // Nodes that were only restarting would have started the log by now.
+    hooks_.exit_process(ExitCause::kLogLost);
+  } else if (exit_request_time_ && now - *exit_request_time_ >= timeouts_.sync &&
+             control_.get_status().state == RunState::kPaused) {
+    hooks_.exit_process(ExitCause::kStoppedWhilePaused);
+  }
+}
+
+void Shutdown::leave_if_due() {
+  // The observer learns of a finish first, because the cluster may have exited before the next incarnation finds it.
+  if (has_left_ || outcome_ == Outcome::kFailed || (phase_ != Phase::kRunning && !has_ended())) return;
+  if (const std::optional<std::string> cause = join_client_.find_restart_cause()) {
+    has_left_ = true;
+    platform_.process.log(LogLevel::kWarning, fmt::format("restarting: {}", *cause));
+    platform_.process.restart();
+  } else if (phase_ == Phase::kRunning && is_drained()) {
+    has_left_ = true;
+    history_.flush_commits([this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); });
+  }
+}
+
+bool Shutdown::is_drained() const {
+  if (!state_) return false;
+  const Member* self = state_->find_member(platform_.process.get_node_id());
+  if (self == nullptr || !self->is_draining) return false;
+  const auto repaired = state_->variables.find(kRepairedEpochVariable);
+  return repaired != state_->variables.end() && repaired->second == std::to_string(state_->epoch.value) &&
+         find_server(state_->configuration, self->id) == nullptr;
+}
+
+}  // namespace nudge
