@@ -58,7 +58,9 @@ template <typename Log>
   }
   return **std::ranges::max_element(logs, {}, [&](const Log* log) {
     const auto descends_from = [&](const auto& entry) {
-      return entry.second <= log->committed_step && log->lineage.includes_origin({entry.second, entry.first});
+      // A disk's commit history may be ahead of its log, so a step may be of a later generation than the log says.
+      const StepOrigin origin{entry.second, std::max(entry.first, log->lineage.find_origin(entry.second).generation)};
+      return origin.step <= log->committed_step && log->lineage.includes_origin(origin);
     };
     return std::pair(std::ranges::all_of(acknowledged_steps, descends_from), log->position);
   });

@@ -46,11 +46,13 @@ TEST(LineageTest, LatestLogIsChosenByDescentAndNotByGenerationOrCommitCount) {
                         .position = {{1}, 2, 600},
                         .acknowledged_step = {550},
                         .lineage = build_lineage({{1, 0}})};
-  StoredRun branch{.committed_step = {900},
+  StoredRun branch{.committed_step = {60},
                    .position = {{2}, 2, 900},
                    .acknowledged_step = {56},
                    .lineage = build_lineage({{1, 0}, {2, 56}})};
   EXPECT_EQ(select_latest_run({branch, trunk}).position, trunk.position);
+  branch.acknowledged_step = {60};
+  EXPECT_EQ(select_latest_run({trunk, branch}).position, branch.position) << "neither descends from the other";
   branch.lineage = build_lineage({{1, 0}, {2, 553}});
   branch.committed_step = {553};
   EXPECT_EQ(select_latest_run({trunk, branch}).position, branch.position);

@@ -90,8 +90,7 @@ std::vector<const JoinRequest*> Bootstrapper::select_candidates(Joiners joiners)
   std::vector<const JoinRequest*> reachable(joiners.begin(), joiners.end());
   std::erase_if(reachable, [this](const JoinRequest* joiner) { return is_unreachable(joiner->member.id); });
   const std::optional<LatestLog> latest = find_latest_log(reachable);
-  if (latest && !is_abandoned(joiners) && match_voters(latest->log.configuration, reachable).is_sufficient())
-    return reachable;
+  if (latest && !is_abandoned(joiners) && match_voters(latest->log, reachable).is_sufficient()) return reachable;
   return {joiners.begin(), joiners.end()};
 }
 
@@ -111,7 +110,7 @@ RootAnnouncement Bootstrapper::describe_round() const {
 std::string Bootstrapper::describe_shortage(Joiners joiners, std::span<const Member> former) const {
   std::string remedy = kShortageRemedy;
   if (const std::optional<LatestLog> latest = find_latest_log(joiners)) {
-    const VoterQuorum quorum = match_voters(latest->log.configuration, joiners);
+    const VoterQuorum quorum = match_voters(latest->log, joiners);
     if (!quorum.is_sufficient() && !is_abandoned(joiners))
       remedy = describe_quorum_remedy(quorum.absent_voters, latest->holder.name);
   } else if (!options_.is_new_run) {
@@ -151,8 +150,7 @@ Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::o
                             : is_startup_over();
   if (joiners.size() < expected_count && !is_quiet)
     return announce_formation(describe_formation(joiners.size(), expected_count));
-  const bool has_all_voters =
-      latest && !is_abandoned(joiners) && match_voters(latest->log.configuration, joiners).is_complete();
+  const bool has_all_voters = latest && !is_abandoned(joiners) && match_voters(latest->log, joiners).is_complete();
   if (!has_all_voters && now < founding_time_) return announce_formation("listening for an existing run");
   return std::nullopt;
 }
@@ -161,7 +159,7 @@ std::set<NodeId> Bootstrapper::choose_participants(Joiners candidates, const std
   std::set<NodeId> ids;
   if (latest) ids.insert(latest->holder.id);
   if (latest && !is_abandoned(candidates)) {
-    const VoterQuorum quorum = match_voters(latest->log.configuration, candidates);
+    const VoterQuorum quorum = match_voters(latest->log, candidates);
     ids.insert(quorum.intact_ids.begin(), quorum.intact_ids.end());
     return ids;
   }
@@ -217,7 +215,7 @@ Bootstrapper::Delay Bootstrapper::check_restart(Joiners joiners, Joiners candida
                                                  latest.holder.name, latest.log.committed_step));
   }
   if (is_abandoned(joiners)) return std::nullopt;
-  const VoterQuorum quorum = match_voters(latest.log.configuration, candidates);
+  const VoterQuorum quorum = match_voters(latest.log, candidates);
   if (!quorum.is_sufficient()) return announce_pause(describe_lost_quorum(quorum, latest.holder.name));
   Duration wait{};
   for (const Server& voter : quorum.absent_voters) {
@@ -282,8 +280,8 @@ void Bootstrapper::finish_round(const Round& round) {
   if (previous && previous->position > round.position) return;
 
   ReplicatedState state = previous ? *previous : archive_.create_first_state();
-  if (previous && !round.is_forced) {
-    const VoterQuorum quorum = match_voters(previous->configuration, acceptors);
+  if (latest && !round.is_forced) {
+    const VoterQuorum quorum = match_voters(latest->log, acceptors);
     if (!quorum.is_sufficient()) return;
     state.configuration = quorum.configuration;
   } else {

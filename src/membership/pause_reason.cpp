@@ -43,11 +43,12 @@ std::string describe_quorum_remedy(const std::vector<Server>& absent_voters, con
 }
 
 std::string describe_lost_quorum(const VoterQuorum& quorum, const std::string& survivor_name) {
-  return fmt::format(
-      "the log has no quorum: a restart needs the intact logs of {} of its {} voters, and has {}.{} {}",
-      quorum.get_majority_count(), quorum.configuration.size(), quorum.intact_ids.size(),
-      quorum.lost_voters.empty() ? "" : fmt::format(" Empty or damaged: {}.", format_server_names(quorum.lost_voters)),
-      describe_quorum_remedy(quorum.absent_voters, survivor_name));
+  return fmt::format("the log has no quorum: a restart needs the intact logs of {} of its {} voters, and has {}.{} {}",
+                     quorum.get_majority_count(), quorum.configuration.size(), quorum.intact_ids.size(),
+                     quorum.lost_voters.empty()
+                         ? ""
+                         : fmt::format(" Empty, damaged or inconsistent: {}.", format_server_names(quorum.lost_voters)),
+                     describe_quorum_remedy(quorum.absent_voters, survivor_name));
 }
 
 std::string describe_diverged_logs(const std::string& name, Step step, const std::string& latest_name,

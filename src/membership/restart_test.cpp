@@ -33,7 +33,7 @@ TEST(RestartTest, ReplacedVoterAndTwoEmptyDisksDoNotForkARunningCluster) {
   cluster.get_simulator().get_fabric().partition({0, 1, 2});
   cluster.start_nodes({0, 1, 2});
   cluster.get_simulator().run_for(100s);
-  EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("2 of its 3 voters, and has 1. Empty or damaged: "));
+  EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("2 of its 3 voters, and has 1. Empty, damaged"));
   EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("stop n00, run `nudge recover`"));
   cluster.get_simulator().get_fabric().heal_partition();
   EXPECT_TRUE(cluster.wait_until_running(6));
@@ -66,6 +66,27 @@ TEST(RestartTest, TwoReplacedVotersAndADamagedLogWaitForTheNewestVoters) {
     cluster.start_all_nodes();
     EXPECT_TRUE(cluster.wait_until_running(8));
   }
+}
+
+TEST(RestartTest, CommitHistoryDoesNotReviveTheConfigurationOfADamagedLog) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  auto& files = cluster.get_machine(0).get_volume().files;
+  const std::uint64_t old_size_bytes = files[kControlLogFileName].get_size_bytes();
+  const SimulatedFile old_log = files[kControlLogFileName];
+  cluster.start_nodes({3, 4});
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.get_simulator().run_for(3s);
+  for (const MachineIndex index : {1, 2}) cluster.get_machine(index).kill();
+  cluster.get_simulator().run_for(10s);
+  cluster.cut_all_power();
+  (files[kControlLogFileName] = old_log).corrupt_byte(old_size_bytes - 1);
+  cluster.start_nodes({0, 1, 2});
+  cluster.get_simulator().run_for(100s);
+  EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("the log has no quorum"));
+  cluster.start_nodes({3, 4});
+  EXPECT_TRUE(cluster.wait_until_running(5));
 }
 
 TEST(RestartTest, MajorityOfThreeVotersContinuesWithANodeOfAnotherName) {

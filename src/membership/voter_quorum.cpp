@@ -16,10 +16,11 @@ Configuration list_voter_disks(const Configuration& configuration) {
   return voters;
 }
 
-VoterQuorum match_voters(const Configuration& configuration, Joiners joiners) {
-  VoterQuorum quorum{.configuration = list_voter_disks(configuration)};
+VoterQuorum match_voters(const LogSummary& log, Joiners joiners) {
+  VoterQuorum quorum{.configuration = list_voter_disks(log.configuration)};
   for (Server& voter : quorum.configuration) {
     const auto has_intact_log = [&](const JoinRequest* joiner) {
+      if (joiner->log && joiner->log->position > log.position) return false;
       return joiner->member.disk == voter.disk && joiner->is_log_intact;
     };
     const auto is_replacement = [&](const JoinRequest* joiner) {

@@ -16,7 +16,7 @@ struct VoterQuorum {
   /// One voter for each disk of the log's voters. Those of `intact_ids` are joiners, and the others keep their old id.
   Configuration configuration;
   std::vector<NodeId> intact_ids;
-  std::vector<Server> lost_voters;    ///< A joiner has the disk, the name or the address, but no intact log.
+  std::vector<Server> lost_voters;    ///< A joiner has the disk, the name or the address, but no log that counts.
   std::vector<Server> absent_voters;  ///< The remaining ones.
 
   [[nodiscard]] std::size_t get_majority_count() const { return configuration.size() / 2 + 1; }
@@ -27,8 +27,9 @@ struct VoterQuorum {
 /// While a restarted voter replaces its former incarnation, `configuration` holds both. The result has the later one.
 [[nodiscard]] Configuration list_voter_disks(const Configuration& configuration);
 
-/// `joiners` hold the log's run or have an empty disk.
-[[nodiscard]] VoterQuorum match_voters(const Configuration& configuration, Joiners joiners);
+/// `joiners` hold the log's run or have an empty disk. As in a Raft election, a voter counts only if its own log is
+/// not newer than `log`, whose configuration may otherwise be long replaced.
+[[nodiscard]] VoterQuorum match_voters(const LogSummary& log, Joiners joiners);
 
 struct LatestLog {
   const Member& holder;
