@@ -7,6 +7,8 @@
 #include "observability/timeline_file.h"
 #include "platform/blocking_call.h"
 
+#include "storage/retention.h"
+
 namespace nudge {
 namespace {
 
@@ -53,6 +55,12 @@ void NodeSupervisor::start() {
 }
 
 void NodeSupervisor::on_view(const ViewPointer& /*view*/) {
+  for (const std::string& consumer : config_.process.consumers) {
+    if (final_step_ || node_.get_control().get_variables().contains(kConsumerVariablePrefix + consumer)) continue;
+    host_.get_process().log(
+        LogLevel::kWarning,
+        fmt::format("an added node does not register --consumer {0}: use `watch --consumer {0}`", consumer));
+  }
   final_step_ = node_.get_control().get_settings().final_step;
   state_.is_reexecuted = false;
 }
