@@ -5,5 +5,5 @@ if(NOT TARGET nudge::nudge)
   find_package(nudge REQUIRED)
 endif()
 
-add_executable(blob blob.cpp main.cpp patch_preconditioner.cpp potential_solver.cpp)
+add_executable(blob blob.cpp main.cpp)
 target_link_libraries(blob PRIVATE nudge::nudge)

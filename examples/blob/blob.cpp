@@ -4,8 +4,6 @@
 #include <cmath>
 #include <numbers>
 
-#include "potential_solver.h"
-
 namespace blob {
 namespace {
 
@@ -175,11 +173,15 @@ Simulation<2> create_simulation(const Settings& settings) {
       .stable_dt = simulation.add_reduction("stable_dt", nudge::Min{}),
       .time = simulation.add_scalar("time")};
   const Field prediction = add_plasma_field(simulation, "prediction", nudge::Lifetime::kStep);
-  const PotentialSolver solver(simulation, model.potential, settings.solver_tolerance);
+  const auto add_potential_solve = [&](Field plasma) {
+    simulation.add_elliptic_solve(
+        "solve_potential",
+        {.solution = model.potential, .source = {plasma, kVorticity, -1.0}, .tolerance = settings.solver_tolerance});
+  };
 
   simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));
   simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {model.state});
-  solver.add_solve(simulation, model.state, kVorticity);
+  add_potential_solve(model.state);
   simulation.add_kernel("measure_flow", std::bind_front(&Model::measure_flow, model))
       .reads(model.potential)
       .reads_local(model.state)
@@ -187,7 +189,7 @@ Simulation<2> create_simulation(const Settings& settings) {
       .contributes(model.stable_dt);
   add_stage(simulation, model, "predict_state",
             {.input = model.state, .output = prediction, .weight = 1, .time_fraction = 0});
-  solver.add_solve(simulation, prediction, kVorticity);
+  add_potential_solve(prediction);
   add_stage(simulation, model, "correct_state",
             {.input = prediction, .output = model.state, .weight = 0.5, .time_fraction = 1});
   const auto advance_time = [model](Control& control) {

@@ -17,6 +17,7 @@
 #include "nudge/core.h"
 #include "nudge/mesh_kernel.h"
 #include "nudge/mesh_options.h"
+#include "nudge/mesh_solvers.h"
 #include "nudge/mesh_types.h"
 #include "nudge/parameters.h"
 
@@ -74,7 +75,7 @@ class KernelBuilder {
   KernelOperation* operation_;
 };
 
-/// Declares the reductions that a control function or a condition reads.
+/// Declares the reductions that a control function, a condition or the factor of an Operand reads.
 class ControlBuilder {
  public:
   explicit ControlBuilder(Operation& operation) : operation_(&operation) {}
@@ -134,6 +135,10 @@ class SimulationBase : public Application {
   /// Restores conservation at coarse-fine faces. `fluxes` has one face field per axis, holding the time-integrated
   /// fluxes F with which the preceding kernels changed `state` by (F(i) - F(i + 1)) / (cell_size volume_weight).
   void add_flux_correction(Field state, const std::vector<Field>& fluxes);
+  /// Solves by multigrid, or directly if the problem has one axis. A solve that does not converge fails the step.
+  ControlBuilder add_elliptic_solve(std::string name, const EllipticProblem& problem);
+  ControlBuilder add_tridiagonal_solve(std::string name, const TridiagonalProblem& problem);
+  ControlBuilder add_axis_sum(std::string name, const AxisSum& sum);
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override;
   [[nodiscard]] std::uint64_t get_step_count() const override;

@@ -39,19 +39,26 @@ Descriptor::Descriptor(ConstBytes bytes) {
   read_elements(scalars.data(), header.scalar_count, kMaxScalarCount);
   read_elements(reduction_rounds.data(), header.reduction_count, kMaxReductionCount);
   read_elements(links_.elements.data(), header.link_count, kMaxLinkCount);
+  if (header.operation_state_size == 0) return;
+  operation_state.resize(bytes.size() / sizeof(std::uint64_t));
+  read_elements(operation_state.data(), header.operation_state_size, operation_state.size());
 }
 
 void Descriptor::store_to(PatchEditor& patch) const {
-  std::array<std::byte, sizeof(Descriptor)> bytes;
+  thread_local std::vector<std::byte> bytes;
+  bytes.resize(std::max(bytes.size(), sizeof(Descriptor) + std::span(operation_state).size_bytes()));
   std::size_t size_bytes = 0;
   const auto write_elements = [&](const auto* elements, std::size_t count) {
     std::memcpy(bytes.data() + size_bytes, elements, count * sizeof(*elements));
     size_bytes += count * sizeof(*elements);
   };
-  write_elements(&header, 1);
+  DescriptorHeader stored_header = header;
+  stored_header.operation_state_size = static_cast<std::uint32_t>(operation_state.size());
+  write_elements(&stored_header, 1);
   write_elements(scalars.data(), header.scalar_count);
   write_elements(reduction_rounds.data(), header.reduction_count);
   write_elements(links_.elements.data(), header.link_count);
+  if (!operation_state.empty()) write_elements(operation_state.data(), operation_state.size());
   patch.set_descriptor({bytes.data(), size_bytes});
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "mesh/program.h"
 
@@ -47,7 +48,7 @@ struct DescriptorHeader {
   std::uint16_t link_count = 0;
   std::uint64_t payload_size_bytes = 0;
   Cursor cursor;
-  std::uint32_t reserved = 0;
+  std::uint32_t operation_state_size = 0;
 };
 
 /// A decoded descriptor. It has a fixed capacity, so that decoding does not allocate.
@@ -68,6 +69,8 @@ class Descriptor {
   std::array<double, kMaxScalarCount> scalars;
   /// By reduction: 1 + the round of this step's latest contribution, or 0.
   std::array<std::uint64_t, kMaxReductionCount> reduction_rounds;
+  /// What an operation of several stages builds them from. It is empty again when the operation ends.
+  std::vector<std::uint64_t> operation_state;
 
  private:
   /// A union, so that the unused links are not initialized.

@@ -1,0 +1,74 @@
+// The arguments of the operations that couple distant cells: elliptic solves, tridiagonal solves and sums along axes.
+// See docs/solvers.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "nudge/mesh_kernel.h"
+#include "nudge/mesh_types.h"
+
+namespace nudge::mesh {
+
+// NOLINTBEGIN(google-explicit-constructor): a number or a Field is written where one of these is expected.
+
+struct FieldComponent {
+  FieldComponent(Field whole_field, int component_index = 0) : field(whole_field), component(component_index) {}
+
+  Field field;
+  int component;
+};
+
+/// A value in each cell: a global factor, times a component of a field if there is one.
+struct Operand {
+  /// The reductions that it reads need awaits.
+  using Factor = std::function<double(const GlobalState&)>;
+
+  Operand(double value) : get_factor([value](const GlobalState&) { return value; }) {}
+  explicit Operand(Factor factor) : get_factor(std::move(factor)) {}
+  Operand(Field field, int component = 0, double factor = 1) : Operand(factor) { values.emplace(field, component); }
+  Operand(Field field, int component, Factor factor) : Operand(std::move(factor)) { values.emplace(field, component); }
+
+  Factor get_factor;
+  std::optional<FieldComponent> values;
+};
+
+// NOLINTEND(google-explicit-constructor)
+
+/// a u - div(b grad u) = f.
+struct EllipticProblem {
+  /// u. Its values are the initial guess, and its `wall` function is the boundary condition.
+  FieldComponent solution;
+  Operand source = 0.0;  ///< f.
+  Operand a = 0.0;       ///< At least 0.
+  /// At least 0. One for all `axes`, or one for each. A field lies on cells, or on the faces normal to its axis.
+  std::vector<Operand> b = std::vector<Operand>(1, 1.0);
+  /// The axes of div and grad; all by default. Two axes of a 3D mesh give independent planes, and one gives lines.
+  std::vector<int> axes;
+  double tolerance = 1e-10;   ///< Of the residual's L2 norm, relative to that of the source.
+  int max_cycle_count = 200;  ///< The step fails if the tolerance is not reached in this many multigrid cycles.
+  std::optional<Reduction> cycle_count;  ///< A maximum, to which the solve contributes its number of cycles.
+};
+
+/// lower u(i - 1) + diagonal u(i) + upper u(i + 1) = source, on every line of cells along `axis`.
+struct TridiagonalProblem {
+  FieldComponent solution;  ///< u. Its `wall` function gives the values beyond walls.
+  int axis = 0;
+  Operand lower = 0.0;
+  Operand diagonal = 1.0;
+  Operand upper = 0.0;
+  Operand source = 0.0;
+};
+
+/// Gives each cell the integral of weight * source over the line, surface or volume that extends from it along `axes`.
+struct AxisSum {
+  FieldComponent result;
+  Operand source = 0.0;
+  std::vector<int> axes;  ///< All by default.
+  Operand weight = 1.0;
+  bool is_average = false;  ///< Divides by the integral of `weight`.
+};
+
+}  // namespace nudge::mesh

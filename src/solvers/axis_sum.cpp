@@ -1,0 +1,183 @@
+// A patch's profile is its sums along the axes, as an array over the other axes. Its tile is its location without the
+// summed axes. The total of a tile is the profiles of its own patches, plus the averages of those of finer tiles, plus
+// the interpolation of those of coarser tiles. Both transfers conserve the integral.
+#include "solvers/axis_sum.h"
+
+#include <cmath>
+#include <map>
+
+#include "solvers/krylov.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// Each vector has the profile of weight * source, and for an average then that of the weight.
+struct ProfileTile {
+  std::vector<double> own_and_coarser;
+  std::vector<double> finer;
+};
+
+/// The change of `profile` across `cell` along `axis`: second-order accurate for smooth values, and 0 next to a jump.
+double estimate_profile_slope(const ConstArray& profile, const Index& cell, int axis) {
+  const int extent = profile.extents[axis];
+  const auto get_value = [&](int index) { return profile[shift_index(cell, axis, index - cell[axis])]; };
+  if (extent < 3) return get_value(extent - 1) - get_value(0);
+  const int center = std::clamp(cell[axis], 1, extent - 2);
+  const double lower = get_value(center) - get_value(center - 1);
+  const double upper = get_value(center + 1) - get_value(center);
+  if ((lower > 0) != (upper > 0)) return 0;
+  return std::copysign(std::min({2 * std::abs(lower), 2 * std::abs(upper), std::abs(lower + upper) / 2}),
+                       lower + upper);
+}
+
+class ProfileTiles {
+ public:
+  ProfileTiles(const Topology& topology, AxisSet summed_axes, const Index& extents)
+      : summed_axes_(summed_axes), split_axes_(get_refined_axes(topology) & ~summed_axes), extents_(extents) {}
+
+  /// Returns the patch's tile.
+  const ProfileTile& add_patch(PatchLocation location, std::span<const double> profiles) {
+    for (int axis = 0; axis < 3; ++axis) {
+      if (summed_axes_[axis]) location.position[axis] = 0;
+    }
+    ProfileTile& tile = open_tile(location, profiles.size());
+    add_multiple(1, profiles, tile.own_and_coarser.data());
+    return tile;
+  }
+
+  void combine_levels() {
+    // The parents that this inserts come later in the reverse order.
+    for (auto entry = std::prev(tiles_.end()); entry->first.level > 0; --entry) {
+      const ProfileTile& tile = entry->second;
+      ProfileTile& parent = open_tile(get_parent(entry->first), tile.finer.size());
+      const double share = 1.0 / (1U << split_axes_.count());
+      for_each_value(entry->first, tile, [&](std::size_t index, std::size_t start, const Index& cell, const Point&) {
+        view_dense(&parent.finer[start], extents_)[cell] += share * (tile.own_and_coarser[index] + tile.finer[index]);
+      });
+    }
+    for (auto& [location, tile] : tiles_) {
+      if (location.level > 0) add_coarser_profiles(location, tiles_.at(get_parent(location)), tile);
+    }
+  }
+
+ private:
+  ProfileTile& open_tile(const PatchLocation& location, std::size_t value_count) {
+    ProfileTile& tile = tiles_[location];
+    tile.own_and_coarser.resize(value_count);
+    tile.finer.resize(value_count);
+    return tile;
+  }
+
+  /// Calls function(index, profile_start, parent_cell, offsets), with the offsets from the parent cell's center.
+  template <typename Function>
+  void for_each_value(const PatchLocation& location, const ProfileTile& tile, Function&& function) const {
+    for (std::size_t index = 0; index < tile.finer.size();) {
+      Box{{}, extents_}.for_each_index([&, start = index](Index cell) {
+        Point offsets{};
+        for (int axis = 0; axis < 3; ++axis) {
+          if (!split_axes_[axis]) continue;
+          cell[axis] += location.position[axis] % 2 * extents_[axis];
+          offsets[axis] = cell[axis] % 2 == 0 ? -0.25 : 0.25;
+          cell[axis] /= 2;
+        }
+        function(index++, start, cell, offsets);
+      });
+    }
+  }
+
+  void add_coarser_profiles(const PatchLocation& location, const ProfileTile& parent, ProfileTile& tile) const {
+    for_each_value(location, tile, [&](std::size_t index, std::size_t start, const Index& cell, const Point& offsets) {
+      const ConstArray profile = view_dense(&parent.own_and_coarser[start], extents_);
+      double value = profile[cell];
+      for (int axis = 0; axis < 3; ++axis) {
+        if (split_axes_[axis]) value += offsets[axis] * estimate_profile_slope(profile, cell, axis);
+      }
+      tile.own_and_coarser[index] += value;
+    });
+  }
+
+  AxisSet summed_axes_;
+  AxisSet split_axes_;  ///< Along which a tile's children halve it.
+  Index extents_;
+  std::map<PatchLocation, ProfileTile> tiles_;
+};
+
+}  // namespace
+
+AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name, const AxisSum& sum)
+    : CollectiveOperation(program, std::move(operation_name), sum.result, sum.axes), sum_(sum) {
+  add_operand(program, "the source", sum.source);
+  add_operand(program, "the weight", sum.weight);
+}
+
+void AxisSumOperation::compile(Program& program) {
+  sum_task_ = program.add_task_type(name + ".sum", std::bind_front(&AxisSumOperation::sum_patch, this));
+  write_task_ = program.add_task_type(name + ".write", std::bind_front(&AxisSumOperation::write_result, this));
+}
+
+void AxisSumOperation::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  declare_operands(stage, builder.add_task(sum_task_));
+  get_tree(stage).declare_gather(builder);
+  get_tree(stage).declare_reply(builder.add_task(write_task_).writes(get_result_block()));
+}
+
+void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) const {
+  const PatchGrid& grid = get_grid();
+  double cell_measure = 1;
+  grid.for_each_axis([&, sizes = stage.get_geometry().cell_size](int axis) { cell_measure *= sizes[axis]; });
+  std::vector<double> storage(2 * grid.count_cells());
+  const MutableArray sources = view_dense(storage.data(), grid.extents);
+  const MutableArray weights = view_dense(&storage[grid.count_cells()], grid.extents);
+  load_operand(stage, task, "the source", sum_.source, sources);
+  load_operand(stage, task, "the weight", sum_.weight, weights, cell_measure, sum_.is_average);
+
+  const std::size_t profile_size = count_elements(get_grid().get_profile_extents());
+  std::vector<double> profiles(2 * profile_size);
+  const MutableArray source_sums = grid.broadcast_profile(profiles.data());
+  const MutableArray weight_sums = grid.broadcast_profile(&profiles[profile_size]);
+  Box{{}, grid.extents}.for_each_index([&](const Index& cell) {
+    source_sums[cell] += weights[cell] * sources[cell];
+    weight_sums[cell] += weights[cell];
+  });
+  if (!sum_.is_average) profiles.resize(profile_size);
+  ArrayPacker record;
+  record.append_value(stage.get_location());
+  record.append_array(profiles);
+  const std::vector<GatheredRecord> records = get_tree(stage).gather_records(task, record);
+  if (!records.empty()) answer_sums(stage, task, records);
+}
+
+void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task,
+                                   std::span<const GatheredRecord> records) const {
+  ProfileTiles tiles(stage.program.topology, get_grid().axes, get_grid().get_profile_extents());
+  std::vector<const ProfileTile*> patch_tiles;
+  for (const GatheredRecord& record : records) {
+    ArrayUnpacker arrays(record.bytes);
+    const auto location = arrays.read_value<PatchLocation>();
+    patch_tiles.push_back(&tiles.add_patch(location, arrays.read_array()));
+  }
+  tiles.combine_levels();
+  std::vector<double> results(count_elements(get_grid().get_profile_extents()));
+  get_tree(stage).send_replies(task, records, [&](std::size_t record_index, ArrayPacker& reply) {
+    const ProfileTile& tile = *patch_tiles[record_index];
+    const auto get_total = [&](std::size_t position) { return tile.own_and_coarser[position] + tile.finer[position]; };
+    for (std::size_t cell = 0; cell < results.size(); ++cell) {
+      const double weight = sum_.is_average ? get_total(results.size() + cell) : 1;
+      if (weight <= 0) {
+        throw Error(
+            fmt::format("the average '{}' needs a positive integral of the weight, but through patch {} it is {:g}",
+                        name, records[record_index].patch.value, weight));
+      }
+      results[cell] = get_total(cell) / weight;
+    }
+    reply.append_array(results);
+  });
+}
+
+void AxisSumOperation::write_result(const PatchStage& stage, TaskContext& task) const {
+  const ConstArray totals = get_grid().broadcast_profile(get_tree(stage).receive_reply(task).read_array().data());
+  const MutableArray result = open_result(stage, task);
+  Box{{}, get_grid().extents}.for_each_index([&](const Index& cell) { result[cell] = totals[cell]; });
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,25 @@
+// Sums over lines, surfaces or volumes, in two tasks per patch and one round trip.
+#pragma once
+
+#include "solvers/collective_operation.h"
+
+namespace nudge::mesh {
+
+class AxisSumOperation final : public CollectiveOperation {
+ public:
+  AxisSumOperation(Program& program, std::string operation_name, const AxisSum& sum);
+
+  void compile(Program& program) override;
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
+
+ private:
+  void sum_patch(const PatchStage& stage, TaskContext& task) const;
+  void answer_sums(const PatchStage& stage, TaskContext& task, std::span<const GatheredRecord> records) const;
+  void write_result(const PatchStage& stage, TaskContext& task) const;
+
+  AxisSum sum_;
+  TaskType sum_task_ = 0;
+  TaskType write_task_ = 0;
+};
+
+}  // namespace nudge::mesh

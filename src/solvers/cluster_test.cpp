@@ -1,0 +1,78 @@
+// All operations of this directory in one program, on a mesh that changes in every step.
+#include <gtest/gtest.h>
+
+#include "simulator/simulation_run.h"
+#include "solvers/testing/test_mesh.h"
+
+namespace nudge::mesh {
+namespace {
+
+constexpr Step kFinalStep{4};
+
+Simulation<2> create_solver_program() {
+  Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 8, .max_level = 2});
+  const Field state = simulation.add_field("state", {.halo_width = 1, .corner_ghosts = true});
+  const Field potential = simulation.add_field("potential", {.halo_width = 1, .lifetime = Lifetime::kStep});
+  const Field average = simulation.add_field("average");
+  const Reduction cycles = simulation.add_reduction("cycles", Max{});
+  simulation.set_initializer([=](Region& region) {
+    region.for_each_cell([&, values = region.write(state), averages = region.write(average)](const Index& cell) {
+      averages(cell) = values(cell) = get_noise(region.get_geometry().get_cell_center(cell));
+    });
+  });
+  simulation.set_refinement_criterion(create_random_criterion(1));
+  const auto mix_fields = [=](Region& region) {
+    region.for_each_cell(
+        [u = region.read(state), phi = region.read(potential), next = region.write(state)](const Index& cell) {
+          next(cell) = u(shift_index(cell, 0, 1)) + phi(shift_index(cell, 1, -1));
+        });
+  };
+  const auto add_iteration = [&] {
+    simulation.add_elliptic_solve("potential",
+                                  {.solution = potential, .source = state, .tolerance = 1e-2, .cycle_count = cycles});
+    simulation.add_kernel("mix", mix_fields).reads(state).reads(potential).writes(state);
+    simulation.add_axis_sum("average", {average, state, {1}});
+    simulation.add_kernel("mix_again", mix_fields).reads(state).reads(potential).writes(state);
+  };
+  simulation.add_do_while(add_iteration, [](Control& control) { return control.get_iteration() < 2; });
+  const Operand b([=](const GlobalState& globals) { return 1e-3 * globals.get_reduction(cycles); });
+  simulation.add_elliptic_solve("conduct", {.solution = state, .source = state, .a = 1.0, .b = {b}, .axes = {0}})
+      .awaits(cycles);
+  simulation.add_tridiagonal_solve("filter", {state, 1, -0.1, 1.2, -0.1, state});
+  return simulation;
+}
+
+TEST(Solvers, PassTheChecksOfTheReference) {
+  EXPECT_GT(run_simulation(create_solver_program(), 2, true).back().patches.size(), 9);
+}
+
+TEST(Solvers, MatchTheReferenceUnderStealingAndFaults) {
+  const Simulation<2> simulation = create_solver_program();
+  const ExpectedRun expected = compute_expected_run(simulation, kFinalStep, 1);
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulationOptions options{.cluster = {.node_count = 6}};
+    options.faults = {4, {parse_fault_name("kill"), parse_fault_name("power-loss")}};
+    options.cluster.simulator.seed = seed;
+    options.cluster.machine.worker_count = 2;
+    options.cluster.node.control.settings.final_step = kFinalStep;
+    if (seed % 2 == 0) options.cluster.node.policy = "shuffle";
+    SimulationRun run(simulation, options);
+    run.add_checkers(expected);
+    run.start();
+    EXPECT_NO_THROW(run.run_until_finished());
+  }
+}
+
+TEST(Solvers, NeedTwoTasksPerPatchForALineOfAnyLength) {
+  for (const int patch_count : {4, 1024}) {
+    TestMesh mesh(2, {.root_patches = {patch_count, 1}, .patch_cells = 2});
+    const Field values = mesh.add_field(get_noise);
+    mesh.simulation.add_axis_sum("sum", {values, values, {0}});
+    mesh.simulation.add_tridiagonal_solve("solve", {values, 0, -1.0, 3.0, -1.0, values});
+    EXPECT_EQ(compute_expected_run(mesh.simulation, {1}, 1).compute_task_count, 2 * 2 * patch_count);
+  }
+}
+
+}  // namespace
+}  // namespace nudge::mesh

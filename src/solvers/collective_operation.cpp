@@ -1,0 +1,175 @@
+// The operation_state is the Progress, then the patch's TreeNeighbors.
+#include "solvers/collective_operation.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <cmath>
+
+namespace nudge::mesh {
+namespace {
+
+class OperandGlobals final : public StageGlobals<GlobalState, TaskContext> {
+ public:
+  using StageGlobals::StageGlobals;
+};
+
+AxisSet convert_axes(const Topology& topology, std::string_view name, std::span<const int> axes) {
+  if (axes.empty()) return (1U << topology.get_dimension_count()) - 1;
+  AxisSet axis_set;
+  for (const int axis : axes) {
+    check_range(name, "an axis", axis, 0, topology.get_dimension_count() - 1);
+    if (axis_set[axis]) throw Error(fmt::format("the axes of '{}' list axis {} twice", name, axis));
+    axis_set.set(axis);
+  }
+  return axis_set;
+}
+
+template <typename Value>
+GridArray<Value> view_component(const ArrayView<Value>& view, int component, const Index& extents) {
+  return {view.get_address({}, component), extents, {1, view.strides[1], view.strides[2]}};
+}
+
+}  // namespace
+
+CollectiveOperation::CollectiveOperation(Program& program, std::string operation_name, FieldComponent result,
+                                         std::span<const int> axes)
+    : Operation(std::move(operation_name)),
+      result_(result),
+      grid_{program.topology.get_cell_box().upper, convert_axes(program.topology, name, axes)} {
+  if (program.open_scope.is_in_subcycle) {
+    throw Error(fmt::format("'{}' couples all levels, so it cannot be used inside add_subcycle", name));
+  }
+  check_component(program, "the result", result, std::nullopt);
+  accesses.written_fields = {result.field};
+  discovery_ = &program.add_operation<TreeDiscovery>(grid_.axes);
+}
+
+void CollectiveOperation::check_component(const Program& program, std::string_view role, FieldComponent values,
+                                          std::optional<int> face_axis) const {
+  if (values.field.index >= program.fields.size()) {
+    throw Error(fmt::format("{} of '{}' is a field of another simulation", role, name));
+  }
+  const FieldSpec& spec = program.fields[values.field.index];
+  check_range(name, fmt::format("the component of {}", role), values.component, 0, spec.component_count - 1);
+  if (spec.face_axis && spec.face_axis != face_axis) {
+    throw Error(fmt::format("{} of '{}' is field '{}' with face_axis {}, but must be a cell field{}", role, name,
+                            spec.name, *spec.face_axis,
+                            face_axis ? fmt::format(" or have face_axis {}", *face_axis) : ""));
+  }
+}
+
+void CollectiveOperation::add_operand(const Program& program, std::string_view role, const Operand& operand,
+                                      std::optional<int> face_axis) {
+  if (!operand.get_factor) throw Error(fmt::format("{} of '{}' has an empty factor function", role, name));
+  if (!operand.values) return;
+  check_component(program, role, *operand.values, face_axis);
+  add_handle(accesses.read_fields, operand.values->field);
+}
+
+BlockId CollectiveOperation::reserve_work_block(Program& program) {
+  return work_blocks_.emplace_back(program.reserve_block(fmt::format("solver workspace {}", work_blocks_.size())));
+}
+
+int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
+  std::vector<std::uint64_t>& state = stage.descriptor.operation_state;
+  PatchEditor& patch = outcome.get_patch();
+  if (state.empty()) {
+    state = discovery_->get_neighbors(stage, patch);
+    state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{}));
+    return index;
+  }
+  if (const std::optional<std::uint32_t> parameter = plan_next_stage(stage, patch)) {
+    state.front() = std::bit_cast<std::uint64_t>(Progress{get_progress(stage).stage_index + 1, *parameter});
+    return index;
+  }
+  for (const BlockId block : work_blocks_) patch.resize_block(block, 0, Lifetime::kStep);
+  state.clear();
+  return index + 1;
+}
+
+CollectiveOperation::Progress CollectiveOperation::get_progress(const PatchStage& stage) {
+  return std::bit_cast<Progress>(stage.descriptor.operation_state.front());
+}
+
+MessageChannel CollectiveOperation::get_channel(const PatchStage& stage, int exchange_index, int stage_offset) const {
+  // Tags that ascend in time are the cheapest for the runtime to check.
+  const std::uint32_t count = (get_progress(stage).stage_index + stage_offset) << 8U | exchange_index;
+  return {index, stage.get_cursor().branch_count << 8U | count / kMaxStageCount, count % kMaxStageCount};
+}
+
+GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index) const {
+  return {stage.id, std::span(stage.descriptor.operation_state).subspan(1),
+          get_channel(stage, round_trip_index).get_tag()};
+}
+
+void CollectiveOperation::declare_operands(const PatchStage& stage, StageBuilder& builder) const {
+  for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
+  declare_awaits(stage, builder);
+}
+
+void CollectiveOperation::load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role,
+                                       const Operand& operand, const MutableArray& target, double scale,
+                                       bool is_nonnegative) const {
+  constexpr double kMaxValue = std::numeric_limits<double>::max();
+  const double factor = scale * operand.get_factor(OperandGlobals(stage, *this, &task));
+  const auto is_valid = [min_value = is_nonnegative ? 0 : -kMaxValue](double value) {
+    return value >= min_value && value <= kMaxValue;
+  };
+  const auto create_error = [&](double value, const Index& cell) {
+    return Error(fmt::format("{} of '{}' is {:g} at index ({}), but must be finite{}", role, name, value / scale,
+                             fmt::join(cell, ", "), is_nonnegative ? " and at least 0" : ""));
+  };
+  const int row_size = target.extents[0];
+  if (!operand.values) {
+    if (!is_valid(factor)) throw create_error(factor, {});
+    return for_each_row(target.extents, [&](const Index& row) { std::fill_n(&target[row], row_size, factor); });
+  }
+  const auto [field, component] = *operand.values;
+  const ConstArray source = view_component(
+      view_field(stage.program.fields[field.index], task.read_block(get_current_block(field))), component, {});
+  for_each_row(target.extents, [&](const Index& row) {
+    const double* input = &source[row];
+    double* output = &target[row];
+    for (int i = 0; i < row_size; ++i) {
+      output[i] = factor * input[i];
+      if (!is_valid(output[i])) throw create_error(output[i], shift_index(row, 0, i));
+    }
+  });
+}
+
+MutableArray CollectiveOperation::open_result(const PatchStage& stage, TaskContext& task) const {
+  const FieldSpec& spec = stage.program.fields[result_.field.index];
+  const BlockId block = get_result_block();
+  const MutableBytes bytes = task.read_block(block).empty()
+                                 ? task.resize_block(block, spec.get_size_bytes(), spec.lifetime)
+                                 : task.write_block(block);
+  return view_component(view_field(spec, bytes), result_.component, grid_.extents);
+}
+
+WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
+                                                      bool is_upper, int p, int q) const {
+  const FieldSpec& spec = stage.program.fields[result_.field.index];
+  const auto [first, second] = get_tangential_axes(axis);
+  const Index ghost_cell =
+      shift_index(shift_index(shift_index({}, first, p), second, q), axis, is_upper ? grid_.extents[axis] : -1);
+  const auto get_ghost = [&](double mirror_value) {
+    return spec.wall(
+        {axis, is_upper, result_.component, geometry.get_cell_center(ghost_cell), geometry.cell_size, mirror_value});
+  };
+  const double offset = get_ghost(0);
+  const double small_probe = -1 - std::abs(offset);
+  // The offset vanishes in the rounding of this probe, so a Neumann condition gets a slope of exactly 1.
+  const double large_probe = -0x1p60 * small_probe;
+  const double slope = get_ghost(large_probe) / large_probe;
+  if (!(std::abs(get_ghost(small_probe) - slope * small_probe - offset) <= -1e-9 * small_probe) || slope > 1) {
+    throw Error(fmt::format(
+        "'{}' needs the wall function of field '{}' to be slope * mirror_value + offset with a slope of at most 1, but "
+        "at the {} wall of axis {} it maps {:g} to {:g}, 0 to {:g} and {:g} to {:g}",
+        name, spec.name, is_upper ? "upper" : "lower", axis, small_probe, get_ghost(small_probe), offset, large_probe,
+        get_ghost(large_probe)));
+  }
+  return {slope, offset};
+}
+
+}  // namespace nudge::mesh

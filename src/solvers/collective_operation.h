@@ -1,0 +1,77 @@
+// What the operations of this directory share: operands, a result field, and stages with round trips over a gather
+// tree.
+#pragma once
+
+#include <string_view>
+
+#include "nudge/mesh_solvers.h"
+#include "solvers/tree_discovery.h"
+
+namespace nudge::mesh {
+
+/// ghost = slope * mirror_value + offset.
+struct WallCondition {
+  double slope = 0;
+  double offset = 0;
+};
+
+class CollectiveOperation : public Operation {
+ public:
+  /// Appends the discovery of its tree to `program`. `axes` is empty for all axes. Throws Error for invalid arguments.
+  CollectiveOperation(Program& program, std::string operation_name, FieldComponent result, std::span<const int> axes);
+
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const final {
+    return !stage.descriptor.operation_state.empty();
+  }
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const final;
+  [[nodiscard]] bool can_prefetch() const final { return false; }
+
+  [[nodiscard]] const PatchGrid& get_grid() const { return grid_; }
+  /// Sets `target`, which has the extents of the operand's field, to `scale` times `operand`. Throws Error that names
+  /// `role` if a value is not finite, or is negative although `is_nonnegative`.
+  void load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role, const Operand& operand,
+                    const MutableArray& target, double scale = 1, bool is_nonnegative = false) const;
+  /// Probes the wall function of the result field beyond cell (p, q) of a side. Throws Error unless it is affine.
+  [[nodiscard]] WallCondition get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
+                                                 bool is_upper, int p, int q) const;
+
+ protected:
+  /// The part of the operation's state that its stages are built from.
+  struct Progress {
+    std::uint32_t stage_index = 0;
+    std::uint32_t parameter = 0;  ///< From the previous stage's plan_next_stage.
+  };
+  static constexpr int kMaxStageCount = 1 << kMaxLevel;
+
+  /// Returns the parameter of a further stage, or nothing to end the operation.
+  virtual std::optional<std::uint32_t> plan_next_stage(PatchStage& /*stage*/, const PatchEditor& /*patch*/) const {
+    return std::nullopt;
+  }
+
+  /// Checks `operand` and records the access. Its field may lie on the faces normal to `face_axis`.
+  void add_operand(const Program& program, std::string_view role, const Operand& operand,
+                   std::optional<int> face_axis = std::nullopt);
+  /// Returns a block that is empty when the operation starts.
+  BlockId reserve_work_block(Program& program);
+
+  [[nodiscard]] static Progress get_progress(const PatchStage& stage);
+  /// `exchange_index` is below 256. `stage_offset` is 1 for messages that the next stage receives.
+  [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int exchange_index, int stage_offset = 0) const;
+  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0) const;
+
+  void declare_operands(const PatchStage& stage, StageBuilder& builder) const;
+  [[nodiscard]] BlockId get_result_block() const { return get_current_block(result_.field); }
+  /// The result's values, to be updated in place. A field that no kernel has written starts as zero.
+  [[nodiscard]] MutableArray open_result(const PatchStage& stage, TaskContext& task) const;
+
+ private:
+  void check_component(const Program& program, std::string_view role, FieldComponent values,
+                       std::optional<int> face_axis) const;
+
+  FieldComponent result_;
+  PatchGrid grid_;
+  const TreeDiscovery* discovery_;
+  std::vector<BlockId> work_blocks_;
+};
+
+}  // namespace nudge::mesh

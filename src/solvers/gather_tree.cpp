@@ -1,0 +1,104 @@
+// A message in either direction holds the records or replies of one subtree, in preorder.
+#include "solvers/gather_tree.h"
+
+#include <cmath>
+
+namespace nudge::mesh {
+namespace {
+
+/// Up to this many messages cost the root less time than a further hop between machines.
+constexpr std::size_t kMaxDirectMemberCount = 256;
+
+void pack_record(const GatheredRecord& record, ArrayPacker& message) {
+  message.append_array(std::array{record.patch.value, record.child_count});
+  message.append_array(record.bytes);
+}
+
+GatheredRecord unpack_record(ArrayUnpacker& message) {
+  const auto header = message.read_array<std::uint64_t>();
+  return {{header[0]}, header[1], message.read_array<std::byte>()};
+}
+
+ConstBytes unpack_subtree(ArrayUnpacker& message) {
+  const ConstBytes bytes = message.get_unread_bytes();
+  for (std::uint64_t pending_count = 1; pending_count > 0; --pending_count) {
+    pending_count += unpack_record(message).child_count;
+  }
+  return bytes.first(bytes.size() - message.get_unread_bytes().size());
+}
+
+}  // namespace
+
+TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId tree_root, PatchId patch) {
+  const std::size_t count = members.size();
+  const std::size_t root_index = std::ranges::lower_bound(members, tree_root) - members.begin();
+  const std::size_t rank = (std::ranges::lower_bound(members, patch) - members.begin() + count - root_index) % count;
+  const std::size_t group_size = count <= kMaxDirectMemberCount ? count : static_cast<std::size_t>(std::sqrt(count));
+  TreeNeighbors neighbors;
+  const auto add_rank = [&](std::size_t other) { neighbors.push_back(members[(root_index + other) % count].value); };
+  const bool leads_group = rank % group_size == 0;
+  add_rank(leads_group ? 0 : rank - rank % group_size);
+  for (std::size_t child = rank + 1; leads_group && child < std::min(count, rank + group_size); ++child)
+    add_rank(child);
+  for (std::size_t child = group_size; rank == 0 && child < count; child += group_size) add_rank(child);
+  return neighbors;
+}
+
+void GatherTree::declare_gather(StageBuilder& builder) const {
+  builder.sends(parent_, is_root() ? tag_ + 1 : tag_);
+  for (const std::uint64_t child : children_) {
+    builder.receives({child}, tag_);
+    if (is_root()) builder.sends({child}, tag_ + 1);
+  }
+}
+
+std::vector<GatheredRecord> GatherTree::gather_records(TaskContext& task, const ArrayPacker& record) const {
+  const GatheredRecord own_record{patch_, children_.size(), record.get_bytes()};
+  if (!is_root()) {
+    ArrayPacker message;
+    pack_record(own_record, message);
+    for (const std::uint64_t child : children_) message.append_bytes(task.receive({child}, tag_));
+    send_bytes(task, parent_, tag_, message.get_bytes());
+    return {};
+  }
+  std::vector<GatheredRecord> records{own_record};
+  for (const std::uint64_t child : children_) {
+    ArrayUnpacker message(task.receive({child}, tag_));
+    while (!message.is_at_end()) records.push_back(unpack_record(message));
+  }
+  return records;
+}
+
+void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord> records,
+                              const std::function<void(std::size_t, ArrayPacker&)>& pack_reply) const {
+  ArrayPacker reply;
+  ArrayPacker message;
+  // The root's own reply, and then each child's subtree.
+  for (std::size_t index = 0; index < records.size();) {
+    const PatchId destination = records[index].patch;
+    message.clear();
+    for (std::size_t end = index + 1; index < end; ++index) {
+      reply.clear();
+      pack_reply(index, reply);
+      pack_record({records[index].patch, records[index].child_count, reply.get_bytes()}, message);
+      if (index > 0) end += records[index].child_count;
+    }
+    send_bytes(task, destination, tag_ + 1, message.get_bytes());
+  }
+}
+
+void GatherTree::declare_reply(StageBuilder& builder) const {
+  builder.receives(parent_, tag_ + 1);
+  if (is_root()) return;
+  for (const std::uint64_t child : children_) builder.sends({child}, tag_ + 1);
+}
+
+ArrayUnpacker GatherTree::receive_reply(TaskContext& task) const {
+  ArrayUnpacker message(task.receive(parent_, tag_ + 1));
+  const ArrayUnpacker reply(unpack_record(message).bytes);
+  if (is_root()) return reply;
+  for (const std::uint64_t child : children_) send_bytes(task, {child}, tag_ + 1, unpack_subtree(message));
+  return reply;
+}
+
+}  // namespace nudge::mesh

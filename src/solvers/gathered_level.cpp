@@ -1,0 +1,103 @@
+#include "solvers/gathered_level.h"
+
+#include <numeric>
+
+#include "solvers/algebraic_multigrid.h"
+
+namespace nudge::mesh {
+namespace {
+
+constexpr int kAlgebraicCycleCount = 1;
+
+std::vector<int> number_cells(std::size_t count) {
+  std::vector<int> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+}  // namespace
+
+void pack_level_record(const PatchStage& stage, const Conductances& level,
+                       std::span<const double> interface_conductances, std::span<const double> interface_weights,
+                       ArrayPacker& record) {
+  const PatchGrid& grid = level.grid;
+  const std::vector<int> number_storage = number_cells(grid.count_cells());
+  const auto numbers = view_dense(number_storage.data(), grid.extents);
+  std::vector<Coupling> couplings;
+  grid.for_each_axis([&](int axis) {
+    Box{shift_index({}, axis, 1), grid.extents}.for_each_index([&](const Index& cell) {
+      couplings.push_back({numbers[cell], numbers[shift_index(cell, axis, -1)], level.faces[axis][cell]});
+    });
+  });
+  record.append_array(stage.get_links());
+  record.append_array(compute_row_sums(stage, level));
+  record.append_array(couplings);
+  record.append_array(interface_conductances);
+  record.append_array(interface_weights);
+}
+
+void GatheredLevel::pack_system(std::span<GatheredRecord> records, ArrayPacker& system) const {
+  const std::vector<GatheredLink> links = match_links(records, grid_.axes);
+  std::vector<double> masses;
+  std::vector<Coupling> couplings;
+  std::vector<double> conductances;
+  std::vector<double> weights;
+  for (GatheredRecord& record : records) {
+    ArrayUnpacker arrays(record.bytes);
+    arrays.read_array<Link>();
+    const auto first_row = static_cast<int>(masses.size());
+    append_values(masses, arrays.read_array());
+    for (const auto& [row, column, conductance] : arrays.read_array<Coupling>()) {
+      couplings.push_back({first_row + row, first_row + column, conductance});
+      couplings.push_back({first_row + column, first_row + row, conductance});
+    }
+    append_values(conductances, arrays.read_array());
+    append_values(weights, arrays.read_array());
+    record.bytes = arrays.get_unread_bytes();
+  }
+  const std::vector<int> numbers = number_cells(masses.size());
+  const auto for_each_adjacent_row = [&](const GatheredLink& entry, const auto& function) {
+    const auto rows = view_dense(&numbers[entry.record_index * grid_.count_cells()], grid_.extents);
+    get_interface(entry).for_each_face(rows, 0, function);
+  };
+  auto conductance = conductances.begin();
+  for (const GatheredLink& entry : links) {
+    const std::size_t start = couplings.size();
+    for_each_adjacent_row(entry, [&](int row, int) { couplings.push_back({row, 0, *conductance++}); });
+    for_each_adjacent_row(links[entry.reverse_index], [&](int row, int face) { couplings[start + face].column = row; });
+  }
+  system.append_array(links);
+  system.append_array(weights);
+  pack_algebraic_hierarchy(masses, couplings, system);
+}
+
+std::vector<double> GatheredLevel::solve_system(ArrayUnpacker system, std::span<const double> sources) const {
+  const auto links = system.read_array<GatheredLink>();
+  std::span<const double> weights = system.read_array();
+  std::vector<double> solution(sources.size());
+  for (int cycle = 0; cycle < kAlgebraicCycleCount; ++cycle) run_algebraic_cycle(system, sources, solution);
+
+  const std::size_t patch_count = sources.size() / grid_.count_cells();
+  const std::size_t padded_count = grid_.count_padded_cells();
+  std::vector<double> padded(patch_count * padded_count);
+  const auto view_patch = [first = grid_.view_padded(padded.data()), padded_count](std::size_t index) {
+    return MutableArray{first.origin + index * padded_count, first.extents, first.strides};
+  };
+  auto value = solution.begin();
+  for (std::size_t index = 0; index < patch_count; ++index) {
+    Box{{}, grid_.extents}.for_each_index(
+        [&, cells = view_patch(index)](const Index& cell) { cells[cell] = *value++; });
+  }
+  for (const GatheredLink& entry : links) get_interface(entry).reset_ghosts(view_patch(entry.record_index));
+  std::vector<double> trace;
+  for (const GatheredLink& entry : links) {
+    const PatchInterface interface = get_interface(entry);
+    const GatheredLink& reverse = links[entry.reverse_index];
+    trace.resize(interface.count_faces());
+    get_interface(reverse).compute_trace(view_patch(reverse.record_index), trace);
+    interface.fill_ghosts(trace, take_prefix(weights, trace.size()), view_patch(entry.record_index));
+  }
+  return padded;
+}
+
+}  // namespace nudge::mesh

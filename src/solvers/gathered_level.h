@@ -1,0 +1,34 @@
+// The coarsest levels of all patches of a gather tree, as one system on its root. A vector of it has the cells of one
+// record's patch after another.
+#pragma once
+
+#include "solvers/conductances.h"
+#include "solvers/interfaces.h"
+
+namespace nudge::mesh {
+
+/// A patch's part of the system. The two spans have a value for each face of each interface.
+void pack_level_record(const PatchStage& stage, const Conductances& level,
+                       std::span<const double> interface_conductances, std::span<const double> interface_weights,
+                       ArrayPacker& record);
+
+class GatheredLevel {
+ public:
+  GatheredLevel(const Topology& topology, const PatchGrid& grid)
+      : grid_(grid), refined_axes_(get_refined_axes(topology)) {}
+
+  /// Removes the arrays of pack_level_record from the front of each record.
+  void pack_system(std::span<GatheredRecord> records, ArrayPacker& system) const;
+  /// Returns an approximate solution, with each patch's ghost cells.
+  [[nodiscard]] std::vector<double> solve_system(ArrayUnpacker system, std::span<const double> sources) const;
+
+ private:
+  [[nodiscard]] PatchInterface get_interface(const GatheredLink& entry) const {
+    return {grid_, refined_axes_, entry.link};
+  }
+
+  PatchGrid grid_;
+  AxisSet refined_axes_;
+};
+
+}  // namespace nudge::mesh

@@ -1,0 +1,88 @@
+#include "solvers/interfaces.h"
+
+#include <fmt/core.h>
+
+#include "solvers/root_partition.h"
+
+namespace nudge::mesh {
+
+PatchInterface::PatchInterface(const PatchGrid& grid, AxisSet refined_axes, const Link& link)
+    : axis_(link.get_face_axis()),
+      is_upper_(link.direction[axis_] > 0),
+      is_neighbor_finer_(link.is_finer()),
+      is_neighbor_coarser_(link.is_coarser()) {
+  for (int slot = 0; slot < 2; ++slot) {
+    const int axis = get_tangential_axes(axis_)[slot];
+    extents_[slot] = grid.extents[axis];
+    if (!refined_axes[axis]) continue;
+    fine_share_ /= 2;
+    if (!is_neighbor_finer_) continue;
+    offsets_[slot] = link.offset[axis] * grid.extents[axis];
+    shifts_[slot] = 1;
+  }
+}
+
+void PatchInterface::compute_trace(const ConstArray& values, std::span<double> trace) const {
+  for_each_face(values, 0, [&](double value, int face) { trace[face] = value; });
+  if (is_neighbor_finer_) add_interpolation_terms(values, trace);
+}
+
+void PatchInterface::add_interpolation_terms(const ConstArray& values, std::span<double> trace) const {
+  const GridLayer<const double> layer = values.get_layer(axis_, is_upper_);
+  for (int slot = 0; slot < 2; ++slot) {
+    if (shifts_[slot] == 0 || extents_[slot] == 1) continue;
+    layer.for_each_element([&](int p, int q, int face) {
+      const std::array fine{offsets_[0] + p, offsets_[1] + q};
+      const double* cell = &layer(fine[0] >> shifts_[0], fine[1] >> shifts_[1]);
+      const bool has_lower = fine[slot] / 2 > 0;
+      const bool has_upper = fine[slot] / 2 < extents_[slot] - 1;
+      const double difference = cell[has_upper ? layer.strides[slot] : 0] - cell[has_lower ? -layer.strides[slot] : 0];
+      trace[face] += (fine[slot] % 2 == 0 ? -difference : difference) * (has_lower && has_upper ? 0.125 : 0.25);
+    });
+  }
+}
+
+void PatchInterface::reset_ghosts(const MutableArray& values) const {
+  if (!is_neighbor_finer_) return;
+  const std::ptrdiff_t inward = is_upper_ ? -values.strides[axis_] : values.strides[axis_];
+  for_each_face(values, -1, [&](double& ghost, int) { ghost = (&ghost)[inward]; });
+}
+
+void PatchInterface::fill_ghosts(std::span<const double> neighbor_trace, std::span<const double> weights,
+                                 const MutableArray& values) const {
+  if (!is_neighbor_finer_) {
+    return for_each_face(values, -1, [&](double& ghost, int face) { ghost = neighbor_trace[face]; });
+  }
+  std::vector<double> trace(count_faces());
+  compute_trace(values, trace);
+  for_each_face(values, -1,
+                [&](double& ghost, int face) { ghost += weights[face] * (neighbor_trace[face] - trace[face]); });
+}
+
+std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes) {
+  std::vector<GatheredLink> links;
+  std::vector<std::pair<PatchId, std::uint32_t>> first_links;
+  for (std::uint32_t index = 0; index < records.size(); ++index) {
+    first_links.emplace_back(records[index].patch, links.size());
+    for (const Link& link : ArrayUnpacker(records[index].bytes).read_array<Link>()) {
+      if (is_face_along(link, axes)) links.push_back({link, index});
+    }
+  }
+  std::ranges::sort(first_links);
+  for (GatheredLink& entry : links) {
+    const PatchId patch = records[entry.record_index].patch;
+    const auto first = std::ranges::lower_bound(first_links, std::pair(entry.link.id, std::uint32_t{0}));
+    const auto is_reverse = [&, direction = entry.link.get_reverse().direction](const GatheredLink& other) {
+      return other.link.id == patch && other.link.direction == direction;
+    };
+    const auto reverse =
+        std::find_if(first == first_links.end() ? links.end() : links.begin() + first->second, links.end(), is_reverse);
+    if (reverse == links.end() || records[reverse->record_index].patch != entry.link.id) {
+      throw Error(fmt::format("the link from patch {} to patch {} has no reverse", patch.value, entry.link.id.value));
+    }
+    entry.reverse_index = static_cast<std::uint32_t>(reverse - links.begin());
+  }
+  return links;
+}
+
+}  // namespace nudge::mesh

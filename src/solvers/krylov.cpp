@@ -1,0 +1,96 @@
+#include "solvers/krylov.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+
+namespace nudge::mesh {
+namespace {
+
+/// While nearly all cycles reduce the residual to below this share, older directions cost more time than they save.
+constexpr double kFastReduction = 0.3;
+constexpr double kStagnantReduction = 0.9;
+/// If less of an image's square is outside the stored images, its norm would be inaccurate, and the method restarts.
+constexpr double kMinOrthogonalShare = 1e-8;
+/// Bounds the relative rounding error of an inner product.
+constexpr double kProductError = 1e-13;
+
+}  // namespace
+
+double compute_inner_product(std::span<const double> left, std::span<const double> right) {
+  // A fixed number of partial sums lets the loop vectorize, with the same result for every vector width.
+  std::array<double, 8> sums{};
+  std::size_t index = 0;
+  for (; index + sums.size() <= left.size(); index += sums.size()) {
+    for (std::size_t lane = 0; lane < sums.size(); ++lane) sums[lane] += left[index + lane] * right[index + lane];
+  }
+  for (; index < left.size(); ++index) sums[0] += left[index] * right[index];
+  return std::accumulate(sums.begin(), sums.end(), 0.0);
+}
+
+void add_multiple(double factor, std::span<const double> values, double* __restrict target) {
+  for (std::size_t index = 0; index < values.size(); ++index) target[index] += factor * values[index];
+}
+
+void KrylovUpdate::orthonormalize_values(std::span<double> values, std::span<double> history, std::size_t offset,
+                                         std::size_t stride) const {
+  if (step.stored_count == 0) return;
+  for (std::size_t slot = 0; slot < projections.size(); ++slot) {
+    add_multiple(-projections[slot], history.subspan(slot * stride + offset, values.size()), values.data());
+  }
+  double* __restrict stored = &history[(step.stored_count - 1) * stride + offset];
+  const double scale = step.scale;
+  for (std::size_t index = 0; index < values.size(); ++index) stored[index] = values[index] *= scale;
+}
+
+KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
+                                        std::span<const double> products) {
+  std::shift_left(recent_norms_.begin(), recent_norms_.end(), 1);
+  KrylovUpdate update = cycle == 0 ? plan_guess(problem.tolerance, products) : plan_direction(products);
+  const bool is_finite = std::isfinite(recent_norms_.back());
+  if (is_finite && recent_norms_.back() <= target_norm_) {
+    update.step.action = KrylovAction::kFinish;
+  } else if (!is_finite || cycle == problem.max_cycle_count) {
+    for (double& norm : recent_norms_) norm /= reference_norm_;
+    throw Error(fmt::format(
+        "'{}' has not converged after {} cycles: its relative residual was {:.3g} at the start and {:.3g} in the last "
+        "cycles, and the tolerance is {:g}. If it is falling, raise max_cycle_count; otherwise check that the problem "
+        "has a solution",
+        name, cycle, initial_norm_ / reference_norm_,
+        fmt::join(std::span(recent_norms_).last(std::clamp<std::size_t>(cycle, 1, recent_norms_.size())), ", "),
+        problem.tolerance));
+  }
+  return update;
+}
+
+KrylovUpdate KrylovControl::plan_guess(double tolerance, std::span<const double> products) {
+  // Inhomogeneous walls add terms of order 1 / cell_size^2 to the right-hand side, which would loosen the tolerance.
+  const double right_side_norm = std::sqrt(products[kResidualSquared]);
+  if (reference_norm_ == 0) reference_norm_ = right_side_norm;
+  target_norm_ = std::max(tolerance * reference_norm_, std::numeric_limits<double>::epsilon() * right_side_norm);
+  const bool is_better_than_zero = products[kGuessResidual] < products[kResidualSquared];
+  recent_norms_.back() = initial_norm_ = is_better_than_zero ? std::sqrt(products[kGuessResidual]) : right_side_norm;
+  return {{.length = is_better_than_zero ? 1.0 : 0.0, .action = KrylovAction::kCycleOnResidual}};
+}
+
+KrylovUpdate KrylovControl::plan_direction(std::span<const double> products) {
+  std::span<const double> projections = products.subspan(kFirstProjection);
+  double orthogonal_share = 1 - compute_inner_product(projections, projections) / products[kImageSquared];
+  if (orthogonal_share < kMinOrthogonalShare) {
+    projections = {};
+    orthogonal_share = 1;
+  }
+  const double scale = 1 / std::sqrt(orthogonal_share * products[kImageSquared]);
+  const double length = scale * products[kResidualImage];
+  const double reduction =
+      std::sqrt(std::abs(1 - length * length / products[kResidualSquared]) + kProductError / orthogonal_share);
+  recent_norms_.back() = reduction * std::sqrt(products[kResidualSquared]);
+  const bool restarts =
+      (reduction < kFastReduction && projections.size() <= 2) || projections.size() == kMaxDirectionCount;
+  return {{scale, length, restarts ? 1 : static_cast<std::uint32_t>(projections.size() + 1),
+           reduction > kStagnantReduction ? KrylovAction::kCycleOnImage : KrylovAction::kCycleOnResidual},
+          projections};
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,71 @@
+// The generalized conjugate residual method (GCR), with one multigrid cycle as its preconditioner. It allows for the
+// operator's asymmetry at coarse-fine faces, and needs the inner products only once per cycle.
+//
+// A cycle turns the residual r into a direction z, whose image is w = A z. The image is made orthonormal to the stored
+// images, the direction is combined alike, and both are applied with the step that minimizes the new residual.
+#pragma once
+
+#include <string_view>
+
+#include "nudge/mesh_solvers.h"
+#include "solvers/packed_arrays.h"
+
+namespace nudge::mesh {
+
+inline constexpr std::size_t kMaxDirectionCount = 16;
+
+/// r.r, r.w, w.w, |r - w|^2 in cycle 0, and then w times each stored image.
+enum KrylovProduct : std::uint8_t { kResidualSquared, kResidualImage, kImageSquared, kGuessResidual, kFirstProjection };
+
+/// What follows an update.
+enum class KrylovAction : std::uint32_t {  // NOLINT(performance-enum-size): KrylovStep must have no padding.
+  kFinish,
+  kCycleOnResidual,
+  /// The residual has hardly changed, so it would give nearly the same direction again.
+  kCycleOnImage,
+};
+
+struct KrylovStep {
+  double scale = 1;   ///< Normalizes the orthogonalized image.
+  double length = 0;  ///< Of the step along the normalized direction.
+  /// The number of stored pairs afterwards, of which this is the last. 0 for the initial guess.
+  std::uint32_t stored_count = 0;
+  KrylovAction action{};
+};
+
+struct KrylovUpdate {
+  /// Orthonormalizes `values`, which start at `offset` in their vector, and stores them. `history` holds the stored
+  /// vectors at intervals of `stride`, and has room for this one.
+  void orthonormalize_values(std::span<double> values, std::span<double> history, std::size_t offset,
+                             std::size_t stride) const;
+  /// The size that `history` needs during the update.
+  [[nodiscard]] std::size_t count_slots() const { return std::max<std::size_t>(projections.size(), step.stored_count); }
+
+  KrylovStep step;
+  std::span<const double> projections;
+};
+
+[[nodiscard]] double compute_inner_product(std::span<const double> left, std::span<const double> right);
+void add_multiple(double factor, std::span<const double> values, double* target);
+
+/// The decisions of the iteration, which the root of the gather tree takes.
+class KrylovControl {
+ public:
+  explicit KrylovControl(double source_norm) : reference_norm_(source_norm) {}
+
+  /// In cycle 0 the residual is the right-hand side, and the direction is the initial guess. The result refers to
+  /// `products`. Throws Error if the iteration has failed.
+  [[nodiscard]] KrylovUpdate plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
+                                         std::span<const double> products);
+
+ private:
+  [[nodiscard]] KrylovUpdate plan_guess(double tolerance, std::span<const double> products);
+  [[nodiscard]] KrylovUpdate plan_direction(std::span<const double> products);
+
+  double reference_norm_;
+  double target_norm_ = 0;
+  double initial_norm_ = 0;
+  std::array<double, 6> recent_norms_{};  ///< The latest is the last.
+};
+
+}  // namespace nudge::mesh

@@ -1,0 +1,218 @@
+#include "solvers/line_system.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "solvers/conductances.h"
+
+namespace nudge::mesh {
+namespace {
+
+constexpr int kNoCell = -1;
+constexpr int kMaxInterpolationPassCount = 200;
+constexpr double kInterpolationTolerance = 1e-13;
+
+struct ReducedNeighbor {
+  int cell = kNoCell;  ///< Unset for finer cells, until they are eliminated.
+  double coefficient = 0;
+  double reverse_coefficient = 0;  ///< Of this cell in the neighbor's equation.
+};
+
+struct ReducedCell {
+  int level = 0;
+  double diagonal = 0;  ///< Its inverse after the elimination.
+  double magnitude = 0;
+  std::array<ReducedNeighbor, 2> neighbors;  ///< Lower and upper.
+};
+
+/// A face between levels. Its fine cell is coupled to the coarse cell's value plus an interpolation term.
+struct BranchFace {
+  int coarse_cell = 0;
+  int fine_cell = 0;
+  double coarse_conductance = 0;
+  double fine_conductance = 0;
+};
+
+class LineSystem {
+ public:
+  LineSystem(std::string_view name, const Topology& topology, const PatchGrid& grid, OuterCoupling coupling,
+             std::span<const GatheredRecord> records)
+      : name_(name), grid_(grid), refined_axes_(get_refined_axes(topology)), links_(match_links(records, grid.axes)) {
+    std::vector<double> outer_coefficients;
+    for (const GatheredRecord& record : records) {
+      ArrayUnpacker arrays(record.bytes);
+      arrays.read_array<Link>();
+      const int level = arrays.read_value<int>();
+      const auto ends = arrays.read_array<LineEnd>();
+      const auto start = static_cast<int>(cells_.size());
+      line_count_ = static_cast<int>(ends.size() / 2);
+      patch_starts_.push_back(start);
+      for (int end = 0; end < 2 * line_count_; ++end) {
+        const int other_end = (end + line_count_) % (2 * line_count_);
+        cells_.push_back({level, ends[end].diagonal, std::abs(ends[end].diagonal) + std::abs(ends[end].outer)});
+        cells_.back().neighbors[end < other_end ? 1 : 0] = {start + other_end, ends[end].inner, ends[other_end].inner};
+        sources_.push_back(ends[end].source);
+        outer_coefficients.push_back(ends[end].outer);
+      }
+    }
+    for (const GatheredLink& entry : links_) connect_ends(entry, coupling, outer_coefficients);
+    std::ranges::stable_sort(patch_starts_, std::greater{}, [&](int start) { return cells_[start].level; });
+    for (const int start : patch_starts_) {
+      for (int cell = start; cell < start + 2 * line_count_; ++cell) eliminate_cell(cell);
+    }
+  }
+
+  /// The interpolation terms couple adjacent lines, so they are iterated. They cancel in a coarse cell's equation as
+  /// far as its branches are alike, so each pass settles about one level.
+  [[nodiscard]] std::vector<double> compute_solution() const {
+    std::vector<double> terms(branch_faces_.size());
+    for (int pass = 0;; ++pass) {
+      std::vector<double> values = sources_;
+      for (std::size_t index = 0; index < terms.size(); ++index) {
+        const BranchFace& face = branch_faces_[index];
+        values[face.fine_cell] += face.fine_conductance * terms[index];
+        values[face.coarse_cell] -= face.coarse_conductance * terms[index];
+      }
+      substitute_values(values);
+      const std::vector<double> previous_terms = std::exchange(terms, compute_interpolation_terms(values));
+      double change = 0;
+      double magnitude = 0;
+      for (std::size_t index = 0; index < terms.size(); ++index) {
+        change = std::max(change, std::abs(terms[index] - previous_terms[index]));
+      }
+      for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
+      if (change <= kInterpolationTolerance * magnitude) return values;
+      if (pass == kMaxInterpolationPassCount) {
+        throw Error(fmt::format(
+            "'{}' has not converged at the faces between levels: after {} passes, values of up to {:g} still change by "
+            "{:g}; make its equations diagonally dominant",
+            name_, pass, magnitude, change));
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] int get_first_cell(const GatheredLink& entry) const {
+    const int side = entry.link.direction[entry.link.get_face_axis()] > 0 ? 1 : 0;
+    return (2 * static_cast<int>(entry.record_index) + side) * line_count_;
+  }
+
+  /// Views the elements of `values` on the side of `entry` as a patch that is one cell thick.
+  [[nodiscard]] ConstArray view_side(const GatheredLink& entry, std::span<const double> values) const {
+    Index extents = grid_.extents;
+    extents[entry.link.get_face_axis()] = 1;
+    return view_dense(&values[get_first_cell(entry)], extents);
+  }
+
+  /// Handles each interface once: from its coarser side, or else from its lower side.
+  void connect_ends(const GatheredLink& entry, OuterCoupling coupling, std::span<const double> outer_coefficients) {
+    const int axis = entry.link.get_face_axis();
+    const int side = entry.link.direction[axis] > 0 ? 1 : 0;
+    const bool is_branch = entry.link.is_finer();
+    if (entry.link.is_coarser() || (!is_branch && side == 0)) return;
+    const PatchInterface interface(grid_, refined_axes_, entry.link);
+    // This patch's cell size, relative to the distance between the two cell centers.
+    const double size_ratio = is_branch && refined_axes_[axis] ? 4.0 / 3 : 1;
+    interface.for_each_face(view_side(entry, outer_coefficients), 0, [&](const double& outer, int face) {
+      const auto cell = static_cast<int>(&outer - outer_coefficients.data());
+      const int other_cell = get_first_cell(links_[entry.reverse_index]) + face;
+      double own = outer * interface.get_own_share();
+      double other = outer_coefficients[other_cell];
+      if (coupling == OuterCoupling::kToFace) {
+        own = other = combine_in_series(own, other);
+      } else {
+        own *= size_ratio;
+        other *= 2 - size_ratio;
+      }
+      cells_[cell].diagonal += own;
+      cells_[other_cell].diagonal += other;
+      cells_[other_cell].neighbors[1 - side] = {cell, -other, -own};
+      if (is_branch) return branch_faces_.push_back({cell, other_cell, own, other});
+      cells_[cell].neighbors[side] = {other_cell, -own, -other};
+    });
+  }
+
+  void eliminate_cell(int index) {
+    ReducedCell& cell = cells_[index];
+    for (ReducedNeighbor& neighbor : cell.neighbors) {
+      if (neighbor.cell == index) cell.diagonal += std::exchange(neighbor, {}).coefficient;
+    }
+    cell.diagonal = invert_pivot(name_, cell.diagonal, cell.magnitude);
+    for (const int side : {0, 1}) {
+      const ReducedNeighbor& near = cell.neighbors[side];
+      const ReducedNeighbor& far = cell.neighbors[1 - side];
+      if (near.cell == kNoCell) continue;
+      ReducedCell& neighbor = cells_[near.cell];
+      neighbor.diagonal -= near.reverse_coefficient * cell.diagonal * near.coefficient;
+      ReducedNeighbor& bypass = neighbor.neighbors[1 - side];
+      // A coarser neighbor collects the couplings of all its branches.
+      if (neighbor.level == cell.level) {
+        bypass = {};
+      } else if (far.cell != kNoCell && cells_[far.cell].level == cell.level) {
+        continue;
+      }
+      bypass.cell = far.cell;
+      bypass.coefficient -= near.reverse_coefficient * cell.diagonal * far.coefficient;
+      bypass.reverse_coefficient -= far.reverse_coefficient * cell.diagonal * near.coefficient;
+    }
+  }
+
+  /// Turns the sources in `values` into the solution.
+  void substitute_values(std::span<double> values) const {
+    for (const int start : patch_starts_) {
+      for (int index = start; index < start + 2 * line_count_; ++index) {
+        values[index] *= cells_[index].diagonal;
+        for (const ReducedNeighbor& neighbor : cells_[index].neighbors) {
+          if (neighbor.cell != kNoCell) values[neighbor.cell] -= neighbor.reverse_coefficient * values[index];
+        }
+      }
+    }
+    for (std::size_t remaining = patch_starts_.size(); remaining > 0; --remaining) {
+      const int start = patch_starts_[remaining - 1];
+      for (int index = start + 2 * line_count_ - 1; index >= start; --index) {
+        for (const ReducedNeighbor& neighbor : cells_[index].neighbors) {
+          if (neighbor.cell == kNoCell) continue;
+          values[index] -= cells_[index].diagonal * neighbor.coefficient * values[neighbor.cell];
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] std::vector<double> compute_interpolation_terms(std::span<const double> values) const {
+    std::vector<double> terms(branch_faces_.size());
+    std::span<double> remaining = terms;
+    for (const GatheredLink& entry : links_) {
+      if (!entry.link.is_finer()) continue;
+      PatchInterface(grid_, refined_axes_, entry.link)
+          .add_interpolation_terms(view_side(entry, values), take_prefix(remaining, line_count_));
+    }
+    return terms;
+  }
+
+  std::string_view name_;
+  PatchGrid grid_;
+  AxisSet refined_axes_;
+  std::vector<GatheredLink> links_;
+  int line_count_ = 0;             ///< Of one patch.
+  std::vector<int> patch_starts_;  ///< The first cell of each patch, in the order of elimination.
+  std::vector<ReducedCell> cells_;
+  std::vector<double> sources_;
+  std::vector<BranchFace> branch_faces_;
+};
+
+}  // namespace
+
+double invert_pivot(std::string_view name, double pivot, double magnitude) {
+  if (std::abs(pivot) > 16 * std::numeric_limits<double>::epsilon() * magnitude) return 1 / pivot;
+  throw Error(fmt::format(
+      "'{}' has a line that is singular or needs pivoting: a pivot is {:g} where the coefficients are about {:g}; make "
+      "its equations diagonally dominant, such as by a positive a",
+      name, pivot, magnitude));
+}
+
+std::vector<double> solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
+                                      OuterCoupling coupling, std::span<const GatheredRecord> records) {
+  return LineSystem(name, topology, grid, coupling, records).compute_solution();
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,36 @@
+// The reduced system of a line solve, on the root of a gather tree: the first and last cell of each line of each patch.
+//
+// Where a line meets a finer patch, it branches. All branches rejoin or end at a wall, so eliminating the cells from
+// the finest level to the coarsest never gives a cell more than two neighbors, and takes linear time.
+#pragma once
+
+#include <string_view>
+
+#include "solvers/interfaces.h"
+
+namespace nudge::mesh {
+
+/// diagonal u + inner u_other_end + outer (u - u_beyond) = source. `outer` is 0 at a wall.
+struct LineEnd {
+  double diagonal = 0;
+  double inner = 0;
+  double outer = 0;
+  double source = 0;
+};
+
+/// Where u_beyond lies.
+enum class OuterCoupling : std::uint8_t {
+  kToFace,   ///< On the patch's side, through which the flux is continuous.
+  kToGhost,  ///< In the ghost cell, which is interpolated linearly.
+};
+
+/// Returns 1 / pivot. Throws Error that names the operation if `pivot` is rounding error of terms of size `magnitude`.
+[[nodiscard]] double invert_pivot(std::string_view name, double pivot, double magnitude);
+
+/// A record has its patch's links, its level, and the LineEnds of its lower and then its upper side. Returns the values
+/// of those cells, for one record after another.
+[[nodiscard]] std::vector<double> solve_line_system(std::string_view name, const Topology& topology,
+                                                    const PatchGrid& grid, OuterCoupling coupling,
+                                                    std::span<const GatheredRecord> records);
+
+}  // namespace nudge::mesh

@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "solvers/testing/test_mesh.h"
+
+namespace nudge::mesh {
+namespace {
+
+PointFunction create_noise(int seed, double offset) {
+  return [=](const Point& point) { return offset + get_noise({point[0] + seed, point[1], point[2]}); };
+}
+
+void check_tridiagonal_residual(const MeshOptions& options, int axis) {
+  TestMesh mesh(3, options);
+  const auto get_ghost = [](const WallGhost& ghost) { return ghost.coordinates[1] - 0.5 * ghost.mirror_value; };
+  const Field solution = mesh.add_field(get_zero, {.halo_width = 1, .component_count = 2, .wall = get_ghost});
+  const std::array coefficients{mesh.add_field(create_noise(1, -1)), mesh.add_field(create_noise(2, 2)),
+                                mesh.add_field(create_noise(3, -0.7))};
+  const Field source = mesh.add_field(get_noise);
+  mesh.simulation.add_tridiagonal_solve(
+      "solve", {{solution, 1}, axis, coefficients[0], coefficients[1], coefficients[2], source});
+  const auto compute_product = [&](Region& region) {
+    const OutputView product = region.write(source);
+    for (int distance = -1; distance <= 1; ++distance) {
+      region.for_each_cell(
+          [&, u = region.read(solution), factors = region.read(coefficients[distance + 1])](const Index& cell) {
+            product(cell) += factors(cell) * u(shift_index(cell, axis, distance), 1);
+          });
+    }
+  };
+  KernelBuilder kernel = mesh.simulation.add_kernel("multiply", compute_product).reads(solution).writes(source);
+  for (const Field field : coefficients) kernel.reads(field);
+  mesh.run_steps();
+  EXPECT_LT(mesh.measure_max_error(source, get_noise), 1e-14);
+  EXPECT_EQ(mesh.measure_max_error(solution, get_zero), 0);
+}
+
+TEST(TridiagonalSolve, SatisfiesAsymmetricEquationsAlongEachAxis) {
+  for (const int axis : {0, 1, 2}) {
+    for (const int patch_cells : {2, 6}) {
+      SCOPED_TRACE(testing::Message() << "axis " << axis << ", patch_cells " << patch_cells);
+      check_tridiagonal_residual({.root_patches = {5, 1, 2}, .patch_cells = patch_cells}, axis);
+      check_tridiagonal_residual({.root_patches = {5, 1, 2}, .patch_cells = patch_cells, .boundaries = kAllWalls},
+                                 axis);
+    }
+  }
+  check_tridiagonal_residual({.root_patches = {300, 1, 1}, .patch_cells = 4}, 0);
+}
+
+TEST(TridiagonalSolve, IsExactForLinearFieldsAcrossLevels) {
+  const auto get_linear = [](const Point& point) { return 1 + 2 * point[0] - 3 * point[1] + point[2]; };
+  for (const int axis : {0, 1, 2}) {
+    TestMesh mesh(3, {.root_patches = {3, 3, 3}, .patch_cells = 4, .max_level = 2, .boundaries = kAllWalls});
+    const Field solution =
+        mesh.add_field(get_zero, {.wall = [&](const WallGhost& ghost) { return get_linear(ghost.coordinates); }});
+    mesh.simulation.add_tridiagonal_solve("solve", {solution, axis, 1.0, -2.0, 1.0});
+    mesh.run_steps();
+    EXPECT_LT(mesh.measure_max_error(solution, get_linear), 1e-11) << "axis " << axis;
+  }
+}
+
+double get_exponential(const Point& point) { return std::exp(point[0] + 2 * point[1] + 3 * point[2]); }
+
+/// Also checks that the sums conserve the integral.
+double measure_sum_error(const std::vector<int>& axes, int patch_cells) {
+  TestMesh mesh(3, {.root_patches = {3, 2, 3}, .patch_cells = patch_cells, .max_level = 2, .boundaries = kAllWalls});
+  const Field source = mesh.add_field(get_exponential);
+  const Field result = mesh.add_field(get_zero);
+  mesh.simulation.add_axis_sum("sum", {result, source, axes});
+  mesh.run_steps();
+  EXPECT_NEAR(integrate_field(mesh.last_step, result, 3) / integrate_field(mesh.last_step, source, 3), 1, 1e-13);
+  return mesh.measure_max_error(result, [&](Point point) {
+    double factor = 1;
+    for (const int axis : axes) {
+      point[axis] = 0;
+      factor *= std::expm1(axis + 1) / (axis + 1);
+    }
+    return factor * get_exponential(point);
+  });
+}
+
+TEST(AxisSum, IsConservativeAndOfSecondOrderOnARefinedMesh) {
+  for (const std::vector<int>& axes : std::vector<std::vector<int>>{{0}, {1}, {2}, {1, 2}, {2, 0}, {0, 1, 2}}) {
+    EXPECT_GT(std::log2(measure_sum_error(axes, 8) / measure_sum_error(axes, 16)), 1.8) << testing::PrintToString(axes);
+  }
+}
+
+TEST(AxisSum, AveragesWithAWeightInPlace) {
+  TestMesh mesh(2, {.root_patches = {3, 4}, .patch_cells = 4});
+  const Field values = mesh.add_field([](const Point& point) { return point[0] * std::cos(kTwoPi * point[1]); });
+  const Field weight = mesh.add_field([](const Point& point) { return 2 + std::cos(kTwoPi * point[1]); });
+  mesh.simulation.add_axis_sum("average", {values, values, {1}, weight, true});
+  mesh.run_steps();
+  EXPECT_LT(mesh.measure_max_error(values, [](const Point& point) { return point[0] / 4; }), 1e-15);
+}
+
+TEST(AxisSum, RefusesAnAverageWithoutWeightAndASubcycle) {
+  TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 4});
+  const Field values = mesh.add_field(get_noise);
+  mesh.simulation.add_axis_sum("average", {values, values, {1}, 0.0, true});
+  EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("needs a positive integral of the weight"));
+  Simulation<2> subcycled({.root_patches = {2, 2}});
+  EXPECT_THAT([&] { subcycled.add_subcycle([&] { subcycled.add_axis_sum("sum", {values}); }); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("inside add_subcycle")));
+}
+
+}  // namespace
+}  // namespace nudge::mesh

@@ -1,0 +1,342 @@
+#include "solvers/multigrid_solve.h"
+
+#include <bit>
+
+#include "solvers/gathered_level.h"
+#include "solvers/krylov.h"
+#include "solvers/problem_survey.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// The parameter of each stage after the first.
+struct CycleStatus {
+  [[nodiscard]] bool has_action(KrylovAction expected) const { return static_cast<KrylovAction>(action) == expected; }
+  [[nodiscard]] BlockId get_source_block(const CycleBlocks& blocks) const {
+    return has_action(KrylovAction::kCycleOnImage) ? blocks.image : blocks.residual;
+  }
+
+  std::uint16_t gathered_index = 0;
+  std::uint16_t action = 0;
+};
+
+constexpr int kSurveyRoundTrip = 0;
+constexpr int kCycleRoundTrip = 255;
+
+/// Adds the next array of `record` to `sums`, which is empty or has the same size.
+void accumulate_array(ArrayUnpacker& record, std::vector<double>& sums) {
+  const std::span<const double> terms = record.read_array();
+  sums.resize(terms.size());
+  add_multiple(1, terms, sums.data());
+}
+
+void store_control(TaskContext& task, BlockId block, const KrylovControl& control, std::span<const double> mean_weights,
+                   std::span<const double> stored_images) {
+  ArrayPacker packer;
+  packer.append_value(control);
+  packer.append_array(mean_weights);
+  packer.append_array(stored_images);
+  store_bytes(task, block, packer.get_bytes());
+}
+
+}  // namespace
+
+void MultigridSolve::compile(Program& program) {
+  for (BlockId* block :
+       {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image, &blocks_.coarse_vectors,
+        &history_block_, &coarse_conductances_block_, &status_block_, &control_block_, &system_block_}) {
+    *block = reserve_work_block(program);
+  }
+  const auto add_task_type = [&](const char* suffix, auto method) {
+    return program.add_task_type(name + suffix, std::bind_front(method, this));
+  };
+  survey_task_ = add_task_type(".survey", &MultigridSolve::survey_problem);
+  coarsen_task_ = add_task_type(".coarsen", &MultigridSolve::coarsen_problem);
+  connect_task_ = add_task_type(".connect", &MultigridSolve::connect_problem);
+  update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
+  smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
+  apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
+  count_task_ = program.add_task_type(name + ".count_cycles", [](const PatchStage& stage, TaskContext& task) {
+    contribute_cycle_count(stage, task, get_progress(stage).stage_index - 1);
+  });
+}
+
+std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, const PatchEditor& patch) const {
+  const auto status = view_as<CycleStatus>(patch.read_block(status_block_)).front();
+  const auto parameter = std::bit_cast<std::uint32_t>(status);
+  if (!status.has_action(KrylovAction::kFinish)) return parameter;
+  if (get_problem().cycle_count && get_progress(stage).parameter != parameter) return parameter;
+  record_contributions(stage);
+  return std::nullopt;
+}
+
+void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  const Progress progress = get_progress(stage);
+  if (progress.stage_index == 0) {
+    declare_setup(stage, builder);
+  } else if (std::bit_cast<CycleStatus>(progress.parameter).has_action(KrylovAction::kFinish)) {
+    return declare_contributions(stage, builder.add_task(count_task_, 0, TaskKind::kCommunication));
+  } else {
+    declare_cycle(stage, builder);
+  }
+  const GatherTree tree = get_tree(stage, kCycleRoundTrip);
+  builder.reads(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
+  if (tree.is_root()) builder.writes(control_block_).writes(system_block_);
+  tree.declare_gather(builder);
+
+  builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(get_result_block());
+  builder.writes(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
+  tree.declare_reply(builder.writes(history_block_));
+  declare_sends(stage, builder, get_channel(stage, 0, 1));
+}
+
+void MultigridSolve::declare_setup(const PatchStage& stage, StageBuilder& builder) const {
+  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
+  declare_operands(stage, builder.add_task(survey_task_));
+  tree.declare_gather(builder.writes(history_block_).writes(blocks_.residual).writes(control_block_));
+
+  builder.add_task(coarsen_task_).writes(status_block_).writes(history_block_).writes(coarse_conductances_block_);
+  tree.declare_reply(builder.writes(blocks_.residual).writes(blocks_.direction).writes(get_result_block()));
+  declare_sends(stage, builder, get_channel(stage, 1));
+
+  builder.add_task(connect_task_).reads(status_block_).writes(history_block_).writes(coarse_conductances_block_);
+  declare_receives(stage, builder.writes(blocks_.hierarchy), get_channel(stage, 1));
+}
+
+void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builder) const {
+  const auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  const int segment_count = count_cycle_segments(status.gathered_index);
+  for (int segment_index = 1; segment_index < segment_count; ++segment_index) {
+    const CycleSegment segment = get_cycle_segment(status.gathered_index, segment_index);
+    builder.add_task(smooth_task_, segment_index).reads(blocks_.hierarchy);
+    if (segment.level == 0) builder.reads(status.get_source_block(blocks_)).writes(blocks_.direction);
+    if (segment.level > 0 || segment.prolongs) builder.writes(blocks_.coarse_vectors);
+    declare_receives(stage, builder, get_channel(stage, segment_index - 1));
+    declare_sends(stage, builder, get_channel(stage, segment_index));
+  }
+  builder.add_task(apply_task_).reads(blocks_.hierarchy).reads(history_block_);
+  declare_receives(stage, builder, get_channel(stage, segment_count - 1));
+}
+
+void MultigridSolve::declare_sends(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const {
+  for (const Link& link : stage.get_links()) {
+    if (is_face_along(link, get_grid().axes)) builder.sends(link.id, channel.get_send_tag(link));
+  }
+}
+
+void MultigridSolve::declare_receives(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const {
+  for (const Link& link : stage.get_links()) {
+    if (is_face_along(link, get_grid().axes)) builder.receives(link.id, channel.get_receive_tag(link));
+  }
+}
+
+std::vector<Conductances> MultigridSolve::open_levels(TaskContext& task, std::span<const Index> extents) const {
+  std::span<double> storage = resize_values(task, history_block_, Conductances::count_values(get_grid(), false));
+  std::vector<Conductances> levels{{get_grid(), false, storage}};
+  if (extents.size() == 1) return levels;
+  std::size_t value_count = 0;
+  for (const Index& level : extents.subspan(1))
+    value_count += Conductances::count_values({level, get_grid().axes}, true);
+  storage = resize_values(task, coarse_conductances_block_, value_count);
+  for (const Index& level : extents.subspan(1)) levels.emplace_back(PatchGrid{level, get_grid().axes}, true, storage);
+  return levels;
+}
+
+void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) const {
+  const PatchGrid& grid = get_grid();
+  const Conductances conductances = open_levels(task, {&grid.extents, 1}).front();
+  const std::span<double> residual = resize_values(task, blocks_.residual, grid.count_cells());
+  const MutableArray sources = view_dense(residual.data(), grid.extents);
+  discretize_problem(stage, task, conductances, sources);
+  const double source_square = compute_inner_product(residual, residual) / stage.get_geometry().get_cell_volume();
+  apply_wall_conditions(stage, conductances, sources);
+  ArrayPacker record;
+  record.append_array(survey_patch(stage, conductances, sources, source_square));
+  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
+  const std::vector<GatheredRecord> records = tree.gather_records(task, record);
+  if (!tree.is_root()) return;
+
+  std::vector<double> sums;
+  for (const GatheredRecord& gathered : records) {
+    ArrayUnpacker arrays(gathered.bytes);
+    accumulate_array(arrays, sums);
+  }
+  const ProblemSurvey survey(grid, name, sums, records.size());
+  const std::vector<Index> extents = plan_levels(grid, survey.strengths, records.size());
+  store_control(task, control_block_, KrylovControl(survey.source_norm), survey.mean_weights, {});
+  tree.send_replies(task, records, [&](std::size_t, ArrayPacker& reply) {
+    reply.append_array(extents);
+    reply.append_array(survey.source_means);
+  });
+}
+
+void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task) const {
+  const PatchGrid& grid = get_grid();
+  ArrayUnpacker reply = get_tree(stage, kSurveyRoundTrip).receive_reply(task);
+  const auto extents = reply.read_array<Index>();
+  store_bytes(task, status_block_, std::as_bytes(extents));
+  subtract_from_planes(grid, reply.read_array(), stage.get_geometry().get_cell_volume(),
+                       view_dense(write_values(task, blocks_.residual).data(), grid.extents));
+  const std::vector<Conductances> levels = open_levels(task, extents);
+  for (std::size_t level = 1; level < levels.size(); ++level) coarsen_conductances(levels[level - 1], levels[level]);
+
+  const MutableArray solution = open_result(stage, task);
+  const MutableArray guess = grid.view_padded(resize_values(task, blocks_.direction, grid.count_padded_cells()).data());
+  for_each_row(grid.extents,
+               [&](const Index& row) { std::swap_ranges(&guess[row], &guess[row] + grid.extents[0], &solution[row]); });
+  for_each_interface(stage, grid, [&](const Link& link, const PatchInterface& interface) {
+    ArrayPacker message;
+    pack_side_conductances(stage, link, levels, message);
+    std::vector<double> trace(interface.count_faces());
+    interface.compute_trace(guess, trace);
+    message.append_array(trace);
+    send_bytes(task, link.id, get_channel(stage, 1).get_send_tag(link), message.get_bytes());
+  });
+}
+
+void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task) const {
+  std::vector<ArrayUnpacker> messages;
+  for_each_interface(stage, get_grid(), [&](const Link& link, const PatchInterface&) {
+    messages.emplace_back(task.receive(link.id, get_channel(stage, 1).get_receive_tag(link)));
+  });
+  ArrayPacker hierarchy;
+  ArrayPacker record;
+  pack_hierarchy(stage, open_levels(task, view_as<Index>(task.read_block(status_block_))), messages, hierarchy, record);
+  resize_values(task, history_block_, 0);
+  resize_values(task, coarse_conductances_block_, 0);
+  store_bytes(task, blocks_.hierarchy, hierarchy.get_bytes());
+  resize_values(task, blocks_.image, get_grid().count_cells());
+  const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
+  vectors.allocate_coarse_vectors();
+  vectors.fill_ghosts(0, [message = messages.begin()](const Link&) mutable { return (message++)->read_array(); });
+  report_direction(stage, task, vectors, record);
+}
+
+void MultigridSolve::continue_cycle(const PatchStage& stage, TaskContext& task) const {
+  const auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  const auto segment_index = static_cast<int>(task.get_argument());
+  const CycleSegment segment = get_cycle_segment(status.gathered_index, segment_index);
+  const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
+  vectors.receive_ghosts(segment.level + (segment.prolongs ? 1 : 0), get_channel(stage, segment_index - 1));
+  vectors.run_segment(segment, status.get_source_block(blocks_), get_channel(stage, segment_index));
+}
+
+void MultigridSolve::end_cycle(const PatchStage& stage, TaskContext& task) const {
+  const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
+  vectors.receive_ghosts(0, get_channel(stage, count_cycle_segments(vectors.get_hierarchy().get_gathered_index()) - 1));
+  ArrayPacker record;
+  report_direction(stage, task, vectors, record);
+}
+
+void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors,
+                                      ArrayPacker& record) const {
+  const std::span<const double> residual = read_values(task, blocks_.residual);
+  const std::span<double> image = write_values(task, blocks_.image);
+  const MutableArray direction = vectors.get_correction(0);
+  const PatchHierarchy& hierarchy = vectors.get_hierarchy();
+  hierarchy.get_level(0).stencil.apply_operator(direction, view_dense(image.data(), get_grid().extents));
+  std::vector<double> products{compute_inner_product(residual, residual), compute_inner_product(residual, image),
+                               compute_inner_product(image, image), 0};
+  if (get_progress(stage).stage_index == 0) {
+    std::vector<double> difference(residual.begin(), residual.end());
+    add_multiple(-1, image, difference.data());
+    products[kGuessResidual] = compute_inner_product(difference, difference);
+  }
+  for (std::span<const double> history = read_values(task, history_block_); !history.empty();) {
+    products.push_back(compute_inner_product(image, take_prefix(history, 2 * image.size())));
+  }
+  const double cell_volume = stage.get_geometry().get_cell_volume();
+  for (double& product : products) product /= cell_volume;
+  record.append_array(products);
+  std::vector<double> direction_integrals = sum_planes(get_grid(), direction);
+  for (double& integral : direction_integrals) integral *= cell_volume;
+  record.append_array(direction_integrals);
+  // The root combines these into the next residual, so the inner products need no round trip of their own.
+  record.append_array(vectors.restrict_sources(residual));
+  record.append_array(vectors.restrict_sources(image));
+  std::vector<GatheredRecord> records = get_tree(stage, kCycleRoundTrip).gather_records(task, record);
+  if (!records.empty()) answer_reports(stage, task, hierarchy.get_grid(hierarchy.get_gathered_index()), records);
+}
+
+void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
+                                    std::span<GatheredRecord> records) const {
+  const auto cycle = static_cast<int>(get_progress(stage).stage_index);
+  const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
+  if (cycle == 0) {
+    ArrayPacker system;
+    gathered_level.pack_system(records, system);
+    store_bytes(task, system_block_, system.get_bytes());
+  }
+  std::vector<double> products;
+  std::vector<double> direction_means;
+  std::vector<double> residual;
+  std::vector<double> image;
+  for (const GatheredRecord& record : records) {
+    ArrayUnpacker arrays(record.bytes);
+    accumulate_array(arrays, products);
+    accumulate_array(arrays, direction_means);
+    append_values(residual, arrays.read_array());
+    append_values(image, arrays.read_array());
+  }
+  ArrayUnpacker state(task.read_block(control_block_));
+  auto control = state.read_value<KrylovControl>();
+  const KrylovUpdate update = control.plan_update(name, get_problem(), cycle, products);
+  const std::span<const double> mean_weights = state.read_array();
+  direction_means.resize(mean_weights.size());
+  std::ranges::transform(direction_means, mean_weights, direction_means.begin(), std::multiplies{});
+  std::vector<double> stored_images;
+  append_values(stored_images, state.read_array());
+  stored_images.resize(update.count_slots() * image.size());
+  update.orthonormalize_values(image, stored_images, 0, image.size());
+  if (update.step.length != 0) add_multiple(-update.step.length, image, residual.data());
+  store_control(task, control_block_, control, mean_weights, stored_images);
+
+  std::vector<double> corrections;
+  if (update.step.action != KrylovAction::kFinish) {
+    corrections = gathered_level.solve_system(ArrayUnpacker(task.read_block(system_block_)),
+                                              update.step.action == KrylovAction::kCycleOnImage ? image : residual);
+  }
+  const std::size_t patch_size = corrections.size() / records.size();
+  get_tree(stage, kCycleRoundTrip).send_replies(task, records, [&](std::size_t record_index, ArrayPacker& reply) {
+    reply.append_value(update.step);
+    reply.append_array(update.projections);
+    reply.append_array(direction_means);
+    reply.append_array(std::span(corrections).subspan(record_index * patch_size, patch_size));
+  });
+}
+
+void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) const {
+  const PatchGrid& grid = get_grid();
+  const CycleVectors vectors(stage, task, blocks_, grid.axes);
+  ArrayUnpacker reply = get_tree(stage, kCycleRoundTrip).receive_reply(task);
+  const KrylovUpdate update{reply.read_value<KrylovStep>(), reply.read_array()};
+  const MutableArray direction = vectors.get_correction(0);
+  subtract_from_planes(grid, reply.read_array(), 1, direction);
+
+  const std::span<double> residual = write_values(task, blocks_.residual);
+  const std::span<double> image = write_values(task, blocks_.image);
+  const std::size_t stride = 2 * image.size();
+  const std::span<double> history = resize_values(task, history_block_, update.count_slots() * stride);
+  const MutableArray solution = open_result(stage, task);
+  // A rejected initial guess need not be finite.
+  const bool is_applied = update.step.length != 0;
+  update.orthonormalize_values(image, history, 0, stride);
+  if (is_applied) add_multiple(-update.step.length, image, residual.data());
+  std::size_t offset = image.size();
+  for_each_row(grid.extents, [&](const Index& row) {
+    const std::span<double> values(&direction[row], grid.extents[0]);
+    update.orthonormalize_values(values, history, std::exchange(offset, offset + values.size()), stride);
+    if (is_applied) add_multiple(update.step.length, values, &solution[row]);
+  });
+  resize_values(task, history_block_, update.step.stored_count * stride);
+
+  const int gathered_index = vectors.get_hierarchy().get_gathered_index();
+  const CycleStatus status{static_cast<std::uint16_t>(gathered_index), static_cast<std::uint16_t>(update.step.action)};
+  store_bytes(task, status_block_, std::as_bytes(std::span(&status, 1)));
+  if (status.has_action(KrylovAction::kFinish)) return;
+  vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
+  std::ranges::copy(reply.read_array(), vectors.get_padded_correction(gathered_index).begin());
+  vectors.run_segment(get_cycle_segment(gathered_index, 0), status.get_source_block(blocks_), get_channel(stage, 0, 1));
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,56 @@
+// The stages and tasks of an elliptic solve along two or three axes. See "Method" in docs/solvers.md.
+//
+// Stage 0 builds the hierarchy and tests the initial guess. Each later stage is one cycle. A stage's last task applies
+// the root's reply and runs the next cycle's first segment, so that it need not wait for the stage change.
+#pragma once
+
+#include "solvers/cycle_vectors.h"
+
+namespace nudge::mesh {
+
+class MultigridSolve final : public EllipticOperation {
+ public:
+  using EllipticOperation::EllipticOperation;
+
+  void compile(Program& program) override;
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
+
+ private:
+  std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, const PatchEditor& patch) const override;
+
+  void declare_setup(const PatchStage& stage, StageBuilder& builder) const;
+  void declare_cycle(const PatchStage& stage, StageBuilder& builder) const;
+  void declare_sends(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const;
+  void declare_receives(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const;
+
+  // The tasks, in order.
+  void survey_problem(const PatchStage& stage, TaskContext& task) const;
+  void coarsen_problem(const PatchStage& stage, TaskContext& task) const;
+  void connect_problem(const PatchStage& stage, TaskContext& task) const;
+  void apply_reply(const PatchStage& stage, TaskContext& task) const;
+  void continue_cycle(const PatchStage& stage, TaskContext& task) const;
+  void end_cycle(const PatchStage& stage, TaskContext& task) const;
+
+  [[nodiscard]] std::vector<Conductances> open_levels(TaskContext& task, std::span<const Index> extents) const;
+  /// Computes the direction's image, and sends `record` with the inner products to the root.
+  void report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors,
+                        ArrayPacker& record) const;
+  void answer_reports(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
+                      std::span<GatheredRecord> records) const;
+
+  CycleBlocks blocks_;
+  BlockId history_block_ = 0;  ///< The stored images and directions. During the setup, level 0's Conductances.
+  BlockId coarse_conductances_block_ = 0;
+  BlockId status_block_ = 0;   ///< The next stage's parameter. During the setup, the extents of the levels.
+  BlockId control_block_ = 0;  ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
+  BlockId system_block_ = 0;   ///< On the root: the GatheredLevel.
+  TaskType survey_task_ = 0;
+  TaskType coarsen_task_ = 0;
+  TaskType connect_task_ = 0;
+  TaskType update_task_ = 0;
+  TaskType smooth_task_ = 0;
+  TaskType apply_task_ = 0;
+  TaskType count_task_ = 0;
+};
+
+}  // namespace nudge::mesh

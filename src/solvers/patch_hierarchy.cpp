@@ -1,0 +1,144 @@
+#include "solvers/patch_hierarchy.h"
+
+#include "solvers/gathered_level.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// Up to this size, the gathered level takes less time than one more exchange between all patches.
+constexpr std::size_t kMaxGatheredCellCount = 4096;
+constexpr std::size_t kMinGatheredCellCount = 256;
+/// A gathered cell costs about as much as this many cells of a patch.
+constexpr std::size_t kGatheredCellCost = 16;
+/// An axis is coarsened if its strength is at least this share of the largest.
+constexpr double kMinStrengthShare = 0.45;
+
+/// Replaces the half-cell conductances on the linked sides of `level`. Returns the conductances of the interfaces.
+std::vector<double> connect_sides(const PatchStage& stage, const Conductances& level,
+                                  std::span<ArrayUnpacker> messages) {
+  const auto for_each_side_face = [&](const auto& function) {
+    std::size_t position = 0;
+    for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface& interface) {
+      interface.for_each_face(level.faces[link.get_face_axis()], 0,
+                              [&](double& side, int) { function(side, position++); });
+    });
+  };
+  std::vector<double> conductances;
+  for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface& interface) {
+    const std::span<const double> neighbor_sides = take_prefix(messages, 1).front().read_array();
+    interface.for_each_face(level.faces[link.get_face_axis()], 0, [&](double side, int face) {
+      conductances.push_back(
+          combine_in_series(side * interface.get_own_share(), neighbor_sides[face] * interface.get_neighbor_share()));
+    });
+  });
+  for_each_side_face([](double& side, std::size_t) { side = 0; });
+  for_each_side_face([&](double& side, std::size_t position) { side += conductances[position]; });
+  return conductances;
+}
+
+std::vector<double> compute_interface_weights(const PatchStage& stage, const Conductances& level,
+                                              std::vector<double> conductances) {
+  auto weight = conductances.begin();
+  for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface& interface) {
+    interface.for_each_face(level.faces[link.get_face_axis()], 0,
+                            [&](double side, int) { *weight++ /= side + kNegligibleConductance; });
+  });
+  return conductances;
+}
+
+std::vector<double> compute_ghost_ratios(const Conductances& fine, const Conductances& coarse) {
+  const Index shifts = get_coarsening_shifts(fine.grid.extents, coarse.grid.extents);
+  std::vector<double> ratios;
+  coarse.grid.for_each_side([&](int axis, bool is_upper) {
+    const std::size_t start = ratios.size();
+    ratios.resize(start + coarse.grid.count_layer_cells(axis), kNegligibleConductance);
+    const std::array<int, 2> tangential = get_tangential_axes(axis);
+    const auto fine_side = fine.faces[axis].get_layer(axis, is_upper);
+    const auto side = coarse.faces[axis].get_layer(axis, is_upper);
+    fine_side.for_each_element([&](int p, int q, int) {
+      const int parent = (p >> shifts[tangential[0]]) + (q >> shifts[tangential[1]]) * side.extents[0];
+      ratios[start + parent] += fine_side(p, q);
+    });
+    side.for_each_element([&](int p, int q, int cell) { ratios[start + cell] = side(p, q) / ratios[start + cell]; });
+  });
+  return ratios;
+}
+
+}  // namespace
+
+std::vector<Index> plan_levels(const PatchGrid& grid, Point strengths, std::size_t patch_count) {
+  const std::size_t max_cell_count =
+      std::clamp(patch_count * grid.count_cells() / kGatheredCellCost, kMinGatheredCellCount, kMaxGatheredCellCount);
+  std::vector<Index> levels{grid.extents};
+  while (levels.size() == 1 || patch_count * count_elements(levels.back()) > max_cell_count) {
+    const double min_strength = kMinStrengthShare * std::ranges::max(strengths);
+    Index extents = levels.back();
+    grid.for_each_axis([&](int axis) {
+      if (strengths[axis] < min_strength || extents[axis] == 1) return;
+      extents[axis] = (extents[axis] + 1) / 2;
+      strengths[axis] /= 4;
+    });
+    if (levels.size() > 1 && extents == levels.back()) break;
+    levels.push_back(extents);
+  }
+  return levels;
+}
+
+void pack_side_conductances(const PatchStage& stage, const Link& link, std::span<const Conductances> levels,
+                            ArrayPacker& message) {
+  std::vector<double> sides;
+  for (const Conductances& level : levels) {
+    const PatchInterface interface(level.grid, get_refined_axes(stage.program.topology), link);
+    sides.resize(interface.count_faces());
+    interface.for_each_face(level.faces[link.get_face_axis()], 0, [&](double side, int face) { sides[face] = side; });
+    message.append_array(sides);
+  }
+}
+
+void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> levels, std::span<ArrayUnpacker> messages,
+                    ArrayPacker& hierarchy, ArrayPacker& record) {
+  std::vector<Index> extents;
+  for (const Conductances& level : levels) extents.push_back(level.grid.extents);
+  hierarchy.append_array(extents);
+  for (std::size_t index = 0; index < levels.size(); ++index) {
+    const std::vector<double> conductances = connect_sides(stage, levels[index], messages);
+    const std::vector<double> weights = compute_interface_weights(stage, levels[index], conductances);
+    Stencil::pack_stencil(levels[index], hierarchy);
+    hierarchy.append_array(weights);
+    hierarchy.append_array(index == 0 ? std::vector<double>() : compute_ghost_ratios(levels[index - 1], levels[index]));
+    if (index + 1 == levels.size()) pack_level_record(stage, levels[index], conductances, weights, record);
+  }
+}
+
+HierarchyLevel PatchHierarchy::get_level(int index) const {
+  ArrayUnpacker packed = levels_;
+  for (int current = 0;; ++current) {
+    const HierarchyLevel level{
+        get_grid(current), {get_grid(current), packed}, packed.read_array(), packed.read_array()};
+    if (current == index) return level;
+  }
+}
+
+void prolong_with_ghosts(const PatchStage& stage, const HierarchyLevel& coarse, const ConstArray& values,
+                         const MutableArray& fine) {
+  coarse.stencil.prolong_values(values, fine);
+  const Index shifts = get_coarsening_shifts(fine.extents, values.extents);
+  std::span<const double> remaining_ratios = coarse.ghost_ratios;
+  coarse.grid.for_each_side([&](int axis, bool is_upper) {
+    const std::span<const double> ratios = take_prefix(remaining_ratios, coarse.grid.count_layer_cells(axis));
+    if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
+    const std::array<int, 2> tangential = get_tangential_axes(axis);
+    const auto coarse_cells = values.get_layer(axis, is_upper);
+    const auto coarse_ghosts = values.get_layer(axis, is_upper, -1);
+    const auto cells = fine.get_layer(axis, is_upper);
+    const auto ghosts = fine.get_layer(axis, is_upper, -1);
+    ghosts.for_each_element([&](int p, int q, int) {
+      const int parent_p = p >> shifts[tangential[0]];
+      const int parent_q = q >> shifts[tangential[1]];
+      ghosts(p, q) = cells(p, q) + ratios[parent_p + parent_q * coarse_cells.extents[0]] *
+                                       (coarse_ghosts(parent_p, parent_q) - coarse_cells(parent_p, parent_q));
+    });
+  });
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,108 @@
+#include "solvers/problem_survey.h"
+
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "solvers/krylov.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// The sums are each axis's logarithmic strength, then these, then each plane's masses and wall conductances, then each
+/// plane's source.
+enum SurveySum : std::uint8_t { kSourceSquare = 3, kVolume, kSplitPlaneCount, kFirstPlaneSum };
+
+std::optional<int> find_normal_axis(const PatchGrid& grid) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.axes[axis]) return axis;
+  }
+  return std::nullopt;
+}
+
+/// The bits of a positive double are nearly linear in its logarithm. Unlike std::log, they are the same on every
+/// machine.
+double approximate_logarithm(double value) { return static_cast<double>(std::bit_cast<std::int64_t>(value)); }
+double invert_logarithm(double logarithm) { return std::bit_cast<double>(static_cast<std::int64_t>(logarithm)); }
+
+/// The mean logarithm of the conductances along `axis`, sampled in a few cells of the patch's diagonal.
+double sample_log_strength(const Conductances& conductances, int axis) {
+  constexpr int kSampleCount = 4;
+  const Index& extents = conductances.grid.extents;
+  double sum = 0;
+  for (int sample = 0; sample < kSampleCount; ++sample) {
+    Index face = extents;
+    for (int& index : face) index = index * (2 * sample + 1) / (2 * kSampleCount);
+    face[axis] = std::max(face[axis], 1);
+    sum += approximate_logarithm(conductances.faces[axis][face] + kNegligibleConductance);
+  }
+  return sum / kSampleCount;
+}
+
+}  // namespace
+
+std::vector<double> sum_planes(const PatchGrid& grid, const ConstArray& values) {
+  const std::optional<int> normal = find_normal_axis(grid);
+  const std::size_t row_size = grid.extents[0];
+  const bool has_rows_in_planes = normal > 0;
+  std::vector<double> sums(has_rows_in_planes ? grid.extents[*normal] : 1);
+  std::vector<double> row_sums(sums.size() * row_size);
+  for_each_row(grid.extents, [&](const Index& row) {
+    add_multiple(1, {&values[row], row_size}, &row_sums[has_rows_in_planes ? row[*normal] * row_size : 0]);
+  });
+  if (normal == 0) return row_sums;
+  std::span<const double> remaining = row_sums;
+  for (double& sum : sums) {
+    const std::span<const double> row = take_prefix(remaining, row_size);
+    sum = std::accumulate(row.begin(), row.end(), 0.0);
+  }
+  return sums;
+}
+
+void subtract_from_planes(const PatchGrid& grid, std::span<const double> plane_values, double factor,
+                          const MutableArray& values) {
+  if (plane_values.empty()) return;
+  const std::optional<int> normal = find_normal_axis(grid);
+  for_each_row(grid.extents, [&](const Index& row) {
+    if (normal == 0) return add_multiple(-factor, plane_values, &values[row]);
+    const double shift = factor * plane_values[normal ? row[*normal] : 0];
+    for (double& value : std::span(&values[row], grid.extents[0])) value -= shift;
+  });
+}
+
+std::vector<double> survey_patch(const PatchStage& stage, const Conductances& conductances, const ConstArray& sources,
+                                 double source_square) {
+  const PatchGrid& grid = conductances.grid;
+  const Topology& topology = stage.program.topology;
+  std::vector<double> sums(kFirstPlaneSum);
+  grid.for_each_axis([&](int axis) { sums[axis] = sample_log_strength(conductances, axis); });
+  sums[kSourceSquare] = source_square;
+  sums[kVolume] = stage.get_geometry().get_cell_volume() * static_cast<double>(grid.count_cells());
+  sums[kSplitPlaneCount] = stage.get_location().level > 0 && (get_refined_axes(topology) & ~grid.axes).any() ? 1 : 0;
+  const std::vector<double> row_sums = compute_row_sums(stage, conductances);
+  append_values(sums, sum_planes(grid, view_dense(row_sums.data(), grid.extents)));
+  append_values(sums, sum_planes(grid, sources));
+  return sums;
+}
+
+ProblemSurvey::ProblemSurvey(const PatchGrid& grid, std::string_view name, std::span<const double> sums,
+                             std::size_t patch_count)
+    : source_norm(std::sqrt(sums[kSourceSquare])) {
+  grid.for_each_axis(
+      [&](int axis) { strengths[axis] = invert_logarithm(sums[axis] / static_cast<double>(patch_count)); });
+  const std::size_t plane_count = (sums.size() - kFirstPlaneSum) / 2;
+  const std::span<const double> row_sums = sums.subspan(kFirstPlaneSum, plane_count);
+  if (std::ranges::count(row_sums, 0.0) == 0) return;
+  if (sums[kSplitPlaneCount] > 0) {
+    throw Error(fmt::format(
+        "'{}' has singular planes on a mesh that is refined along their normal, so planes of different levels have no "
+        "common constant; give it a positive a or a Dirichlet wall",
+        name));
+  }
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    mean_weights.push_back(row_sums[plane] == 0 ? static_cast<double>(plane_count) / sums[kVolume] : 0);
+    source_means.push_back(mean_weights.back() * sums.last(plane_count)[plane]);
+  }
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,23 @@
+// The functions of Simulation that add the operations of this directory.
+#include "solvers/axis_sum.h"
+#include "solvers/line_solve.h"
+#include "solvers/multigrid_solve.h"
+
+namespace nudge::mesh {
+
+ControlBuilder SimulationBase::add_elliptic_solve(std::string name, const EllipticProblem& problem) {
+  if (problem.axes.size() == 1) {
+    return ControlBuilder(program_->add_operation<EllipticLineSolve>(*program_, std::move(name), problem));
+  }
+  return ControlBuilder(program_->add_operation<MultigridSolve>(*program_, std::move(name), problem));
+}
+
+ControlBuilder SimulationBase::add_tridiagonal_solve(std::string name, const TridiagonalProblem& problem) {
+  return ControlBuilder(program_->add_operation<TridiagonalSolve>(*program_, std::move(name), problem));
+}
+
+ControlBuilder SimulationBase::add_axis_sum(std::string name, const AxisSum& sum) {
+  return ControlBuilder(program_->add_operation<AxisSumOperation>(*program_, std::move(name), sum));
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,31 @@
+// The operator of one patch at one multigrid level, in the layout of the inner loops.
+#pragma once
+
+#include "solvers/conductances.h"
+
+namespace nudge::mesh {
+
+/// A view of packed coefficients. Each row of cells has its coefficients side by side, and equal rows share them. So
+/// coefficients that vary only along axis 0 cost almost no memory traffic.
+class Stencil {
+ public:
+  static void pack_stencil(const Conductances& conductances, ArrayPacker& packer);
+  Stencil(const PatchGrid& grid, ArrayUnpacker& unpacker);
+
+  /// One red-black Gauss-Seidel sweep, which leaves the ghost cells of `values` as they are.
+  void smooth_values(const ConstArray& sources, const MutableArray& values) const;
+  /// `values` has ghost cells.
+  void apply_operator(const ConstArray& values, const MutableArray& image) const;
+  /// Interpolates `values` of this coarse level, with ghost cells, so that the flux through each face is continuous.
+  void prolong_values(const ConstArray& values, const MutableArray& fine) const;
+
+ private:
+  template <typename Function>
+  void visit_rows(const ConstArray& values, Function&& function) const;
+
+  PatchGrid grid_;
+  std::span<const std::uint64_t> row_offsets_;
+  std::span<const double> coefficients_;
+};
+
+}  // namespace nudge::mesh

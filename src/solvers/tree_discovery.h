@@ -1,0 +1,52 @@
+// Finds each patch's neighbors in the gather tree of its component, once per step.
+//
+// Without refinement they follow from the roots. Otherwise a patch knows only its links, and a receiver must name its
+// senders, so:
+// 1. A global minimum tells all patches the leader of each cluster of roots.
+// 2. Each patch sends its links to its leader, which receives them in breadth-first order, one stage per distance.
+// 3. The leader sends each its neighbors. The leader of a component's first cluster is the parent of the other leaders.
+#pragma once
+
+#include <memory>
+
+#include "mesh/patch_stage.h"
+#include "solvers/gather_tree.h"
+#include "solvers/root_partition.h"
+
+namespace nudge::mesh {
+
+class TreeDiscovery final : public Operation {
+ public:
+  explicit TreeDiscovery(AxisSet axes) : Operation("discover_gather_tree"), axes_(axes) {}
+
+  void compile(Program& program) override;
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
+    return !stage.descriptor.operation_state.empty();
+  }
+  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override;
+  [[nodiscard]] bool can_prefetch() const override { return false; }
+
+  /// Valid after this operation.
+  [[nodiscard]] TreeNeighbors get_neighbors(const PatchStage& stage, const PatchEditor& patch) const;
+
+ private:
+  /// The first word of the operation_state. The others are the patches with which the stage communicates.
+  enum Phase : std::uint8_t { kElectLeaders, kSendLinks, kReceiveNeighbors, kReceiveLinks, kSendNeighbors };
+
+  [[nodiscard]] ReductionKey get_election_key(const PatchStage& stage) const;
+  [[nodiscard]] MessageTag get_tag() const { return MessageChannel(index, 0).get_tag(); }
+  [[nodiscard]] PatchId get_leader(std::span<const double> election, std::size_t cluster_index) const;
+  [[nodiscard]] std::vector<PatchId> list_cluster_links(const PatchStage& stage) const;
+  void run_phase(const PatchStage& stage, TaskContext& task) const;
+  void receive_links(const PatchStage& stage, TaskContext& task) const;
+  void send_neighbors(const PatchStage& stage, TaskContext& task) const;
+
+  AxisSet axes_;
+  std::shared_ptr<const RootPartition> partition_;
+  TaskType task_type_ = 0;
+  /// The TreeNeighbors. During a leader's search: the sorted patches found, and those whose links it has not received.
+  BlockId block_ = 0;
+};
+
+}  // namespace nudge::mesh
