@@ -63,6 +63,10 @@ failed probes with a real file.
 
 A hanging mount still costs one timeout of 60 s. A shorter one for probes would exclude every node of a slow file system.
 
+The nodes waited 30 s for missing records at the end. In 1 of 15,000 seeds, 4 of 7 nodes were cut off for 33 s, and the invocation failed
+3 s after the network had healed, before they had rejoined. The wait is now 90 s. It does not follow `--wall-time`, because a step that
+is lost for good would hold the allocation for hours.
+
 ## Damaged manifests
 
 One changed byte in the oldest manifest stopped the commit history for good, since that has no gaps, and so the log's recent

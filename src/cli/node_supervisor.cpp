@@ -4,6 +4,7 @@
 
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "cli/slurm.h"
 #include "observability/timeline_file.h"
 #include "platform/blocking_call.h"
 
@@ -18,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kOutputFileTimeout = 10s;
 /// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.
 constexpr Duration kMaxWallTimeMargin = 10min;
+/// The retries of a failing archive end this long before --wall-time does, so that the cause is still reported.
+constexpr Duration kArchiveExitMargin = 5s;
 
 }  // namespace
 
@@ -87,7 +90,19 @@ void NodeSupervisor::complete_invocation(const std::function<void()>& callback) 
   write_timeline();
   const bool has_failed = end_status_.value().state == RunState::kFailed;
   if (!final_step_ || (has_failed && config_.run.archive_directory.empty())) return callback();
-  node_.get_storage().prepare_exit(callback);
+  node_.get_storage().set_archive_deadline(compute_archive_deadline());
+  node_.get_storage().prepare_exit([this, callback] {
+    state_.is_archive_settled = true;
+    callback();
+  });
+}
+
+TimePoint NodeSupervisor::compute_archive_deadline() const {
+  const double wall_time_s = config_.process.wall_time_s;
+  if (wall_time_s > 0) return state_.start_time + from_seconds(wall_time_s) - kArchiveExitMargin;
+  // A stop or a batch job has an unknown time limit, which the scheduler enforces, and may lose the nodes' disks.
+  const bool is_stopped = get_exit_code(end_status_.value(), final_step_.value()) == ExitCode::kResumable;
+  return std::chrono::steady_clock::now() + (is_stopped || is_slurm_task() ? kMaxWallTimeMargin : Duration::zero());
 }
 
 void NodeSupervisor::exit_process(ExitCause cause) {

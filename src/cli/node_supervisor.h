@@ -28,6 +28,7 @@ class NodeSupervisor final : public NodeObserver {
  private:
   void request_stop(const std::string& reason);
   void complete_invocation(const std::function<void()>& callback);
+  [[nodiscard]] TimePoint compute_archive_deadline() const;
   void write_report();
   void write_timeline() const;
   void exit_process(ExitCause cause);

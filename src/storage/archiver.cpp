@@ -15,8 +15,10 @@ constexpr Duration kMinMountProbeInterval = 5s;
 /// Bounds the load of the probes on the file server.
 constexpr Duration kMountProbeIntervalPerMember = 20ms;
 constexpr std::uint64_t kAuditedStepsPerProbe = 16;
-/// After the end of the run. It also covers the return of evicted nodes that hold missing records.
+/// After the end of the run.
 constexpr Duration kMinFinalRetryTime = 30s;
+/// Evicted nodes may hold the missing records. After a network outage, their links must time out and open again.
+constexpr Duration kMissingRecordsRetryTime = 90s;
 /// Each failure selects another delegate.
 constexpr std::uint32_t kMinFinalAttemptCount = 3;
 /// A lasting failure is logged this often. Its text changes with every kept step.
@@ -320,8 +322,10 @@ void Archiver::finish_job() {
 void Archiver::fail_job(const ArchiveError& error) {
   if (error.kind == ArchiveError::Kind::kForeignRun) return abandon_archive(error.message);
   const TimePoint now = context_.platform.clock.get_time();
-  bool is_final = progress_.end_time && now >= *progress_.end_time + kMinFinalRetryTime;
-  if (error.kind == ArchiveError::Kind::kMissingRecords) {
+  const bool lacks_records = error.kind == ArchiveError::Kind::kMissingRecords;
+  const Duration min_retry_time = lacks_records ? kMissingRecordsRetryTime : kMinFinalRetryTime;
+  bool is_final = progress_.end_time && now >= *progress_.end_time + min_retry_time;
+  if (lacks_records) {
     progress_.incomplete_steps[progress_.current_step] = error.message;
     progress_.unchecked_steps.erase(progress_.current_step);
     is_final &= progress_.unchecked_steps.empty() && (mounts_.get_failures().empty() || now >= retry_deadline_);
