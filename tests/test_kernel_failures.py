@@ -137,8 +137,7 @@ def test_fault_of_one_node_does_not_stop_the_run(failure: str, node_count: int, 
     assert "warning: task advance_density" in run.read_stderr()
 
 
-def test_allocation_failure_of_one_node_during_the_start_does_not_stop_the_run(start_failing: Starter,
-                                                                              data_directory: Path) -> None:
+def test_node_without_memory_at_the_start_does_not_stop_the_run(start_failing: Starter, data_directory: Path) -> None:
     run = start_failing("bad_alloc", APPLICATION, "run", "--nodes", 4, "--data-dir", data_directory,
                         callback="initialize_patch", is_once=True)
     assert len(run.wait_for_exit()) == 8
@@ -146,7 +145,8 @@ def test_allocation_failure_of_one_node_during_the_start_does_not_stop_the_run(s
 
 def test_task_that_exceeds_the_timeout_everywhere_finishes(start_failing: Starter, expected_lines: list[str],
                                                            data_directory: Path) -> None:
-    run = start_failing("long_task", APPLICATION, "run", "--nodes", 3, "--data-dir", data_directory, "--task-timeout", 2)
+    run = start_failing("long_task", APPLICATION, "run", "--nodes", 3, "--data-dir", data_directory,
+                        "--task-timeout", 2)
     assert run.wait_for_exit() == expected_lines
     assert "is being run again" in run.read_stderr() and "exited" not in run.read_stderr()
 

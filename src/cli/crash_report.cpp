@@ -16,8 +16,8 @@
 #include "platform/process_image.h"
 
 // Null unless the application links libgfortran.
-extern "C" [[gnu::weak]] void _gfortran_flush_i4(
-    const int* unit);  // NOLINT(bugprone-reserved-identifier,cert-*,readability-*)
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-*,readability-*)
+extern "C" [[gnu::weak]] void _gfortran_flush_i4(const int* unit);
 
 namespace nudge {
 namespace {
