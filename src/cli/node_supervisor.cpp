@@ -120,7 +120,10 @@ void NodeSupervisor::exit_process(ExitCause cause) {
 
 void NodeSupervisor::exit_without_log() {
   if (!state_.end_status) {
-    return host_.get_process().exit(ExitCode::kResumable, "this node found no running cluster after its restart");
+    // srun returns the highest exit code, so kResumable would requeue a run that the crash has failed.
+    const bool has_crashed = !state_.incidents.empty() && state_.incidents.back().is_crash();
+    return host_.get_process().exit(has_crashed ? ExitCode::kFailed : ExitCode::kResumable,
+                                    "this node found no running cluster after its restart");
   }
   const RunStatus status = *state_.end_status;
   if (!telemetry_.is_final()) write_report();
