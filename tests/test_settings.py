@@ -1,6 +1,8 @@
 """The settings that a run stores: resumes, founding nodes and added nodes."""
 
+import os
 import shutil
+import signal
 
 import pytest
 
@@ -107,3 +109,44 @@ def test_added_and_emptied_nodes_adopt_settings(start_node, tmp_path):
     nodes = [start_node(index, "--nodes", 4, "--scale", 3) for index in range(4)]
     nodes[0].wait_for_stderr("running at")
     stop_after_more_steps(nodes)
+
+
+def test_copy_of_a_run_does_not_inherit_the_archive(data_directory, tmp_path):
+    archive, copy = tmp_path / "archive", tmp_path / "copy"
+    run_to_step(data_directory, 4, "--archive", archive)
+    shutil.copytree(data_directory, copy)
+    for _ in range(2):
+        assert "--reset archive" in run_to_step(copy, 8, expected_code=1).stderr
+    run_to_step(copy, 8, "--reset", "archive")
+    run_to_step(copy, 12)
+
+    moved = data_directory.rename(tmp_path / "moved")
+    run_to_step(moved, 5, "--archive", archive)
+    run_to_step(moved, 6)
+    assert list_verified_steps("--archive", archive) == [4, 5, 6]
+
+
+def test_copy_of_a_live_node_does_not_replace_it(start_node, tmp_path):
+    directory = tmp_path / "nodes"
+
+    def wait_for_members(*names):
+        wait_until(lambda: {node["name"] for node in get_status("--data-dir", directory)["nodes"]} == set(names),
+                   f"the members are {names}")
+
+    nodes = [start_node(index, "--steps", ENDLESS_STEP_COUNT) for index in range(3)]
+    nodes[0].wait_for_stderr("running at")
+    wait_for_members("n0", "n1", "n2")
+    nodes[2].process.send_signal(signal.SIGSTOP)
+    os.waitpid(nodes[2].process.pid, os.WUNTRACED)
+    shutil.copytree(directory / "n2", directory / "n3")
+    nodes[2].process.send_signal(signal.SIGCONT)
+    for _ in range(2):
+        copy = start_node(3)
+        copy.wait_for_exit(1)
+        assert "delete control.id in the copy" in copy.read_stderr()
+    wait_for_members("n0", "n1", "n2")
+
+    nodes[2].process.kill()
+    nodes[2].process.wait()
+    start_node(3)
+    wait_for_members("n0", "n1", "n3")

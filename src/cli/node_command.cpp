@@ -16,6 +16,7 @@
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
+#include "consensus/disk_label.h"
 #include "consensus/replicated_state.h"
 #include "membership/join_list.h"
 #include "observability/timeline_file.h"
@@ -206,6 +207,27 @@ void resolve_addresses(NodeConfig& config, const std::string& secret) {
   if (config.failure_domain.empty()) config.failure_domain = get_host_name();
 }
 
+/// A node on a copy of a live node's directory would count as its next incarnation, and have it evicted. The copy's
+/// endpoint file has the original's address until this process locks it.
+void check_original_is_not_running(const NodeConfig& config, const std::string& secret) {
+  std::vector<Address> addresses = read_endpoints(config.data_directory).addresses;
+  std::erase(addresses, config.advertised_address.empty() ? config.listen_address : config.advertised_address);
+  if (addresses.empty() || is_directory_in_use(config.data_directory)) return;
+  const std::optional<DiskLabel> label = read_disk_label(*open_directory_read_only(config.data_directory));
+  if (!label) return;
+  std::optional<StatusReply> reply;
+  try {
+    reply = ClientConnection(secret).call(addresses.front(), StatusRequest{}, kQueryTimeout);
+  } catch (const Error&) {
+    return;  // A node that refuses the handshake belongs to another cluster.
+  }
+  if (!reply || reply->disk_id != label->id) return;
+  throw_error(
+      "{} is a copy of the data directory of the node that runs at {}. Stop that node to move it, or delete {} in the "
+      "copy to add a node",
+      config.data_directory.string(), addresses.front(), kLabelFileName);
+}
+
 void warn_if_cores_are_shared(const NodeConfig& config) {
   const std::size_t core_count = count_allowed_cores();
   if (!config.process.is_pinned || config.first_core + config.run.worker_count <= core_count) return;
@@ -225,6 +247,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   }
   apply_default_memory_budget(config.run, 1);
   warn_if_cores_are_shared(config);
+  if (!state.is_reexecuted) check_original_is_not_running(config, secret);
   // The lock comes first: it waits for a killed predecessor, which also holds the port.
   EndpointFile endpoint_file(config.data_directory);
   resolve_addresses(config, secret);

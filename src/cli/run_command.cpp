@@ -37,6 +37,17 @@ void bind_options(CLI::App& command, RunCommandOptions& options) {
   add_process_options(command, options.process);
 }
 
+/// A copy has the original's stored --archive, so both clusters would write to it.
+void check_archive_is_not_inherited(const RunCommandOptions& options) {
+  const RunOptions& run = options.run;
+  if (run.archive_directory.empty() || run.settings.named.contains(kArchiveSetting)) return;
+  if (is_original_directory(options.directory)) return;
+  throw_error(
+      "{} was copied or moved, and its stored archive {} may belong to the original. Give a copy its own --archive or "
+      "--reset archive, and a moved directory the same --archive once",
+      options.directory.string(), run.archive_directory.string());
+}
+
 /// After the nodes have exited.
 void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
   // The directories of the nodes, as this process holds the lock on their parent.
@@ -62,6 +73,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   check_output_path(options.dashboard_path);
   initialize_settings(options.run, options.process.consumers);
   keep_stored_settings(options.directory, options.run);
+  check_archive_is_not_inherited(options);
   prepare_archive_directory(options.run.archive_directory, options.directory);
   keep_stored_settings(options.run.archive_directory, options.run);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);

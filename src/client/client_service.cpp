@@ -104,7 +104,8 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
                     .status = control.get_status(),
                     .totals = telemetry_.get_totals(),
                     .identity = identity_,
-                    .shared_options = shared_options_};
+                    .shared_options = shared_options_,
+                    .disk_id = control.get_disk_id()};
   reply.final_step = control.get_settings().final_step;
   const bool uses_disk = stored_run_ && !view_ && !has_ended(reply.status.state);
   reply.run_settings = uses_disk ? stored_run_->settings : control.get_settings();

@@ -73,16 +73,24 @@ void EndpointFile::publish(const Endpoints& endpoints) {
   }
 }
 
+Endpoints read_endpoints(const std::filesystem::path& directory) {
+  try {
+    const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kFileName));
+    return {content.at("addresses").get<std::vector<Address>>(), content.at("secret_file").get<std::string>()};
+  } catch (const nlohmann::json::exception&) {
+    return {};  // The file is empty while a process starts, and is never synced.
+  }
+}
+
 DirectoryUse find_endpoints(const std::vector<std::filesystem::path>& directories) {
   DirectoryUse use;
   std::vector<Address>& addresses = use.endpoints.addresses;
   for (const std::filesystem::path& directory : expand_directories(directories)) {
     if (!is_directory_in_use(directory)) continue;
     use.is_in_use = true;
-    const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kFileName), nullptr, false);
-    if (!content.is_object()) continue;
-    if (addresses.empty()) use.endpoints.secret_file = content.at("secret_file").get<std::string>();
-    for (const Address& address : content.at("addresses").get<std::vector<Address>>()) {
+    const Endpoints endpoints = read_endpoints(directory);
+    if (addresses.empty()) use.endpoints.secret_file = endpoints.secret_file;
+    for (const Address& address : endpoints.addresses) {
       if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
     }
   }

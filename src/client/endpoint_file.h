@@ -35,6 +35,9 @@ class EndpointFile {
 
 [[nodiscard]] bool is_directory_in_use(const std::filesystem::path& directory);
 
+/// Those of the last process that used `directory` or its original, even if it has exited. Empty if there are none.
+[[nodiscard]] Endpoints read_endpoints(const std::filesystem::path& directory);
+
 struct DirectoryUse {
   bool is_in_use = false;
   Endpoints endpoints;  ///< May be empty while the process starts.

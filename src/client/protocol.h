@@ -45,9 +45,10 @@ struct StatusReply {
   std::map<std::string, std::string> variables;
   std::vector<NodeId> drained_ids;  ///< The latest members that have handed over all of their copies.
   Buffer shared_options;            ///< See ClientService.
+  DiskId disk_id;                   ///< Of the answering node.
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
                copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks, totals, identity, settings,
-               run_settings, variables, drained_ids, shared_options)
+               run_settings, variables, drained_ids, shared_options, disk_id)
 };
 
 struct StatusRequest {

@@ -71,11 +71,14 @@ void create_secret_file(const std::filesystem::path& path) {
   }
 }
 
+bool is_original_directory(const std::filesystem::path& directory) {
+  std::ifstream owner_file(directory / kSecretOwnerFileName);
+  return std::string(std::istreambuf_iterator(owner_file), {}) == identify_directory(directory);
+}
+
 std::filesystem::path prepare_run_secret(const std::filesystem::path& directory, bool has_run) {
   std::filesystem::path path = directory / "secret";
-  const std::string owner = identify_directory(directory);
-  std::ifstream owner_file(directory / kSecretOwnerFileName);
-  const bool is_owner = std::string(std::istreambuf_iterator(owner_file), {}) == owner;
+  const bool is_owner = is_original_directory(directory);
   if (has_run && !is_owner && std::filesystem::remove(path)) {
     fmt::print(stderr, "{} was copied or moved, so it gets a new secret\n", directory.string());
   }
@@ -83,6 +86,7 @@ std::filesystem::path prepare_run_secret(const std::filesystem::path& directory,
   // The user may have supplied the file.
   std::filesystem::permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   if (is_owner) return path;
+  const std::string owner = identify_directory(directory);
   const Buffer content = Buffer::copy_from(std::as_bytes(std::span(owner)));
   if (const auto error =
           capture_error([&] { DirectoryWriter(directory).replace_file(kSecretOwnerFileName, {content}); })) {
