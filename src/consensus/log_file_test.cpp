@@ -5,6 +5,7 @@
 
 #include "consensus/commit_history.h"
 #include "consensus/disk_label.h"
+#include "consensus/record_file.h"
 #include "consensus/stored_run.h"
 #include "simulator/simulator.h"
 #include "simulator/volume_reader.h"
@@ -152,6 +153,25 @@ TEST(LogFileTest, VoterLogThatEndsBeforeItsCommitHistoryIsNotIntact) {
   EXPECT_TRUE(read_stored_log(log.get_disk()).is_intact);
   log.get_bytes() = backup;
   EXPECT_FALSE(read_stored_log(log.get_disk()).is_intact);
+}
+
+// Without sync marks, a torn append cannot be told from a synced entry that was truncated.
+TEST(LogFileTest, LogOfVersion1ThatEndsInsideARecordIsNotIntact) {
+  VoterLog log;
+  log.append_step();
+  log.run_for(1s);
+  ReplicatedState state{.settings = {.final_step = Step{1000}}, .epoch = Epoch{1}};
+  BufferChain state_payload;
+  auto encode_fields = [&](const auto&... fields) { state_payload = encode(fields..., Buffer{}); };
+  state.serialize_version_1(encode_fields);
+  const Buffer file = log.get_bytes().read(0, log.get_bytes().get_size_bytes());
+  const Buffer entry = RecordReader(file).read_records().back();
+  const Buffer contents = flatten_chain({encode_file_header(1), frame_record(state_payload), frame_record({entry})});
+  for (std::size_t missing_bytes = 0; missing_bytes < kRecordHeaderBytes + entry.size(); ++missing_bytes) {
+    (log.get_bytes() = {}).write(0, {contents.slice(0, contents.size() - missing_bytes)});
+    ASSERT_EQ(log.read_step() == Step{1}, missing_bytes == 0) << missing_bytes;
+    ASSERT_EQ(log.read_contents().is_intact, missing_bytes == 0) << missing_bytes;
+  }
 }
 
 }  // namespace

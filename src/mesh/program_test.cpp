@@ -112,6 +112,22 @@ TEST_F(CounterProgram, LaggedVectorReductionsGiveEarlierSteps) {
   EXPECT_THAT(results[Step{4}], ElementsAre(2, -std::numeric_limits<double>::infinity(), 23));
 }
 
+TEST_F(CounterProgram, LaggedReductionInsideALoopGivesTheLastIteration) {
+  const Reduction lagged = simulation.add_reduction("lagged", Min{}, {.lag = 1, .initial_value = -1});
+  std::map<Step, double> results;
+  const auto contribute_count = [&](Region& region) {
+    results[region.get_step()] = region.get_reduction(lagged);
+    region.for_each_cell([&](const Index& cell) { region.contribute(lagged, region.read(counter)(cell)); });
+  };
+  const auto add_body = [&] {
+    add_increment();
+    simulation.add_kernel("contribute_count", contribute_count).reads(counter).awaits(lagged).contributes(lagged);
+  };
+  simulation.add_do_while(add_body, [](Control& control) { return control.get_iteration() < 3; });
+  EXPECT_THAT(list_counts(3), ElementsAre(3, 6, 9));
+  EXPECT_EQ(results, (std::map<Step, double>{{{1}, -1}, {{2}, 3}, {{3}, 6}}));
+}
+
 TEST_F(CounterProgram, StoresOnlyPersistentFieldsWithoutGhosts) {
   const Field temporary = simulation.add_field("temporary", {.halo_width = 2, .lifetime = Lifetime::kStep});
   simulation.add_retry([&] { add_increment().writes(temporary); }, [](Control&) { return false; });

@@ -22,10 +22,14 @@ class IncidentLogTest : public testing::Test {
   IncidentLog read_log(std::uint64_t member_count, Step committed_step = {3}, Epoch first_epoch = {1}) {
     std::vector<Member> members;
     while (members.size() < member_count) {
-      members.push_back({.id = {members.size() + 1}, .name = fmt::format("n{}", members.size() + 1)});
+      members.push_back({.id = {members.size() + 1},
+                         .name = fmt::format("n{}", members.size() + 1),
+                         .is_draining = NodeId{members.size() + 1} == draining_id});
     }
     return {variables_, view_.emplace(Epoch{2}, Step{}, members), committed_step, first_epoch};
   }
+
+  NodeId draining_id;
 
  private:
   std::map<std::uint64_t, std::vector<Incident>> incidents_by_node_;
@@ -89,6 +93,13 @@ TEST_F(IncidentLogTest, NodeExitsAfterItsSecondHangButNotAfterLongTasks) {
   EXPECT_FALSE(read_log(4).should_node_exit(second, 11s));
   add_incident(IncidentKind::kOverdue, 2, "a");
   EXPECT_FALSE(read_log(4).should_node_exit(second, 0s));
+}
+
+TEST_F(IncidentLogTest, DrainingMemberDoesNotReplaceAFaultyNode) {
+  const Incident crash = add_incident(IncidentKind::kCrash, 1, "a");
+  EXPECT_TRUE(read_log(4).should_node_exit(crash, 0s));
+  draining_id = {4};
+  EXPECT_FALSE(read_log(4).should_node_exit(crash, 0s));
 }
 
 }  // namespace

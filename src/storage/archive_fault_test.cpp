@@ -137,6 +137,29 @@ TEST(ArchiveFault, LostStepsAreNamedAndTheNodesKeepLaterOnesUntilTheDirectoryIsC
   EXPECT_THAT(cluster.list_warnings(), ElementsAre(HasSubstr("lacks the kept steps 8, 12,")));
 }
 
+TEST(ArchiveFault, DirectoryStaysUnconfirmedAfterAResume) {
+  ArchivingCluster cluster;
+  cluster.commit_and_wait(5);
+  const auto backup = cluster.volume.files;
+  cluster.commit_and_wait(8);
+  cluster.volume.files = backup;
+  cluster.commit_and_wait(4);
+  cluster.resume_run();
+  cluster.commit_and_wait(4);
+  EXPECT_THAT(cluster.list_warnings(), Contains(HasSubstr(kUnconfirmedArchiveName)));
+  EXPECT_EQ(cluster.verify_step({16}).min_copies, 3);
+}
+
+TEST(ArchiveFault, DirectoryThatHalfOfTheNodesSeeIsNotTheArchive) {
+  ArchivingCluster cluster(1, 4);
+  for (const std::size_t index : {0, 1}) cluster.get_machine(index).set_mount_state(MountState::kUnmounted);
+  cluster.commit_and_wait(9);
+  EXPECT_THAT(cluster.list_warnings(), Contains(HasSubstr("mounted on all nodes")));
+  EXPECT_EQ(cluster.verify_step({4}).min_copies, 3);
+  cluster.set_all_mounts(MountState::kMounted);
+  cluster.expect_archived_steps({{4}, {8}, {9}});
+}
+
 TEST(ArchiveFault, AuditNamesAnOldStepThatLacksOnePart) {
   ArchivingCluster cluster(1, 3);
   cluster.commit_and_wait(101);

@@ -130,5 +130,38 @@ TEST(StorageSafety, StepThatTheArchiveCorruptsSilentlyIsNotArchived) {
   EXPECT_EQ(cluster.export_from_disks({&cluster.get_archive()}, {4}), cluster.get_expected_export({4}));
 }
 
+TEST(StorageSafety, StepDoesNotCommitBeforeItsSpawnedIdsAreLookedUp) {
+  for (const bool is_duplicate : {false, true}) {
+    StorageCluster cluster(3, {.patch_count = 3});
+    for (std::uint64_t index = 0; index < 3; ++index) {
+      const PatchRecord record = cluster.create_record({1}, index);
+      FinishedWork work;
+      StepSummary& summary = work.summaries[record.step];
+      summary.add_activation({record.patch, record.step}, record.token, {});
+      summary.add_successor({1000 + (is_duplicate && index == 2 ? 1 : index)}, true);
+      cluster.get_storage(index).write_record(record);
+      cluster.get_storage(index).finish_step(record.step, work, std::vector<ReductionResult>{});
+    }
+    EXPECT_EQ(cluster.wait_for_commit({1}), !is_duplicate);
+    EXPECT_EQ(cluster.get_log().failure.starts_with("two patches have the id 1001"), is_duplicate);
+  }
+}
+
+// Step 2 refers to the unchanged chunks of step 1.
+TEST(StorageSafety, BatchBehindACorruptOneIsNotAcknowledged) {
+  StorageCluster cluster(3, {.patch_count = 1, .static_chunk_count = 8});
+  ASSERT_TRUE(cluster.commit_steps(1));
+  cluster.get_simulator().run_for(1s);
+  for (auto& [name, file] : cluster.get_machine(1).get_volume().files) {
+    if (is_segment_name(name)) file.corrupt_byte(6 * kChunkSizeBytes);
+  }
+  bool is_read = false;
+  cluster.get_storage(1).read_record({1}, cluster.create_record({1}, 0).patch, [&](const auto&) { is_read = true; });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return is_read; }, 10s));
+  ASSERT_EQ(cluster.verify_step({1}).min_copies, 2);
+  ASSERT_TRUE(cluster.commit_steps(1));
+  EXPECT_EQ(cluster.verify_step({2}).min_copies, 3);
+}
+
 }  // namespace
 }  // namespace nudge
