@@ -14,15 +14,15 @@ TEST(VoterQuorumTest, DiskOfTwoIncarnationsCountsOnce) {
   const JoinRequest first{.member = {.id = {11}, .disk = {1}}, .is_log_intact = true};
   const JoinRequest second{.member = {.id = {12}, .disk = {2}}, .is_log_intact = true};
   const JoinRequest third{.member = {.id = {13}, .disk = {3}}, .is_log_intact = true};
-  EXPECT_FALSE(match_voters(configuration, std::array{&first, &second}).is_sufficient());
-  EXPECT_TRUE(match_voters(configuration, std::array{&first, &second, &third}).is_sufficient());
+  EXPECT_FALSE(match_voters({.configuration = configuration}, std::array{&first, &second}).is_sufficient());
+  EXPECT_TRUE(match_voters({.configuration = configuration}, std::array{&first, &second, &third}).is_sufficient());
 }
 
 TEST(VoterQuorumTest, OtherDiskUnderTheNameAndAddressOfAVoterDoesNotCount) {
   const Server voter{.id = {1}, .disk = {1}, .name = "n1", .address = "n1:7000"};
   const JoinRequest joiner{.member = {.id = {2}, .disk = {2}, .name = voter.name, .address = voter.address},
                            .is_log_intact = true};
-  const VoterQuorum quorum = match_voters({voter}, std::array{&joiner});
+  const VoterQuorum quorum = match_voters({.configuration = {voter}}, std::array{&joiner});
   EXPECT_FALSE(quorum.is_sufficient());
   EXPECT_THAT(quorum.lost_voters, testing::ElementsAre(voter));
 }
