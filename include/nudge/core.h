@@ -5,6 +5,7 @@
 // their argument: no I/O, no MPI, no hidden state. They may run on any node and thread, and more than once.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <limits>
@@ -157,6 +158,20 @@ class StageOutcome {
   ~StageOutcome() = default;
 };
 
+/// Ids from `first` to `last`, both included.
+struct PatchRange {
+  PatchId first;
+  PatchId last;
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(first, last);
+  }
+};
+inline constexpr PatchRange kAllPatches{{0}, {std::numeric_limits<std::uint64_t>::max()}};
+
+using TilePosition = std::array<std::uint64_t, 3>;
+
 /// A simulation. Its methods are called concurrently. Read-only tables are members, loaded once per node.
 class Application {
  public:
@@ -176,6 +191,15 @@ class Application {
   /// Must increase strictly with `index`.
   [[nodiscard]] virtual PatchId get_initial_patch_id(std::uint64_t index) const = 0;
   virtual void initialize_patch(PatchEditor& patch) const = 0;
+
+  // A tile is a range of ids whose patches are close in space. Tiles lie in a grid, where those that exchange messages
+  // should be adjacent. This is a hint for placement, and never changes the output. By default each initial patch and
+  // the ids up to the next one form a tile, and the grid is one row. Override all three methods or none.
+  /// The number of tiles along each axis, at least 1.
+  [[nodiscard]] virtual TilePosition get_tile_grid() const;
+  [[nodiscard]] virtual TilePosition get_tile_position(PatchId patch) const;
+  /// The ids for which get_tile_position returns `position`.
+  [[nodiscard]] virtual PatchRange get_tile_patches(const TilePosition& position) const;
 
   virtual void build_stage(const StageInfo& stage, StageBuilder& builder) const = 0;
   virtual void run_task(TaskContext& task) const = 0;

@@ -91,6 +91,11 @@ PatchLocation PatchNumbering::get_location(PatchId id) const {
   return location;
 }
 
+PatchRange PatchNumbering::get_tree_ids(const Index& position) const {
+  const PatchId root = get_id({.position = position});
+  return {root, root + ((std::uint64_t{1} << (dimension_count_ * max_level_ + kLevelBitCount)) - 1)};
+}
+
 PatchId PatchNumbering::get_root_id(std::uint64_t rank) const {
   CurveOrientation orientation(dimension_count_);
   Index position{};

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "nudge/core.h"
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
@@ -28,6 +29,9 @@ class PatchNumbering {
   [[nodiscard]] std::uint64_t count_roots() const { return Box{{}, root_patches_}.count_indices(); }
   /// The root patch with the `rank`-th smallest id.
   [[nodiscard]] PatchId get_root_id(std::uint64_t rank) const;
+  [[nodiscard]] const Index& get_root_patches() const { return root_patches_; }
+  /// The ids of the root patch at `position` and of all its descendants.
+  [[nodiscard]] PatchRange get_tree_ids(const Index& position) const;
 
  private:
   int dimension_count_;

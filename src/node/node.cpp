@@ -47,6 +47,7 @@ class Node::Components final : public ControlObserver {
         census(context, engine, dispatcher, [this] { activate_policy(); }),
         deadlock_detector(context, engine, dispatcher),
         policy(create_policy(options.policy, {platform, messenger, migrator, counters, options.memory_budget_bytes})) {
+    if (options.policy == "tiles") engine.get_router().enable_lattice();
     if (!options.has_task_priorities) engine.get_queue().disable_priorities();
   }
 

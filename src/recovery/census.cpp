@@ -1,6 +1,7 @@
 #include "recovery/census.h"
 
 #include <limits>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -116,7 +117,12 @@ std::vector<CensusEntry> Census::list_memory_entries() const {
 
   const Application& application = context_.application;
   const HomeMap& homes = engine_.get_router().get_homes();
-  for (std::uint64_t index = homes.get_begin_index(); index < homes.get_end_index(); ++index) {
+  std::vector<std::uint64_t> indices(homes.get_end_index() - homes.get_begin_index());
+  std::iota(indices.begin(), indices.end(), homes.get_begin_index());
+  if (const auto& tiles = engine_.get_router().get_tiles(); tiles && starts_new_run()) {
+    indices = tiles->list_initial_indices(application, context_.messenger.get_self());
+  }
+  for (const std::uint64_t index : indices) {
     const Token token = compute_initial_token(index, application.get_initial_patch_count());
     entries.push_back({{{application.get_initial_patch_id(index), Step{1}}, token, {}}, Evidence::kInitial, index});
   }

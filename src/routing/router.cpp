@@ -32,6 +32,11 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
 void Router::on_view(const ViewPointer& view) {
   NUDGE_CHECK(view_ == nullptr || view->get_epoch() > view_->get_epoch());
   homes_ = HomeMap(application_, view, self_);
+  if (tiles_ && view_ == nullptr) {
+    std::vector<NodeId> owners;
+    for (const Member& member : view->get_members()) owners.push_back(member.id);
+    tiles_ = TileMap(choose_lattice(application_.get_tile_grid(), view->get_size(), 1), std::move(owners));
+  }
   view_ = view;
   for (auto& [patch, entry] : std::exchange(entries_, {})) {
     if (!entry.pointers.empty()) hints_[patch] = {std::move(entry.pointers), {}, entry.confirmed_step};
@@ -158,6 +163,10 @@ NodeId Router::find_hint(const RoutedMessage& routed) const {
   const auto found = hints_.find(routed.message.destination.patch);
   const Pointer* pointer =
       found == hints_.end() ? nullptr : found->second.find_pointer(routed.message.destination.step);
+  if (pointer == nullptr && tiles_) {
+    const NodeId owner = tiles_->find_owner(application_, routed.message.destination.patch);
+    return owner != self_ && view_->find_rank(owner) ? owner : NodeId{};
+  }
   return pointer != nullptr && pointer->node != self_ && view_->find_rank(pointer->node) ? pointer->node : NodeId{};
 }
 

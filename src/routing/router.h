@@ -12,6 +12,7 @@
 
 #include "routing/home_map.h"
 #include "routing/route_batcher.h"
+#include "routing/tile_map.h"
 
 namespace nudge {
 
@@ -25,6 +26,10 @@ class Router {
   using LocalDelivery = std::function<bool(PatchMessage&)>;
 
   Router(const Platform& platform, Messenger& messenger, const Application& application, LocalDelivery deliver);
+
+  /// A lattice places the patches of a new run, and a message without a location goes to the owner of its tile.
+  void enable_lattice() { tiles_.emplace(); }
+  [[nodiscard]] const std::optional<TileMap>& get_tiles() const { return tiles_; }
 
   void on_view(const ViewPointer& view);
   void on_commit(Step step);
@@ -89,6 +94,7 @@ class Router {
   RouteBatcher batcher_;
   ViewPointer view_;
   HomeMap homes_;
+  std::optional<TileMap> tiles_;
   Step committed_step_;
   Step released_step_;
   absl::flat_hash_map<PatchId, Entry> entries_;

@@ -31,6 +31,11 @@ class InterceptedApplication final : public Application {
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override {
     return inner_.get_initial_patch_id(index);
   }
+  [[nodiscard]] TilePosition get_tile_grid() const override { return inner_.get_tile_grid(); }
+  [[nodiscard]] TilePosition get_tile_position(PatchId patch) const override { return inner_.get_tile_position(patch); }
+  [[nodiscard]] PatchRange get_tile_patches(const TilePosition& position) const override {
+    return inner_.get_tile_patches(position);
+  }
   void initialize_patch(PatchEditor& patch) const override { inner_.initialize_patch(patch); }
   void build_stage(const StageInfo& stage, StageBuilder& builder) const override { inner_.build_stage(stage, builder); }
   void run_task(TaskContext& task) const override { interceptor_(inner_, task); }

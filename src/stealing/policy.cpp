@@ -30,6 +30,7 @@ std::unique_ptr<StealingPolicy> create_brokered_variant(const PolicyContext& con
 
 constexpr std::array kPolicies{
     PolicyEntry{"brokered", create_brokered_variant<StealingRules{}>},
+    PolicyEntry{"tiles", create_static_policy},
     PolicyEntry{"none", create_static_policy},
     PolicyEntry{"barrier", create_barrier_policy},
     PolicyEntry{"random", create_probing_variant<VictimChoice::kRandom>},

@@ -13,7 +13,6 @@ namespace nudge {
 /// Starts the name of a step's manifest, and that of the directory of its parts.
 inline constexpr std::string_view kManifestPrefix = "step-";
 inline constexpr std::uint64_t kMaxManifestBytes = std::uint64_t{1} << 40U;
-inline constexpr PatchRange kAllPatches{{0}, {~std::uint64_t{0}}};
 
 /// One segment file with records of one step.
 struct ArchivePart {

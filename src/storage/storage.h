@@ -23,13 +23,6 @@ struct RecordSummary {
   NUDGE_FIELDS(patch, token, hash, copy_index)
 };
 
-/// Ids from `first` to `last`, both included.
-struct PatchRange {
-  PatchId first;
-  PatchId last;
-  NUDGE_FIELDS(first, last)
-};
-
 struct RecordFilter {
   /// Leaves out the records on the disk that a current member computed. If that is all, the disk is not read.
   bool excludes_member_writers = false;

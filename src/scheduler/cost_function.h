@@ -1,0 +1,52 @@
+// The one cost function by which placement, tile moves, loans and batching decide.
+#pragma once
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "platform/network.h"
+
+namespace nudge {
+
+/// What one node does. A message or a byte counts at each of its two ends.
+struct NodeWork {
+  double task_seconds = 0;       ///< CPU time, of all workers together.
+  double message_count = 0;      ///< Network messages, sent and received.
+  double transferred_bytes = 0;  ///< Sent and received.
+  double stored_bytes = 0;       ///< Of records, without their copies.
+  double new_link_count = 0;     ///< Peers to which no link is open.
+};
+
+/// Converts work to the elapsed time of one node, at measured costs. It is linear, so the cost of a change of the work
+/// is the cost of the difference.
+class CostFunction {
+ public:
+  CostFunction() = default;
+  /// `slowness` is the measured ratio of the node's elapsed time to that of a healthy node with the same work.
+  CostFunction(const LinkEstimate& link, std::size_t worker_count, double slowness = 1)
+      : seconds_per_task_second_(slowness / static_cast<double>(worker_count)),
+        seconds_per_message_(seconds_per_task_second_ * to_seconds(link.get_full_message_cpu_time())),
+        // A link sends and receives at the same time.
+        seconds_per_byte_(std::max(seconds_per_task_second_ * link.cpu_seconds_per_byte,
+                                   link.bytes_per_second > 0 ? slowness / (2 * link.bytes_per_second) : 0)) {}
+
+  [[nodiscard]] double estimate_seconds(const NodeWork& work) const {
+    return seconds_per_task_second_ * work.task_seconds +
+           seconds_per_message_ * (work.message_count + kMessagesPerNewLink * work.new_link_count) +
+           seconds_per_byte_ * (work.transferred_bytes + kTransfersPerStoredByte * work.stored_bytes);
+  }
+
+  NUDGE_FIELDS(seconds_per_task_second_, seconds_per_message_, seconds_per_byte_)
+
+ private:
+  /// A handshake and the later close, and the risk of a slow first contact.
+  static constexpr double kMessagesPerNewLink = 16;
+  /// A node sends two copies of its records, and receives as many.
+  static constexpr double kTransfersPerStoredByte = 4;
+
+  double seconds_per_task_second_ = 1;
+  double seconds_per_message_ = 0;
+  double seconds_per_byte_ = 0;
+};
+
+}  // namespace nudge
