@@ -6,7 +6,8 @@
  * entries of all generations form a tree, and a log is the number of its last entry. Crashes, pauses and partitions need
  * no state: a server may stop syncing for any time, and a restart sees any subset of the machines while every earlier
  * generation keeps running. The promises of one restart are a single step, and each voter installs its result
- * separately.
+ * separately. A restart from another log than the newest one present does not count the newer ones, so it equals a
+ * restart without those machines.
  *
  * Options for -D:
  *   MACHINE_COUNT, VOTER_COUNT   the machines, at most 6, and how many of them are the first voters

@@ -205,6 +205,11 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
                                       std::max(expected_count, joiners.size() + missing_count),
                                       describe_missing_founders(joiners.size())));
   }
+  // Two failures can empty all seeds of a short list. The survivors need this long to notice, and to contact a seed.
+  const Timeouts& timeouts = options_.timeouts;
+  const Duration notice_time = timeouts.get_parent_timeout() + timeouts.get_election_grace_period() + timeouts.tick;
+  if (seed_count < kMinNodeCount && !options_.is_new_run && platform_.clock.get_time() < founding_time_ + notice_time)
+    return announce_formation("listening for an existing run, because --join has fewer than 3 addresses");
   return std::nullopt;
 }
 
@@ -217,6 +222,12 @@ Bootstrapper::Delay Bootstrapper::check_restart(Joiners joiners, Joiners candida
   if (is_abandoned(joiners)) return std::nullopt;
   const VoterQuorum quorum = match_voters(latest.log, candidates);
   if (!quorum.is_sufficient()) return announce_pause(describe_lost_quorum(quorum, latest.holder.name));
+  // A directory that was restored from a backup looks intact, and only the absent nodes can reveal it.
+  if (!quorum.is_complete() && 2 * joiners.size() < latest.log.member_count) {
+    return announce_pause(fmt::format(
+        "{} of the last epoch's {} nodes are reachable, and a restart without all voters needs half. {}",
+        joiners.size(), latest.log.member_count, describe_quorum_remedy(quorum.absent_voters, latest.holder.name)));
+  }
   Duration wait{};
   for (const Server& voter : quorum.absent_voters) {
     // The wait is short if the voter can't be running behind a partition, and the quorum outnumbers 2 restored disks.

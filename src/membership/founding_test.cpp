@@ -90,6 +90,22 @@ TEST(FoundingTest, WipedFounderRejoinsTheRun) {
   EXPECT_EQ(read_stored_run(cluster.get_machine(0).get_platform().disk).value_or(StoredRun{}).run_id, run_id);
 }
 
+TEST(FoundingTest, OnlySeedThatLosesItsDiskAndRestartsAtOnceWaitsForTheSurvivor) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    ControlCluster cluster({.node_count = 3, .seed = seed});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(3));
+    cluster.get_simulator().run_for(10s + seed * 37ms);
+    for (const MachineIndex index : {0, 1}) {
+      cluster.get_machine(index).cut_power();
+      cluster.get_machine(index).get_volume().files.clear();
+    }
+    cluster.start_nodes({0, 3, 4});
+    cluster.get_simulator().run_for(60s);
+    ASSERT_THAT(cluster.get_status(0).reason, HasSubstr("the log has no quorum")) << seed;
+  }
+}
+
 /// The cluster's own checks fail if a second run commits a step.
 TEST(FoundingTest, TwoWipedSeedsAndAnyNumberOfNewNodesWaitForTheRun) {
   for (const std::size_t node_count : {3, 4, 5, 8}) {

@@ -89,6 +89,24 @@ TEST(RestartTest, CommitHistoryDoesNotReviveTheConfigurationOfADamagedLog) {
   EXPECT_TRUE(cluster.wait_until_running(5));
 }
 
+TEST(RestartTest, TwoReplacedVotersAndARestoredDirectoryWaitForHalfOfTheMembers) {
+  ControlCluster cluster({.node_count = 7, .seed_count = 7});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(7));
+  std::vector<MachineIndex> voters = cluster.list_machines(true);
+  voters.resize(3);
+  const Volume backup = cluster.get_machine(voters[2]).get_volume();
+  for (const MachineIndex index : {voters[0], voters[1]}) cluster.get_machine(index).kill();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.cut_all_power();
+  cluster.get_machine(voters[2]).get_volume() = backup;
+  cluster.start_nodes(voters);
+  cluster.get_simulator().run_for(100s);
+  EXPECT_THAT(cluster.get_status(voters[0]).reason, HasSubstr("3 of the last epoch's 7 nodes"));
+  cluster.start_all_nodes();
+  EXPECT_TRUE(cluster.wait_until_running(7));
+}
+
 TEST(RestartTest, MajorityOfThreeVotersContinuesWithANodeOfAnotherName) {
   ControlCluster cluster({.node_count = 3});
   cluster.start_all_nodes();
@@ -101,6 +119,7 @@ TEST(RestartTest, MajorityOfThreeVotersContinuesWithANodeOfAnotherName) {
 TEST(RestartTest, DamagedLogIsNotTakenForAnEmptyDiskAtAFounding) {
   ControlCluster cluster({.node_count = 3});
   cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
   cluster.get_simulator().run_for(5s);
   cluster.cut_all_power();
   cluster.get_machine(0).get_volume().files[kControlLogFileName].corrupt_byte(60);
