@@ -1,5 +1,6 @@
 """What the commands say about data directories and archives that are damaged, or don't belong together."""
 
+import os
 import re
 import shutil
 import signal
@@ -149,6 +150,21 @@ def test_paused_node_does_not_count_the_copies_of_dead_nodes(dead_nodes: tuple[i
     cluster.wait_for_status(state="running", min_copies=3)
     cluster.kill_nodes(*dead_nodes)
     assert cluster.wait_for_status(state="paused")["min_copies"] is None
+
+
+def test_hard_linked_snapshot_survives_a_resume_of_the_original(data_directory: Path, tmp_path: Path) -> None:
+    run_steps(data_directory, 5, "--keep-last", 2)
+    snapshot = shutil.copytree(data_directory, tmp_path / "snapshot", copy_function=os.link)
+    run_steps(data_directory, 20)
+    assert "the last committed step is 5" in run_nudge("verify", "--data-dir", snapshot).stdout
+    run_steps(snapshot, 8)
+    check_export(8, tmp_path, "--data-dir", snapshot)
+    check_export(20, tmp_path, "--data-dir", data_directory)
+
+
+def test_short_resume_warns_of_a_deleted_archive(archive: Path, data_directory: Path) -> None:
+    shutil.rmtree(archive)
+    assert "lacks the kept steps 4, 8" in run_steps(data_directory, 16)
 
 
 def test_copied_directory_is_refused_until_it_has_its_own_id(data_directory: Path) -> None:

@@ -87,6 +87,8 @@ std::optional<std::string> RunFollower::wait_for_nodes(bool is_storing) {
     display_.show_message("waiting until all copies are stored; a second Ctrl-C kills the nodes");
     deadline += 1min;
   }
+  next_warning_time_ = {};
+  show_warnings();
   return failure;
 }
 

@@ -190,6 +190,10 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
   auto found = files_.find(name);
   if (found == files_.end()) {
     if (written_names_.contains(name) && !std::filesystem::exists(directory_ / name)) report_deleted_file(name);
+    // Copy on write: a write in place would also change a snapshot that `cp -al` has made.
+    if (struct stat status{}; ::stat((directory_ / name).c_str(), &status) == 0 && status.st_nlink > 1) {
+      replace_file(name, {read_file_range(directory_ / name, 0, status.st_size)});
+    }
     found = files_.emplace(name, OpenFile{create_file(directory_, name, access_)}).first;
     written_names_.insert(name);
   }
