@@ -168,6 +168,18 @@ TEST(ArchiveFault, AuditNamesAnOldStepThatLacksOnePart) {
   EXPECT_THAT(cluster.list_warnings(), ElementsAre(HasSubstr("lacks the kept step 8,")));
 }
 
+TEST(ArchiveFault, ReleasedStepThatTheNodesStillHoldIsWrittenAgain) {
+  ArchivingCluster cluster;
+  cluster.update_log([](SharedLog& log) {
+    log.variables[kRetentionVariable] = format_retention_state({.pinned = {StepSeries{{4}, {4}}}});
+  });
+  cluster.commit_and_wait(5);
+  ASSERT_EQ(parse_retention_state(cluster.get_log().variables).archived, Step{4});
+  cluster.volume.files.erase(format_manifest_name({4}));
+  cluster.expect_archived_steps({{4}, {5}});
+  EXPECT_THAT(cluster.list_warnings(), IsEmpty());
+}
+
 TEST(ArchiveFault, StepThatIsCorruptedBeforeItsReleaseIsWrittenAgain) {
   ArchivingCluster cluster(6);
   cluster.commit_and_wait(5);

@@ -205,7 +205,7 @@ void Archiver::store_step(Step step) {
     on_stored();
   };
   inspect_step(step, depth, [=, this](const std::string& defect) {
-    if (defect.empty() || !is_kept(step)) return on_stored();
+    if (defect.empty() || context_.retention.get_target_state().is_pruned(step)) return on_stored();
     steps_.write_step(step, state_.kept_steps, [=, this] { inspect_step(step, Depth::kSizes, confirm_write); });
   });
 }
@@ -271,11 +271,14 @@ void Archiver::audit_step(Step step, const std::function<void(bool)>& callback) 
 void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
   bool has_changed = false;
   for (const auto& [step, is_present] : is_present_by_step) {
-    if (is_present || context_.retention.get_target_state().is_pruned(step)) {
+    // A former --keep-last may hold a step beyond its release.
+    const RetentionState& retention = context_.retention.get_target_state();
+    const bool is_on_nodes =
+        step > progress_.released_step || (step <= retention.archived && !retention.is_dropped(step));
+    if (is_present || retention.is_pruned(step)) {
       has_changed |= progress_.lost_steps.erase(step) > 0;
     } else {
-      has_changed |=
-          (step > progress_.released_step ? progress_.unchecked_steps : progress_.lost_steps).insert(step).second;
+      has_changed |= (is_on_nodes ? progress_.unchecked_steps : progress_.lost_steps).insert(step).second;
     }
   }
   if (!has_changed) return;

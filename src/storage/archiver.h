@@ -37,7 +37,7 @@ class Archiver {
     bool awaits_retry = false;
     Step scanned_step;               ///< ArchiveState::kept_steps is complete up to it.
     Step released_step;              ///< What RetentionState::archived may advance to.
-    std::set<Step> unchecked_steps;  ///< Kept and not released. The archive may lack them.
+    std::set<Step> unchecked_steps;  ///< Kept, and on the nodes. The archive may lack them.
     /// Steps whose records the members lack, with the error. They are tried again after the next probe.
     std::map<Step, std::string> incomplete_steps;
     Step current_step;                  ///< Of the last store_step.
