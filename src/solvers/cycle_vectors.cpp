@@ -48,7 +48,12 @@ std::span<const double> CycleVectors::restrict_sources(std::span<const double> s
     sum_children(fine, coarse);
     fine = coarse;
   }
-  return {fine.origin, count_elements(fine.extents)};
+  return get_gathered_sources();
+}
+
+std::span<const double> CycleVectors::get_gathered_sources() const {
+  const ConstArray sources = get_coarse_source(hierarchy_.get_gathered_index());
+  return {sources.origin, count_elements(sources.extents)};
 }
 
 void CycleVectors::run_segment(const CycleSegment& segment, BlockId source_block, MessageChannel channel) const {

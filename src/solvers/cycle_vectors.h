@@ -44,6 +44,7 @@ class CycleVectors {
 
   /// Sets the sources of all coarse levels from `sources` of level 0, and returns those of the gathered level.
   std::span<const double> restrict_sources(std::span<const double> sources) const;
+  [[nodiscard]] std::span<const double> get_gathered_sources() const;
   /// Runs `segment` and sends the new traces. `source_block` holds level 0's source.
   void run_segment(const CycleSegment& segment, BlockId source_block, MessageChannel channel) const;
   void receive_ghosts(int level, MessageChannel channel) const;

@@ -17,7 +17,8 @@ struct CycleStatus {
   }
 
   std::uint16_t gathered_index = 0;
-  std::uint16_t action = 0;
+  std::uint8_t action = 0;
+  bool is_nonsingular = false;
 };
 
 constexpr int kSurveyRoundTrip = 0;
@@ -248,11 +249,14 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   const double cell_volume = stage.get_geometry().get_cell_volume();
   for (double& product : products) product /= cell_volume;
   record.append_array(products);
-  std::vector<double> direction_integrals = sum_planes(get_grid(), direction);
+  const auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  std::vector<double> direction_integrals;
+  if (!status.is_nonsingular) direction_integrals = sum_planes(get_grid(), direction);
   for (double& integral : direction_integrals) integral *= cell_volume;
   record.append_array(direction_integrals);
   // The root combines these into the next residual, so the inner products need no round trip of their own.
-  record.append_array(vectors.restrict_sources(residual));
+  record.append_array(status.has_action(KrylovAction::kCycleOnResidual) ? vectors.get_gathered_sources()
+                                                                        : vectors.restrict_sources(residual));
   record.append_array(vectors.restrict_sources(image));
   std::vector<GatheredRecord> records = get_tree(stage, kCycleRoundTrip).gather_records(task, record);
   if (!records.empty()) answer_reports(stage, task, hierarchy.get_grid(hierarchy.get_gathered_index()), records);
@@ -311,7 +315,8 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   ArrayUnpacker reply = get_tree(stage, kCycleRoundTrip).receive_reply(task);
   const KrylovUpdate update{reply.read_value<KrylovStep>(), reply.read_array()};
   const MutableArray direction = vectors.get_correction(0);
-  subtract_from_planes(grid, reply.read_array(), 1, direction);
+  const std::span<const double> direction_means = reply.read_array();
+  subtract_from_planes(grid, direction_means, 1, direction);
 
   const std::span<double> residual = write_values(task, blocks_.residual);
   const std::span<double> image = write_values(task, blocks_.image);
@@ -331,7 +336,8 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   resize_values(task, history_block_, update.step.stored_count * stride);
 
   const int gathered_index = vectors.get_hierarchy().get_gathered_index();
-  const CycleStatus status{static_cast<std::uint16_t>(gathered_index), static_cast<std::uint16_t>(update.step.action)};
+  const CycleStatus status{static_cast<std::uint16_t>(gathered_index), static_cast<std::uint8_t>(update.step.action),
+                           direction_means.empty()};
   store_bytes(task, status_block_, std::as_bytes(std::span(&status, 1)));
   if (status.has_action(KrylovAction::kFinish)) return;
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
