@@ -27,7 +27,7 @@ pytestmark = pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
 @pytest.fixture
 def cluster(processes: ProcessGroup, seed: int) -> Iterator[RecordedCluster]:
     """Not started yet."""
-    policy = "shuffle" if seed % 2 else "brokered"
+    policy = "shuffle" if seed % 2 else "tiles"
     with contextlib.closing(RecordedCluster(processes, WORKLOAD, CLUSTER_SIZE, "--policy", policy,
                                             scale=None if WORKLOAD == SMALL_WORKLOAD else 1)) as cluster:
         yield cluster

@@ -36,7 +36,7 @@ def test_public_workload(name: str, node_count: int, worker_count: int, data_dir
 @pytest.mark.parametrize("seed", range(18))
 def test_random_workload(seed: int, data_directory: Path, tmp_path: Path) -> None:
     node_count, worker_count = CLUSTER_SHAPES[seed % len(CLUSTER_SHAPES)]
-    policy = ["brokered", "shuffle", "barrier"][seed // len(CLUSTER_SHAPES)]
+    policy = ["tiles", "shuffle", "barrier"][seed // len(CLUSTER_SHAPES)]
     workload = tmp_path / "random.toml"
     workload.write_bytes(subprocess.check_output([BINARY_DIRECTORY / "print_random_workload", str(seed), "3"]))
     check_run(workload, 3, 8, data_directory, "--nodes", node_count, "--workers", worker_count, "--policy", policy)

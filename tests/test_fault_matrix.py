@@ -29,7 +29,7 @@ def create_cluster(processes: ProcessGroup, seed: int, generator: random.Random)
     workload = processes.output_directory / "workload.toml"
     workload.write_text(Path(WORKLOAD).read_text() if WORKLOAD else generate_workload(generator))
     options: list[object] = ["--workers", generator.choice([1, 2, 4]),
-                             "--policy", generator.choice(["brokered", "brokered", "shuffle", "barrier"])]
+                             "--policy", generator.choice(["tiles", "tiles", "shuffle", "barrier"])]
     if generator.random() < 0.25:
         options += ["--archive", processes.output_directory / "archive"]
     cluster_type = RecordedCluster if seed % 2 else RecordedLocalCluster

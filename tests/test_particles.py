@@ -54,7 +54,7 @@ def test_concurrent_fortran_calls_are_deterministic() -> None:
     assert lines == run_particles("reference", "--steps", 60, "--check")
 
 
-@pytest.mark.parametrize("policy", ["brokered", "shuffle"])
+@pytest.mark.parametrize("policy", ["tiles", "shuffle"])
 def test_simulated_faults_do_not_change_the_output(policy: str) -> None:
     lines = run_particles("simulate", "--steps", 30, "--nodes", 6, "--policy", policy, "--seed", 1, "--faults")
     assert lines == run_particles("reference", "--steps", 30)

@@ -88,7 +88,7 @@ class Campaign:
     def start_run(self, node_count: int, step_count: int) -> LocalCluster:
         options = ["--scale", SCALE, "--steps", step_count, "--commit-interval", self.commit_interval, *self.archive,
                    "--workers", self.generator.randint(1, 2),
-                   "--policy", self.generator.choice(["brokered", "shuffle", "barrier", "none"])]
+                   "--policy", self.generator.choice(["tiles", "shuffle", "barrier", "none"])]
         if self.keep_every:
             options += ["--keep-every", self.keep_every, "--keep-last", self.generator.randint(1, 3)]
         print("run", node_count, *options)

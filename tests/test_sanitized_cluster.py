@@ -9,7 +9,7 @@ import pytest
 from cluster_harness import SMALL_WORKLOAD, WORKLOAD_DIRECTORY, LocalCluster, compute_reference, export_step, run_nudge
 
 
-@pytest.mark.parametrize("policy", ["brokered", "shuffle"])
+@pytest.mark.parametrize("policy", ["tiles", "shuffle"])
 def test_multi_worker_nodes_with_faults_report_nothing(
         policy: str, start_cluster: Callable[..., LocalCluster], tmp_path: Path,
         monkeypatch: pytest.MonkeyPatch) -> None:

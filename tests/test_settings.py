@@ -37,7 +37,7 @@ def test_resume_keeps_settings_that_it_does_not_name(data_directory, tmp_path):
     assert get_status("--data-dir", data_directory)["settings"] == {**expected, "steps": 24}
     run_to_step(data_directory, 28, "--reset", "archive", "--reset", "policy")
     assert get_status("--data-dir", data_directory)["settings"] == {**expected, "steps": 28, "archive": None,
-                                                                    "policy": "brokered"}
+                                                                    "policy": "tiles"}
     assert list_verified_steps("--archive", archive) == [4, 8, 12, 16, 20, 24]
 
 
@@ -75,7 +75,7 @@ def test_founding_nodes_that_disagree_are_refused(start_node, shared_options):
     assert "the run has --keep-last 2 and this node has no --keep-last" in refused[0].read_stderr()
     assert "--policy none" in refused[1].read_stderr() and "--consumer a" in refused[1].read_stderr()
     agreeing = [start_node(1, *options, "--keep-last", 2),
-                start_node(2, *options, "--keep-last", 2, "--policy", "brokered")]
+                start_node(2, *options, "--keep-last", 2, "--policy", "tiles")]
     for node in [first, *agreeing]:
         node.wait_for_exit()
 

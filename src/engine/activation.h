@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "balancing/load_sampler.h"
 #include "base/counters.h"
 #include "base/prefetch.h"
 #include "graph/patch_execution.h"
@@ -11,26 +12,22 @@
 
 namespace nudge {
 
-/// Everything of an activation that travels with it.
+/// Everything of an activation that travels with it. It changes nodes only before its first stage.
 struct ActivationState {
   ActivationId id;
-  Token token;         ///< At the start of the step.
-  Hash128 input_hash;  ///< Of the previous step's record, or zero if that step is not stored.
-  std::uint32_t move_count = 0;
+  Token token;              ///< At the start of the step.
+  Hash128 input_hash;       ///< Of the previous step's record, or zero if that step is not stored.
   Step last_repeated_step;  ///< Of a re-run: the last step that the lost execution is taken to have begun.
-  /// An earlier execution may have finished, so its successors may exist already and must be claimed.
-  bool may_have_successors = false;
   PatchExecution execution;
   std::vector<PatchMessage> inbox;  ///< For later stages.
-  TaskOutputs outputs;              ///< Retained until the step commits.
   /// The persistent reductions of the earlier steps that commit together with this one.
   std::vector<ReductionKey> uncommitted_reductions;
   std::vector<PatchId> neighbors;
   Step neighbors_step;  ///< When `neighbors` was last taken from a stage's sends.
   PatchCost cost;
-  AppliedWork work;
-  NUDGE_FIELDS(id, token, input_hash, move_count, last_repeated_step, may_have_successors, execution, inbox, outputs,
-               uncommitted_reductions, neighbors, neighbors_step, cost, work)
+  PatchLoad load;
+  NUDGE_FIELDS(id, token, input_hash, last_repeated_step, execution, inbox, uncommitted_reductions, neighbors,
+               neighbors_step, cost, load)
 };
 
 struct Activation : ActivationState {
@@ -48,23 +45,19 @@ struct Activation : ActivationState {
     TimePoint ready_time;  ///< Only if unblocks_remote_send.
   };
 
-  [[nodiscard]] bool is_movable() const { return phase != Phase::kAdvancing && running_task_count == 0; }
-  /// While it is movable and in the cache, so that the policy's surveys need not walk the blocks of every patch.
-  void update_sizes() {
-    size_bytes = execution.get_state().get_size_bytes() + execution.count_input_bytes() + work.halo_bytes;
-    unchanged_bytes = execution.get_state().count_stored_bytes();
-  }
-  /// Loads what a survey or the start of a task needs: `id`, and the members from `cost` on.
+  [[nodiscard]] bool is_running() const { return phase == Phase::kAdvancing || running_task_count > 0; }
+  /// Loads what the start of a task needs: `id`, and the members from `cost` on.
   void prefetch_scheduling_state() const {
     prefetch_object(id);
     prefetch_bytes({reinterpret_cast<const std::byte*>(&cost), reinterpret_cast<const std::byte*>(this + 1)});
   }
 
   Phase phase = Phase::kGated;
-  std::uint64_t size_bytes = 0;  ///< See LocalPatch.
-  std::uint64_t unchanged_bytes = 0;
+  std::vector<Contribution> contributions;  ///< Retained until the step commits.
+  AppliedWork work;
+  std::uint64_t size_bytes = 0;  ///< Of the blocks at the start of the step.
+  std::uint32_t sent_message_count = 0;
   std::uint32_t running_task_count = 0;
-  bool is_on_border = true;  ///< See LocalPatch.
   SmallVector<TaskState, 4> tasks;
   std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
   std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids its queued work.

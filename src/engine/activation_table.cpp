@@ -17,17 +17,23 @@ void ActivationTable::release(Activation& activation) {
   unused_.push_back(&activation);
 }
 
-bool ActivationTable::add_live(Activation& activation) {
+void ActivationTable::add_live(Activation& activation) {
   const ActivationId id = activation.id;
-  if (!live_by_id_.emplace(std::pair(id.patch, id.step), &activation).second) return false;
+  live_by_id_.emplace(std::pair(id.patch, id.step), &activation);
   activation.table_index = live_.size();
   live_.push_back(&activation);
   StepProgress& progress = step_progress_[id.step];
+  const bool is_new =
+      progress.admitted.emplace(id.patch, ActivationSummary{id, activation.token, activation.input_hash}).second;
+  NUDGE_CHECK(is_new);
   ++progress.live_count;
-  progress.is_policy_notified = false;
   progress.is_storage_notified = false;
-  for (const Contribution& part : activation.outputs.contributions) ++progress.contributor_counts[part.key.round];
-  return true;
+}
+
+void ActivationTable::remove_unstarted(Activation& activation) {
+  NUDGE_CHECK(activation.phase == Activation::Phase::kGated);
+  remove_live(activation);
+  step_progress_[activation.id.step].admitted.erase(activation.id.patch);
 }
 
 void ActivationTable::remove_live(Activation& activation) {
@@ -38,28 +44,36 @@ void ActivationTable::remove_live(Activation& activation) {
   ++activation.serial;
   StepProgress& progress = step_progress_[activation.id.step];
   --progress.live_count;
-  for (const Contribution& part : activation.outputs.contributions) --progress.contributor_counts[part.key.round];
+  for (const Contribution& part : activation.contributions) --progress.contributor_counts[part.key.round];
 }
 
 void ActivationTable::move_to_finished(Activation& activation) {
   remove_live(activation);
   StepProgress& progress = step_progress_[activation.id.step];
-  progress.finished.push_back({activation.id, activation.token, activation.input_hash});
-  std::ranges::move(activation.outputs.messages, std::back_inserter(progress.sent_messages));
-  for (Contribution& part : activation.outputs.contributions) {
+  for (Contribution& part : activation.contributions) {
     if (part.lifetime == Lifetime::kPersistent) activation.uncommitted_reductions.push_back(part.key);
     progress.contributions.emplace_back(std::move(part), activation.token);
   }
-  if (progress.finished.size() == 1) progress.commit_reductions = activation.uncommitted_reductions;
-  activation.outputs.messages.clear();
-  activation.outputs.contributions.clear();
+  if (!std::exchange(progress.has_finished_activation, true))
+    progress.commit_reductions = activation.uncommitted_reductions;
+  activation.contributions.clear();
   activation.inbox.clear();
 }
 
-void ActivationTable::retain_snapshot(const ActivationState& state, BufferChain encoded_state, NodeId recipient) {
-  auto& snapshot = step_progress_[state.id.step].snapshots[state.id.patch];
-  if (state.move_count < snapshot.move_count) return;
-  snapshot = {{state.id, state.token, state.input_hash}, state.move_count, std::move(encoded_state), recipient};
+const ActivationSummary* ActivationTable::find_admitted(ActivationId id) const {
+  const auto progress = step_progress_.find(id.step);
+  if (progress == step_progress_.end()) return nullptr;
+  const auto found = progress->second.admitted.find(id.patch);
+  return found == progress->second.admitted.end() ? nullptr : &found->second;
+}
+
+std::vector<ActivationSummary> ActivationTable::list_admitted(Step step) const {
+  std::vector<ActivationSummary> summaries;
+  if (const auto progress = step_progress_.find(step); progress != step_progress_.end()) {
+    for (const auto& [patch, summary] : progress->second.admitted) summaries.push_back(summary);
+  }
+  std::ranges::sort(summaries, {}, &ActivationSummary::id);
+  return summaries;
 }
 
 void ActivationTable::drop_steps_through(Step step) {

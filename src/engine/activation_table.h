@@ -8,24 +8,10 @@
 #include <vector>
 
 #include "engine/activation.h"
+#include "routing/router.h"
 #include "storage/storage.h"
 
 namespace nudge {
-
-struct ActivationSummary {
-  ActivationId id;
-  Token token;
-  Hash128 input_hash;
-  NUDGE_FIELDS(id, token, input_hash)
-};
-
-/// An encoded ActivationState that left this node. Recovery resumes it if no survivor holds the activation.
-struct ActivationSnapshot {
-  ActivationSummary summary;
-  std::uint32_t move_count = 0;
-  BufferChain encoded_state;
-  NodeId recipient;  ///< Zero if unknown.
-};
 
 /// This node's part in one uncommitted step.
 struct StepProgress {
@@ -33,16 +19,13 @@ struct StepProgress {
   /// By reduction round, how many of the live activations have contributed.
   absl::flat_hash_map<std::uint64_t, std::size_t> contributor_counts;
 
-  std::vector<ActivationSummary> finished;
-  std::vector<PatchMessage> sent_messages;                    ///< By the finished activations.
-  std::vector<std::pair<Contribution, Token>> contributions;  ///< Likewise.
-  std::map<PatchId, ActivationSnapshot> snapshots;
+  absl::flat_hash_map<PatchId, ActivationSummary> admitted;  ///< The live and the finished activations.
+  bool has_finished_activation = false;
+  std::vector<std::pair<Contribution, Token>> contributions;  ///< Of the finished activations.
 
   FinishedWork unreported_work;  ///< Of all steps that commit with this one.
   /// The persistent reductions that commit with this step, once an activation has finished.
   std::vector<ReductionKey> commit_reductions;
-  bool is_released = false;
-  bool is_policy_notified = true;
   bool is_storage_notified = true;
 };
 
@@ -53,12 +36,12 @@ class ActivationTable {
   /// `activation` is not live.
   void release(Activation& activation);
 
-  /// Returns false if an activation with the same id is live.
-  [[nodiscard]] bool add_live(Activation& activation);
-  void remove_live(Activation& activation);
+  /// No activation with the same id is admitted.
+  void add_live(Activation& activation);
+  /// Removes a live activation that has not started, as if it had never been admitted.
+  void remove_unstarted(Activation& activation);
   /// Removes a live activation, and moves what recovery may need into its step's progress.
   void move_to_finished(Activation& activation);
-  void retain_snapshot(const ActivationState& state, BufferChain encoded_state, NodeId recipient = {});
   void count_contribution(ReductionKey key) { ++get_progress(key.step).contributor_counts[key.round]; }
   void drop_steps_through(Step step);
 
@@ -68,15 +51,10 @@ class ActivationTable {
   }
   /// In an order that depends only on the sequence of calls.
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
-  /// Calls `visit(activation)` in the order of get_live, and prefetches the scheduling state of the following ones.
-  template <typename Visitor>
-  void visit_live(Visitor visit) const {
-    constexpr std::size_t kPrefetchDistance = 4;
-    for (std::size_t index = 0; index < live_.size(); ++index) {
-      if (index + kPrefetchDistance < live_.size()) live_[index + kPrefetchDistance]->prefetch_scheduling_state();
-      visit(*live_[index]);
-    }
-  }
+  /// Null unless the activation is live or has finished here.
+  [[nodiscard]] const ActivationSummary* find_admitted(ActivationId id) const;
+  /// In id order.
+  [[nodiscard]] std::vector<ActivationSummary> list_admitted(Step step) const;
   /// Null if there is none.
   [[nodiscard]] const Activation* find_oldest_live() const;
   [[nodiscard]] StepProgress& get_progress(Step step) { return step_progress_[step]; }
@@ -85,6 +63,8 @@ class ActivationTable {
   [[nodiscard]] bool have_all_contributed(ReductionKey key) const;
 
  private:
+  void remove_live(Activation& activation);
+
   std::deque<Activation> pool_;
   std::vector<Activation*> unused_;
   std::vector<Activation*> live_;

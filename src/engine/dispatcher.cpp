@@ -55,12 +55,8 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   Router& router = engine_.get_router();
   engine_.set_in_worker(true);
-  bool has_job = assign_batch(worker);
-  if (!has_job && worker.idle_cause == nullptr) {
-    set_idle_cause(worker, find_idle_cause());
-    if (StealingPolicy* policy = engine_.get_policy()) policy->on_worker_idle();
-    has_job = assign_batch(worker);
-  }
+  const bool has_job = assign_batch(worker);
+  if (!has_job && worker.idle_cause == nullptr) set_idle_cause(worker, find_idle_cause());
   if (has_job && worker.idle_cause != nullptr) set_idle_cause(worker, nullptr);
   engine_.set_in_worker(false);
 
@@ -114,14 +110,13 @@ void Dispatcher::cancel_items(std::span<const JobBatch::Item> items) {
 void Dispatcher::complete_item(JobBatch::Item& item) {
   Activation& activation = *item.work.activation;
   if (item.error) {
-    // The activation stays immovable and unfinished, so its step cannot commit.
+    // The activation stays unfinished, so its step cannot commit.
     engine_.fail_step(activation.id.step, *item.error);
     item = {};
   } else if (item.work.task != ReadyWork::kAdvance) {
     engine_.finish_task(activation, item.work.task, item.outputs, item.cpu_time);
     item.outputs.messages.clear();
     item.outputs.contributions.clear();
-    if (StealingPolicy* policy = engine_.get_policy()) policy->on_task_finished();
   } else if (item.has_finished_step) {
     engine_.finish_step(activation, item.finished_step);
   } else {
@@ -218,9 +213,9 @@ void Dispatcher::set_idle_cause(Worker& worker, IdleCause cause) {
 }
 
 Dispatcher::IdleCause Dispatcher::find_idle_cause() const {
-  if (is_paused_ || engine_.get_policy() == nullptr) return &IdleTimes::recovery;
+  if (is_paused_ || engine_.is_recovering()) return &IdleTimes::recovery;
   const Activation* oldest = engine_.get_table().find_oldest_live();
-  if (oldest == nullptr || !oldest->is_movable()) return &IdleTimes::no_work;
+  if (oldest == nullptr || oldest->is_running()) return &IdleTimes::no_work;
   if (oldest->phase == Activation::Phase::kGated) {
     return oldest->id.step > engine_.get_window().get_storage_limit() ? &IdleTimes::storage : &IdleTimes::no_work;
   }

@@ -1,4 +1,4 @@
-// Activations entering and leaving the node. engine_stages.cpp has their tasks and inputs.
+// The steps of activations. engine_stages.cpp has their tasks and inputs, and engine_tiles.cpp their changes of owner.
 #include "engine/engine.h"
 
 #include <algorithm>
@@ -15,13 +15,13 @@ void FinishedStep::create_records(PatchState& state, Step step) {
 
 Engine::Engine(const EngineContext& context)
     : context_(context),
-      self_(context.messenger.get_self()),
       reducer_(context.platform, context.messenger,
                {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); }}),
       router_(context.platform, context.messenger, context.application,
-              [this](PatchMessage& message) { return deliver_message(message); }),
+              {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
+               .deliver_state = [this](const RoutedState& state) { receive_state(state); }}),
       window_(context, table_, reducer_),
       deferred_call_timer_(context.platform.clock, [this] {
         run_deferred_calls();
@@ -29,25 +29,17 @@ Engine::Engine(const EngineContext& context)
       }) {}
 
 void Engine::on_view(const ViewPointer& view) {
-  claim_horizon_ = kMaxStep;
+  is_recovering_ = true;
   window_.on_view();
   reducer_.on_view(*view);
   router_.on_view(view);
+  window_.set_gate(router_.get_known_step());
   for (const Activation* live : table_.get_live()) {
-    // The census tells the home.
-    router_.record_location({live->id.patch, {live->id.step, live->move_count}, self_}, false);
+    for (const Contribution& contribution : live->contributions) reducer_.add_contribution(contribution, live->token);
   }
   for (const auto& [step, progress] : table_.get_step_progress()) {
-    for (const ActivationSummary& finished : progress.finished) router_.discard_messages_to(finished.id);
-  }
-  for (const Activation* live : table_.get_live()) republish_outputs(live->outputs, live->token);
-  for (auto& [step, progress] : table_.get_step_progress()) {
     for (const auto& [contribution, token] : progress.contributions) reducer_.add_contribution(contribution, token);
-    for (const PatchMessage& message : progress.sent_messages) router_.resend_message(message);
-    progress.is_released = false;
-    progress.is_policy_notified = false;
   }
-  router_.flush_all();
   open_window();
   schedule_deferred_calls();
 }
@@ -59,16 +51,6 @@ void Engine::on_commit(const CommitRecord& commit) {
   table_.drop_steps_through(commit.step);
   open_window();
   report_step_failure_if_due();
-}
-
-void Engine::set_policy(StealingPolicy* policy) {
-  policy_ = policy;
-  schedule_deferred_calls();
-}
-
-void Engine::set_step_gate(Step step) {
-  window_.set_gate(step);
-  open_window();
 }
 
 void Engine::open_window() {
@@ -111,44 +93,6 @@ ActivationState Engine::create_state(PatchState patch, Step step, const PatchCos
   return state;
 }
 
-ActivationState Engine::decode_state(const BufferChain& encoded_state) const {
-  auto state = decode<ActivationState>(encoded_state);
-  state.execution.adopt_decoded(context_.application);
-  return state;
-}
-
-void Engine::admit_activation(ActivationState state) {
-  if (state.id.step <= window_.get_committed_step()) return;
-  Activation& activation = table_.allocate(std::move(state));
-  activation.chunk_generation = context_.storage.get_chunk_generation();
-  make_live(activation);
-  router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, self_}, true);
-  schedule_deferred_calls();
-}
-
-void Engine::resume_activation(ActivationState state) {
-  const TaskOutputs outputs = state.outputs;
-  const Token token = state.token;
-  admit_activation(std::move(state));
-  republish_outputs(outputs, token);
-}
-
-BufferChain Engine::remove_activation(Activation& activation, NodeId new_holder) {
-  NUDGE_CHECK(activation.is_movable());
-  table_.remove_live(activation);
-  ++activation.move_count;
-  BufferChain encoded_state = encode(static_cast<const ActivationState&>(activation));
-  table_.retain_snapshot(activation, encoded_state, new_holder);
-  if (context_.trace.is_recording()) {
-    const Duration time = context_.platform.clock.get_time().time_since_epoch();
-    context_.trace.add_migration({activation.id, time, new_holder, get_size_bytes(encoded_state)});
-  }
-  router_.record_location({activation.id.patch, {activation.id.step, activation.move_count}, new_holder}, false);
-  table_.release(activation);
-  schedule_deferred_calls();
-  return encoded_state;
-}
-
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   const Step step = activation.id.step;
   PatchState& state = activation.execution.get_state();
@@ -167,75 +111,64 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
     for (PatchState& child : finished.end.spawned) child.forget_stored_chunks();
     if (!finished.records.empty()) finished.create_records(state, step);
   }
+  const bool was_unamortized = activation.load.unamortized_seconds > 0;
+  activation.load.add_step(activation.work.task_cpu_time);
+  if (finished.end.continues && !finished.records.empty()) activation.load.add_record(finished.records.back());
+  if (was_unamortized && activation.load.unamortized_seconds == 0) --context_.counters.unprofitable_migrations;
   step < window_.get_final_step() ? start_successors(activation, finished) : table_.release(activation);
   for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
 }
 
 void Engine::start_successors(Activation& activation, FinishedStep& finished) {
-  const auto [patch, step] = activation.id;
-  const bool needs_claim = activation.may_have_successors && step < claim_horizon_;
-  if (needs_claim || !finished.end.continues) router_.record_end(activation.id);
+  const Step step = activation.id.step;
+  if (step == sampler_.get_step()) sample_successors(activation, finished.end);
   if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
   const auto inherit_lineage = [&](ActivationState& successor, std::size_t record_index) {
     successor.input_hash = finished.records.empty() ? Hash128{} : finished.records[record_index].hash;
     successor.last_repeated_step = activation.last_repeated_step;
-    successor.may_have_successors = needs_claim;
   };
 
   for (std::size_t index = 0; index < finished.end.spawned.size(); ++index) {
     ActivationState child = create_state(std::move(finished.end.spawned[index]), step + 1, &activation.cost);
     inherit_lineage(child, index);
     child.uncommitted_reductions = activation.uncommitted_reductions;
-    needs_claim ? claimer_(std::move(child)) : admit_activation(std::move(child));
+    child.load = activation.load;
+    child.load.unamortized_seconds = 0;
+    admit_activation(std::move(child));
   }
   if (!finished.end.continues) return table_.release(activation);
 
   // The continuing patch reuses the activation, with its allocations.
   inherit_lineage(activation, finished.end.spawned.size());
   begin_step(activation, step + 1);
-  if (needs_claim) {
-    claimer_(std::move(static_cast<ActivationState&>(activation)));
-    return table_.release(activation);
-  }
-  make_live(activation);
-  router_.deliver_early_messages(patch);
+  if (!router_.is_remote(activation.id) && table_.find_admitted(activation.id) == nullptr) return make_live(activation);
+  admit_activation(std::move(static_cast<ActivationState&>(activation)));
+  table_.release(activation);
 }
 
 void Engine::begin_step(ActivationState& state, Step step) {
   state.execution.begin_step(step);
   state.id = state.execution.get_id();
   state.token = state.execution.get_state().get_token();
-  state.move_count = 0;
-  state.work = {};
   cost_model_.begin_step(state.id.patch, step, state.cost);
 }
 
 void Engine::run_deferred_calls() {
   while (std::exchange(has_deferred_calls_, false)) {
     reducer_.forward_partials();
-    window_.report_finished_steps(policy_);
-    while (policy_ != nullptr && !released_steps_.empty()) {
-      const Step step = released_steps_.front();
-      released_steps_.erase(released_steps_.begin());
-      if (step > window_.get_committed_step()) policy_->on_step_released(step);
-    }
+    sampler_.update_progress(window_.report_finished_steps());
   }
 }
 
 void Engine::make_live(Activation& activation) {
-  if (!table_.add_live(activation)) {
-    return fail_step(activation.id.step - 1, describe_duplicate_id(activation.id));
-  }
+  table_.add_live(activation);
   activation.phase = Activation::Phase::kGated;
-  activation.update_sizes();
-  if (activation.execution.has_stage()) return enter_stage(activation);
+  activation.size_bytes = activation.execution.get_state().get_size_bytes();
+  activation.work = {};
+  activation.sent_message_count = 0;
+  router_.deliver_early_messages(activation.id);
   if (activation.id.step <= window_.get_limit()) return queue_advance(activation);
   open_step_ = std::min(open_step_, activation.id.step - 1);
-}
-
-void Engine::republish_outputs(const TaskOutputs& outputs, const Token& token) {
-  for (const Contribution& contribution : outputs.contributions) reducer_.add_contribution(contribution, token);
-  for (const PatchMessage& message : outputs.messages) router_.resend_message(message);
 }
 
 void Engine::schedule_deferred_calls() {

@@ -13,7 +13,6 @@
 #include "engine/step_failure.h"
 #include "engine/step_window.h"
 #include "routing/router.h"
-#include "stealing/policy.h"
 
 namespace nudge {
 
@@ -28,20 +27,14 @@ struct FinishedStep {
 
 class Engine {
  public:
-  /// Takes a successor that may exist on another node already. If it does not, it comes back through resume_activation.
-  using SuccessorClaimer = std::function<void(ActivationState)>;
-
   explicit Engine(const EngineContext& context);
 
-  /// Contributes and sends everything retained again, because the old epoch's messages and partial results are void.
+  /// Contributes everything retained again, because the old epoch's partial results are void.
   void on_view(const ViewPointer& view);
   void on_commit(const CommitRecord& commit);
-  /// Null while no policy is active.
-  void set_policy(StealingPolicy* policy);
-  void set_claimer(SuccessorClaimer claimer) { claimer_ = std::move(claimer); }
-  /// No node held an activation after `step` when the epoch began.
-  void set_claim_horizon(Step step) { claim_horizon_ = step; }
-  void set_step_gate(Step step);
+  /// Sends the waiting activations whose owners `table` names to them, and starts the own ones.
+  void set_tile_table(TileTable table);
+  void on_census_complete() { is_recovering_ = false; }
   /// Starts the activations that the window now allows.
   void open_window();
   /// Stops this node's computation, and the run.
@@ -54,14 +47,8 @@ class Engine {
 
   /// Returns the state in which `patch` starts `step`. `parent_cost` is null unless it was spawned.
   [[nodiscard]] ActivationState create_state(PatchState patch, Step step, const PatchCost* parent_cost = nullptr);
-  /// Throws Error.
-  [[nodiscard]] ActivationState decode_state(const BufferChain& encoded_state) const;
-  /// Makes an activation live whose outputs so far have been passed on in this epoch.
+  /// Takes an activation that has not started, and makes it live or sends it to its owner. Drops a repeated one.
   void admit_activation(ActivationState state);
-  /// Makes an activation live, and passes on its outputs so far.
-  void resume_activation(ActivationState state);
-  /// Gives up a movable activation, and returns its encoded state.
-  [[nodiscard]] BufferChain remove_activation(Activation& activation, NodeId new_holder);
 
   // For the dispatcher. While it is in a worker, that worker will call run_deferred_calls and look for work, so nobody
   // is woken.
@@ -74,12 +61,13 @@ class Engine {
   void finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
   void begin_stage(Activation& activation);
   void finish_step(Activation& activation, FinishedStep& finished);
-  /// Makes the deferred calls to the reducer, storage and the policy, which may call back.
+  /// Makes the deferred calls to the reducer, storage and the sampler, which may call back.
   void run_deferred_calls();
 
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] const std::optional<StepFailure>& get_step_failure() const { return step_failure_; }
-  [[nodiscard]] StealingPolicy* get_policy() const { return policy_; }
+  [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  [[nodiscard]] LoadSampler& get_sampler() { return sampler_; }
   [[nodiscard]] ActivationTable& get_table() { return table_; }
   [[nodiscard]] ReadyQueue& get_queue() { return queue_; }
   [[nodiscard]] Router& get_router() { return router_; }
@@ -90,6 +78,11 @@ class Engine {
   void report_step_failure_if_due();
   void begin_step(ActivationState& state, Step step);
   void start_successors(Activation& activation, FinishedStep& finished);
+  void sample_successors(const Activation& activation, const StepEnd& end);
+  void send_to_owner(const ActivationState& state);
+  void receive_state(const RoutedState& routed);
+  /// True if the activation was admitted before. Fails the run if it then had another state.
+  bool is_repeated(const ActivationState& state);
   void make_live(Activation& activation);
   void enter_stage(Activation& activation);
   void classify_tasks(Activation& activation);
@@ -98,28 +91,22 @@ class Engine {
   void queue_ready_tasks(Activation& activation);
   void queue_advance(Activation& activation);
   bool deliver_message(PatchMessage& message);
-  /// After PatchExecution::deliver_message has thrown.
-  void fail_activation(Activation& activation, const std::string& reason);
   void deliver_results();
   void fill_reductions(Activation& activation);
-  void republish_outputs(const TaskOutputs& outputs, const Token& token);
   void schedule_deferred_calls();
   void wake_worker();
 
   const EngineContext& context_;
-  NodeId self_;
   ActivationTable table_;
   ReadyQueue queue_;
   CostModel cost_model_;
   Reducer reducer_;
   Router router_;
   StepWindow window_;
-  StealingPolicy* policy_ = nullptr;
-  SuccessorClaimer claimer_;
-  Step claim_horizon_ = kMaxStep;
+  LoadSampler sampler_;
   Step open_step_;  ///< Every activation up to this step has been let through the window.
-  std::vector<Step> released_steps_;
   std::optional<StepFailure> step_failure_;
+  bool is_recovering_ = true;
   bool has_failed_ = false;
   bool is_in_worker_ = false;
   bool has_deferred_calls_ = false;

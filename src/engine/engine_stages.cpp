@@ -1,4 +1,4 @@
-// The tasks and inputs of live activations. engine.cpp has activations entering and leaving the node.
+// The tasks and inputs of live activations.
 #include <algorithm>
 
 #include "engine/engine.h"
@@ -42,7 +42,6 @@ void Engine::cancel_compute_task(Activation& activation, TaskIndex task) {
   --activation.running_task_count;
   CostModel::cancel_task(activation.cost, activation.tasks[task].compute_index);
   queue_compute_task(activation, task);
-  if (activation.is_movable()) activation.update_sizes();
 }
 
 void Engine::prefetch_destinations(const TaskOutputs& outputs) const {
@@ -73,21 +72,19 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
   // A neighbor's tasks probably await the same open reduction, so its halos can wait for a larger batch.
   const bool is_deferrable = !outputs.messages.empty() && activation.execution.is_awaiting_reduction();
   for (PatchMessage& message : outputs.messages) {
-    activation.work.halo_bytes += message.payload.size();
-    if (router_.send_message(message, activation.move_count, is_deferrable)) {
-      activation.work.remote_halo_bytes += message.payload.size();
-    }
-    activation.outputs.messages.push_back(std::move(message));
+    const std::uint64_t size_bytes = message.payload.size();
+    ++activation.sent_message_count;
+    activation.work.halo_bytes += size_bytes;
+    if (router_.send_message(std::move(message), is_deferrable)) activation.work.remote_halo_bytes += size_bytes;
   }
   for (Contribution& contribution : outputs.contributions) {
     reducer_.add_contribution(contribution, activation.token);
     table_.count_contribution(contribution.key);
     activation.cost.reduction_count += contribution.lifetime == Lifetime::kStep ? 1 : 0;
-    activation.outputs.contributions.push_back(std::move(contribution));
+    activation.contributions.push_back(std::move(contribution));
     schedule_deferred_calls();
   }
-  if (activation.execution.is_stage_done()) return queue_advance(activation);
-  if (activation.is_movable()) activation.update_sizes();
+  if (activation.execution.is_stage_done()) queue_advance(activation);
 }
 
 void Engine::enter_stage(Activation& activation) {
@@ -98,7 +95,7 @@ void Engine::enter_stage(Activation& activation) {
     std::erase_if(activation.inbox,
                   [&](const auto& message) { return execution.deliver_message(message, ready_tasks_); });
   } catch (const Error& error) {
-    fail_activation(activation, error.what());
+    fail_step(activation.id.step, error.what());
   }
   fill_reductions(activation);
   ready_tasks_.clear();
@@ -119,15 +116,14 @@ void Engine::classify_tasks(Activation& activation) {
   }
   if (graph.get_sends().empty()) return;
 
-  activation.is_on_border = false;
+  bool is_on_border = false;
   for (const StageGraph::Port& port : graph.get_sends()) {
     if (tasks[port.task].unblocks_remote_send || port.peer == activation.id.patch) continue;
-    const auto location = router_.find_location({port.peer, activation.id.step});
-    if (location && location->node == self_) continue;
+    if (!router_.is_remote({port.peer, activation.id.step})) continue;
     tasks[port.task].unblocks_remote_send = true;
-    activation.is_on_border = true;
+    is_on_border = true;
   }
-  for (auto task = static_cast<TaskIndex>(tasks.size()); activation.is_on_border && task-- > 0;) {
+  for (auto task = static_cast<TaskIndex>(tasks.size()); is_on_border && task-- > 0;) {
     graph.visit_successors(
         task, [&](TaskIndex successor) { tasks[task].unblocks_remote_send |= tasks[successor].unblocks_remote_send; });
   }
@@ -140,11 +136,7 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   if (!state.is_compute) return queue_.push_short_job(activation, task);
 
   queue_compute_task(activation, task);
-  if (!std::exchange(table_.get_progress(activation.id.step).is_released, true)) {
-    router_.release_step(activation.id.step);
-    released_steps_.push_back(activation.id.step);
-    schedule_deferred_calls();
-  }
+  router_.release_step(activation.id.step);
 }
 
 void Engine::queue_compute_task(Activation& activation, TaskIndex task) {
@@ -173,15 +165,10 @@ bool Engine::deliver_message(PatchMessage& message) {
       activation->inbox.push_back(std::move(message));
     }
   } catch (const Error& error) {
-    fail_activation(*activation, error.what());
+    fail_step(activation->id.step, error.what());
   }
   queue_ready_tasks(*activation);
   return true;
-}
-
-void Engine::fail_activation(Activation& activation, const std::string& reason) {
-  ++activation.running_task_count;  // A thief would build the stage again, and so unblock the task.
-  fail_step(activation.id.step, reason);
 }
 
 void Engine::deliver_results() {

@@ -11,10 +11,7 @@ constexpr std::uint64_t kExtraWindowSteps = 6;
 
 }  // namespace
 
-void StepWindow::on_view() {
-  settings_ = context_.control.get_settings();
-  gate_step_ = kMaxStep;
-}
+void StepWindow::on_view() { settings_ = context_.control.get_settings(); }
 
 Step StepWindow::get_storage_limit() const {
   const Step next_commit_step = get_commit_step(committed_step_ + 1);
@@ -46,15 +43,15 @@ void StepWindow::add_finished_work(const Activation& activation, const StepEnd& 
   progress.is_storage_notified = false;
 }
 
-void StepWindow::report_finished_steps(StealingPolicy* policy) {
+Step StepWindow::report_finished_steps() {
   bool is_withholding = false;  // Storage takes a finished step to mean that the earlier ones are finished too.
   for (auto& [step, progress] : table_.get_step_progress()) {
-    if (progress.live_count > 0) break;
+    if (progress.live_count > 0) return step;
     // Storage reports only when the step's reductions show that every node has finished it. Earlier, the copies could
     // take CPU time from the nodes that everybody waits for. See journal/replication-timing.md.
     if (!is_withholding && step > committed_step_ && is_stored(step) && !progress.is_storage_notified) {
       auto reductions = find_commit_reductions(progress);
-      progress.is_storage_notified = reductions.has_value() || progress.finished.empty();
+      progress.is_storage_notified = reductions.has_value() || !progress.has_finished_activation;
       is_withholding = !progress.is_storage_notified;
       if (progress.is_storage_notified) {
         context_.storage.finish_step(step, std::exchange(progress.unreported_work, {}), std::move(reductions));
@@ -62,8 +59,8 @@ void StepWindow::report_finished_steps(StealingPolicy* policy) {
         context_.storage.await_reductions(step);
       }
     }
-    if (policy != nullptr && !std::exchange(progress.is_policy_notified, true)) policy->on_step_finished(step);
   }
+  return kMaxStep;
 }
 
 Step StepWindow::get_previous_commit_step(Step step) const {
@@ -77,7 +74,7 @@ Step StepWindow::get_commit_step(Step step) const {
 }
 
 std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(const StepProgress& progress) const {
-  if (progress.finished.empty()) return std::nullopt;
+  if (!progress.has_finished_activation) return std::nullopt;
   std::vector<ReductionResult> reductions;
   for (const ReductionKey key : progress.commit_reductions) {
     const ResolvedReduction* result = reducer_.find_result(key);

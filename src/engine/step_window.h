@@ -6,7 +6,6 @@
 #include "collective/reducer.h"
 #include "engine/activation_table.h"
 #include "engine/engine_context.h"
-#include "stealing/policy.h"
 
 namespace nudge {
 
@@ -38,8 +37,8 @@ class StepWindow {
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
 
   void add_finished_work(const Activation& activation, const StepEnd& step_end);
-  /// Tells storage, and `policy` unless it is null, of the steps up to which no activation is live.
-  void report_finished_steps(StealingPolicy* policy);
+  /// Tells storage of the steps up to which no activation is live. Returns the oldest live step, or kMaxStep.
+  Step report_finished_steps();
 
  private:
   /// The first stored step at or after `step`.
@@ -52,7 +51,7 @@ class StepWindow {
   const Reducer& reducer_;
   RunSettings settings_;
   Step committed_step_;
-  Step gate_step_ = kMaxStep;
+  Step gate_step_;
   Step failed_step_ = kMaxStep;
 };
 

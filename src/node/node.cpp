@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "engine/migrator.h"
+#include "balancing/balancer.h"
 #include "engine/task_auditor.h"
 #include "node/invocation_settings.h"
 #include "recovery/census.h"
@@ -42,12 +42,15 @@ class Node::Components final : public ControlObserver {
         context{platform, messenger, application, *control, *storage, counters, trace},
         engine(context),
         dispatcher(context, engine),
-        migrator(context, engine, dispatcher),
+        balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
+                  std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
         auditor(context, dispatcher, options.audit_fraction),
-        census(context, engine, dispatcher, [this] { activate_policy(); }),
-        deadlock_detector(context, engine, dispatcher),
-        policy(create_policy(options.policy, {platform, messenger, migrator, counters, options.memory_budget_bytes})) {
-    if (options.policy == "tiles") engine.get_router().enable_lattice();
+        census(context, engine, dispatcher,
+               {.create_initial_map =
+                    [this, policy = options.policy] { return create_initial_map(policy, context.application, *view); },
+                .on_table = std::bind_front(&Balancer::on_first_table, &balancer),
+                .on_complete = [this] { finish_recovery(); }}),
+        deadlock_detector(context, engine, dispatcher) {
     if (!options.has_task_priorities) engine.get_queue().disable_priorities();
   }
 
@@ -57,12 +60,10 @@ class Node::Components final : public ControlObserver {
       return platform.process.restart();
     }
     view = new_view;
-    if (engine.get_policy() != nullptr) policy->on_view_end();
-    engine.set_policy(nullptr);
     messenger.begin_epoch(view->get_epoch(), [this] {
       storage->on_view(view);
       engine.on_view(view);
-      migrator.on_view();
+      balancer.on_view(view, control->get_settings());
       auditor.on_view(*view);
       census.on_view(view);
       deadlock_detector.on_view(*view);
@@ -88,10 +89,10 @@ class Node::Components final : public ControlObserver {
     for (NodeObserver* observer : observers) observer->on_status_change();
   }
 
-  void activate_policy() {
-    engine.set_policy(policy.get());
+  void finish_recovery() {
+    engine.on_census_complete();
     dispatcher.update_idle_times();
-    policy->on_view_ready(view);
+    balancer.on_census_complete();
   }
 
   Platform platform;
@@ -104,11 +105,10 @@ class Node::Components final : public ControlObserver {
   EngineContext context;
   Engine engine;
   Dispatcher dispatcher;
-  Migrator migrator;
+  Balancer balancer;
   TaskAuditor auditor;
   Census census;
   DeadlockDetector deadlock_detector;
-  std::unique_ptr<StealingPolicy> policy;
   ViewPointer view;
   std::vector<NodeObserver*> observers;
 };

@@ -6,12 +6,12 @@
 #include <memory>
 #include <string>
 
+#include "balancing/planner.h"
 #include "base/counters.h"
 #include "engine/trace_recorder.h"
 #include "membership/control_plane.h"
 #include "nudge/core.h"
 #include "platform/platform.h"
-#include "stealing/policy.h"
 #include "storage/storage.h"
 
 namespace nudge {
@@ -20,7 +20,7 @@ struct NodeOptions {
   ControlOptions control;
   std::string policy = kDefaultPolicyName;
   double audit_fraction = 0;  ///< Share of tasks that another node runs again, to find nondeterministic kernels.
-  std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();  ///< See PolicyContext.
+  std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();  ///< See BalancerContext.
   /// Off only to reproduce a starved boundary in the simulator. See journal/simulated-comparison.md.
   bool has_task_priorities = true;
   /// Optional. Gets the run's settings before the first view. If it returns true, the node restarts to apply them.

@@ -1,9 +1,11 @@
 #include "recovery/census.h"
 
-#include <limits>
-#include <numeric>
+#include <iterator>
+#include <ranges>
 
 #include "base/check.h"
+#include "recovery/tile_recovery.h"
+#include "storage/patch_gaps.h"
 
 namespace nudge {
 namespace {
@@ -30,210 +32,174 @@ std::string format_gaps(std::vector<PatchGap> gaps, const Application& applicati
   return fmt::format("{}", fmt::join(ranges, ", "));
 }
 
+/// Each member lists the archived records of an equal share of the initial patches, and of the ids between them.
+std::optional<PatchRange> find_archive_range(const Application& application, Rank rank, Rank member_count) {
+  const std::uint64_t patch_count = application.get_initial_patch_count();
+  const std::uint64_t begin = patch_count * rank / member_count;
+  const std::uint64_t end = patch_count * (rank + 1) / member_count;
+  if (begin == end) return std::nullopt;
+  return PatchRange{begin == 0 ? kAllPatches.first : application.get_initial_patch_id(begin),
+                    end == patch_count ? kAllPatches.last : application.get_initial_patch_id(end) - 1};
+}
+
+/// Why the owners have not found all initial patches.
+std::string explain_missing_initial_patches(const Application& application) {
+  try {
+    for (std::uint64_t index = 1; index < application.get_initial_patch_count(); ++index) {
+      if (application.get_initial_patch_id(index - 1) < application.get_initial_patch_id(index)) continue;
+      std::ignore = PatchState::create_initial(application, index);
+    }
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "an initial patch is in no tile: get_tile_patches must return the ids for which get_tile_position returns "
+         "that position, within get_tile_grid";
+}
+
 }  // namespace
 
-Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, std::function<void()> on_complete)
+Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, Callbacks callbacks)
     : context_(context),
       engine_(engine),
-      on_complete_(std::move(on_complete)),
+      callbacks_(std::move(callbacks)),
       loader_(context, engine, dispatcher),
-      claims_(context, engine),
       order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
-                  std::bind_front(&Census::select_child_reports, this)) {
-  subscribe_to_messages();
+                  std::bind_front(&Census::select_child_result, this)),
+      listing_wave_(context.messenger, tree_, [this](std::monostate, const auto& callback) {
+        const auto activations = std::views::values(own_activations_);
+        callback(CensusListing{{activations.begin(), activations.end()}});
+      }) {
+  Messenger& messenger = context.messenger;
+  messenger.subscribe<CensusReport>([this](NodeId, CensusReport report) { add_report(std::move(report)); });
+  messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
+  messenger.subscribe<CensusComplete>([this](NodeId, const CensusComplete&) { complete_census(); });
 }
 
 void Census::on_view(const ViewPointer& view) {
+  const NodeId self = context_.messenger.get_self();
   view_ = view;
-  tree_ = find_tree_position(*view, context_.messenger.get_self());
-  loader_.on_view(view);
-  claims_.on_view();
-  directory_.clear();
-  early_claims_.clear();
-  subtree_reports_.clear();
-  outbound_ = {};
+  tree_ = find_tree_position(*view, self);
+  loader_.on_view();
+  report_ = {};
+  own_activations_.clear();
   missing_report_count_ = tree_.children.size() + 1;
   missing_order_count_ = 1;
-  extent_ = {};
-  has_all_reports_ = false;
   has_paused_run_ = false;
 
-  const Step base_step = view->get_base_step();
-  const Step final_step = engine_.get_window().get_final_step();
-  first_final_step_ = first_final_step_.value_or(final_step);
-  std::vector<CensusEntry> entries = list_memory_entries();
-  if (starts_new_run() && !entries.empty()) send_order(context_.messenger.get_self(), {entries});
-  if (base_step == Step{} || base_step >= final_step) return add_own_entries(entries);
-
-  // A member that wrote a record has better evidence of its successor, unless that step was the final one then.
-  RecordFilter filter{.excludes_member_writers = first_final_step_ == final_step};
-  const HomeMap& homes = engine_.get_router().get_homes();
-  if (homes.has_range()) filter.archive_range = PatchRange{homes.get_first_id(), homes.get_last_id()};
-  context_.storage.list_records(
-      base_step, filter, [this, view, entries](const std::vector<RecordSummary>& records) mutable {
-        if (view != view_) return;
-        const std::uint64_t rank_offset = view->get_members()[tree_.rank].is_draining ? kDrainingRankOffset : 0;
-        for (const RecordSummary& record : records) {
-          const ActivationId id{record.patch, view->get_base_step() + 1};
-          // The writer's replicas rank equally, so that they share its patches.
-          const std::uint64_t rank = rank_offset + (record.copy_index == 0 ? 0 : 1);
-          entries.push_back({{id, record.token, record.hash}, Evidence::kRecord, rank});
-        }
-        add_own_entries(entries);
-      });
+  const Router& router = engine_.get_router();
+  const Step step = view->get_base_step() + 1;
+  CensusReport report{router.get_table(), router.get_newest_step()};
+  for (const ActivationSummary& sent : router.list_sent_states(step)) report.entries.push_back({sent, self});
+  for (const ActivationSummary& held : engine_.get_table().list_admitted(step)) {
+    if (step <= router.get_known_step()) {
+      own_activations_.emplace(held.id.patch, held);
+    } else {
+      report.entries.push_back({held, self});
+    }
+  }
+  report_records(std::move(report));
 }
 
 void Census::on_commit(const CommitRecord& commit) {
   NUDGE_CHECK(commit.step >= last_commit_.step);
   last_commit_ = commit;
-  if (has_paused_run_) check_tally();
-  if (has_all_reports_ && commit.step >= extent_.last_step) directory_.clear();
+  if (has_paused_run_ && !needs_tally_check()) check_tally();
 }
 
-void Census::subscribe_to_messages() {
-  Messenger& messenger = context_.messenger;
-  messenger.subscribe<OutboundReports>([this](NodeId, OutboundReports message) { add_reports(std::move(message)); });
-  messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
-  messenger.subscribe<CensusComplete>([this](NodeId, const CensusComplete&) { complete_census(); });
-  messenger.subscribe<ClaimRequest>([this](NodeId claimant, ClaimRequest request) {
-    if (has_all_reports_) return answer_claims(claimant, request);
-    early_claims_.emplace_back(claimant, std::move(request));
-  });
+void Census::report_records(CensusReport report) {
+  const Step base_step = view_->get_base_step();
+  const Step final_step = engine_.get_window().get_final_step();
+  first_final_step_ = first_final_step_.value_or(final_step);
+  if (base_step == Step{} || base_step >= final_step) return add_report(std::move(report));
+
+  // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
+  const RecordFilter filter{first_final_step_ == final_step,
+                            find_archive_range(context_.application, tree_.rank, view_->get_size())};
+  context_.storage.list_records(
+      base_step, filter, [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
+        if (view != view_) return;
+        const Member& self = view->get_members()[tree_.rank];
+        for (const RecordSummary& record : records) {
+          const ActivationId id{record.patch, view->get_base_step() + 1};
+          const std::uint64_t rank = record.copy_index + (self.is_draining ? kDrainingRankOffset : 0);
+          report.entries.push_back({{id, record.token, record.hash}, self.id, Evidence::kRecord, rank});
+        }
+        add_report(std::move(report));
+      });
 }
 
-std::vector<CensusEntry> Census::list_memory_entries() const {
-  std::vector<CensusEntry> entries;
-  for (const Activation* live : engine_.get_table().get_live()) {
-    entries.push_back({{live->id, live->token, live->input_hash}, Evidence::kLive, live->move_count});
-  }
-  for (const auto& [step, progress] : engine_.get_table().get_step_progress()) {
-    for (const ActivationSummary& finished : progress.finished) entries.push_back({finished, Evidence::kFinished});
-    for (const auto& [patch, snapshot] : progress.snapshots) {
-      const std::uint64_t rank = std::numeric_limits<std::uint64_t>::max() - snapshot.move_count;
-      entries.push_back({snapshot.summary, Evidence::kSnapshot, rank});
-    }
-  }
-  if (view_->get_base_step() != Step{}) return entries;
+void Census::add_report(CensusReport report) {
+  NUDGE_CHECK(missing_report_count_ > 0);  // Each child reports once per epoch.
+  if (report.table.is_newer_than(report_.table)) report_.table = std::move(report.table);
+  report_.newest_step = std::max(report_.newest_step, report.newest_step);
+  std::ranges::move(report.entries, std::back_inserter(report_.entries));
+  if (--missing_report_count_ > 0) return;
+  if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(report_, {}));
+  order_wave_.start_wave(
+      recover_tiles(context_.application, *view_, std::exchange(report_, {}), callbacks_.create_initial_map),
+      [this](const CensusTally& tally) {
+        tally_ = tally;
+        check_tally();
+      });
+}
 
+CensusResult Census::select_child_result(const CensusResult& result, NodeId child) const {
+  const TreePosition position = find_tree_position(*view_, child);
+  return {result.table,
+          result.has_survivors,
+          {result.entries.lower_bound(position.rank), result.entries.lower_bound(position.subtree_end)}};
+}
+
+std::vector<CensusEntry> Census::list_own_entries(const CensusResult& result) const {
+  if (view_->get_base_step() != Step{}) {
+    return result.entries.contains(tree_.rank) ? result.entries.at(tree_.rank) : std::vector<CensusEntry>();
+  }
   const Application& application = context_.application;
-  const HomeMap& homes = engine_.get_router().get_homes();
-  std::vector<std::uint64_t> indices(homes.get_end_index() - homes.get_begin_index());
-  std::iota(indices.begin(), indices.end(), homes.get_begin_index());
-  if (const auto& tiles = engine_.get_router().get_tiles(); tiles && starts_new_run()) {
-    indices = tiles->list_initial_indices(application, context_.messenger.get_self());
-  }
-  for (const std::uint64_t index : indices) {
+  const NodeId self = context_.messenger.get_self();
+  std::vector<CensusEntry> entries;
+  for (const std::uint64_t index : result.table.get_map(Step{1}).list_initial_indices(application, self)) {
     const Token token = compute_initial_token(index, application.get_initial_patch_count());
-    entries.push_back({{{application.get_initial_patch_id(index), Step{1}}, token, {}}, Evidence::kInitial, index});
+    entries.push_back({{{application.get_initial_patch_id(index), Step{1}}, token}, self, Evidence::kInitial, index});
   }
   return entries;
 }
 
-void Census::add_own_entries(const std::vector<CensusEntry>& entries) {
-  OutboundReports message;
-  std::map<Rank, std::vector<CensusEntry>> entries_by_home;
-  for (const CensusEntry& entry : entries) {
-    message.extent.merge_extent({entry.summary.id.step, entry.is_held()});
-    entries_by_home[engine_.get_router().get_homes().get_home_rank(entry.summary.id.patch)].push_back(entry);
+void Census::order_reruns(const CensusResult& result, OrderWave::ResultCallback on_tally) {
+  NUDGE_CHECK(missing_report_count_ == 0 && missing_order_count_ == 1);
+  callbacks_.on_table(result.table);
+  std::map<NodeId, std::vector<CensusEntry>> lost_entries;
+  for (const CensusEntry& entry : list_own_entries(result)) {
+    const bool is_missing = own_activations_.emplace(entry.summary.id.patch, entry.summary).second;
+    if (is_missing && entry.evidence != Evidence::kState) lost_entries[entry.holder].push_back(entry);
   }
-  for (auto& [home, home_entries] : entries_by_home) {
-    message.reports.push_back({context_.messenger.get_self(), home, std::move(home_entries)});
+  missing_order_count_ += lost_entries.size();
+  for (auto& [holder, entries] : lost_entries) {
+    context_.messenger.send(holder, RerunOrder{std::move(entries), result.has_survivors});
   }
-  add_reports(std::move(message));
-}
-
-void Census::add_reports(OutboundReports message) {
-  NUDGE_CHECK(missing_report_count_ > 0);  // Each child reports once per epoch.
-  outbound_.extent.merge_extent(message.extent);
-  for (CensusReport& report : message.reports) {
-    const bool is_for_subtree = tree_.rank <= report.home && report.home < tree_.subtree_end;
-    (is_for_subtree ? subtree_reports_ : outbound_.reports).push_back(std::move(report));
-  }
-  if (--missing_report_count_ > 0) return;
-  if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(outbound_, {}));
-  NUDGE_CHECK(outbound_.reports.empty());  // Every home is in the root's subtree.
-  order_wave_.start_wave({outbound_.extent}, [this](const CensusTally& tally) {
-    tally_ = tally;
-    check_tally();
-  });
-}
-
-std::vector<CensusReport> Census::select_reports(const InboundReports& inbound, Rank begin, Rank end) const {
-  std::vector<CensusReport> selected;
-  for (const std::vector<CensusReport>* reports : {&subtree_reports_, &inbound.reports}) {
-    std::ranges::copy_if(*reports, std::back_inserter(selected),
-                         [&](const CensusReport& report) { return begin <= report.home && report.home < end; });
-  }
-  return selected;
-}
-
-InboundReports Census::select_child_reports(const InboundReports& inbound, NodeId child) const {
-  const TreePosition position = find_tree_position(*view_, child);
-  return {inbound.extent, select_reports(inbound, position.rank, position.subtree_end)};
-}
-
-void Census::fill_directory(const InboundReports& inbound) {
-  Router& router = engine_.get_router();
-  for (const CensusReport& report : select_reports(inbound, tree_.rank, tree_.rank + 1)) {
-    for (const CensusEntry& entry : report.entries) {
-      directory_.add_entry(report.source, entry);
-      if (entry.evidence != Evidence::kLive || report.source == context_.messenger.get_self()) continue;
-      router.record_location({entry.summary.id.patch, {entry.summary.id.step, entry.rank}, report.source}, false);
-    }
-  }
-  subtree_reports_ = std::vector<CensusReport>();
-  router.flush_all();
-}
-
-void Census::order_reruns(const InboundReports& inbound, OrderWave::ResultCallback on_tally) {
-  // An order that precedes a report, or is repeated, would give an activation two holders.
-  NUDGE_CHECK(missing_report_count_ == 0 && !has_all_reports_);
-  try {
-    fill_directory(inbound);
-  } catch (const Error& error) {
-    return engine_.fail_run(error.what());
-  }
-  extent_ = inbound.extent;
-  has_all_reports_ = true;
-  engine_.set_claim_horizon(extent_.last_step);
-  for (auto& [node, entries] : directory_.list_lost_activations()) {
-    if (!starts_new_run()) send_order(node, {std::move(entries), extent_.has_survivors});
-  }
-  for (const auto& [claimant, request] : std::exchange(early_claims_, {})) answer_claims(claimant, request);
-  const HomeMap& homes = engine_.get_router().get_homes();
-  on_orders_done_ = std::bind_front(
-      std::move(on_tally),
-      directory_.compute_tally(view_->get_base_step() + 1, homes.get_begin_index(), homes.get_end_index()));
+  CensusTally tally;
+  for (const auto& [patch, summary] : own_activations_) tally.merge_result({1, summary.token, summary.input_hash});
+  on_orders_done_ = std::bind_front(std::move(on_tally), tally);
   count_order();
 }
 
-bool Census::starts_new_run() const { return view_->get_epoch() == Epoch{1} && view_->get_base_step() == Step{}; }
-
-void Census::send_order(NodeId node, const RerunOrder& order) {
-  NUDGE_CHECK(!order.entries.empty());  // Its last load acknowledges an order.
-  context_.messenger.send(node, order);
-  ++missing_order_count_;
+void Census::count_order() {
+  NUDGE_CHECK(missing_order_count_ > 0);
+  if (--missing_order_count_ == 0) on_orders_done_();
 }
 
-void Census::count_order() {
-  NUDGE_CHECK(missing_order_count_ > (has_all_reports_ ? 0U : 1U));
-  if (--missing_order_count_ == 0) on_orders_done_();
+bool Census::needs_tally_check() const {
+  const Step base_step = view_->get_base_step();
+  return last_commit_.step <= base_step && base_step < engine_.get_window().get_final_step();
 }
 
 void Census::check_tally() {
   NUDGE_CHECK(!tree_.parent && missing_order_count_ == 0);
   const Step base_step = view_->get_base_step();
-  // A later commit has already proved the base step's successor complete.
-  const bool needs_check = last_commit_.step <= base_step && base_step < engine_.get_window().get_final_step();
+  const bool needs_check = needs_tally_check();
   if (needs_check && tally_.token_sum != kTotalToken) {
+    if (base_step == Step{}) return engine_.fail_run(explain_missing_initial_patches(context_.application));
     has_paused_run_ = true;
-    return context_.control.report_pause(
-        view_->get_epoch(), kPauseSource,
-        fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The others are, "
-                    "or descend from, the initial patches with the ids {}. The run continues when a node with their "
-                    "records joins.",
-                    tally_.patch_count, last_commit_.patch_count, base_step, view_->get_size(),
-                    format_gaps(tally_.gaps, context_.application)));
+    return listing_wave_.start_wave({}, std::bind_front(&Census::report_missing_patches, this));
   }
   NUDGE_CHECK(!needs_check || last_commit_.step == base_step);
   if (needs_check && tally_.input_digest != last_commit_.digest) {
@@ -245,23 +211,26 @@ void Census::check_tally() {
   complete_census();
 }
 
-void Census::complete_census() {
-  context_.messenger.send_to_all(tree_.children, CensusComplete{view_->get_epoch()});
-  on_complete_();
+void Census::report_missing_patches(const CensusListing& listing) {
+  if (!has_paused_run_) return;
+  std::vector<RecordSummary> inputs;
+  inputs.reserve(listing.activations.size());
+  for (const ActivationSummary& summary : listing.activations) inputs.push_back({summary.id.patch, summary.token});
+  std::ranges::sort(inputs, {}, &RecordSummary::patch);
+  const Application& application = context_.application;
+  context_.control.report_pause(
+      view_->get_epoch(), kPauseSource,
+      fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The others are, "
+                  "or descend from, the initial patches with the ids {}. The run continues when a node with their "
+                  "records joins.",
+                  tally_.patch_count, last_commit_.patch_count, view_->get_base_step(), view_->get_size(),
+                  format_gaps(find_patch_gaps(inputs, 0, application.get_initial_patch_count()), application)));
 }
 
-void Census::answer_claims(NodeId claimant, const ClaimRequest& request) {
-  NUDGE_CHECK(has_all_reports_);  // An incomplete directory would grant what a survivor holds.
-  ClaimReply reply;
-  try {
-    for (const ActivationSummary& claim : request.claims) {
-      const bool is_granted = claim.id.step > last_commit_.step && directory_.can_claim(claim);
-      (is_granted ? reply.granted : reply.refused).push_back(claim.id);
-    }
-  } catch (const Error& error) {
-    return engine_.fail_run(error.what());
-  }
-  context_.messenger.send(claimant, reply);
+void Census::complete_census() {
+  context_.messenger.send_to_all(tree_.children, CensusComplete{view_->get_epoch()});
+  own_activations_.clear();
+  callbacks_.on_complete();
 }
 
 }  // namespace nudge

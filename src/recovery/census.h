@@ -1,73 +1,71 @@
-// At the start of each epoch, gives every activation after the last commit exactly one holder.
+// At the start of each epoch, gives every tile an owner among the members, and restarts the lost activations.
 #pragma once
 
 #include <functional>
-#include <utility>
+#include <map>
+#include <variant>
 #include <vector>
 
 #include "collective/tree_wave.h"
-#include "recovery/census_directory.h"
 #include "recovery/rerun_loader.h"
-#include "recovery/successor_claims.h"
 
 namespace nudge {
 
-/// Each member reports what it has to the homes. The reports travel up and down the tree, so they open no links. Each
-/// home then orders a re-run of the activations that nobody holds, and the root checks the tokens and the digest.
-/// Starting a run and resuming one are the cases in which nothing is held. Survivors go on computing throughout.
+/// The members report their tables, and the records whose writers have left, up the tree. The root sends the new table
+/// down. Each owner then orders a re-run of the activations that it lacks, and the root checks the tokens and the
+/// digest. Starting a run and resuming one are the cases in which nothing is held. Survivors go on computing
+/// throughout.
 class Census {
  public:
-  Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, std::function<void()> on_complete);
+  struct Callbacks {
+    std::function<TileMap()> create_initial_map;
+    /// Passes the epoch's first table on to the engine.
+    std::function<void(TileTable)> on_table;
+    std::function<void()> on_complete;
+  };
+
+  Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, Callbacks callbacks);
 
   /// After Engine::on_view.
   void on_view(const ViewPointer& view);
   void on_commit(const CommitRecord& commit);
 
  private:
-  /// Down the tree: every home gets all of its entries. Up: the subtree's orders are carried out.
-  using OrderWave = TreeWave<InboundReports, CensusTally, MessageTraits{Protocol::kRecovery, 4, Lane::kHalo}>;
+  /// Up the tree: the subtree's orders are carried out.
+  using OrderWave = TreeWave<CensusResult, CensusTally, MessageTraits{Protocol::kRecovery, 4, Lane::kHalo}>;
+  using ListingWave = TreeWave<std::monostate, CensusListing, MessageTraits{Protocol::kRecovery, 8}>;
 
-  void subscribe_to_messages();
-  [[nodiscard]] std::vector<CensusEntry> list_memory_entries() const;
-  void add_own_entries(const std::vector<CensusEntry>& entries);
-  /// Takes the reports of this node or of a child's subtree, and sends the outbound ones up once it has all.
-  void add_reports(OutboundReports message);
-  /// Returns the reports, of `inbound` and of those kept here, whose homes are the ranks from `begin` up to `end`.
-  [[nodiscard]] std::vector<CensusReport> select_reports(const InboundReports& inbound, Rank begin, Rank end) const;
-  [[nodiscard]] InboundReports select_child_reports(const InboundReports& inbound, NodeId child) const;
-  /// Throws Error if two nodes hold one activation.
-  void fill_directory(const InboundReports& inbound);
-  void order_reruns(const InboundReports& inbound, OrderWave::ResultCallback on_tally);
-  /// Nothing can be held then, so each home orders its initial patches without waiting for the reports.
-  [[nodiscard]] bool starts_new_run() const;
-  void send_order(NodeId node, const RerunOrder& order);
+  void report_records(CensusReport report);
+  /// Takes the report of this node or of a child's subtree, and sends their union up once it has all.
+  void add_report(CensusReport report);
+  [[nodiscard]] CensusResult select_child_result(const CensusResult& result, NodeId child) const;
+  [[nodiscard]] std::vector<CensusEntry> list_own_entries(const CensusResult& result) const;
+  void order_reruns(const CensusResult& result, OrderWave::ResultCallback on_tally);
   void count_order();
+  /// False if a later commit has already proved the base step's successor complete, or if there is none.
+  [[nodiscard]] bool needs_tally_check() const;
   void check_tally();
+  void report_missing_patches(const CensusListing& listing);
   void complete_census();
-  void answer_claims(NodeId claimant, const ClaimRequest& request);
 
   const EngineContext& context_;
   Engine& engine_;
-  std::function<void()> on_complete_;
+  Callbacks callbacks_;
   RerunLoader loader_;
-  SuccessorClaims claims_;
   CommitRecord last_commit_;
   std::optional<Step> first_final_step_;  ///< Of this node's first view.
 
   ViewPointer view_;
   TreePosition tree_;
   OrderWave order_wave_;
-  CensusDirectory directory_;
-  std::vector<CensusReport> subtree_reports_;  ///< From the subtree, for its own homes.
-  OutboundReports outbound_;
-  std::size_t missing_report_count_ = 0;  ///< Of the children and this node.
-  std::size_t missing_order_count_ = 0;   ///< Acknowledgements, plus one until all orders are sent.
+  ListingWave listing_wave_;
+  CensusReport report_;
+  std::map<PatchId, ActivationSummary> own_activations_;  ///< Of the base step's successor.
+  std::size_t missing_report_count_ = 0;                  ///< Of the children and this node.
+  std::size_t missing_order_count_ = 0;                   ///< Acknowledgements, plus one until all orders are sent.
   std::function<void()> on_orders_done_;
-  CensusExtent extent_;
   CensusTally tally_;  ///< On the root.
-  bool has_all_reports_ = false;
   bool has_paused_run_ = false;
-  std::vector<std::pair<NodeId, ClaimRequest>> early_claims_;
 };
 
 }  // namespace nudge

@@ -2,68 +2,48 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
-#include "engine/activation_table.h"
-#include "storage/patch_gaps.h"
+#include "routing/router.h"
 #include "transport/messenger.h"
 
 namespace nudge {
 
-/// What a node has of an activation, best first.
+/// From what an activation of the base step's successor can start, best first.
 enum class Evidence : std::uint8_t {
-  kLive,      ///< It runs there.
-  kFinished,  ///< It has finished there.
-  kSnapshot,  ///< It migrated away from there.
-  kRecord,    ///< The base step's record, from which it starts.
-  kInitial,   ///< It is an initial patch of the node's range, and no step is committed.
+  kState,    ///< The holder has its state in memory, and sends it to the owner by itself.
+  kRecord,   ///< The holder has the base step's record.
+  kInitial,  ///< It is an initial patch, and no step is committed.
 };
 
 struct CensusEntry {
   ActivationSummary summary;
-  Evidence evidence = Evidence::kLive;
-  /// Ranks equal evidence, lowest first. For kLive it is the move count, and for kInitial the patch's index.
+  NodeId holder;
+  Evidence evidence = Evidence::kState;
+  /// Ranks equal evidence, lowest first. For kInitial it is the patch's index.
   std::uint64_t rank = 0;
-
-  [[nodiscard]] bool is_held() const { return evidence <= Evidence::kFinished; }
-  NUDGE_FIELDS(summary, evidence, rank)
+  NUDGE_FIELDS(summary, holder, evidence, rank)
 };
 
-/// What `source` has of the patches in the range of one home.
+/// Up the tree, once per member, for its subtree. It omits the activations that their owners hold.
 struct CensusReport {
-  NodeId source;
-  Rank home = 0;
-  std::vector<CensusEntry> entries;
-  NUDGE_FIELDS(source, home, entries)
-};
-
-struct CensusExtent {
-  Step last_step;              ///< Of any entry.
-  bool has_survivors = false;  ///< False when a run starts or resumes.
-
-  void merge_extent(const CensusExtent& other) {
-    last_step = std::max(last_step, other.last_step);
-    has_survivors |= other.has_survivors;
-  }
-  NUDGE_FIELDS(last_step, has_survivors)
-};
-
-/// Up the tree, once per member: the reports of its subtree for the homes outside it.
-struct OutboundReports {
   static constexpr MessageTraits kTraits{Protocol::kRecovery, 3, Lane::kHalo};
-  CensusExtent extent;
-  std::vector<CensusReport> reports;
-  NUDGE_FIELDS(extent, reports)
+  TileTable table;   ///< The newest.
+  Step newest_step;  ///< Of any activation. Zero when a run starts or resumes.
+  std::vector<CensusEntry> entries;
+  NUDGE_FIELDS(table, newest_step, entries)
 };
 
-/// Down the tree, once per member: the reports from outside its subtree for the homes in it.
-struct InboundReports {
-  CensusExtent extent;  ///< Of the whole cluster.
-  std::vector<CensusReport> reports;
-  NUDGE_FIELDS(extent, reports)
+/// Down the tree, once per member, for its subtree.
+struct CensusResult {
+  TileTable table;
+  bool has_survivors = false;
+  std::map<Rank, std::vector<CensusEntry>> entries;  ///< By owner, the best one of each activation.
+  NUDGE_FIELDS(table, has_survivors, entries)
 };
 
-/// From a home to the node with the best evidence of activations that nobody holds.
+/// From the owner of activations that it lacks to their holder, which may be itself.
 struct RerunOrder {
   static constexpr MessageTraits kTraits{Protocol::kRecovery, 6};
   std::vector<CensusEntry> entries;
@@ -71,7 +51,7 @@ struct RerunOrder {
   NUDGE_FIELDS(entries, has_survivors)
 };
 
-/// Answers a RerunOrder once its activations are live.
+/// Answers a RerunOrder once its activations are live, or on their way to the owner.
 struct RerunAcknowledgement {
   static constexpr MessageTraits kTraits{Protocol::kRecovery, 2};
   template <typename Archive>
@@ -83,36 +63,30 @@ struct CensusTally {
   std::uint64_t patch_count = 0;
   Token token_sum;
   Hash128 input_digest;
-  std::vector<PatchGap> gaps;  ///< Of the homes whose tokens are incomplete.
 
   void merge_result(const CensusTally& other) {
     patch_count += other.patch_count;
     token_sum += other.token_sum;
     input_digest += other.input_digest;
-    gaps.insert(gaps.end(), other.gaps.begin(), other.gaps.end());
   }
-  NUDGE_FIELDS(patch_count, token_sum, input_digest, gaps)
+  NUDGE_FIELDS(patch_count, token_sum, input_digest)
 };
 
-/// Down the tree: every activation has a holder.
+/// The activations behind an incomplete tally, from which the root names the missing ones.
+struct CensusListing {
+  std::vector<ActivationSummary> activations;
+
+  void merge_result(const CensusListing& other) {
+    activations.insert(activations.end(), other.activations.begin(), other.activations.end());
+  }
+  NUDGE_FIELDS(activations)
+};
+
+/// Down the tree: every activation is with its owner, or on its way there.
 struct CensusComplete {
   static constexpr MessageTraits kTraits{Protocol::kRecovery, 7};
   Epoch epoch;
   NUDGE_FIELDS(epoch)
-};
-
-/// To a home: may the sender start these successors of re-run activations?
-struct ClaimRequest {
-  static constexpr MessageTraits kTraits{Protocol::kRecovery, 8};
-  std::vector<ActivationSummary> claims;
-  NUDGE_FIELDS(claims)
-};
-
-struct ClaimReply {
-  static constexpr MessageTraits kTraits{Protocol::kRecovery, 9};
-  std::vector<ActivationId> granted;
-  std::vector<ActivationId> refused;
-  NUDGE_FIELDS(granted, refused)
 };
 
 }  // namespace nudge

@@ -20,22 +20,16 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
         for (Load& load : std::exchange(unreadable_loads_, {})) queued_loads_.push_back(std::move(load));
         start_loads();
       }) {
-  context.messenger.subscribe<RerunOrder>([this](NodeId home, const RerunOrder& message) {
-    const auto order = std::make_shared<Order>(Order{home, message.entries.size(), message.has_survivors});
+  context.messenger.subscribe<RerunOrder>([this](NodeId owner, const RerunOrder& message) {
+    const auto order = std::make_shared<Order>(Order{owner, message.entries.size(), message.has_survivors});
     for (const CensusEntry& entry : message.entries) {
       queued_loads_.push_back({entry, order, context_.messenger.get_epoch()});
-      if (entry.evidence == Evidence::kSnapshot) continue;
-      // Otherwise the patches that are loaded first take their neighbors for remote ones, and all tasks become urgent.
-      const ActivationId id = entry.summary.id;
-      engine_.get_router().record_location({id.patch, {id.step, 0}, context_.messenger.get_self()}, false);
     }
     start_loads();
   });
 }
 
-void RerunLoader::on_view(const ViewPointer& view) {
-  view_ = view;
-  last_begun_step_ = std::max(engine_.get_router().get_released_step(), view->get_base_step() + 1);
+void RerunLoader::on_view() {
   queued_loads_.clear();
   unreadable_loads_.clear();
   running_count_ = 0;
@@ -52,20 +46,12 @@ void RerunLoader::start_loads() {
 }
 
 void RerunLoader::start_load(const Load& load) {
-  NUDGE_CHECK(is_current(load) && !load.entry.is_held());
+  NUDGE_CHECK(is_current(load) && load.entry.evidence != Evidence::kState);
   const ActivationId id = load.entry.summary.id;
   if (id.step <= engine_.get_window().get_committed_step()) return finish_load(load, std::nullopt);
   if (load.entry.evidence == Evidence::kRecord) return read_record(load);
-  if (load.entry.evidence == Evidence::kInitial) {
-    return submit_creation(
-        load, [this, index = load.entry.rank] { return PatchState::create_initial(context_.application, index); });
-  }
-  try {
-    finish_load(load,
-                engine_.decode_state(engine_.get_table().get_progress(id.step).snapshots.at(id.patch).encoded_state));
-  } catch (const Error& error) {
-    engine_.fail_run(error.what());
-  }
+  submit_creation(load,
+                  [this, index = load.entry.rank] { return PatchState::create_initial(context_.application, index); });
 }
 
 void RerunLoader::read_record(const Load& load) {
@@ -102,12 +88,11 @@ void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> s
   NUDGE_CHECK(is_current(load) && running_count_ > 0 && load.order->remaining_count > 0);
   if (state) {
     NUDGE_CHECK(state->id == load.entry.summary.id);
-    if (repeats_lost_work(load)) state->last_repeated_step = last_begun_step_;
-    state->may_have_successors = true;
-    engine_.resume_activation(std::move(*state));
+    if (load.order->has_survivors) state->last_repeated_step = engine_.get_router().get_interrupted_step();
+    engine_.admit_activation(std::move(*state));
   }
   if (--load.order->remaining_count == 0) {
-    context_.messenger.send(load.order->home, RerunAcknowledgement{});
+    context_.messenger.send(load.order->owner, RerunAcknowledgement{});
   }
   --running_count_;
   if (!queued_loads_.empty()) {
@@ -115,12 +100,6 @@ void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> s
   } else if (has_paused_run_ && running_count_ == 0 && unreadable_loads_.empty()) {
     set_pause_reason({});
   }
-}
-
-bool RerunLoader::repeats_lost_work(const Load& load) const {
-  if (load.entry.evidence != Evidence::kSnapshot) return load.order->has_survivors;
-  const ActivationId id = load.entry.summary.id;
-  return !view_->find_rank(engine_.get_table().get_progress(id.step).snapshots.at(id.patch).recipient);
 }
 
 void RerunLoader::set_pause_reason(const std::string& reason) {

@@ -1,4 +1,4 @@
-// Carries out the orders of a census: creates activations from snapshots, records or the initializer.
+// Carries out the orders of a census: creates activations from records or the initializer.
 #pragma once
 
 #include <deque>
@@ -14,11 +14,11 @@ class RerunLoader {
   RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher);
 
   /// Abandons the previous epoch's orders.
-  void on_view(const ViewPointer& view);
+  void on_view();
 
  private:
   struct Order {
-    NodeId home;
+    NodeId owner;
     std::size_t remaining_count = 0;
     bool has_survivors = false;
   };
@@ -34,19 +34,15 @@ class RerunLoader {
   /// Runs `create_patch` on a worker.
   void submit_creation(const Load& load, std::function<PatchState()> create_patch);
   void finish_load(const Load& load, std::optional<ActivationState> state);
-  /// False for a migration that the epoch change has discarded in transit: no other node has run it.
-  [[nodiscard]] bool repeats_lost_work(const Load& load) const;
   void set_pause_reason(const std::string& reason);
   [[nodiscard]] bool is_current(const Load& load) const { return load.epoch == context_.messenger.get_epoch(); }
 
   const EngineContext& context_;
   Engine& engine_;
   Dispatcher& dispatcher_;
-  ViewPointer view_;
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;
   std::size_t running_count_ = 0;
-  Step last_begun_step_;  ///< On this node, when the epoch began. A lost node's own progress is lost with it.
   bool has_paused_run_ = false;
   Timer start_timer_;
   Timer retry_timer_;

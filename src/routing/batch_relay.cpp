@@ -23,7 +23,8 @@ struct RelayedBatch {
 
 double estimate_hop_cost(const RouteBatch& batch) {
   double size_bytes = 0;
-  for (const RoutedMessage& routed : batch.messages) size_bytes += static_cast<double>(routed.message.payload.size());
+  for (const PatchMessage& message : batch.messages) size_bytes += static_cast<double>(message.payload.size());
+  for (const RoutedState& state : batch.states) size_bytes += static_cast<double>(get_size_bytes(state.encoded_state));
   return 1 + size_bytes / kBytesPerMessage;
 }
 

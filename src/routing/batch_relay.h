@@ -15,7 +15,7 @@ namespace nudge {
 [[nodiscard]] Rank find_next_hop(Rank source, Rank destination, Rank node_count,
                                  const std::function<bool(Rank)>& is_connected);
 
-/// Stealing makes many pairs of nodes exchange a few small halos for a few steps. Opening a link for each costs more
+/// Tile moves make pairs of nodes exchange a few small halos for a few steps. Opening a link for each costs more
 /// than relaying, and first contact delays the halo. So a pair gets its own link only once relaying has cost as much,
 /// and batches are relayed until that link is open. Batches may overtake each other. See journal/slow-links.md.
 class BatchRelay {

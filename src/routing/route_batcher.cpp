@@ -24,12 +24,12 @@ RouteBatcher::RouteBatcher(const Platform& platform, BatchRelay& relay)
       urgent_timer_(platform.clock, [this] { flush_batches(false); }),
       deferrable_timer_(platform.clock, [this] { flush_all(); }) {}
 
-void RouteBatcher::add_message(NodeId peer, RoutedMessage message) {
-  get_batch(peer, message.is_deferrable).messages.push_back(std::move(message));
+void RouteBatcher::add_message(NodeId peer, PatchMessage message, bool is_deferrable) {
+  get_batch(peer, is_deferrable).messages.push_back(std::move(message));
 }
 
-void RouteBatcher::add_location(NodeId peer, const PatchLocation& location, bool is_deferrable) {
-  get_batch(peer, is_deferrable).locations.push_back(location);
+void RouteBatcher::add_state(NodeId peer, RoutedState state) {
+  get_batch(peer, false).states.push_back(std::move(state));
 }
 
 void RouteBatcher::clear() {

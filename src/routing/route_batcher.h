@@ -1,4 +1,4 @@
-// Collects patch messages and location updates per peer, and sends them by how soon they are needed.
+// Collects patch messages and patch states per peer, and sends them by how soon they are needed.
 #pragma once
 
 #include <limits>
@@ -13,8 +13,8 @@ class RouteBatcher {
  public:
   RouteBatcher(const Platform& platform, BatchRelay& relay);
 
-  void add_message(NodeId peer, RoutedMessage message);
-  void add_location(NodeId peer, const PatchLocation& location, bool is_deferrable);
+  void add_message(NodeId peer, PatchMessage message, bool is_deferrable);
+  void add_state(NodeId peer, RoutedState state);
   void clear();
 
   /// These two give the duration of a stage, which limits how long flush_due waits.

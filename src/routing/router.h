@@ -1,106 +1,111 @@
-// Brings each patch message to the node that holds its destination, however patches move, spawn and retire.
+// Brings patch messages and the states of moved patches to the owners of their tiles.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <functional>
-#include <optional>
+#include <map>
 #include <vector>
 
-#include "routing/home_map.h"
 #include "routing/route_batcher.h"
-#include "routing/tile_map.h"
+#include "routing/tile_table.h"
 
 namespace nudge {
 
-/// A message goes to where its destination was last seen, and former holders forward it. Without a location it goes to
-/// the destination's home, which holds it until a holder registers. Each hop follows a newer LocationVersion, so there
-/// are no loops, no polling and no timeouts. Locations are valid for one epoch. Those of earlier epochs may be wrong,
-/// but are nearly always right and lead over open links, so a message follows a few of them before it goes to the home.
+/// Identifies the state in which an activation starts.
+struct ActivationSummary {
+  ActivationId id;
+  Token token;
+  Hash128 input_hash;
+  NUDGE_FIELDS(id, token, input_hash)
+};
+
+/// Everything goes directly to the owner in the TileTable. What leaves the node is retained until its step commits, and
+/// is sent again in each new epoch. What stays is not: if the node is lost, both of its ends are run again.
 class Router {
  public:
-  /// Returns false, without taking the message, unless its destination is an unfinished activation on this node.
-  using LocalDelivery = std::function<bool(PatchMessage&)>;
+  struct Callbacks {
+    /// Returns false, without taking the message, unless its destination is an unfinished activation on this node.
+    std::function<bool(PatchMessage&)> deliver_message;
+    /// The same state may be delivered more than once.
+    std::function<void(const RoutedState&)> deliver_state;
+  };
 
-  Router(const Platform& platform, Messenger& messenger, const Application& application, LocalDelivery deliver);
+  Router(const Platform& platform, Messenger& messenger, const Application& application, Callbacks callbacks);
 
-  /// A lattice places the patches of a new run, and a message without a location goes to the owner of its tile.
-  void enable_lattice() { tiles_.emplace(); }
-  [[nodiscard]] const std::optional<TileMap>& get_tiles() const { return tiles_; }
-
+  /// Until set_table, nothing is sent, and the owners of the steps after get_newest_step are unknown.
   void on_view(const ViewPointer& view);
   void on_commit(Step step);
+  /// `table` is of this epoch.
+  void set_table(TileTable table);
+  [[nodiscard]] const TileTable& get_table() const { return table_; }
+  /// The last step whose owners are known.
+  [[nodiscard]] Step get_known_step() const { return known_step_; }
+  /// The last step of any activation that this node has held or sent.
+  [[nodiscard]] Step get_newest_step() const { return newest_step_; }
+  /// False if the owner is this node, or is not known yet.
+  [[nodiscard]] bool is_remote(ActivationId id) const { return id.step <= known_step_ && find_owner(id) != self_; }
 
-  /// From a task of a patch on this node. Returns true if the message leaves the node.
-  bool send_message(const PatchMessage& message, std::uint32_t source_move_count, bool is_deferrable);
-  /// The activation finished on this node in an earlier epoch, so the messages that are sent to it again are dropped.
-  void discard_messages_to(ActivationId id) { finished_activations_.emplace(id.patch, id.step); }
-  /// Sends a retained message again, in a new epoch.
-  void resend_message(const PatchMessage& message);
-  /// Offers the messages that arrived early, after the next activation of a local patch has been created.
-  void deliver_early_messages(PatchId patch);
-
-  /// Records a location, and moves the waiting messages along. With `notifies_home`, the home is told too.
-  void record_location(const PatchLocation& location, bool notifies_home);
-  /// The finished activation has no successor of the same id on this node.
-  void record_end(ActivationId id);
-  /// Records a location that another node reported, if it differs from the known one.
-  void learn_location(const PatchLocation& location);
-  [[nodiscard]] std::optional<PatchLocation> find_location(ActivationId id) const;
-  [[nodiscard]] const HomeMap& get_homes() const { return homes_; }
+  /// From a task of a patch on this node. Returns true if the message leaves the node. With `is_deferrable`, it is
+  /// probably not needed before a reduction that is still open.
+  bool send_message(PatchMessage message, bool is_deferrable);
+  /// For an activation that is_remote.
+  void send_state(const ActivationSummary& summary, BufferChain encoded_state);
+  /// Call when an activation has become live.
+  void deliver_early_messages(ActivationId id);
+  /// The retained states of `step`.
+  [[nodiscard]] std::vector<ActivationSummary> list_sent_states(Step step) const;
+  /// `id.step` is at most get_known_step.
+  [[nodiscard]] NodeId find_owner(ActivationId id) const;
 
   /// While a worker is idle, batching gains nothing, and everything is sent at once.
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
   /// The stages per step for which halos are flushed separately.
   void set_stage_count(std::uint32_t stage_count) { batcher_.set_stage_count(stage_count); }
-  /// Tasks of `step` can run, so its messages are no longer deferred when they are forwarded.
+  /// Tasks of `step` can run.
   void release_step(Step step) {
     if (step > released_step_) batcher_.begin_step();
     released_step_ = std::max(released_step_, step);
   }
-  [[nodiscard]] Step get_released_step() const { return released_step_; }
+  /// The last step that had begun here when the epoch began. A lost node is taken to have come as far.
+  [[nodiscard]] Step get_interrupted_step() const { return interrupted_step_; }
   /// Call after a series of the calls above.
   void flush();
   void flush_all() { batcher_.flush_all(); }
 
  private:
-  struct Pointer {
-    LocationVersion version;
-    NodeId node;
+  struct SentState {
+    ActivationSummary summary;
+    RoutedState state;
+    NodeId recipient;
   };
-  struct Entry {
-    /// By version, at most one per step. A re-run and a survivor may hold different steps of one patch.
-    absl::InlinedVector<Pointer, 2> pointers;
-    std::vector<RoutedMessage> waiting_messages;
-    Step confirmed_step;
-
-    [[nodiscard]] const Pointer* find_pointer(Step step) const;
+  struct StepTraffic {
+    std::vector<PatchMessage> sent_messages;
+    std::vector<SentState> sent_states;
+    absl::flat_hash_map<PatchId, std::vector<PatchMessage>> early_messages;  ///< By destination.
   };
 
+  [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
   void receive_batch(RouteBatch batch);
-  bool route_message(RoutedMessage&& routed);
-  /// Returns the other member that had the destination in an earlier epoch, or zero.
-  [[nodiscard]] NodeId find_hint(const RoutedMessage& routed) const;
-  void reroute_waiting_messages(Entry& entry);
-  [[nodiscard]] bool trim_entry(PatchId patch, Entry& entry) const;
+  void receive_message(PatchMessage message);
+  void resend_retained_traffic();
 
   const Application& application_;
   NodeId self_;
-  LocalDelivery deliver_;
+  Callbacks callbacks_;
   BatchRelay relay_;
   RouteBatcher batcher_;
   ViewPointer view_;
-  HomeMap homes_;
-  std::optional<TileMap> tiles_;
+  TileTable table_;
+  /// By patch and the first step of the map, because the application may compute tile positions slowly.
+  mutable absl::flat_hash_map<std::pair<PatchId, Step>, NodeId> cached_owners_;
+  std::map<Step, StepTraffic> traffic_;
   Step committed_step_;
+  Step known_step_;
+  Step newest_step_;
   Step released_step_;
-  absl::flat_hash_map<PatchId, Entry> entries_;
-  absl::flat_hash_map<PatchId, Entry> hints_;  ///< The entries of earlier epochs, without messages.
-  absl::flat_hash_set<std::pair<PatchId, Step>> finished_activations_;
-  std::vector<RoutedMessage> rerouted_messages_;
+  Step interrupted_step_;
   bool is_idle_ = true;
 };
 

@@ -38,7 +38,7 @@ Json simulate_report(const stencil::Workload& workload, const SimulationOptions&
 }
 
 class NodeCountTest : public testing::TestWithParam<std::size_t> {};
-// The broker tree has fan-out 8, and the aggregation tree 16. 7, 17, 31, 67 and 257 are primes.
+// The aggregation tree has fan-out 16. 7, 17, 31, 67 and 257 are primes.
 INSTANTIATE_TEST_SUITE_P(AroundEachFanOut, NodeCountTest,
                          testing::Values(7, 8, 9, 15, 16, 17, 31, 63, 64, 65, 67, 256, 257));
 
@@ -50,17 +50,14 @@ TEST_P(NodeCountTest, RefiningMeshMatchesTheReference) {
   EXPECT_NO_THROW(run_fault_scenario(scenario));
 }
 
-TEST(StealStormTest, VictimsAreFloodedOnlyWithoutBrokers) {
+TEST(StealStormTest, VictimsAreNotFlooded) {
   const stencil::Workload workload = load_public_workload("steal_storm.toml", 4);
-  const auto simulate_steal_fraction = [&](const std::string& policy, std::size_t node_count) -> double {
-    SimulationOptions options = make_options(node_count, 2);
-    options.cluster.node.policy = policy;
-    return simulate_report(workload, options)["steal_cpu_fraction_max"];
+  const auto simulate_steal_fraction = [&](std::size_t node_count) -> double {
+    return simulate_report(workload, make_options(node_count, 2))["steal_cpu_fraction_max"];
   };
-  const double brokered_fraction = simulate_steal_fraction("brokered", 128);
-  EXPECT_LT(brokered_fraction, 0.02);
-  EXPECT_GT(simulate_steal_fraction("targeted", 128), 2 * brokered_fraction);
-  EXPECT_LT(brokered_fraction, 1.5 * simulate_steal_fraction("brokered", 32));
+  const double fraction = simulate_steal_fraction(128);
+  EXPECT_LT(fraction, 0.02);
+  EXPECT_LT(fraction, 1.5 * simulate_steal_fraction(32));
 }
 
 stencil::Workload create_backlog_workload(int interior_task_count) {

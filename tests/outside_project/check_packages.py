@@ -29,7 +29,7 @@ def build_project(source_directory: Path, work_directory: Path, *cmake_options: 
     return work_directory / "build"
 
 
-def check_local_run(program: Path, data_directory: Path, *arguments: object, policy: str = "brokered") -> str:
+def check_local_run(program: Path, data_directory: Path, *arguments: object, policy: str = "tiles") -> str:
     """Checks that a cluster of 3 nodes equals the reference. Returns the step lines."""
     expected = run_command(program, "reference", *arguments).stdout
     cluster = run_command(program, "run", *arguments, "--nodes", 3, "--policy", policy, "--data-dir", data_directory)

@@ -1,0 +1,155 @@
+#include "balancing/balancer.h"
+
+#include "base/check.h"
+
+namespace nudge {
+namespace {
+
+/// If the application breaks a rule, the tokens of a survey may never be complete. The steps must then go on to the
+/// commit that names the error.
+constexpr Duration kMissingTokenTimeout = std::chrono::seconds(2);
+/// Under `simulate`, where the clock stands still during a callback: per patch and map.
+constexpr Duration kSimulatedSampleCpuTime{500};
+
+}  // namespace
+
+struct Balancer::Decision {
+  static constexpr MessageTraits kTraits{Protocol::kMigration, 1};
+  std::uint64_t round = 0;
+  std::optional<TileMap> map;  ///< For the steps after the previous `last_step`.
+  Step last_step;
+  Step survey_step;
+  std::optional<SurveyRequest> request;
+  NUDGE_FIELDS(round, map, last_step, survey_step, request)
+};
+
+/// A subtree reports once all of its nodes have. A node that gets tiles after that sends further parts.
+struct Balancer::Report {
+  static constexpr MessageTraits kTraits{Protocol::kMigration, 3};
+  std::uint64_t round = 0;
+  Survey survey;
+  NUDGE_FIELDS(round, survey)
+};
+
+Balancer::Balancer(BalancerContext context)
+    : context_(std::move(context)), skip_timer_(context_.platform.clock, [this] { skip_survey(); }) {
+  validate_policy_name(context_.policy_name);
+  context_.sampler.set_handler([this] { survey_own_patches(); });
+  context_.messenger.subscribe<Decision>([this](NodeId, const Decision& decision) { apply_decision(decision); });
+  context_.messenger.subscribe<Report>([this](NodeId child, Report report) {
+    count_messages(1);
+    if (report.round != round_ || !request_) return;
+    reported_children_.insert(child);
+    survey_.merge_survey(std::move(report.survey));
+    forward_survey();
+  });
+}
+
+void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
+  view_ = view;
+  settings_ = settings;
+  tree_ = find_tree_position(*view, context_.messenger.get_self());
+  planner_.reset();
+  round_ = 0;
+  request_.reset();
+  layouts_.clear();
+  skip_timer_.cancel();
+  context_.sampler.begin_sampling({});
+}
+
+void Balancer::on_first_table(TileTable table) {
+  context_.sampler.begin_sampling(table.last_step);
+  context_.set_table(std::move(table));
+}
+
+void Balancer::on_census_complete() {
+  if (tree_.parent) return;
+  planner_ = create_planner(context_.policy_name, {context_.platform, context_.application, view_});
+  if (!planner_) return send_decision({}, settings_.final_step);
+  send_decision(planner_->create_first_plan(context_.table.get_last_map()), context_.table.last_step);
+}
+
+void Balancer::send_decision(Plan plan, Step survey_step) {
+  const TileTable& table = context_.table;
+  if (plan.map == table.get_last_map()) plan.map.reset();
+  NUDGE_CHECK(!plan.map || (plan.map->is_valid() && survey_step > table.last_step));
+  Decision decision{round_ + 1, std::move(plan.map), std::max(survey_step + plan.overlap_step_count, table.last_step)};
+  if (decision.last_step < settings_.final_step) {
+    decision.survey_step = survey_step;
+    decision.request = std::move(plan.request);
+  }
+  request_.reset();
+  skip_timer_.cancel();
+  context_.messenger.send(context_.messenger.get_self(), decision);
+}
+
+void Balancer::apply_decision(const Decision& decision) {
+  TileTable table = context_.table;
+  NUDGE_CHECK(decision.round == round_ + 1 && table.epoch == view_->get_epoch());
+  context_.messenger.send_to_all(tree_.children, decision);
+  count_messages(tree_.children.size() + 1);
+  round_ = decision.round;
+  request_ = decision.request;
+  surveyed_sample_count_.reset();
+  reported_children_.clear();
+  survey_ = {};
+  if (decision.survey_step != context_.sampler.get_step()) context_.sampler.begin_sampling(decision.survey_step);
+  if (decision.map) table.maps.emplace(table.last_step + 1, *decision.map);
+  table.last_step = decision.last_step;
+  context_.set_table(std::move(table));
+}
+
+void Balancer::survey_own_patches() {
+  const LoadSampler& sampler = context_.sampler;
+  if (!request_ || surveyed_sample_count_ == sampler.get_samples().size()) return;
+  const TimePoint start_time = context_.platform.clock.get_time();
+  const auto samples = sampler.get_samples().subspan(surveyed_sample_count_.value_or(0));
+  surveyed_sample_count_ = sampler.get_samples().size();
+  if (layouts_.empty()) layouts_ = list_layouts(context_.application, list_owners(*view_), request_->lattices);
+
+  Network& network = context_.platform.network;
+  const NodeId self = context_.messenger.get_self();
+  const auto layouts = std::span(layouts_).first(request_->lattices.empty() ? 0 : layouts_.size());
+  const double new_share =
+      samples.empty() ? 0 : static_cast<double>(samples.size()) / static_cast<double>(*surveyed_sample_count_);
+  Survey survey =
+      survey_patches({context_.application, *request_, context_.table.get_last_map(), layouts, self, view_->get_size(),
+                      settings_.commit_interval, [&](NodeId peer) { return network.is_connected(peer); }},
+                     samples, new_share * sampler.get_finished_task_seconds());
+  const std::vector<Member>& members = view_->get_members();
+  NodeLoad& load = survey.nodes.at(self);
+  load.cost = CostFunction(network.get_link_estimate(), members[0].worker_count);
+  load.time_factor = slowness_ * members[0].worker_count / members[tree_.rank].worker_count;
+  load.memory_budget_bytes = static_cast<double>(context_.memory_budget_bytes);
+  survey_.merge_survey(std::move(survey));
+
+  const Duration simulated_time = kSimulatedSampleCpuTime * samples.size() * (layouts.size() + 1);
+  context_.counters.steal_cpu_time +=
+      charge_simulated_time(simulated_time) ? simulated_time : context_.platform.clock.get_time() - start_time;
+  forward_survey();
+}
+
+void Balancer::forward_survey() {
+  if (!surveyed_sample_count_ || reported_children_.size() < tree_.children.size()) return;
+  if (tree_.parent) {
+    count_messages(1);
+    return context_.messenger.send(*tree_.parent, Report{round_, std::exchange(survey_, {})});
+  }
+  if (survey_.token_sum != kTotalToken) return skip_timer_.start(kMissingTokenTimeout);
+  const Step step = context_.sampler.get_step();
+  Plan plan = planner_->create_plan(step, std::move(survey_), context_.table.get_last_map());
+  const Step survey_step = plan.step_count == 0 ? step : context_.table.last_step + plan.step_count;
+  send_decision(std::move(plan), survey_step);
+}
+
+void Balancer::skip_survey() {
+  send_decision(planner_->create_first_plan(context_.table.get_last_map()), context_.table.last_step + 1);
+}
+
+void Balancer::count_messages(std::size_t message_count) {
+  const CostFunction cost(context_.platform.network.get_link_estimate(), 1);
+  context_.counters.steal_cpu_time +=
+      from_seconds(cost.estimate_seconds({.message_count = static_cast<double>(message_count)}));
+}
+
+}  // namespace nudge

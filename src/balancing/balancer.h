@@ -1,0 +1,75 @@
+// Extends the TileTable: surveys go up the tree, and the root's decisions come down.
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <set>
+
+#include "balancing/planner.h"
+#include "base/counters.h"
+#include "collective/tree.h"
+#include "consensus/run_settings.h"
+#include "routing/tile_table.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+struct BalancerContext {
+  const Platform& platform;
+  Messenger& messenger;
+  const Application& application;
+  NodeCounters& counters;
+  LoadSampler& sampler;
+  /// This node's table, which `set_table` replaces.
+  const TileTable& table;
+  std::function<void(TileTable)> set_table;
+  std::string policy_name;
+  /// The node gets no tile that would take the size of its patches above this.
+  std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();
+};
+
+/// Each decision names the next step to survey, and lets the nodes run to a little beyond it. So the next decision can
+/// change the owners of the following steps, and normally arrives before any node waits for it.
+class Balancer {
+ public:
+  /// Throws Error if the policy is unknown.
+  explicit Balancer(BalancerContext context);
+
+  void on_view(const ViewPointer& view, const RunSettings& settings);
+  /// The first table of the epoch. No node has finished an activation of its last step.
+  void on_first_table(TileTable table);
+  /// Every member has the first table.
+  void on_census_complete();
+
+  /// The measured ratio of this node's elapsed time to that of a healthy node with the same work, beyond what the CPU
+  /// times of its tasks show. Later surveys give it work in inverse proportion.
+  void set_slowness(double slowness) { slowness_ = slowness; }
+
+ private:
+  struct Decision;
+  struct Report;
+
+  void send_decision(Plan plan, Step survey_step);
+  void apply_decision(const Decision& decision);
+  void survey_own_patches();
+  void forward_survey();
+  void skip_survey();
+  void count_messages(std::size_t message_count);
+
+  BalancerContext context_;
+  ViewPointer view_;
+  RunSettings settings_;
+  TreePosition tree_;
+  std::unique_ptr<Planner> planner_;  ///< On the root.
+  double slowness_ = 1;
+
+  std::uint64_t round_ = 0;
+  std::optional<SurveyRequest> request_;  ///< While the round is open.
+  std::vector<TileMap> layouts_;
+  std::optional<std::size_t> surveyed_sample_count_;  ///< Once this node has reported in this round.
+  std::set<NodeId> reported_children_;
+  Survey survey_;  ///< What is not yet sent to the parent. On the root, everything.
+  Timer skip_timer_;
+};
+
+}  // namespace nudge

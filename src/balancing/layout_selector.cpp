@@ -1,0 +1,112 @@
+#include "balancing/layout_selector.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace nudge {
+namespace {
+
+/// With fewer blocks per node, a lattice spreads a flare no better than a compact map does.
+constexpr std::uint64_t kMinBlocksPerNode = 8;
+constexpr std::size_t kMaxLatticeCount = 3;
+/// Savings fade over this many steps, so a layout is remembered to have failed on an earlier flare.
+constexpr double kMemoryStepCount = 100;
+/// The estimates are not exact, so a layout must also have saved this many steps.
+constexpr double kMinSavedStepCount = 0.5;
+/// From the step that shows a change of the load to the first step with new ranges.
+constexpr double kReactionStepCount = 2;
+/// A node has about this many halo peers per dimension under any of the layouts.
+constexpr double kPeersPerDimension = 4;
+
+double sum_values(const std::vector<double>& values) { return std::accumulate(values.begin(), values.end(), 0.0); }
+
+std::vector<double> list_node_seconds(const LayoutLoad& layout, const std::vector<MoveProblem::Node>& nodes) {
+  std::vector<double> seconds;
+  for (const MoveProblem::Node& node : nodes) {
+    const auto found = layout.seconds.find(node.id);
+    seconds.push_back(found == layout.seconds.end() ? 0 : found->second);
+  }
+  return seconds;
+}
+
+}  // namespace
+
+LayoutSelector::LayoutSelector(const Application& application, const std::vector<NodeId>& owners)
+    : application_(application) {
+  const TilePosition grid = application.get_tile_grid();
+  for (std::uint64_t block_side = 1; lattices_.size() < kMaxLatticeCount; block_side *= 2) {
+    std::uint64_t block_count = 1;
+    for (const std::uint64_t side : grid) block_count *= (side + block_side - 1) / block_side;
+    if (block_side > 1 && block_count < kMinBlocksPerNode * owners.size()) break;
+    lattices_.push_back(choose_lattice(grid, owners.size(), block_side));
+  }
+  layouts_ = list_layouts(application, owners, lattices_);
+  saved_seconds_.resize(layouts_.size());
+}
+
+std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
+  const auto& [survey, nodes, step_count, step_seconds, unlendable_share] = observation;
+  if (survey.layouts.size() != layouts_.size() || survey.task_seconds <= 0) return std::nullopt;
+  const auto node_count = static_cast<double>(nodes.size());
+  const double regular_peer_count = node_count * kPeersPerDimension * count_dimensions(application_.get_tile_grid());
+  const double message_seconds =
+      survey.message_seconds / node_count *
+      (map.is_compact() ? 1 : std::min(regular_peer_count / std::max(survey.peer_count, 1.0), 1.0));
+
+  std::optional<std::size_t> best_index;
+  double best_gain_seconds = 0;
+  for (std::size_t index = 0; index < layouts_.size(); ++index) {
+    const std::vector<double> seconds = list_node_seconds(survey.layouts[index], nodes);
+    double total_speed = 0;
+    double max_seconds = 0;
+    for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
+      total_speed += 1 / nodes[rank].time_factor;
+      max_seconds = std::max(max_seconds, seconds[rank] * nodes[rank].time_factor);
+    }
+    const double mean_seconds = sum_values(seconds) / total_speed;
+    if (layouts_[index].is_compact()) max_seconds = mean_seconds * estimate_compact_imbalance(seconds, step_count);
+    if (layouts_[index].is_compact() ? map.is_compact() : layouts_[index] == map) continue;
+
+    const double saving_seconds =
+        step_seconds - message_seconds - estimate_step_seconds(mean_seconds, max_seconds, unlendable_share);
+    const double decay = std::exp(-step_count / kMemoryStepCount);
+    saved_seconds_[index] = decay * saved_seconds_[index] + (1 - decay) * kMemoryStepCount * saving_seconds;
+    const double price_seconds = survey.layouts[index].price_seconds / node_count + kMinSavedStepCount * step_seconds;
+    const double gain_seconds = saved_seconds_[index] - threshold_factor_ * price_seconds;
+    if (gain_seconds <= best_gain_seconds || saving_seconds <= 0) continue;
+    best_gain_seconds = gain_seconds;
+    best_index = index;
+  }
+  if (!best_index) return std::nullopt;
+  threshold_factor_ *= 2;
+  const double best_saved_seconds = saved_seconds_[*best_index];
+  for (double& seconds : saved_seconds_) seconds = std::min(seconds - best_saved_seconds, 0.0);
+  return layouts_[*best_index].is_compact() ? create_balanced_ranges(observation) : layouts_[*best_index];
+}
+
+double LayoutSelector::estimate_compact_imbalance(std::vector<double> seconds, double step_count) {
+  const double mean_seconds = sum_values(seconds) / static_cast<double>(seconds.size());
+  previous_range_shares_.resize(seconds.size(), 1);
+  double max_ratio = 1;
+  for (std::size_t rank = 0; rank < seconds.size(); ++rank) {
+    const double share = seconds[rank] / mean_seconds;
+    const double previous_share = std::exchange(previous_range_shares_[rank], share);
+    if (previous_share > 0) max_ratio = std::max(max_ratio, share / previous_share);
+  }
+  return 1 + (max_ratio - 1) * std::min(kReactionStepCount / step_count, 1.0);
+}
+
+TileMap LayoutSelector::create_balanced_ranges(const Observation& observation) const {
+  constexpr std::uint64_t kPartsPerRange = 16;
+  MoveProblem problem{observation.nodes};
+  const std::vector<double> seconds = list_node_seconds(observation.survey.layouts.front(), problem.nodes);
+  const std::uint64_t part_count = kPartsPerRange * seconds.size();
+  for (std::uint64_t part = 0; part < part_count; ++part) {
+    const PatchId first = application_.get_initial_patch_id(application_.get_initial_patch_count() * part / part_count);
+    problem.tiles.push_back({{first, first}, {}, static_cast<float>(seconds[part / kPartsPerRange] / kPartsPerRange)});
+  }
+  return cut_ranges(std::move(problem)).map;
+}
+
+}  // namespace nudge

@@ -1,0 +1,49 @@
+// Chooses the tile size: a lattice of small or large blocks, or one compact range per node.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "balancing/tile_moves.h"
+
+namespace nudge {
+
+/// The elapsed time of a step in which loans remove all but `unlendable_share` of the busiest node's surplus.
+[[nodiscard]] inline double estimate_step_seconds(double mean_seconds, double max_seconds, double unlendable_share) {
+  return mean_seconds + unlendable_share * (max_seconds - mean_seconds);
+}
+
+/// Sums the time that each other layout would have saved, and changes to one once that exceeds the price of the change.
+/// Each change doubles the threshold, so layouts cannot alternate.
+class LayoutSelector {
+ public:
+  struct Observation {
+    const Survey& survey;
+    const std::vector<MoveProblem::Node>& nodes;
+    double step_count = 1;  ///< Since the previous observation.
+    /// Per step under the current map, with the price of its moves.
+    double step_seconds = 0;
+    double unlendable_share = 1;
+  };
+
+  LayoutSelector(const Application& application, const std::vector<NodeId>& owners);
+
+  [[nodiscard]] const std::vector<Lattice>& get_lattices() const { return lattices_; }
+  /// Returns the map to change to, if any.
+  [[nodiscard]] std::optional<TileMap> add_observation(const Observation& observation, const TileMap& map);
+
+ private:
+  /// The busiest node's load over the mean, if ranges that were cut for the previous loads get the new `seconds`.
+  [[nodiscard]] double estimate_compact_imbalance(std::vector<double> seconds, double step_count);
+  /// Cuts ranges of equal loads, as far as the loads of the ranges with equal patch counts show them.
+  [[nodiscard]] TileMap create_balanced_ranges(const Observation& observation) const;
+
+  const Application& application_;
+  std::vector<Lattice> lattices_;
+  std::vector<TileMap> layouts_;
+  std::vector<double> saved_seconds_;          ///< By layout.
+  std::vector<double> previous_range_shares_;  ///< Of the compact layout, relative to the mean.
+  double threshold_factor_ = 1;
+};
+
+}  // namespace nudge

@@ -1,0 +1,111 @@
+#include "balancing/planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "balancing/tile_moves.h"
+
+namespace nudge {
+namespace {
+
+/// A barrier per step, and a repartition by patch count in id order whenever the set of patches has changed.
+class BarrierPlanner final : public Planner {
+ public:
+  explicit BarrierPlanner(const PlannerContext& context) : owners_(list_owners(*context.view)) {}
+
+  Plan create_first_plan(const TileMap& /*map*/) override { return {.request = {.counts_patches = true}}; }
+
+  Plan create_plan(Step /*step*/, Survey survey, const TileMap& map) override {
+    Plan plan = create_first_plan(map);
+    if (partitioned_checksum_ == survey.id_checksum) return plan;
+    if (survey.tiles.empty()) {
+      plan.request.max_tile_seconds = 0;
+      plan.step_count = 0;
+      return plan;
+    }
+    partitioned_checksum_ = survey.id_checksum;
+    MoveProblem problem{.tiles = std::move(survey.tiles)};
+    for (const NodeId owner : owners_) problem.nodes.push_back({owner});
+    plan.map = cut_ranges(problem).map;
+    return plan;
+  }
+
+ private:
+  std::vector<NodeId> owners_;
+  std::optional<std::uint64_t> partitioned_checksum_;
+};
+
+/// For tests: gives the patches to random nodes at every opportunity.
+class ShufflePlanner final : public Planner {
+ public:
+  explicit ShufflePlanner(const PlannerContext& context) : context_(context), owners_(list_owners(*context.view)) {}
+
+  Plan create_first_plan(const TileMap& /*map*/) override {
+    return {.request = {.max_tile_seconds = 0, .counts_patches = true},
+            .overlap_step_count = draw_index(3) == 0 ? 1U : 0U};
+  }
+
+  Plan create_plan(Step /*step*/, Survey survey, const TileMap& map) override {
+    Plan plan = create_first_plan(map);
+    if (draw_index(4) == 0) {
+      plan.map.emplace(choose_lattice(context_.application.get_tile_grid(), owners_.size(), 1 + draw_index(2)),
+                       owners_);
+      return plan;
+    }
+    std::vector<TileAssignment> assignments;
+    assignments.reserve(survey.tiles.size());
+    for (const TileLoad& tile : survey.tiles)
+      assignments.push_back({tile.patches, owners_[draw_index(owners_.size())]});
+    plan.map = map;
+    plan.map->assign_ranges(assignments);
+    return plan;
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t draw_index(std::uint64_t count) const {
+    return context_.platform.process.generate_random() % count;
+  }
+
+  PlannerContext context_;
+  std::vector<NodeId> owners_;
+};
+
+}  // namespace
+
+std::vector<std::string> list_policy_names() { return {kDefaultPolicyName, "none", "barrier", "shuffle"}; }
+
+void validate_policy_name(const std::string& name) {
+  const std::vector<std::string> names = list_policy_names();
+  if (std::ranges::count(names, name) == 0) {
+    throw_error("unknown policy '{}': the policies are {}", name, fmt::join(names, ", "));
+  }
+}
+
+std::unique_ptr<Planner> create_planner(const std::string& policy_name, const PlannerContext& context) {
+  if (policy_name == "barrier") return std::make_unique<BarrierPlanner>(context);
+  if (policy_name == "shuffle") return std::make_unique<ShufflePlanner>(context);
+  return policy_name == kDefaultPolicyName ? create_tile_planner(context) : nullptr;
+}
+
+TileMap create_initial_map(const std::string& policy_name, const Application& application, const View& view) {
+  const std::vector<NodeId> owners = list_owners(view);
+  const TilePosition grid = application.get_tile_grid();
+  // In three dimensions the halos of a patch weigh about as much as the patch, and a row says nothing of neighbors. So
+  // there a lattice must first be measured to pay. See journal/tile-placement.md.
+  if (policy_name != kDefaultPolicyName || count_dimensions(grid) != 2) {
+    return TileMap::create_compact(application, owners);
+  }
+  return {choose_lattice(grid, owners.size(), 1), owners};
+}
+
+std::vector<NodeId> list_owners(const View& view) {
+  const bool are_all_draining = std::ranges::all_of(view.get_members(), &Member::is_draining);
+  std::vector<NodeId> owners;
+  for (const Member& member : view.get_members()) {
+    if (are_all_draining || !member.is_draining) owners.push_back(member.id);
+  }
+  return owners;
+}
+
+}  // namespace nudge

@@ -1,0 +1,58 @@
+// The policies: from a survey to the owners of the next steps. A policy can cost time, but never change a result.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "balancing/survey.h"
+#include "collective/view.h"
+#include "platform/platform.h"
+
+namespace nudge {
+
+inline constexpr const char* kDefaultPolicyName = "tiles";
+
+/// The answer to the survey of a step s.
+struct Plan {
+  std::optional<TileMap> map;  ///< For the steps that no node may start yet.
+  SurveyRequest request;
+  /// The next survey is of this many steps after the last one that the nodes may start already. Zero repeats s.
+  std::uint64_t step_count = 1;
+  /// The steps after the next surveyed one that run while the root decides. Zero makes the survey a barrier.
+  std::uint64_t overlap_step_count = 0;
+};
+
+/// Lives on the tree root for one epoch.
+class Planner {
+ public:
+  virtual ~Planner() = default;
+
+  /// Its `step_count` is ignored.
+  [[nodiscard]] virtual Plan create_first_plan(const TileMap& map) = 0;
+  /// `survey` is complete, and `map` is the newest.
+  [[nodiscard]] virtual Plan create_plan(Step step, Survey survey, const TileMap& map) = 0;
+};
+
+struct PlannerContext {
+  const Platform& platform;
+  const Application& application;
+  ViewPointer view;
+};
+
+[[nodiscard]] std::vector<std::string> list_policy_names();
+/// Throws Error, with the valid names, if `name` is unknown.
+void validate_policy_name(const std::string& name);
+/// Null for the policy that never moves a tile.
+[[nodiscard]] std::unique_ptr<Planner> create_planner(const std::string& policy_name, const PlannerContext& context);
+/// The map with which a run starts, before anything is measured.
+[[nodiscard]] TileMap create_initial_map(const std::string& policy_name, const Application& application,
+                                         const View& view);
+
+/// The members that are not draining, in rank order, or all if there is none.
+[[nodiscard]] std::vector<NodeId> list_owners(const View& view);
+
+[[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context);
+
+}  // namespace nudge

@@ -1,0 +1,183 @@
+#include "balancing/survey.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace nudge {
+namespace {
+
+/// Encoding, retaining and decoding a patch message, beyond the cost of its bytes.
+constexpr double kRemotePatchMessageSeconds = 1e-6;
+/// A node shares its surplus with about 12 partners, so it keeps this part even if loans are free.
+constexpr double kMinUnlendableShare = 1.0 / 13;
+/// Bound the tiles of one node's survey. Between them, the root gets about kTargetTileCount.
+constexpr std::uint64_t kMinTilesPerNode = 32;
+constexpr std::uint64_t kTargetTileCount = 1 << 15;
+/// Patches whose sizes differ by this factor share no tile, so that a large payload does not tie down its neighbors.
+constexpr std::uint64_t kMaxSizeRatio = 8;
+
+/// The work of `sample` if `owner` has it under `map`. Calls `on_peer(node)` for each neighbor on another node.
+template <typename PeerVisitor>
+NodeWork estimate_patch_work(const SurveyContext& context, const PatchSample& sample, const TileMap& map, NodeId owner,
+                             PeerVisitor on_peer) {
+  double remote_share = 0;
+  for (const PatchId neighbor : sample.neighbors) {
+    const NodeId peer = map.find_owner(context.application, neighbor);
+    if (peer == owner) continue;
+    remote_share += 1 / static_cast<double>(sample.neighbors.size());
+    on_peer(peer);
+  }
+  return {
+      .task_seconds = sample.load.task_seconds +
+                      remote_share * static_cast<double>(sample.message_count) * kRemotePatchMessageSeconds,
+      .transferred_bytes = 2 * remote_share * static_cast<double>(sample.halo_bytes),
+      .stored_bytes = static_cast<double>(sample.load.changed_bytes) / static_cast<double>(context.commit_interval)};
+}
+
+double count_exchanges(const PatchSample& sample) {
+  return static_cast<double>(sample.message_count) /
+         static_cast<double>(std::max<std::size_t>(sample.neighbors.size(), 1));
+}
+
+/// A loan sends the changing blocks both ways, and the halos, once per exchange.
+double estimate_unlendable_seconds(const CostFunction& cost, const PatchSample& sample) {
+  const double task_seconds = cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
+  const double loan_bytes = 2 * std::max(count_exchanges(sample), 1.0) * static_cast<double>(sample.size_bytes) +
+                            static_cast<double>(sample.halo_bytes);
+  return std::min(task_seconds,
+                  kMinUnlendableShare * task_seconds + cost.estimate_seconds({.transferred_bytes = loan_bytes}));
+}
+
+LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSample> samples, const TileMap& map) {
+  const CostFunction& cost = context.request.cost;
+  LayoutLoad layout;
+  for (const PatchSample& sample : samples) {
+    const NodeId owner = map.find_owner(context.application, sample.id);
+    layout.seconds[owner] +=
+        static_cast<float>(cost.estimate_seconds(estimate_patch_work(context, sample, map, owner, [](NodeId) {})));
+    if (owner != context.self) layout.price_seconds += 2 * estimate_move_seconds(cost, sample.load, sample.size_bytes);
+  }
+  for (const auto& [owner, seconds] : layout.seconds) {
+    if (owner == context.self) continue;
+    layout.price_seconds +=
+        cost.estimate_seconds({.message_count = 2, .new_link_count = context.is_connected(owner) ? 0.0 : 1.0});
+  }
+  return layout;
+}
+
+struct PricedSample {
+  const PatchSample* sample;
+  double seconds;
+};
+
+std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector<PricedSample> patches,
+                                       double total_seconds) {
+  const std::uint64_t max_tile_count = std::max(kTargetTileCount / context.node_count, kMinTilesPerNode);
+  const double max_seconds =
+      std::max(*context.request.max_tile_seconds, total_seconds / static_cast<double>(max_tile_count));
+  std::ranges::sort(patches, {}, [](const PricedSample& patch) { return patch.sample->id; });
+  std::vector<TileLoad> tiles;
+  const PatchSample* previous = nullptr;
+  for (const auto& [sample, seconds] : patches) {
+    if (previous == nullptr || sample->id > tiles.back().patches.last) {
+      tiles.push_back({context.map.find_extent(context.application, sample->id), context.self});
+    } else if (const auto [min_bytes, max_bytes] = std::minmax(previous->size_bytes, sample->size_bytes);
+               previous->id < sample->id &&
+               (tiles.back().seconds + seconds > max_seconds || max_bytes > kMaxSizeRatio * min_bytes)) {
+      const PatchId last = std::exchange(tiles.back().patches.last, sample->id - 1);
+      tiles.push_back({{sample->id, last}, context.self});
+    }
+    TileLoad& tile = tiles.back();
+    // A patch that was spawned into the range of another node must not take that range along.
+    if (context.map.find_owner(context.application, sample->id) != context.self)
+      tile.patches = {sample->id, sample->id};
+    tile.seconds += static_cast<float>(seconds);
+    tile.price_seconds +=
+        static_cast<float>(estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes));
+    tile.size_bytes += static_cast<float>(sample->size_bytes);
+    previous = sample;
+  }
+  // A new cut needs all tiles of a compact map. Of a lattice's, the largest suffice.
+  if (!context.map.is_compact() && tiles.size() > max_tile_count) {
+    std::ranges::stable_sort(tiles, std::greater(), &TileLoad::seconds);
+    tiles.resize(max_tile_count);
+  }
+  return tiles;
+}
+
+}  // namespace
+
+void Survey::merge_survey(Survey other) {
+  token_sum += other.token_sum;
+  id_checksum += other.id_checksum;
+  task_seconds += other.task_seconds;
+  unlendable_seconds += other.unlendable_seconds;
+  peer_count += other.peer_count;
+  message_seconds += other.message_seconds;
+  for (const auto& [id, load] : other.nodes) {
+    const auto [known, is_new] = nodes.emplace(id, load);
+    if (is_new) continue;
+    known->second.seconds += load.seconds;
+    known->second.finished_seconds += load.finished_seconds;
+    known->second.size_bytes += load.size_bytes;
+  }
+  std::ranges::move(other.tiles, std::back_inserter(tiles));
+  layouts.resize(std::max(layouts.size(), other.layouts.size()));
+  for (std::size_t index = 0; index < other.layouts.size(); ++index) {
+    for (const auto& [owner, seconds] : other.layouts[index].seconds) layouts[index].seconds[owner] += seconds;
+    layouts[index].price_seconds += other.layouts[index].price_seconds;
+  }
+}
+
+std::vector<TileMap> list_layouts(const Application& application, const std::vector<NodeId>& owners,
+                                  const std::vector<Lattice>& lattices) {
+  if (lattices.empty()) return {};
+  std::vector<TileMap> layouts{TileMap::create_compact(application, owners)};
+  for (const Lattice& lattice : lattices) layouts.emplace_back(lattice, owners);
+  return layouts;
+}
+
+double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes) {
+  const std::uint64_t stored_bytes =
+      load.last_record_bytes == 0 ? 0 : size_bytes - std::min(size_bytes, load.changed_bytes);
+  // Half of the cost of the copies falls on other nodes.
+  return cost.estimate_seconds(
+      {.transferred_bytes = static_cast<double>(size_bytes), .stored_bytes = static_cast<double>(stored_bytes) / 2});
+}
+
+Survey survey_patches(const SurveyContext& context, std::span<const PatchSample> samples,
+                      double finished_task_seconds) {
+  const SurveyRequest& request = context.request;
+  Survey survey;
+  NodeLoad& node = survey.nodes[context.self];
+  std::vector<PricedSample> patches;
+  std::map<NodeId, double> exchange_counts;
+  for (const PatchSample& sample : samples) {
+    const auto count_peer = [&](NodeId peer) {
+      exchange_counts[peer] = std::max(exchange_counts[peer], count_exchanges(sample));
+    };
+    patches.push_back({&sample, request.counts_patches ? 1
+                                                       : request.cost.estimate_seconds(estimate_patch_work(
+                                                             context, sample, context.map, context.self, count_peer))});
+    survey.token_sum += sample.token;
+    survey.id_checksum += mix_bits(sample.id.value);
+    survey.task_seconds += request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
+    survey.unlendable_seconds += estimate_unlendable_seconds(request.cost, sample);
+    node.size_bytes += static_cast<double>(sample.size_bytes);
+  }
+  survey.peer_count = static_cast<double>(exchange_counts.size());
+  for (const auto& [peer, count] : exchange_counts) {
+    survey.message_seconds += request.cost.estimate_seconds({.message_count = 2 * count});
+  }
+  for (PricedSample& patch : patches) {
+    patch.seconds += survey.message_seconds / static_cast<double>(patches.size());
+    node.seconds += patch.seconds;
+  }
+  node.finished_seconds = request.cost.estimate_seconds({.task_seconds = finished_task_seconds});
+  if (survey.task_seconds > 0) node.finished_seconds *= node.seconds / survey.task_seconds;
+  if (request.max_tile_seconds) survey.tiles = group_into_tiles(context, std::move(patches), node.seconds);
+  for (const TileMap& layout : context.layouts) survey.layouts.push_back(estimate_layout(context, samples, layout));
+  return survey;
+}
+
+}  // namespace nudge

@@ -1,0 +1,94 @@
+// What the nodes tell the tree root about their loads.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "balancing/load_sampler.h"
+#include "routing/tile_map.h"
+#include "scheduler/cost_function.h"
+
+namespace nudge {
+
+struct SurveyRequest {
+  /// Of a typical node. All times of a survey are those that this node would take.
+  CostFunction cost;
+  /// If set, the survey lists the tiles, and splits those that take longer.
+  std::optional<double> max_tile_seconds;
+  bool counts_patches = false;  ///< Every patch counts as one second.
+  /// If there are any, the survey also estimates the loads under these lattices and under TileMap::create_compact.
+  std::vector<Lattice> lattices;
+  NUDGE_FIELDS(cost, max_tile_seconds, counts_patches, lattices)
+};
+
+/// A range of patches that can move as a whole.
+struct TileLoad {
+  PatchRange patches;
+  NodeId owner;
+  float seconds = 0;        ///< Per step, with its share of the owner's halos, messages and copies.
+  float price_seconds = 0;  ///< What a move takes at each end.
+  float size_bytes = 0;
+  NUDGE_FIELDS(patches, owner, seconds, price_seconds, size_bytes)
+};
+
+struct NodeLoad {
+  double seconds = 0;           ///< Of the next step.
+  double finished_seconds = 0;  ///< Of the surveyed step, whose mesh may differ.
+  double size_bytes = 0;
+  CostFunction cost;       ///< By the node's own link estimate.
+  double time_factor = 1;  ///< The node's elapsed time for a second of the survey.
+  double memory_budget_bytes = 0;
+  NUDGE_FIELDS(seconds, finished_seconds, size_bytes, cost, time_factor, memory_budget_bytes)
+};
+
+/// The loads under another TileMap, without the fixed costs of messages.
+struct LayoutLoad {
+  std::map<NodeId, float> seconds;
+  /// Sums over the nodes, for changing to that map.
+  double price_seconds = 0;
+  NUDGE_FIELDS(seconds, price_seconds)
+};
+
+/// Surveys of disjoint sets of patches merge in any order. The members that are not containers are sums.
+struct Survey {
+  Token token_sum;
+  std::uint64_t id_checksum = 0;
+  double task_seconds = 0;
+  /// The part of `task_seconds` that would stay with the owners if they lent all that they could.
+  double unlendable_seconds = 0;
+  double peer_count = 0;
+  double message_seconds = 0;
+  std::map<NodeId, NodeLoad> nodes;
+  std::vector<TileLoad> tiles;
+  std::vector<LayoutLoad> layouts;  ///< In the order of list_layouts.
+
+  void merge_survey(Survey other);
+  NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, peer_count, message_seconds, nodes, tiles,
+               layouts)
+};
+
+/// The compact map and then those of `lattices`, or nothing if there are no lattices.
+[[nodiscard]] std::vector<TileMap> list_layouts(const Application& application, const std::vector<NodeId>& owners,
+                                                const std::vector<Lattice>& lattices);
+
+/// What a move of the patch takes at each end. The new owner stores the unchanged chunks again.
+[[nodiscard]] double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes);
+
+struct SurveyContext {
+  const Application& application;
+  const SurveyRequest& request;
+  const TileMap& map;
+  std::span<const TileMap> layouts;
+  NodeId self;
+  std::uint64_t node_count = 1;
+  std::uint64_t commit_interval = 1;
+  std::function<bool(NodeId)> is_connected;
+};
+
+/// Sets only the times and the size of this node's NodeLoad.
+[[nodiscard]] Survey survey_patches(const SurveyContext& context, std::span<const PatchSample> samples,
+                                    double finished_task_seconds);
+
+}  // namespace nudge

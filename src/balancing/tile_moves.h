@@ -1,0 +1,48 @@
+// Chooses the tiles that change owners.
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "balancing/survey.h"
+
+namespace nudge {
+
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+struct MoveProblem {
+  struct Node {
+    NodeId id;
+    double seconds = 0;  ///< See NodeLoad, also for the next three.
+    double time_factor = 1;
+    double size_bytes = 0;
+    double memory_budget_bytes = kUnlimited;
+    /// The time that the node's surplus or deficit has cost so far, which pays for its moves.
+    double lost_seconds = 0;
+    /// For how many steps it has lasted. A tile moves only if it takes longer in as many steps than its move does.
+    double imbalanced_step_count = kUnlimited;
+  };
+
+  /// The nodes that may own tiles, in rank order. The tiles of other nodes move at any price.
+  std::vector<Node> nodes;
+  std::vector<TileLoad> tiles;
+  /// The first tile that a node takes from another one brings new halo peers, which cost this once and per step.
+  double new_peers_price_seconds = 0;
+  double new_peers_seconds = 0;
+};
+
+struct MovePlan {
+  TileMap map;
+  double max_seconds = 0;    ///< The elapsed time of a step on the busiest node afterwards.
+  double price_seconds = 0;  ///< Of the node for which the moves take longest.
+  std::vector<NodeId> involved_nodes;
+};
+
+/// Gives each node one range of ids with an equal elapsed time. `tiles` are all tiles. One that is too large to move
+/// stays, as a range of its own.
+[[nodiscard]] MovePlan cut_ranges(MoveProblem problem);
+
+/// Moves single tiles of `map` from the busiest nodes to the least busy ones.
+[[nodiscard]] MovePlan move_tiles(MoveProblem problem, const TileMap& map);
+
+}  // namespace nudge
