@@ -42,7 +42,7 @@ struct Activation : ActivationState {
     std::uint32_t queue_entry = 0;    ///< The one valid entry of a queued compute task, or zero.
     bool is_compute = false;
     bool unblocks_remote_send = false;
-    TimePoint ready_time;  ///< Only if unblocks_remote_send.
+    Duration ready_interior_time{};  ///< The engine's time in interior tasks when this one became ready.
   };
 
   [[nodiscard]] bool is_running() const { return phase == Phase::kAdvancing || running_task_count > 0; }

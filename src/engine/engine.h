@@ -106,6 +106,7 @@ class Engine {
   LoadSampler sampler_;
   Step open_step_;  ///< Every activation up to this step has been let through the window.
   std::optional<StepFailure> step_failure_;
+  Duration interior_time_{};  ///< Per worker, in the compute tasks that precede no remote send.
   bool is_recovering_ = true;
   bool has_failed_ = false;
   bool is_in_worker_ = false;

@@ -34,7 +34,8 @@ void Engine::begin_stage(Activation& activation) {
 void Engine::start_task(Activation& activation, TaskIndex task, TimePoint start_time) {
   ++activation.running_task_count;
   const Activation::TaskState& state = activation.tasks[task];
-  if (state.unblocks_remote_send) context_.counters.halo_task_wait.add_sample(start_time - state.ready_time);
+  if (state.unblocks_remote_send)
+    context_.counters.halo_task_wait.add_sample(interior_time_ - state.ready_interior_time);
   if (state.is_compute) cost_model_.begin_task(activation.cost, state.compute_index, start_time);
 }
 
@@ -62,6 +63,9 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
       }
     }
     activation.work += {.task_count = 1, .task_cpu_time = cpu_time};
+    if (!activation.tasks[task].unblocks_remote_send) {
+      interior_time_ += cpu_time / context_.platform.executor.get_worker_count();
+    }
     ++context_.counters.tasks_executed;
     context_.counters.tasks_reexecuted += activation.id.step <= activation.last_repeated_step ? 1 : 0;
     context_.counters.task_cpu_time += cpu_time;
@@ -131,7 +135,7 @@ void Engine::classify_tasks(Activation& activation) {
 
 void Engine::queue_task(Activation& activation, TaskIndex task) {
   Activation::TaskState& state = activation.tasks[task];
-  if (state.unblocks_remote_send) state.ready_time = context_.platform.clock.get_time();
+  state.ready_interior_time = interior_time_;
   wake_worker();
   if (!state.is_compute) return queue_.push_short_job(activation, task);
 
