@@ -32,6 +32,48 @@ faulty code to compile: otherwise a broken test or a typing error would count as
 The first 11 faults took 9 to 29 s each, with a warm compiler cache on a shared machine, nearly all of it compiling. A cold
 copy needs a full build, so CI runs the tests themselves and checks only that each entry still matches the source.
 
+## A second set of 20
+
+A model that had written none of the code chose 20 more from the source, before it read their tests. One scratch build held all
+of them, each behind an environment variable, so a fault cost a run of its component's tests and no compilation. Those tests
+detected 13 and **missed 7**. The five of these that the fault campaign was run on also passed its 300 seeds. One failed a
+test with real processes, so 6 failed nothing that was run. The whole pytest suite was not run for any.
+
+| missed fault | also run | the test now |
+|---|---|---|
+| A truncated log of version 1 is intact. | `test_stored_formats.py` passed | Truncates its last record at every byte. |
+| A disk with two incarnations in the configuration counts twice toward a restart. | campaign | Calls `match_voters` with such a configuration. |
+| A step commits while its spawned ids are looked up. | campaign; `test_api_rules.py` **failed** | Two children of the root spawn one id. |
+| A batch behind a corrupt one is acknowledged. | campaign | A read finds the corruption, and the next step refers to those chunks. |
+| Exactly half of the mounts confirm the archive. | campaign | 2 of 4 nodes are unmounted. |
+| A new root ignores `unconfirmed.txt`. | campaign | Resumes on a restored backup. |
+| A draining member counts as healthy after another's crash. | | Drains one of 4. |
+
+The campaign had no archive faults yet. The faults in retention, placement and the copy counts were all detected. Most misses
+need a second event inside the window of a first.
+
+## Copies of directories
+
+Ordinary variations of the audits' inputs were tried on real processes. Two of 3 or 5 nodes restored from a backup, two emptied
+logs, a resume with fewer nodes, an archive inside the data directory, two clusters on one archive, and faulty kernels with
+`--commit-interval` or `simulate` all gave the expected result. Four did not:
+
+| variation | result | fix, and the alternatives |
+|---|---|---|
+| `cp -al` of a stopped run, then a resume of one side | The other side's commit history grew too. It reported step 60 instead of 20, all lost, and could not resume. | Copy a linked file at its first write. Unlinking all files at the start would copy every segment. A snapshot of a live node still shares its open files. |
+| `node` on a copy of a live node's directory | It replaced that node. | Ask the address in the copied `endpoints.json` for its disk id. A new id for every new inode would make restored voters count as lost. |
+| `run` on a copy, without `--archive` | It wrote to the original's stored archive. | Refuse until the option is named. Turning archiving off would change a setting silently. |
+| A short resume after the archive was deleted | No warning, as `run` polled the nodes' warnings once a second. | Poll once more after they exit. |
+
+Still open: `status` did not name an archive part that was truncated after its release, within a resume of a few seconds.
+`verify` names it.
+
+## Tests that changed with the fixes
+
+The changes to tests of release 0.1 were compared with the rules, up to commit b4962d7. Each loosened expectation follows a
+deliberate rule: two founding tests need `recover` with fewer than 5 founders, and two contributors in a retry are summed. The
+refusal of a lagged reduction in a loop was deleted with its test, so a new test checks the values that such a reduction gives.
+
 ## Assertions in routing and recovery
 
 They had none. Each new one states what the following code relies on, and costs a comparison or two. Two candidates were left
