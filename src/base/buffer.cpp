@@ -5,6 +5,7 @@
 #include <memory>
 #include <new>
 
+#include "base/buffer_cache.h"
 #include "base/check.h"
 
 namespace nudge {
@@ -12,8 +13,11 @@ namespace nudge {
 Buffer Buffer::allocate(std::size_t size_bytes, std::size_t alignment) {
   Buffer buffer;
   if (size_bytes == 0) return buffer;
-  std::size_t capacity_bytes = size_bytes + (alignment > alignof(Header) ? alignment : 0);
-  buffer.header_ = new (::operator new(sizeof(Header) + capacity_bytes)) Header;
+  const std::size_t padding_bytes = std::max(alignment, sizeof(Header));
+  if (size_bytes + padding_bytes < size_bytes) throw std::bad_alloc();
+  const std::size_t allocation_bytes = BufferCache::round_size(size_bytes + padding_bytes);
+  buffer.header_ = new (BufferCache::allocate_memory(allocation_bytes)) Header{.allocation_bytes = allocation_bytes};
+  std::size_t capacity_bytes = allocation_bytes - sizeof(Header);
   void* data = buffer.header_ + 1;
   buffer.data_ = static_cast<std::byte*>(std::align(alignment, size_bytes, data, capacity_bytes));
   buffer.size_ = size_bytes;
@@ -35,7 +39,9 @@ Buffer Buffer::slice(std::size_t offset, std::size_t size_bytes) const {
 }
 
 void Buffer::release() noexcept {
-  if (!is_shared() || header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1) ::operator delete(header_);
+  if (!is_shared() || header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+    BufferCache::release_memory(header_, header_->allocation_bytes);
+  }
 }
 
 bool operator==(const Buffer& left, const Buffer& right) {

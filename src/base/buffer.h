@@ -14,6 +14,9 @@ namespace nudge {
 /// Distinct Buffer objects may be used from different threads.
 class Buffer {
  public:
+  /// A cache line, and the widest vector register.
+  static constexpr std::size_t kDefaultAlignment = 64;
+
   Buffer() = default;
   Buffer(const Buffer& other) noexcept : header_(other.header_), data_(other.data_), size_(other.size_) {
     if (header_ != nullptr) header_->reference_count.fetch_add(1, std::memory_order_relaxed);
@@ -33,7 +36,7 @@ class Buffer {
   }
 
   /// Uninitialized bytes. `alignment` is a power of two.
-  [[nodiscard]] static Buffer allocate(std::size_t size_bytes, std::size_t alignment = 16);
+  [[nodiscard]] static Buffer allocate(std::size_t size_bytes, std::size_t alignment = kDefaultAlignment);
   [[nodiscard]] static Buffer copy_from(ConstBytes bytes);
 
   [[nodiscard]] const std::byte* data() const { return data_; }
@@ -54,6 +57,7 @@ class Buffer {
  private:
   struct alignas(16) Header {
     std::atomic<std::size_t> reference_count{1};
+    std::size_t allocation_bytes = 0;
   };
   void release() noexcept;
 

@@ -8,6 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/buffer_cache.h"
+
 namespace nudge {
 
 void run_in_parallel(std::size_t thread_count, std::size_t count, const std::function<void(std::size_t)>& body) {
@@ -15,6 +17,7 @@ void run_in_parallel(std::size_t thread_count, std::size_t count, const std::fun
   std::mutex mutex;
   std::map<std::size_t, std::exception_ptr> errors;
   const auto run_indices = [&] {
+    const BufferCache buffer_cache;
     for (std::size_t index = next_index++; index < count; index = next_index++) {
       try {
         body(index);

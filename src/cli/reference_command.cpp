@@ -5,6 +5,7 @@
 #include "cli/crash_report.h"
 #include "cli/output.h"
 #include "cli/step_export.h"
+#include "platform/process_tuning.h"
 #include "reference/reference.h"
 #include "telemetry/run_totals.h"
 
@@ -50,6 +51,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& options, const Applica
   check_output_path(options.workload.report_path);
   check_export_target(options.export_target);
 
+  retain_freed_memory();
   const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload);
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();

@@ -101,8 +101,7 @@ void PatchExecution::add_to_summary(const Token& token, const StepEnd& step_end,
 bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks) {
   bool is_received = false;
   const std::span<const StageGraph::Port> ports = graph_.get_receives();
-  for (std::size_t index = 0; index < ports.size(); ++index) {
-    if (ports[index].peer != message.source || ports[index].tag != message.tag) continue;
+  graph_.get_receive_table().visit_ports(message.source, message.tag, [&](std::uint32_t index) {
     is_received = true;
     Input& input = messages_[index];
     if (!input.is_filled) {
@@ -115,7 +114,7 @@ bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<Ta
           "A task is nondeterministic, or two patches have the id {}",
           message.source, step_, state_.get_id(), message.tag, message.source);
     }
-  }
+  });
   return is_received;
 }
 
@@ -226,6 +225,7 @@ void PatchExecution::build_graph(const Application& application) {
     graph_.clear();
     const ApplicationScope scope;
     application.build_stage(get_stage_info(), graph_);
+    graph_.index_ports();
     if (!has_stage_) declarations_.add_stage(graph_, step_);
     for (const StageGraph::Access& access : graph_.get_accesses()) state_.reserve_block(access.block);
     for (const StageGraph::Scratch& scratch : graph_.get_scratch_blocks()) state_.reserve_block(scratch.block);

@@ -9,7 +9,6 @@
 namespace nudge {
 namespace {
 
-constexpr std::size_t kBlockAlignment = 16;
 /// Hashing speed that the simulator charges.
 constexpr std::uint64_t kHashedBytesPerNanosecond = 20;
 
@@ -188,7 +187,7 @@ void PatchState::adopt_decoded() {
   for (Block& block : blocks_) {
     // A small slice must not keep a whole frame alive.
     if (block.data.size() <= kChunkSizeBytes) block.data = Buffer::copy_from(block.data.get_bytes());
-    align_buffer(block.data, kBlockAlignment);
+    align_buffer(block.data, Buffer::kDefaultAlignment);
   }
   forget_stored_chunks();
 }

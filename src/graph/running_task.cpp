@@ -5,24 +5,6 @@
 #include "base/prefetch.h"
 
 namespace nudge {
-namespace {
-
-/// Messages that are sent together are also released together, at a commit, so small ones share an allocation.
-Buffer allocate_payload(std::size_t size_bytes) {
-  constexpr std::size_t kSlabBytes = std::size_t{64} << 10U;
-  constexpr std::size_t kAlignment = 16;
-  if (size_bytes == 0 || size_bytes > kSlabBytes / 8) return Buffer::allocate(size_bytes);
-  thread_local Buffer slab;
-  thread_local std::size_t offset = 0;
-  if (offset + size_bytes > slab.size()) {
-    slab = Buffer::allocate(kSlabBytes);
-    offset = 0;
-  }
-  return slab.slice(std::exchange(offset, offset + (size_bytes + kAlignment - 1) / kAlignment * kAlignment),
-                    size_bytes);
-}
-
-}  // namespace
 
 RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs& outputs,
                          std::optional<std::byte> poison)
@@ -82,19 +64,18 @@ MutableBytes RunningTask::resize_block(BlockId block, std::uint64_t size_bytes, 
 }
 
 ConstBytes RunningTask::receive(PatchId source, MessageTag tag) const {
-  for (std::uint32_t index = task_.receives.begin; index < task_.receives.end; ++index) {
-    const StageGraph::Port& port = execution_.graph_.get_receives()[index];
-    if (port.peer == source && port.tag == tag) return execution_.messages_[index].payload.get_bytes();
+  if (const auto index = execution_.graph_.get_receive_table().find_port(source, tag, task_.receives)) {
+    return execution_.messages_[*index].payload.get_bytes();
   }
   throw_error("undeclared access: the message with tag {} from patch {} was not declared with receives", tag, source);
 }
 
 MutableBytes RunningTask::send(PatchId destination, MessageTag tag, std::uint64_t size_bytes) {
-  for (PatchMessage& message : messages_) {
-    if (message.destination.patch != destination || message.tag != tag) continue;
+  if (const auto index = execution_.graph_.get_send_table().find_port(destination, tag, task_.sends)) {
+    PatchMessage& message = messages_[*index - task_.sends.begin];
     if (!message.payload.empty())
       throw_error("it calls send twice for the message with tag {} to patch {}", tag, destination);
-    message.payload = allocate_payload(size_bytes);
+    message.payload = Buffer::allocate(size_bytes);
     if (poison_) std::ranges::fill(message.payload.get_mutable_bytes(), *poison_);
     return message.payload.get_mutable_bytes();
   }

@@ -15,8 +15,8 @@ IndexRange make_empty_range_at_end(const auto& elements) {
 void StageGraph::clear() {
   erase_all(tasks_);
   erase_all(accesses_);
-  erase_all(receives_);
-  erase_all(sends_);
+  receives_.clear();
+  sends_.clear();
   erase_all(awaits_);
   erase_all(contributions_);
   erase_all(scratch_blocks_);
@@ -24,16 +24,21 @@ void StageGraph::clear() {
   erase_all(last_accesses_);
 }
 
+void StageGraph::index_ports() {
+  receives_.build_index();
+  sends_.build_index();
+}
+
 StageBuilder& StageGraph::add_task(std::uint32_t kernel, std::uint64_t argument, TaskKind kind) {
-  tasks_.push_back({kernel, kind, argument, make_empty_range_at_end(accesses_), make_empty_range_at_end(receives_),
-                    make_empty_range_at_end(sends_), make_empty_range_at_end(awaits_),
+  tasks_.push_back({kernel, kind, argument, make_empty_range_at_end(accesses_), make_empty_range_at_end(get_receives()),
+                    make_empty_range_at_end(get_sends()), make_empty_range_at_end(awaits_),
                     make_empty_range_at_end(contributions_)});
   return *this;
 }
 
 StageBuilder& StageGraph::receives(PatchId source, MessageTag tag) {
   const TaskIndex task = get_last_task();
-  receives_.push_back({task, false, source, tag});
+  receives_.add_port({task, false, source, tag});
   ++tasks_[task].receives.end;
   return *this;
 }
@@ -85,7 +90,7 @@ StageBuilder& StageGraph::add_access(BlockId block, ByteRange range, AccessMode 
 
 StageBuilder& StageGraph::add_send(PatchId destination, MessageTag tag, bool is_to_merge_target) {
   const TaskIndex task = get_last_task();
-  sends_.push_back({task, is_to_merge_target, destination, tag});
+  sends_.add_port({task, is_to_merge_target, destination, tag});
   ++tasks_[task].sends.end;
   return *this;
 }

@@ -8,17 +8,10 @@
 #include "base/partial_reduction.h"
 #include "base/prefetch.h"
 #include "base/small_vector.h"
+#include "graph/port_table.h"
 #include "nudge/core.h"
 
 namespace nudge {
-
-using TaskIndex = std::uint32_t;
-
-/// The indices from `begin` up to but excluding `end`.
-struct IndexRange {
-  std::uint32_t begin = 0;
-  std::uint32_t end = 0;
-};
 
 enum class AccessMode : std::uint8_t { kRead, kWrite, kWriteDisjoint };
 
@@ -43,13 +36,7 @@ class StageGraph final : public StageBuilder {
     std::uint32_t previous_index;  ///< Of the same block and mode.
     ByteRange range;
   };
-  /// A message to or from `peer`.
-  struct Port {
-    TaskIndex task;
-    bool is_to_merge_target;
-    PatchId peer;
-    MessageTag tag;
-  };
+  using Port = PortTable::Port;
   struct Await {
     TaskIndex task;
     ReductionKey key;
@@ -60,6 +47,8 @@ class StageGraph final : public StageBuilder {
   };
 
   void clear();
+  /// After the last declaration.
+  void index_ports();
 
   StageBuilder& add_task(std::uint32_t kernel, std::uint64_t argument, TaskKind kind) override;
   StageBuilder& reads(BlockId block, ByteRange range) override { return add_access(block, range, AccessMode::kRead); }
@@ -82,8 +71,10 @@ class StageGraph final : public StageBuilder {
     const IndexRange range = tasks_[task].accesses;
     return get_accesses().subspan(range.begin, range.end - range.begin);
   }
-  [[nodiscard]] std::span<const Port> get_receives() const { return receives_; }
-  [[nodiscard]] std::span<const Port> get_sends() const { return sends_; }
+  [[nodiscard]] std::span<const Port> get_receives() const { return receives_.get_ports(); }
+  [[nodiscard]] std::span<const Port> get_sends() const { return sends_.get_ports(); }
+  [[nodiscard]] const PortTable& get_receive_table() const { return receives_; }
+  [[nodiscard]] const PortTable& get_send_table() const { return sends_; }
   [[nodiscard]] std::span<const Await> get_awaits() const { return awaits_; }
   [[nodiscard]] std::span<const ContributionSpec> get_contributions() const { return contributions_; }
   [[nodiscard]] std::span<const Scratch> get_scratch_blocks() const { return scratch_blocks_; }
@@ -110,8 +101,8 @@ class StageGraph final : public StageBuilder {
 
   SmallVector<Task, 4> tasks_;
   SmallVector<Access, 10> accesses_;
-  SmallVector<Port, 4> receives_;
-  SmallVector<Port, 4> sends_;
+  PortTable receives_;
+  PortTable sends_;
   SmallVector<Await, 4> awaits_;
   SmallVector<ContributionSpec, 2> contributions_;
   SmallVector<Scratch, 2> scratch_blocks_;

@@ -79,11 +79,14 @@ void pin_thread(unsigned processor) {
   sched_setaffinity(0, sizeof(processors), &processors);
 }
 
-void tune_node_process() {
-  // Buffers are freed and allocated again every step. By default their pages would go back to the kernel each time.
+void retain_freed_memory() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 256 << 20);
   mallopt(M_TOP_PAD, 64 << 20);
+}
+
+void tune_node_process() {
+  retain_freed_memory();
   request_huge_pages();
   raise_descriptor_limit();
 }

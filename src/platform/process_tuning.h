@@ -16,6 +16,8 @@ std::vector<unsigned> pin_process(std::size_t first_core_index, std::size_t core
 /// Binds the calling thread to one of the processors that pin_process returned.
 void pin_thread(unsigned processor);
 
+/// Makes the allocator keep freed memory, so that the buffers of each step cause no page faults.
+void retain_freed_memory();
 /// Sets the allocator and the descriptor limit.
 void tune_node_process();
 /// After tune_node_process: asks for transparent huge pages for the next 56 MiB of the calling thread's heap.

@@ -1,0 +1,66 @@
+#include "base/buffer_cache.h"
+
+#include <sanitizer/asan_interface.h>
+
+#include <algorithm>
+#include <bit>
+#include <new>
+#include <utility>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxCachedBlockBytes = BufferCache::kMaxCachedBytes / 2;
+
+thread_local BufferCache* thread_cache = nullptr;
+
+/// There are 8 size classes between two powers of two, and none is narrower than 16 bytes.
+std::size_t get_class_shift(std::size_t size_bytes) { return std::max<std::size_t>(std::bit_width(size_bytes), 8) - 4; }
+
+std::size_t get_size_class(std::size_t size_bytes) {
+  const std::size_t shift = get_class_shift(size_bytes);
+  return 8 * shift + (size_bytes >> shift);
+}
+
+}  // namespace
+
+BufferCache::BufferCache() : enclosing_cache_(std::exchange(thread_cache, this)) {}
+
+BufferCache::~BufferCache() {
+  thread_cache = enclosing_cache_;
+  clear();
+}
+
+std::size_t BufferCache::round_size(std::size_t size_bytes) {
+  if (size_bytes > kMaxCachedBlockBytes) return size_bytes;
+  const std::size_t mask = (std::size_t{1} << get_class_shift(size_bytes)) - 1;
+  return (size_bytes + mask) & ~mask;
+}
+
+void* BufferCache::allocate_memory(std::size_t size_bytes) {
+  if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator new(size_bytes);
+  FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
+  if (head == nullptr) return ::operator new(size_bytes);
+  ASAN_UNPOISON_MEMORY_REGION(head, size_bytes);
+  thread_cache->cached_bytes_ -= size_bytes;
+  return std::exchange(head, head->next);
+}
+
+void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept {
+  if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator delete(memory);
+  // Otherwise sizes that are no longer in use could fill the cache for good.
+  if (thread_cache->cached_bytes_ + size_bytes > kMaxCachedBytes) thread_cache->clear();
+  FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
+  head = new (memory) FreeBlock{head};
+  ASAN_POISON_MEMORY_REGION(head + 1, size_bytes - sizeof(FreeBlock));
+  thread_cache->cached_bytes_ += size_bytes;
+}
+
+void BufferCache::clear() noexcept {
+  for (FreeBlock*& head : free_lists_) {
+    while (head != nullptr) ::operator delete(std::exchange(head, head->next));
+  }
+  cached_bytes_ = 0;
+}
+
+}  // namespace nudge
