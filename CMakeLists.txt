@@ -31,6 +31,8 @@ endforeach()
 set_source_files_properties(src/transport/tcp_options.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(nudge PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> PRIVATE src)
 target_compile_features(nudge PUBLIC cxx_std_20)
+# A kernel with several components has more pairs of arrays that might overlap than g++ checks by default.
+target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=vect-max-version-for-alias-checks=200>)
 # Contraction into FMA would make results depend on inlining decisions.
 target_compile_options(nudge PUBLIC $<$<NOT:$<COMPILE_LANGUAGE:Fortran>>:-ffp-contract=off>)
 include(cmake/fortran_flags.cmake)

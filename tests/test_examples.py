@@ -2,7 +2,11 @@
 
 import json
 import os
+import platform
+import re
+import shlex
 import signal
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +18,7 @@ from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, Pr
 SMALL_INPUTS = {
     "heat": None,
     "cylinder": None,
+    "fortran_wave": "cells = 16\npatch_cells = 4\n",
     "blob": "[mesh]\nroot_patches = 3\npatch_cells = 4\nmax_level = 1\n[solver]\ntolerance = 1e-2\n",
     "shock_tube": "[mesh]\nroot_patches = 6\npatch_cells = 8\n",
 }
@@ -88,6 +93,30 @@ def test_the_shipped_input_file_holds_the_defaults(name: str) -> None:
 def test_index_checks_change_no_result() -> None:
     arguments = ("reference", "--steps", 12)
     assert run_program("heat_unchecked", *arguments).stdout == run_program("heat", *arguments).stdout
+
+
+def test_fortran_wave_matches_the_standing_wave(tmp_path: Path) -> None:
+    (tmp_path / "input.toml").write_text("cells = 32\npatch_cells = 8\n")
+    run_program("fortran_wave", "reference", tmp_path / "input.toml", "--steps", 30, "--export-step", 30, "--format",
+                "plotfile", "--output", tmp_path / "plt")
+    cells = yt.load(str(tmp_path / "plt")).all_data()
+    mode = np.prod([np.sin(2 * np.pi * np.asarray(cells["index", axis])) for axis in "xyz"], axis=0)
+    phase = 2 * np.arcsin(0.5 * np.sqrt(3) * np.sin(np.pi / 32))  # Per step of the discrete scheme.
+    expected = mode * np.cos(30.5 * phase) / np.cos(0.5 * phase)
+    np.testing.assert_allclose(np.asarray(cells["boxlib", "height"]), expected, atol=1e-12)
+
+
+@pytest.mark.parametrize("name, min_loop_count", [("nudge_heat", 2), ("nudge_flux_euler", 8), ("nudge_euler", 8)])
+def test_checked_loops_vectorize(name: str, min_loop_count: int, tmp_path: Path) -> None:
+    commands = json.loads((BINARY_DIRECTORY.parent / "compile_commands.json").read_text())
+    command = next(entry["command"] for entry in commands if f"/{name}.dir/" in entry["command"])
+    arguments = shlex.split(command.partition(" -o ")[0])
+    if platform.machine() == "x86_64":
+        arguments.append("-march=x86-64-v3")
+    report = subprocess.run([*arguments, "--param=vect-epilogues-nomask=0", "-fopt-info-vec-optimized", "-c",
+                             REPOSITORY / "benchmarks" / "mesh_peers" / f"{name}.cpp", "-o", tmp_path / "kernels.o"],
+                            check=True, capture_output=True, text=True).stderr
+    assert len(re.findall(r"mesh_kernel\.h.*loop vectorized", report)) >= min_loop_count, report
 
 
 def test_an_unknown_key_is_refused(tmp_path: Path) -> None:

@@ -117,7 +117,8 @@ class SimulationBase : public Application {
   template <typename Function>
   KernelBuilder add_flux_update(std::string name, Field state, TimestepSource dt, Function compute_flux,
                                 const RungeKuttaOptions& stage = {}) {
-    const auto dispatch_axis = [compute_flux](Region& region, int axis, const OutputView& flux) {
+    const auto dispatch_axis = [compute_flux = std::move(compute_flux)](Region& region, int axis,
+                                                                        const OutputView& flux) {
       if (axis == 0) compute_flux(region, std::integral_constant<int, 0>{}, flux);
       if (axis == 1) compute_flux(region, std::integral_constant<int, 1>{}, flux);
       if (axis == 2) compute_flux(region, std::integral_constant<int, 2>{}, flux);

@@ -1,4 +1,8 @@
-// The inline part of the index checks of ArrayView. Not for applications.
+// The inline part of the index checks of ArrayView. Not for applications. See journal/index-checks.md.
+//
+// A branch per access would keep loops from vectorizing. So in a speculative loop, an access at a small constant offset
+// from the loop's index only notes whether that offset is valid from every index, which is loop-invariant. If one is
+// not, the kernel runs again with a check of each access.
 #pragma once
 
 #include <cstdint>
@@ -11,28 +15,40 @@ struct AccessRule;
 // calls only always_inline functions, and uses no std::array but Index.
 namespace detail {
 
-/// A distinct type, so that the optimizer knows that its stores change no other integer.
-enum class LoopIndex : int {};
-/// The cell that Region::for_each_cell is visiting. See IndexLimits::has_valid_constant_offset.
-inline thread_local constinit LoopIndex loop_i{};
-inline thread_local constinit LoopIndex loop_j{};
-inline thread_local constinit LoopIndex loop_k{};
+inline constexpr int kMaxPatchCells = 1 << 14;
+inline constexpr int kMaxConstantOffset = 4;
+/// Loops visit the faces of axis 0, 1 or 2, or cells.
+inline constexpr int kCellLoop = 3;
+
+// Reassociation would let the two copies of a loop round differently, and a speculative read can leave its allocation.
+#if defined(__ASSOCIATIVE_MATH__) || defined(__FAST_MATH__) || defined(__SANITIZE_ADDRESS__) || !defined(__OPTIMIZE__)
+inline constexpr bool kCanSpeculate = false;
+#else
+inline constexpr bool kCanSpeculate = true;
+#endif
+
+// Distinct types, so that the optimizer knows that their stores change no other integer.
+enum class LoopValue : int {};
+enum class LoopFlags : std::uint64_t {};
+
+/// The running loop of a Region. After inlining, the compiler forwards its stores to the accesses.
+struct LoopState {
+  LoopValue i{};
+  LoopValue j{};
+  LoopValue k{};
+  LoopValue kind{};
+  LoopValue is_speculative{};
+  LoopFlags violations{};  ///< Nonzero after an access whose constant offset is not valid from every index.
+};
+inline thread_local constinit LoopState loop_state;
+
+/// Takes the speculative writes that may be invalid.
+inline thread_local constinit double* discarded_row = nullptr;
 
 // The index is passed as scalars: packing it into registers stalls callers that have just stored its elements.
 // A rule does not change while its view is valid, so the result depends on the arguments alone.
 [[nodiscard, gnu::const, gnu::cold]] bool is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept;
 [[noreturn]] void throw_index_error(const AccessRule* rule, int i, int j, int k, int component);
-
-/// Keeps the alternative out of the loop and its registers.
-[[nodiscard, gnu::always_inline]] inline bool assume_likely(bool condition) {
-  return __builtin_expect_with_probability(condition, 1, 1.0);
-}
-
-[[nodiscard, gnu::always_inline]] inline std::int64_t get_max_magnitude(std::int64_t left, std::int64_t right) {
-  left = __builtin_llabs(left);
-  right = __builtin_llabs(right);
-  return left > right ? left : right;
-}
 
 struct IndexRange {
   [[nodiscard, gnu::always_inline]] bool contains_index(int index) const {
@@ -56,35 +72,47 @@ struct IndexRanges {
   IndexRange k_range;
 };
 
+/// Classes of offsets up to kMaxConstantOffset. An offset belongs to the set if any of its bits is in it.
+struct OffsetSet {
+  std::uint64_t distances = 0;   ///< One bit per axis and distance.
+  std::uint64_t directions = 0;  ///< One bit per combination of below 0, 0, 1 or above 1 along the three axes.
+};
+
+[[nodiscard, gnu::always_inline]] constexpr std::uint64_t get_distance_bit(int axis, std::int64_t distance) {
+  return std::uint64_t{1} << (16 * axis + kMaxConstantOffset + distance);
+}
+
+[[nodiscard, gnu::always_inline]] constexpr int classify_distance(std::int64_t distance) {
+  return int{distance >= 0} + int{distance > 0} + int{distance > 1};
+}
+
+[[nodiscard, gnu::always_inline]] constexpr std::uint64_t get_direction_bit(std::int64_t di, std::int64_t dj,
+                                                                            std::int64_t dk) {
+  return std::uint64_t{1} << (classify_distance(di) + 4 * classify_distance(dj) + 16 * classify_distance(dk));
+}
+
+[[nodiscard, gnu::always_inline]] inline bool is_small_constant(std::int64_t distance) {
+  return __builtin_constant_p(distance) && -kMaxConstantOffset <= distance && distance <= kMaxConstantOffset;
+}
+
 /// Sufficient conditions for a valid index that are cheap to test. `rule` decides about the other indices.
 struct IndexLimits {
-  [[nodiscard, gnu::always_inline]] bool is_known_valid(int i, int j, int k, bool is_output) const {
-    return has_valid_constant_offset(i, j, k) ||
-           (included.contains_index(i, j, k) && !(is_output && excluded.contains_index(i, j, k)));
+  /// Zero if the offset is valid from every index of the running loop.
+  [[nodiscard, gnu::always_inline]] std::uint64_t find_violations(std::int64_t di, std::int64_t dj,
+                                                                  std::int64_t dk) const {
+    const OffsetSet& invalid = invalid_offsets[static_cast<int>(loop_state.kind)];
+    return (invalid.distances & (get_distance_bit(0, di) | get_distance_bit(1, dj) | get_distance_bit(2, dk))) |
+           (invalid.directions & get_direction_bit(di, dj, dk));
   }
-  /// False unless the compiler can prove that the offset from the cell of for_each_cell is constant. The test is then
-  /// loop-invariant, and for that cell itself there is none.
-  [[nodiscard, gnu::always_inline]] bool has_valid_constant_offset(int i, int j, int k) const {
-    const std::int64_t di = std::int64_t{i} - static_cast<int>(loop_i);
-    const std::int64_t dj = std::int64_t{j} - static_cast<int>(loop_j);
-    const std::int64_t dk = std::int64_t{k} - static_cast<int>(loop_k);
-    if (!__builtin_constant_p(di) || !__builtin_constant_p(dj)) return false;
-    if (__builtin_constant_p(dk)) return is_offset_valid(di, dj, dk);
-    // view(i, j) of a 2D mesh.
-    return __builtin_constant_p(k) && assume_likely(dk == 0) && is_offset_valid(di, dj, 0);
-  }
-  [[nodiscard, gnu::always_inline]] bool is_offset_valid(std::int64_t di, std::int64_t dj, std::int64_t dk) const {
-    const unsigned max_offset = (di != 0) + (dj != 0) + (dk != 0) > 1 ? max_diagonal_offset : max_axial_offset;
-    const std::int64_t distance = get_max_magnitude(get_max_magnitude(di, dj), dk);
-    return assume_likely(int{distance <= max_offset} & (int{dk == 0} | int{included.k_range.extent > 1}));
+  [[nodiscard, gnu::always_inline]] bool allows_index(int i, int j, int k, bool is_output) const {
+    return (included.contains_index(i, j, k) && !(is_output && excluded.contains_index(i, j, k))) ||
+           is_index_valid(rule, i, j, k);
   }
 
   IndexRanges included;
-  IndexRanges excluded;  ///< Only of an output: the cells of other tasks.
-  /// The offsets that are valid from every cell of the region: along one axis, and along each of several.
-  unsigned max_axial_offset = 0;
-  unsigned max_diagonal_offset = 0;
-  const AccessRule* rule = nullptr;  ///< If null, every index is accepted.
+  IndexRanges excluded;                      ///< Only of an output: the cells of other tasks.
+  OffsetSet invalid_offsets[kCellLoop + 1];  ///< By the kind of loop.
+  const AccessRule* rule = nullptr;          ///< If null, every index is accepted.
 };
 
 }  // namespace detail

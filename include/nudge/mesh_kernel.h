@@ -2,12 +2,20 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
+#include <numeric>
 #include <span>
+#include <vector>
 
 #include "nudge/core.h"
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
+
+[[nodiscard]] constexpr double get_identity(ReductionOperator op) {
+  if (op == ReductionOperator::kSum) return 0;
+  return (op == ReductionOperator::kMin ? 1 : -1) * std::numeric_limits<double>::infinity();
+}
 
 /// The position in the step's program and the global values. Identical on all patches.
 class GlobalState {
@@ -52,6 +60,10 @@ class Region : public GlobalState {
   [[nodiscard]] virtual InputView read(Field field) const = 0;
   /// The new values, initially zero and separate from those of read. Write only inside the boxes.
   [[nodiscard]] virtual OutputView write(Field field) = 0;
+  /// As read and write, for a kernel without interior tasks: the whole patch as one contiguous Fortran array
+  /// u(1-g:n+g, 1-g:n+g[, 1-g:n+g], component_count). g is the halo_width of an input with ghost cells, and else 0.
+  [[nodiscard]] virtual const double* read_array(Field field) const = 0;
+  [[nodiscard]] virtual double* write_array(Field field) = 0;
   /// Combines `value` into element `index` of the patch's contribution. May be called any number of times.
   virtual void contribute(Reduction reduction, double value, int index = 0) = 0;
 
@@ -66,14 +78,11 @@ class Region : public GlobalState {
   template <typename Function>
   [[gnu::flatten]] void for_each_cell(Function&& function) const {
     for (const Box box : get_boxes()) {
-      box.for_each_index([&](const Index& cell) {
-#ifndef NUDGE_UNCHECKED_INDICES
-        detail::loop_i = detail::LoopIndex{cell[0]};
-        detail::loop_j = detail::LoopIndex{cell[1]};
-        detail::loop_k = detail::LoopIndex{cell[2]};
-#endif
-        function(cell);
-      });
+      if (detail::kCanSpeculate && is_speculative_) {
+        run_loop<true>(box, detail::kCellLoop, function);
+      } else {
+        run_loop<false>(box, detail::kCellLoop, function);
+      }
     }
   }
   /// Calls function(Index) for the lower face along `axis` of each cell, and for the upper faces of the patch.
@@ -81,18 +90,72 @@ class Region : public GlobalState {
   [[gnu::flatten]] void for_each_face(int axis, Function&& function) const {
     const int patch_cells = get_geometry().patch_cells;
     for (Box box : get_boxes()) {
-      if (box.upper.at(axis) == patch_cells || has_all_upper_faces_) ++box.upper[axis];
-      box.for_each_index(function);
+      if (box.upper.at(axis) == patch_cells || computes_fluxes_) ++box.upper[axis];
+      if (!detail::kCanSpeculate || !is_speculative_) {
+        run_loop<false>(box, axis, function);
+      } else if (computes_fluxes_) {
+        run_loop<true, true>(box, axis, function);
+      } else {
+        run_loop<true>(box, axis, function);
+      }
     }
+  }
+  /// Returns the Sum{}, Min{} or Max{} of function(Index) over the cells of the region, in a fixed order that
+  /// vectorizes. It is NaN if any value is.
+  template <ReductionOperator Operator, typename Function>
+  [[nodiscard, gnu::flatten]] double reduce_cells(std::integral_constant<ReductionOperator, Operator> /*op*/,
+                                                  Function&& function) const {
+    const auto combine_values = [](double total, double value) {
+      if constexpr (Operator == ReductionOperator::kSum) return total + value;
+      const bool is_beyond = Operator == ReductionOperator::kMin ? value < total : value > total;
+      return int{is_beyond} | __builtin_isnan(value) ? value : total;
+    };
+    std::vector<double> columns(get_geometry().patch_cells, get_identity(Operator));
+    double* const totals = columns.data();
+    for_each_cell([&](const Index& cell) { totals[cell[0]] = combine_values(totals[cell[0]], function(cell)); });
+    return std::accumulate(columns.begin() + 1, columns.end(), columns.front(), combine_values);
   }
 
  protected:
   ~Region() = default;
-  /// Makes for_each_face visit the upper faces of every box.
-  void include_upper_faces() { has_all_upper_faces_ = true; }
+  /// Makes for_each_face visit the upper faces of every box, in any order.
+  void set_computes_fluxes() { computes_fluxes_ = true; }
+  [[nodiscard]] bool computes_fluxes() const { return computes_fluxes_; }
+  /// See mesh_index_limits.h.
+  void set_speculative(bool is_speculative) { is_speculative_ = is_speculative; }
 
  private:
-  bool has_all_upper_faces_ = false;
+  template <bool IsSpeculative, bool IsIndependent = false, typename Function>
+  static void run_loop(const Box& box, int kind, Function& function) {
+    using detail::loop_state, detail::LoopValue;
+    const auto [lower_i, lower_j, lower_k] = box.lower;
+    const auto [upper_i, upper_j, upper_k] = box.upper;
+    if (lower_i >= upper_i || lower_j >= upper_j) return;
+    detail::LoopFlags violations = loop_state.violations;
+    const auto visit_index = [&](int i, int j, int k) {
+      loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}};
+      function(Index{i, j, k});
+      violations =
+          detail::LoopFlags{static_cast<std::uint64_t>(violations) | static_cast<std::uint64_t>(loop_state.violations)};
+    };
+    for (int k = lower_k; k < upper_k; ++k) {
+      for (int j = lower_j; j < upper_j; ++j) {
+        if constexpr (IsIndependent) {
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+          for (int i = lower_i; i < upper_i; ++i) visit_index(i, j, k);
+        } else {
+          for (int i = lower_i; i < upper_i; ++i) visit_index(i, j, k);
+        }
+      }
+    }
+    // No index is a small offset from this one.
+    loop_state = {.i = LoopValue{std::numeric_limits<int>::min()}, .violations = violations};
+  }
+
+  bool computes_fluxes_ = false;
+  bool is_speculative_ = false;
 };
 
 }  // namespace nudge::mesh

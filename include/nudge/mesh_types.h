@@ -74,11 +74,37 @@ struct ArrayView {
 
   /// Throws Error for an index that the task must not access. See "Index checks" in docs/mesh.md.
   [[nodiscard, gnu::always_inline]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
-// Without the checks a mesh code takes 15 to 35% less time, but a bad index gives wrong values and no error. So define
-// this only for kernels whose indices cannot depend on the data, after a checked run. See journal/index-checks.md.
 #ifndef NUDGE_UNCHECKED_INDICES
-    if ((!limits.is_known_valid(i, j, k, !std::is_const_v<Value>) && !detail::is_index_valid(limits.rule, i, j, k)) ||
-        (component != 0 && static_cast<unsigned>(component) >= static_cast<unsigned>(component_count))) {
+    using detail::loop_state;
+    constexpr bool kIsOutput = !std::is_const_v<Value>;
+    // Masks come from shifts, since g++ turns comparisons into branches that it then fails to move out of the loop.
+    const std::int64_t bad_component_mask = __builtin_constant_p(component) && component == 0
+                                                ? 0
+                                                : (component | (component_count - std::int64_t{1} - component)) >> 63;
+    const std::int64_t di = std::int64_t{i} - static_cast<int>(loop_state.i);
+    const std::int64_t dj = std::int64_t{j} - static_cast<int>(loop_state.j);
+    std::int64_t dk = std::int64_t{k} - static_cast<int>(loop_state.k);
+    std::uint64_t violations = bad_component_mask;
+    // view(i, j) of a 2D mesh.
+    if (__builtin_constant_p(k) && k == 0) {
+      violations |= dk;
+      dk = 0;
+    }
+    if (detail::is_small_constant(di) && detail::is_small_constant(dj) && detail::is_small_constant(dk) &&
+        !(kIsOutput && (di | dj | dk) != 0)) {
+      violations |= limits.find_violations(di, dj, dk);
+      loop_state.violations = detail::LoopFlags{static_cast<std::uint64_t>(loop_state.violations) | violations};
+      if (loop_state.is_speculative != detail::LoopValue{}) {
+        if constexpr (!kIsOutput) return origin[get_offset(i, j, k, component & ~bad_component_mask)];
+        const std::uintptr_t valid_mask = ((violations | -violations) >> 63U) - 1;
+        const auto row = reinterpret_cast<std::uintptr_t>(origin) + get_offset(0, j, k, component) * sizeof(Value);
+        return reinterpret_cast<Value*>((row & valid_mask) |
+                                        (reinterpret_cast<std::uintptr_t>(detail::discarded_row) & ~valid_mask))[i];
+      }
+      if (violations == 0) [[likely]]
+        return origin[get_offset(i, j, k, component)];
+    }
+    if (bad_component_mask != 0 || !limits.allows_index(i, j, k, kIsOutput)) {
       detail::throw_index_error(limits.rule, i, j, k, component);
     }
 #endif

@@ -4,9 +4,68 @@
 #include "mesh/flux_correction.h"
 #include "mesh/index_check.h"
 #include "mesh/kernel_operation.h"
+#include "mesh/vector_loops.h"
 
 namespace nudge::mesh {
 namespace {
+
+/// The fluxes of a tile along one axis. Those of all axes, with the tile's inputs, then stay in a core's own cache.
+constexpr int kTileValueCount = 10 << 10;
+
+/// Calls function(Box) for parts of `box` with whole rows and about `cell_count` cells.
+template <typename Function>
+void for_each_tile(const Box& box, int cell_count, const Function& function) {
+  Index extent{box.get_extent(0), box.get_extent(1), box.get_extent(2)};
+  // Thinner tiles would compute too many faces twice.
+  while (std::cmp_greater(Box{{}, extent}.count_indices(), cell_count) && std::max(extent[1], extent[2]) > 8) {
+    int& longer = extent[extent[1] > extent[2] ? 1 : 2];
+    longer = (longer + 1) / 2;
+  }
+  for (int k = box.lower[2]; k < box.upper[2]; k += extent[2]) {
+    for (int j = box.lower[1]; j < box.upper[1]; j += extent[1]) {
+      function(Box{{box.lower[0], j, k},
+                   {box.upper[0], std::min(j + extent[1], box.upper[1]), std::min(k + extent[2], box.upper[2])}});
+    }
+  }
+}
+
+/// One component of a flux update, in one plane of a tile.
+struct DivergencePlane {
+  struct Array {
+    const double* values;
+    std::ptrdiff_t row_stride;
+  };
+
+  int row_size;
+  int row_count;
+  double weight;
+  double y_ratio;  ///< The cell size along axis 0, over that along this axis.
+  double z_ratio;
+  Array factors;  ///< dt over the weighted cell size along axis 0.
+  Array state;
+  Array input;
+  Array x_flux;
+  Array y_flux;
+  Array z_flux;
+  std::ptrdiff_t z_stride;  ///< 0 in 2D.
+};
+
+NUDGE_VECTOR_LOOPS void apply_plane(const DivergencePlane plane, double* __restrict output,
+                                    std::ptrdiff_t output_stride) {
+  for (int j = 0; j < plane.row_count; ++j, output += output_stride) {
+    const double* factors = plane.factors.values + j * plane.factors.row_stride;
+    const double* state = plane.state.values + j * plane.state.row_stride;
+    const double* input = plane.input.values + j * plane.input.row_stride;
+    const double* x = plane.x_flux.values + j * plane.x_flux.row_stride;
+    const double* y = plane.y_flux.values + j * plane.y_flux.row_stride;
+    const double* z = plane.z_flux.values + j * plane.z_flux.row_stride;
+    for (int i = 0; i < plane.row_size; ++i) {
+      const double inflow = (x[i] - x[i + 1]) + (y[i] - y[i + plane.y_flux.row_stride]) * plane.y_ratio +
+                            (z[i] - z[i + plane.z_stride]) * plane.z_ratio;
+      output[i] = (1 - plane.weight) * state[i] + plane.weight * (input[i] + factors[i] * inflow);
+    }
+  }
+}
 
 /// Views the part of `values` that holds `flux` on one face of the patch.
 template <typename Value>
@@ -82,12 +141,14 @@ class FluxUpdate final : public KernelOperation {
   void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
     const double dt = get_step_length(region) * region.get_step_fraction();
     const bool saves_fluxes = region.get_task_index() == 0 && needs_flux_correction(stage);
-    for (const Box& box : region.get_boxes()) {
+    const auto update_tile = [&](const Box& box) {
       region.select_box(box);
       const Fluxes fluxes = compute_fluxes(region, box);
       apply_divergence(stage.program.fields[output_.index], region, box, fluxes, dt);
       if (saves_fluxes) save_boundary_fluxes(view_as<double>(task.write_block(boundary_fluxes_)), box, fluxes, dt);
-    }
+    };
+    for (const Box& box : region.get_boxes())
+      for_each_tile(box, kTileValueCount / fluxes_[0].component_count, update_tile);
   }
 
   /// The views are valid until this thread's next call.
@@ -113,18 +174,34 @@ class FluxUpdate final : public KernelOperation {
     const InputView input = region.read(input_);
     const OutputView output = region.write(output_);
     const Point& size = geometry.cell_size;
-    box.for_each_index([&](const Index& cell) {
-      const double factor = dt / (size[0] * (spec.volume_weight ? get_volume_weight(spec, geometry, cell) : 1));
-      for (int component = 0; component < spec.component_count; ++component) {
-        double inflow = 0;
-        for (int axis = 0; axis < spec.dimension_count; ++axis) {
-          const double* flux = fluxes[axis].get_address(cell, component);
-          inflow += (flux[0] - flux[fluxes[axis].strides[axis]]) * (size[0] / size[axis]);
-        }
-        *output.get_address(cell, component) = (1 - weight_) * *state.get_address(cell, component) +
-                                               weight_ * (*input.get_address(cell, component) + factor * inflow);
+    thread_local std::vector<double> factors;
+    factors.assign(box.get_extent(0), dt / size[0]);
+    for (int k = box.lower[2]; k < box.upper[2]; ++k) {
+      const Box cells = get_layer(box, 2, k);
+      if (spec.volume_weight) {
+        factors.clear();
+        cells.for_each_index(
+            [&](const Index& cell) { factors.push_back(dt / (size[0] * get_volume_weight(spec, geometry, cell))); });
       }
-    });
+      for (int component = 0; component < spec.component_count; ++component) {
+        const auto get_array = [&](const auto& view) {
+          return DivergencePlane::Array{view.get_address(cells.lower, component), view.strides[1]};
+        };
+        apply_plane({box.get_extent(0),
+                     box.get_extent(1),
+                     weight_,
+                     size[0] / size[1],
+                     size[0] / size[2],
+                     {factors.data(), spec.volume_weight ? box.get_extent(0) : 0},
+                     get_array(state),
+                     get_array(input),
+                     get_array(fluxes[0]),
+                     get_array(fluxes[1]),
+                     get_array(fluxes[spec.dimension_count - 1]),
+                     fluxes[2].strides[2]},
+                    output.get_address(cells.lower, component), output.strides[1]);
+      }
+    }
   }
 
   void save_boundary_fluxes(std::span<double> values, const Box& box, const Fluxes& fluxes, double dt) const {

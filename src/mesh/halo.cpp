@@ -1,43 +1,11 @@
 #include "mesh/halo.h"
 
 #include <algorithm>
-#include <limits>
-#include <tuple>
 
 #include "mesh/prolongation.h"
 
 namespace nudge::mesh {
 namespace {
-
-/// The layers of guard cells beyond the ghost cells.
-constexpr int kGuardWidth = 4;
-
-/// A thread's array for one field with its ghost cells. The guard cells and the ghost cells that are never filled hold
-/// NaNs, so that a read through get_address that exceeds the halo shows in the result, with the same bits on every
-/// thread.
-class PaddedArray {
- public:
-  [[nodiscard]] OutputView get_view(const FieldSpec& field) {
-    const Layout layout{field.owned_box, field.halo_width, field.component_count, field.corner_ghosts};
-    if (layout != layout_) {
-      const Box box = field.grow_box(field.get_padded_box(), kGuardWidth);
-      // The guard cells after one row or plane are also those before the next.
-      Box period = box;
-      for (int axis = 0; axis < field.dimension_count; ++axis) period.upper[axis] -= kGuardWidth;
-      values_.assign(field.count_values(box), std::numeric_limits<double>::quiet_NaN());
-      view_ = make_view(values_.data(), period, field.component_count);
-      layout_ = layout;
-    }
-    return view_;
-  }
-
- private:
-  using Layout = std::tuple<Box, int, int, bool>;
-
-  Layout layout_;
-  std::vector<double> values_;
-  OutputView view_;
-};
 
 /// Fills the ghost layers beyond `covered`, the ghost box of a finer face neighbor, with its outermost layer.
 void repeat_last_ghost(const FieldSpec& field, const Link& link, const Box& covered, const OutputView& padded) {
@@ -95,14 +63,6 @@ Index get_origin_in_neighbor(const Topology& topology, const Link& link) {
   return {-link.offset[0] * half_patch, -link.offset[1] * half_patch, -link.offset[2] * half_patch};
 }
 
-/// Several patches share such ghost cells. They must get equal values, or their fluxes through a common face would
-/// differ. So each uses all neighbors of the coarse cell, which are among its own cells and ghost cells.
-bool prolongs_from_ghosts(const Topology& topology, const FieldSpec& field) {
-  const MeshOptions& options = topology.get_options();
-  return field.corner_ghosts && field.prolongation == Prolongation::kLimited && options.max_level > 0 &&
-         options.patch_cells > 2;
-}
-
 /// The faces of the patch at `coarse` beyond which its finer neighbor at `link` has values of its own.
 FaceFlags find_known_faces(const Topology& topology, const FieldSpec& field, const PatchLocation& coarse,
                            const Link& link) {
@@ -110,8 +70,8 @@ FaceFlags find_known_faces(const Topology& topology, const FieldSpec& field, con
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     for (const bool is_upper : {false, true}) {
       const bool is_shared_face = link.is_face() && link.direction[axis] == (is_upper ? 1 : -1);
-      is_known[axis][is_upper] = prolongs_from_ghosts(topology, field) ? !topology.touches_wall(coarse, axis, is_upper)
-                                                                       : is_shared_face && !field.corner_ghosts;
+      is_known[axis][is_upper] = field.prolongs_from_ghosts ? !topology.touches_wall(coarse, axis, is_upper)
+                                                            : is_shared_face && !field.corner_ghosts;
     }
   }
   return is_known;
@@ -164,12 +124,12 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
       prolong_values(field, {halo.values, {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
     });
   };
-  if (!prolongs_from_ghosts(topology, field)) return prolong_into(padded);
+  if (!field.prolongs_from_ghosts) return prolong_into(padded);
   for_each_halo([&](const CoarseHalo& halo, const auto& shift, const Box& ghosts) {
     prolong_constant(field, halo.values, shift(padded), ghosts);
   });
   thread_local std::vector<double> buffer;
-  const OutputView results = make_scratch_view(buffer, field, field.grow_box(field.get_padded_box(), 1));
+  const OutputView results = make_scratch_view(buffer, field, field.grow_box(field.owned_box, field.exchange_width));
   prolong_into(results);
   for_each_halo([&](const CoarseHalo& /*halo*/, const auto& shift, const Box& ghosts) {
     copy_values(field, make_input_view(shift(results)), shift(padded), ghosts);
@@ -181,9 +141,9 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   if (!field.corner_ghosts && !link.is_face()) return {};
   const int patch_cells = topology.get_options().patch_cells;
-  // Whole coarse cells.
-  const int width = field.halo_width + (prolongs_from_ghosts(topology, field) ? field.halo_width % 2 : 0);
-  const auto get_margin = [&](int axis) { return link.direction[axis] != 0 || field.corner_ghosts ? width : 0; };
+  const auto get_margin = [&](int axis) {
+    return link.direction[axis] != 0 || field.corner_ghosts ? field.exchange_width : 0;
+  };
   const auto get_lower = [&](int axis) { return std::max(link.offset[axis] * (patch_cells / 2), -get_margin(axis)); };
   const auto get_upper = [&](int axis) {
     return std::min((link.offset[axis] + link.size) * (patch_cells / 2), patch_cells + get_margin(axis)) +
@@ -262,10 +222,9 @@ void HaloExchange::send_current_halos(TaskContext& task) const {
   send_halos(task, sources);
 }
 
-std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const {
+std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayLayout layout) const {
   if (fields_.empty()) return {};
   const OverheadScope overhead;
-  thread_local std::array<PaddedArray, kMaxFieldCount> arrays;
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
   const std::span<const Link> links = stage_.get_links();
@@ -280,7 +239,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task) const 
   }
   for (std::size_t field_index = 0; field_index < fields_.size(); ++field_index) {
     const FieldSpec& field = specs_[fields_[field_index].index];
-    const OutputView padded = arrays[fields_[field_index].index].get_view(field);
+    const OutputView padded = acquire_padded_array(field, layout, std::span(views).first(field_index));
     thread_local std::vector<CoarseHalo> coarse_halos;
     coarse_halos.clear();
     for (std::size_t index = 0; index < links.size(); ++index) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "mesh/padded_array.h"
 #include "mesh/patch_stage.h"
 
 namespace nudge::mesh {
@@ -45,7 +46,8 @@ class HaloExchange {
   /// Sends from the fields' current blocks.
   void send_current_halos(TaskContext& task) const;
   /// Returns one view per field, of a copy of its current block with ghost cells. Valid until this thread's next call.
-  [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task) const;
+  [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task,
+                                                         ArrayLayout layout = ArrayLayout::kAlignedRows) const;
 
  private:
   [[nodiscard]] bool uses_link(const Link& link) const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace nudge::mesh {
 namespace {
@@ -58,6 +59,43 @@ Box get_excluded_box(const AccessRule& rule) {
   return rule.is_output && !rule.is_interior_task ? rule.interior_box : Box{};
 }
 
+/// The offsets that may leave a field, or reach its corner ghosts, from some index of a loop of `kind`.
+constexpr detail::OffsetSet find_invalid_offsets(int dimension_count, int field_kind, int halo_width, bool has_corners,
+                                                 int kind) {
+  // How far the field extends beyond the loop's upper end.
+  const auto get_slack = [&](int axis) { return int{field_kind == axis} - int{kind == axis}; };
+  detail::OffsetSet invalid;
+  for (int axis = 0; axis < 3; ++axis) {
+    const int width = axis < dimension_count ? halo_width : 0;
+    for (int distance = -detail::kMaxConstantOffset; distance <= detail::kMaxConstantOffset; ++distance) {
+      if (distance < -width || distance > width + get_slack(axis))
+        invalid.distances |= detail::get_distance_bit(axis, distance);
+    }
+  }
+  for (int code = 0; code < 64 && !has_corners; ++code) {
+    const Index offset{code % 4 - 1, code / 4 % 4 - 1, code / 16 - 1};
+    int outside_count = 0;
+    for (int axis = 0; axis < 3; ++axis) outside_count += int{offset[axis] < 0 || offset[axis] > get_slack(axis)};
+    if (outside_count > 1) invalid.directions |= detail::get_direction_bit(offset[0], offset[1], offset[2]);
+  }
+  return invalid;
+}
+
+/// The results of find_invalid_offsets, because kernels may ask for a view at every cell.
+struct OffsetTable {
+  OffsetTable() {
+    Box{{}, {4, 4, detail::kMaxConstantOffset + 2}}.for_each_index([this](const Index& index) {
+      const auto [flags, field_kind, halo_width] = index;
+      for (int kind = 0; kind <= detail::kCellLoop; ++kind) {
+        sets[flags / 2][field_kind][halo_width][flags % 2][kind] =
+            find_invalid_offsets(2 + flags / 2, field_kind, halo_width, flags % 2 == 1, kind);
+      }
+    });
+  }
+
+  detail::OffsetSet sets[2][4][detail::kMaxConstantOffset + 2][2][4];
+};
+
 }  // namespace
 
 bool AccessRule::allows_index(const Index& index) const {
@@ -73,9 +111,11 @@ detail::IndexLimits AccessRule::get_limits() const {
   detail::IndexLimits limits{.included = convert_to_ranges(get_included_box(*this)),
                              .excluded = convert_to_ranges(get_excluded_box(*this)),
                              .rule = this};
-  if (is_output || !has_ghosts) return limits;
-  limits.max_axial_offset = field->halo_width;
-  if (is_interior_task || field->corner_ghosts) limits.max_diagonal_offset = field->halo_width;
+  static const OffsetTable kTable;
+  const int halo_width = is_output || !has_ghosts ? 0 : std::min(field->halo_width, detail::kMaxConstantOffset + 1);
+  std::ranges::copy(kTable.sets[field->dimension_count - 2][field->face_axis.value_or(detail::kCellLoop)][halo_width]
+                               [is_interior_task || field->corner_ghosts],
+                    limits.invalid_offsets);
   return limits;
 }
 
@@ -87,6 +127,28 @@ std::string AccessRule::describe_violation(const Index& index, int component) co
   }
   return fmt::format("field '{}' is {} at index ({}): {}", field->name, access, fmt::join(index, ", "),
                      describe_cause(*this, index));
+}
+
+void SpeculationControl::run_kernel(const std::function<void(bool is_speculative)>& function) {
+  using detail::loop_state;
+  const auto take_violations = [] { return std::exchange(loop_state.violations, {}) != detail::LoopFlags{}; };
+  take_violations();
+  if (state_ == State::kSpeculative) {
+    thread_local std::vector<double> discarded_row(detail::kMaxPatchCells + 1);
+    detail::discarded_row = discarded_row.data();
+    try {
+      function(true);
+      if (!take_violations()) return;
+    } catch (const std::bad_alloc&) {
+      throw;
+    } catch (const std::exception&) {
+      // An invalid read may be the cause, and the exact checks name it. Any other error recurs.
+    }
+    state_ = State::kExact;
+  }
+  function(false);
+  State expected = State::kUntested;
+  state_.compare_exchange_strong(expected, take_violations() ? State::kExact : State::kSpeculative);
 }
 
 bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept {

@@ -1,6 +1,8 @@
 // The indices that user code may access, and the diagnosis of those that it may not.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <string>
 
 #include "mesh/transfer.h"
@@ -21,6 +23,19 @@ struct AccessRule {
   bool is_output = false;
   bool has_ghosts = false;  ///< The kernel declared the field with reads.
   bool is_interior_task = false;
+};
+
+/// Decides whether the loops of one kernel may be speculative. That changes no result. See mesh_index_limits.h.
+class SpeculationControl {
+ public:
+  /// Calls `function` a second time if a speculative call has failed. It must then discard the first one's effects.
+  void run_kernel(const std::function<void(bool is_speculative)>& function);
+
+ private:
+  /// The first call is exact, so that an offset which is always wrong never reads memory.
+  enum class State : std::uint8_t { kUntested, kSpeculative, kExact };
+
+  std::atomic<State> state_ = State::kUntested;
 };
 
 }  // namespace nudge::mesh

@@ -171,6 +171,51 @@ TEST(IndexCheck, RefusesAnInteriorTaskThatReadsTheWholePatch) {
   EXPECT_THAT(run_scenario({.interior_task_count = 2}, read_origin), HasSubstr("set_interior_task_count(0)"));
 }
 
+/// Runs `kernel` for 4 steps on a field that is 1 and has no ghost cells. Returns the sum of the last step's values.
+template <typename Kernel>
+double sum_after_steps(const Kernel& kernel) {
+  Simulation<2> simulation({.root_patches = {2, 1}, .patch_cells = 16});
+  const Field ones = simulation.add_field("ones");
+  const Field result = simulation.add_field("result");
+  simulation.set_initializer([=](Region& region) { std::fill_n(region.write_array(ones), 256, 1.0); });
+  simulation.add_kernel("update", [=](Region& region) { kernel(region, region.read(ones), region.write(result)); })
+      .reads_local(ones)
+      .writes(result);
+  return integrate_field(run_simulation(simulation, 4).back(), result, 2);
+}
+
+TEST(IndexCheck, AGuardedOffsetInALaterStepIsAppliedOnce) {
+  EXPECT_EQ(sum_after_steps([](Region& region, const InputView& input, const OutputView& output) {
+              const int limit = region.get_step() == Step{4} ? 14 : 0;
+              region.for_each_cell([&](const Index& cell) {
+                if (cell[0] < limit) output(cell) += input(shift_index(cell, 0, 2));
+              });
+            }),
+            2 * 14 * 16);
+}
+
+TEST(IndexCheck, RefusesAFaceLoopOverACellFieldInALaterStep) {
+  const auto write_faces = [](Region& region, const InputView&, const OutputView& output) {
+    if (region.get_step() == Step{4}) region.for_each_face(1, [&](const Index& face) { output(face) = 1; });
+  };
+  EXPECT_THAT([&] { return sum_after_steps(write_faces); },
+              testing::ThrowsMessage<Error>(HasSubstr("is written at index (0, 16, 0)")));
+}
+
+TEST(RegionLoops, ReduceCellsCombinesEveryCellAndKeepsNan) {
+  sum_after_steps([](Region& region, const InputView& input, const OutputView&) {
+    const auto get_value = [&](const Index& cell) { return input(cell) * (cell[0] - 2 * cell[1]); };
+    EXPECT_EQ(region.reduce_cells(Sum{}, get_value), -16 * 120);
+    EXPECT_EQ(region.reduce_cells(Min{}, get_value), -30);
+    EXPECT_EQ(region.reduce_cells(Max{}, get_value), 15);
+    EXPECT_THAT(region.reduce_cells(Max{},
+                                    [](const Index& cell) {
+                                      return cell == Index{3, 2, 0} ? NAN : 1.0;
+                                    }),
+                testing::IsNan());
+  });
+}
+
 TEST(IndexCheck, ChecksTheInitializerAndTheCriterion) {
   for (const bool is_initializer_wrong : {false, true}) {
     Simulation<2> simulation({.root_patches = {2, 2}, .patch_cells = 4, .max_level = 1});

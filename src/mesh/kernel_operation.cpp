@@ -61,6 +61,15 @@ ByteRange get_partial_range(const PatchStage& stage, std::uint64_t task_index) {
   return {task_index * size_bytes, size_bytes};
 }
 
+void clear_outputs(const PatchStage& stage, const RegionShape& shape, std::span<const MutableBytes> outputs) {
+  for (std::size_t slot = 0; slot < outputs.size(); ++slot) {
+    const FieldSpec& field = stage.program.fields[stage.get_operation().accesses.written_fields[slot].index];
+    for_each_value(field, [&](std::size_t offset, const Index& index, int /*component*/) {
+      if (is_in_shape(field, shape, index)) view_as<double>(outputs[slot])[offset] = 0;
+    });
+  }
+}
+
 }  // namespace
 
 KernelBuilder SimulationBase::add_kernel(std::string name, KernelFunction kernel) {
@@ -213,19 +222,27 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     shape.boxes = {&slab, slab.is_empty() ? 0U : 1U};
   }
   const std::span<const InputView> padded_views =
-      shape.task_index == 0 ? get_kernel_exchange(stage).receive_halos(task) : std::span<const InputView>{};
+      shape.task_index == 0 ? get_kernel_exchange(stage).receive_halos(task, layout_) : std::span<const InputView>{};
   thread_local std::vector<double> contributions;
-  const auto run_kernel = [&](std::span<const MutableBytes> outputs) {
+  const auto run_kernel = [&](std::span<const MutableBytes> outputs, bool is_speculative = false) {
     reset_contributions(stage, contributions);
     TaskRegion region(stage, *this, task, shape, padded_views, outputs, contributions);
+    region.set_speculative(is_speculative);
     update_region(stage, task, region);
+    if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   };
   thread_local std::vector<MutableBytes> outputs;
   outputs.clear();
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     outputs.push_back(task.write_block(stage.program.get_output_block(slot)));
   }
-  run_kernel(outputs);
+  bool has_run = false;
+  const auto run_from_zero = [&](bool is_speculative) {
+    if (std::exchange(has_run, true)) clear_outputs(stage, shape, outputs);
+    run_kernel(outputs, is_speculative);
+  };
+  // A payload changes in place, so its kernel cannot run twice.
+  payload_windows.empty() ? speculation_.run_kernel(std::ref(run_from_zero)) : run_kernel(outputs);
   if (interior_task_count == 0) {
     submit_contributions(stage, task, contributions);
   } else if (!contributions.empty()) {

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "mesh/index_check.h"
+#include "mesh/padded_array.h"
 #include "mesh/region.h"
 
 namespace nudge::mesh {
@@ -38,6 +40,9 @@ class KernelOperation : public Operation {
   TaskType send_task_ = 0;
   TaskType combine_task_ = 0;
   BlockId partial_contributions_ = 0;
+  // These adapt to the kernel, and change no result.
+  mutable SpeculationControl speculation_;
+  mutable std::atomic<ArrayLayout> layout_ = ArrayLayout::kAlignedRows;
 };
 
 }  // namespace nudge::mesh

@@ -10,11 +10,6 @@
 namespace nudge::mesh {
 namespace {
 
-double get_identity(ReductionOperator op) {
-  if (op == ReductionOperator::kSum) return 0;
-  return (op == ReductionOperator::kMin ? 1 : -1) * std::numeric_limits<double>::infinity();
-}
-
 void combine_elements(const ReductionSpec& spec, const double* values, double* totals) {
   for (int index = 0; index < spec.size; ++index) totals[index] = combine_values(spec.op, totals[index], values[index]);
 }

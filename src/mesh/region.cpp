@@ -54,6 +54,29 @@ double PatchRegion::get_step_fraction() const {
   return get_operation().scope.is_in_subcycle ? 1.0 / (1 << geometry_.level) : 1.0;
 }
 
+void PatchRegion::check_whole_patch() const {
+  if (shape_.boxes.size() != 1 || shape_.boxes[0] != get_stage().program.topology.get_cell_box() || computes_fluxes()) {
+    throw Error("read_array and write_array need the whole patch, so they are not for flux updates or interior tasks");
+  }
+}
+
+const double* PatchRegion::read_array(Field field) const {
+  check_whole_patch();
+  const InputView view = read(field);
+  const FieldSpec& spec = get_stage().program.fields[field.index];
+  const Box box = contains_handle(get_operation().accesses.halo_fields, field) ? spec.get_padded_box() : spec.owned_box;
+  if (std::cmp_equal(view.component_stride, box.count_indices())) return view.get_address(box.lower);
+  has_copied_array_ = true;
+  thread_local std::array<std::vector<double>, kMaxFieldCount> copies;
+  copy_values(spec, view, make_scratch_view(copies[field.index], spec, box), box);
+  return copies[field.index].data();
+}
+
+double* PatchRegion::write_array(Field field) {
+  check_whole_patch();
+  return write(field).origin;
+}
+
 template <typename Value>
 ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field) const {
   // A thread has one region at a time, so a rule is unchanged for as long as its views are valid.

@@ -15,6 +15,12 @@ struct RegionShape {
   int task_index = 0;
 };
 
+[[nodiscard]] inline bool is_in_shape(const FieldSpec& field, const RegionShape& shape, Index index) {
+  if (field.face_axis)
+    index[*field.face_axis] = std::min(index[*field.face_axis], field.owned_box.upper[*field.face_axis] - 2);
+  return std::ranges::any_of(shape.boxes, [&](const Box& box) { return box.contains_index(index); });
+}
+
 [[nodiscard]] inline RegionShape get_whole_patch(const PatchStage& stage) {
   return {{&stage.program.topology.get_cell_box(), 1}};
 }
@@ -30,12 +36,17 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
   [[nodiscard]] int get_task_index() const final { return shape_.task_index; }
   [[nodiscard]] double get_step_fraction() const final;
   [[nodiscard]] double get_substep_start() const final;
+  [[nodiscard]] const double* read_array(Field field) const final;
+  [[nodiscard]] double* write_array(Field field) final;
+  /// True if read_array had to copy a field, which ArrayLayout::kDense would have avoided.
+  [[nodiscard]] bool has_copied_array() const { return has_copied_array_; }
 
   /// Makes the loops visit only `box`, which is a part of the region, with all its faces. It must stay valid.
   void select_box(const Box& box) {
     shape_.boxes = {&box, 1};
-    include_upper_faces();
+    set_computes_fluxes();
   }
+  using Region::set_speculative;
 
  protected:
   ~PatchRegion() = default;
@@ -49,6 +60,9 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
                                              Field field) const;
 
  private:
+  void check_whole_patch() const;
+
+  mutable bool has_copied_array_ = false;
   PatchGeometry geometry_;
   RegionShape shape_;
 };

@@ -118,6 +118,7 @@ class RefineOperation final : public ApplyPlanOperation {
       spec.halo_width = 1;
       spec.corner_ghosts = spec.repeats_last_ghost = false;
       spec.wall = {};
+      spec = create_field_spec(program.topology, spec.name, static_cast<const FieldOptions&>(spec));
     }
     send_task_ = program.add_task_type("send_regrid_halos", [this](const PatchStage& stage, TaskContext& task) {
       get_exchange(stage).send_current_halos(task);

@@ -7,10 +7,12 @@
 #include <cmath>
 #include <vector>
 
+#include "mesh/vector_loops.h"
+
 namespace nudge::mesh {
 namespace {
 
-bool are_finite(std::span<const double> values) {
+NUDGE_VECTOR_LOOPS bool are_finite(std::span<const double> values) {
   // An exponent of all ones carries into the sign bit. Integers raise no floating-point exception.
   constexpr std::uint64_t kExponentUnit = std::uint64_t{1} << 52U;
   std::uint64_t carries = 0;
@@ -28,21 +30,6 @@ std::string describe_index(const PatchStage& stage, const FieldSpec& field, cons
   return fmt::format("{}{} ({}), coordinates ({:g})",
                      field.component_count > 1 ? fmt::format("component {} of ", component) : "",
                      field.face_axis ? "face" : "cell", join_axes(index), join_axes(position));
-}
-
-/// Calls function(offset, index, component) for each value of a patch's `field`.
-template <typename Function>
-void for_each_value(const FieldSpec& field, const Function& function) {
-  std::size_t offset = 0;
-  for (int component = 0; component < field.component_count; ++component) {
-    field.owned_box.for_each_index([&](const Index& index) { function(offset++, index, component); });
-  }
-}
-
-bool is_in_shape(const FieldSpec& field, const RegionShape& shape, Index index) {
-  if (field.face_axis)
-    index[*field.face_axis] = std::min(index[*field.face_axis], field.owned_box.upper[*field.face_axis] - 2);
-  return std::ranges::any_of(shape.boxes, [&](const Box& box) { return box.contains_index(index); });
 }
 
 }  // namespace

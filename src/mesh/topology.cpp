@@ -8,8 +8,8 @@
 namespace nudge::mesh {
 namespace {
 
-/// Keeps a patch's cell indices and value counts far from overflow.
-constexpr int kMaxPatchCells = 1 << 14;
+using detail::kMaxPatchCells;
+
 /// Each patch width of a refinement buffer costs rounds of messages in every regrid.
 constexpr int kMaxBufferPatchCount = 16;
 

@@ -4,13 +4,40 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
+
+#include "mesh/vector_loops.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// Shorter rows are copied faster without a call to memcpy.
-constexpr int kMinMemcpyRowSize = 8;
+/// Copies `ChunkSize` values at a time, of which the last may overlap the one before.
+template <int ChunkSize>
+[[gnu::always_inline]] inline void copy_rows(const double* source, std::ptrdiff_t source_stride, double* target,
+                                             std::ptrdiff_t target_stride, int row_size, int row_count) {
+  using Chunk [[gnu::vector_size(ChunkSize * sizeof(double)), gnu::aligned(alignof(double))]] = double;
+  const int last = row_size - ChunkSize;
+  for (int row = 0; row < row_count; ++row, source += source_stride, target += target_stride) {
+    for (int i = 0; ChunkSize > 1 && i < last; i += ChunkSize) {
+      *reinterpret_cast<Chunk*>(target + i) = *reinterpret_cast<const Chunk*>(source + i);
+    }
+    *reinterpret_cast<Chunk*>(target + last) = *reinterpret_cast<const Chunk*>(source + last);
+  }
+}
+
+/// The rows of patches and halos are too short for memcpy.
+NUDGE_VECTOR_LOOPS void copy_planes(const double* source, const std::ptrdiff_t* source_strides, double* target,
+                                    const std::ptrdiff_t* target_strides, int row_size, int row_count,
+                                    int plane_count) {
+  for (int plane = 0; plane < plane_count; ++plane, source += source_strides[2], target += target_strides[2]) {
+    if (row_size >= 8) {
+      copy_rows<8>(source, source_strides[1], target, target_strides[1], row_size, row_count);
+    } else if (row_size >= 2) {
+      copy_rows<2>(source, source_strides[1], target, target_strides[1], row_size, row_count);
+    } else if (row_size == 1) {
+      copy_rows<1>(source, source_strides[1], target, target_strides[1], 1, row_count);
+    }
+  }
+}
 
 template <typename Byte>
 auto view_block(const FieldSpec& field, std::span<Byte> block) {
@@ -23,6 +50,10 @@ auto view_block(const FieldSpec& field, std::span<Byte> block) {
 FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOptions options) {
   FieldSpec spec{std::move(options), std::move(name), topology.get_dimension_count(), topology.get_cell_box()};
   if (spec.face_axis) ++spec.owned_box.upper.at(*spec.face_axis);
+  const MeshOptions& mesh = topology.get_options();
+  spec.prolongs_from_ghosts =
+      spec.corner_ghosts && spec.prolongation == Prolongation::kLimited && mesh.max_level > 0 && mesh.patch_cells > 2;
+  spec.exchange_width = spec.halo_width + (spec.prolongs_from_ghosts ? spec.halo_width % 2 : 0);
   return spec;
 }
 
@@ -40,24 +71,9 @@ InputView view_field(const FieldSpec& field, ConstBytes block) { return view_blo
 OutputView view_field(const FieldSpec& field, MutableBytes block) { return view_block(field, block); }
 
 void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
-  const int row_size = box.get_extent(0);
-  const int row_count = box.get_extent(1);
-  const std::ptrdiff_t source_stride = source.strides[1];
-  const std::ptrdiff_t target_stride = target.strides[1];
   for (int component = 0; component < field.component_count; ++component) {
-    for (int k = box.lower[2]; k < box.upper[2]; ++k) {
-      const double* from = source.get_address({box.lower[0], box.lower[1], k}, component);
-      double* to = target.get_address({box.lower[0], box.lower[1], k}, component);
-      if (row_size >= kMinMemcpyRowSize) {
-        for (int j = 0; j < row_count; ++j) {
-          std::memcpy(to + j * target_stride, from + j * source_stride, row_size * sizeof(double));
-        }
-      } else {
-        for (int i = 0; i < row_size; ++i) {
-          for (int j = 0; j < row_count; ++j) to[i + j * target_stride] = from[i + j * source_stride];
-        }
-      }
-    }
+    copy_planes(source.get_address(box.lower, component), source.strides, target.get_address(box.lower, component),
+                target.strides, box.get_extent(0), box.get_extent(1), box.get_extent(2));
   }
 }
 

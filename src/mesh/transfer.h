@@ -14,6 +14,10 @@ struct FieldSpec : FieldOptions {
   std::string name;
   int dimension_count = 0;
   Box owned_box;  ///< The patch's cells, or its faces including those on both edges.
+  /// Several patches share a corner ghost. They must get equal values, or their fluxes through a common face would
+  /// differ. So each prolongs it from all neighbors of the coarse cell, which are among its own cells and ghost cells.
+  bool prolongs_from_ghosts = false;
+  int exchange_width = 0;  ///< The halo_width, in whole coarse cells if prolongs_from_ghosts.
 
   [[nodiscard]] Box get_padded_box() const { return grow_box(owned_box, halo_width); }
   [[nodiscard]] Box grow_box(Box box, int width) const {
@@ -86,6 +90,15 @@ template <typename Value>
 /// Views a block that holds `field`. Throws Error if no kernel has written it.
 [[nodiscard]] InputView view_field(const FieldSpec& field, ConstBytes block);
 [[nodiscard]] OutputView view_field(const FieldSpec& field, MutableBytes block);
+
+/// Calls function(offset, index, component) for each value of a patch's `field`.
+template <typename Function>
+void for_each_value(const FieldSpec& field, const Function& function) {
+  std::size_t offset = 0;
+  for (int component = 0; component < field.component_count; ++component) {
+    field.owned_box.for_each_index([&](const Index& index) { function(offset++, index, component); });
+  }
+}
 
 /// The center of the cell or face `index`.
 [[nodiscard]] inline Point get_coordinates(const FieldSpec& field, PatchGeometry geometry, const Index& index) {

@@ -1,0 +1,20 @@
+// The arrays in which a worker gives kernels a field together with its ghost cells.
+#pragma once
+
+#include <span>
+
+#include "mesh/transfer.h"
+
+namespace nudge::mesh {
+
+enum class ArrayLayout : std::uint8_t {
+  kAlignedRows,  ///< Each row's first cell starts a cache line.
+  kDense,        ///< As a Fortran array.
+};
+
+/// Returns an array of this thread for `field` that is none of `in_use`. Fields of one shape share it, so it stays in
+/// the cache. Ghost cells that are never filled, and the margins, hold NaNs.
+[[nodiscard]] OutputView acquire_padded_array(const FieldSpec& field, ArrayLayout layout,
+                                              std::span<const InputView> in_use);
+
+}  // namespace nudge::mesh
