@@ -99,6 +99,7 @@ bool ControlCluster::recover_if_voters_are_lost() {
     if (get_node(index) != nullptr) machines.push_back(&get_machine(index));
   }
   if (!lacks_voter_quorum(machines)) return false;
+  EXPECT_LE(list_voter_machines(machines).size(), 2U) << "the disks of 3 voters need no operator";
   simulator_.run_for(60s);
   for (const Machine* machine : machines)
     EXPECT_THAT(get_status(machine->get_index()).reason, testing::HasSubstr("run `nudge recover`"));
