@@ -46,19 +46,16 @@ class NetworkHandler {
   ~NetworkHandler() = default;
 };
 
-/// Estimates for pricing, measured on this node's links.
+/// Measured on this node's links. A CPU time is all the elapsed time that a busy worker loses, also to the kernel,
+/// tunnels and the hypervisor. See journal/link-costs.md.
 struct LinkEstimate {
   Duration round_trip{};
-  Duration message_cpu_time{};  ///< Per message and end.
-  double bytes_per_second = 0;
+  Duration message_cpu_time{};      ///< Per end. Messages that share a write count as one.
+  double bytes_per_second = 0;      ///< Of all links together, in one direction.
   double cpu_seconds_per_byte = 0;  ///< Per end.
-  /// The share of a message's cost that the CPU times above show. A node times its writes, but not the wake-ups and
-  /// cache misses that they cause. See journal/simulator-calibration.md.
-  double measured_cpu_fraction = 0.4;
+  double measured_cpu_fraction = 1;
 
-  [[nodiscard]] Duration get_full_message_cpu_time() const {
-    return from_seconds(to_seconds(message_cpu_time) / measured_cpu_fraction);
-  }
+  [[nodiscard]] Duration get_full_message_cpu_time() const { return message_cpu_time; }
 };
 
 /// The peer's machine has not acknowledged this node's packets for `duration`. A slow process does not cause that.
@@ -84,6 +81,9 @@ class Network {
   virtual void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) = 0;
   /// Closes the link to an evicted peer and drops what is queued, without on_link_failure.
   virtual void disconnect(NodeId peer) = 0;
+  /// Opens the links to `peers`, which are sorted, and keeps them open while they are idle. Replaces the previous set.
+  /// After a failure, only a send or another call opens a link again.
+  virtual void set_persistent_peers(const std::vector<NodeId>& /*peers*/) {}
 
   /// Whether a message to `peer` would leave without waiting for a handshake.
   [[nodiscard]] virtual bool is_connected(NodeId peer) const = 0;

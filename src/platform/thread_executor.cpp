@@ -67,7 +67,7 @@ struct ThreadExecutor::Worker final : Waker {
   std::atomic<std::uint64_t> progress_count = 0;
 };
 
-ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count) : loop_(loop) {
+ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count) : loop_(loop), monitor_(worker_count) {
   if (worker_count > 1) loop.get_lock().set_max_spin_time(kMaxLockSpinTime);
   for (std::size_t index = 0; index < worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(index));
@@ -129,7 +129,9 @@ void ThreadExecutor::run_worker(Worker& worker) {
     worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {
       worker.sleep();
+      monitor_.record_wake_up(worker.index);
       run_jobs(worker);
+      monitor_.record_sleep(worker.index);
     }
   } catch (...) {
     loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });

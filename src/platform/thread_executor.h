@@ -8,6 +8,7 @@
 #include "platform/call_scope.h"
 #include "platform/event_loop.h"
 #include "platform/executor.h"
+#include "platform/thread_monitor.h"
 
 namespace nudge {
 
@@ -22,6 +23,7 @@ class ThreadExecutor final : public Executor {
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
   void set_job_source(JobSource& source) override { source_ = &source; }
   void wake_worker() override;
+  [[nodiscard]] const WorkerMonitor& get_monitor() const { return monitor_; }
 
   /// Before run_with_loop. If `processors` is not empty, each worker binds itself to the element at its index.
   void set_processors(std::vector<unsigned> processors) { processors_ = std::move(processors); }
@@ -47,6 +49,7 @@ class ThreadExecutor final : public Executor {
   void stop_workers();
 
   EventLoop& loop_;
+  ThreadMonitor monitor_;
   JobSource* source_ = nullptr;
   std::vector<unsigned> processors_;
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -32,7 +32,7 @@ struct HardwareProfile {
   Duration packet_cpu_time = std::chrono::microseconds(35);  ///< Per end.
   Duration message_cpu_time = Duration(500);                 ///< Per end, for each message of a packet.
   double link_cpu_seconds_per_byte = 0.7e-9;                 ///< Per end.
-  double measurable_link_cpu_fraction = 0.4;  ///< The share of these CPU times that a LinkEstimate shows.
+  double measurable_link_cpu_fraction = 0.4;  ///< The share of these CPU times that is inside the write call.
   /// That the first large transfer in one direction of a link is lost, and stalls it for a retransmission timeout.
   double cold_link_loss_probability = 0;
   Duration connect_time = std::chrono::microseconds(200);  ///< In addition to a round trip.

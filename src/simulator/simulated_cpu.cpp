@@ -107,15 +107,22 @@ Duration SimulatedCpu::charge_loop_time(Duration cpu_time) {
   loop_busy_until_ = std::max(loop_busy_until_, timeline_.get_time()) + duration;
   if (awake_count_ == workers_.size()) {
     Worker& worker = workers_[preemption_count_++ % workers_.size()];
-    worker.busy_until = std::max(worker.busy_until, std::min(worker.busy_until + duration, worker.latest_end_time));
+    const Duration delay = std::clamp(worker.latest_end_time - worker.busy_until, Duration::zero(), duration);
+    worker.busy_until += delay;
+    lost_time_ += delay;
   }
   return loop_busy_until_;
+}
+
+WorkerTimes SimulatedCpu::measure_worker_times() const {
+  return {awake_time_offset_ + timeline_.get_time() * static_cast<std::int64_t>(awake_count_), lost_time_};
 }
 
 void SimulatedCpu::wake_worker() {
   if (awake_count_ == workers_.size()) return;
   const auto worker = std::find_if(workers_.begin(), workers_.end(), [](const Worker& w) { return !w.is_awake; });
   worker->is_awake = true;
+  awake_time_offset_ -= timeline_.get_time();
   const bool shares_core_with_loop = ++awake_count_ == workers_.size();
   worker->busy_until = std::max({worker->busy_until, timeline_.get_time(),  //
                                  shares_core_with_loop ? loop_busy_until_ : Duration::zero()});
@@ -144,6 +151,7 @@ void SimulatedCpu::run_worker(std::size_t worker_index) {
     if (!worker.job_cpu_time) {
       worker.is_awake = false;
       --awake_count_;
+      awake_time_offset_ += timeline_.get_time();
       return;
     }
   }
@@ -177,7 +185,9 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
     is_batched = !is_measured;
   }
   cpu_time_ += duration;
-  worker.busy_until += scale_duration(duration, 1 / (1 - profile_.background_cpu_fraction));
+  const Duration elapsed = scale_duration(duration, 1 / (1 - profile_.background_cpu_fraction));
+  worker.busy_until += elapsed;
+  lost_time_ += elapsed - duration;
   worker.latest_end_time = worker.busy_until + kMaxStarvationTime + kMaxJobSlowdown * duration;
   return is_batched && worker.busy_until - timeline_.get_time() < profile_.job_batch_time;
 }

@@ -9,6 +9,7 @@
 
 #include "platform/clock.h"
 #include "platform/executor.h"
+#include "platform/worker_monitor.h"
 #include "simulator/event_queue.h"
 #include "simulator/hardware_profile.h"
 #include "simulator/heap_account.h"
@@ -17,7 +18,7 @@ namespace nudge {
 
 /// There is one core per worker. The event loop is serial, and preempts a job whenever no core is idle. Callbacks and
 /// jobs may add to their own cost with charge_simulated_time. Must outlive the events that it schedules.
-class SimulatedCpu final : public Clock, public Executor {
+class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
  public:
   SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
                Duration clock_offset);
@@ -29,6 +30,9 @@ class SimulatedCpu final : public Clock, public Executor {
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
   void set_job_source(JobSource& source) override { source_ = &source; }
   void wake_worker() override;
+
+  [[nodiscard]] bool are_all_workers_awake() const override { return awake_count_ == workers_.size(); }
+  [[nodiscard]] WorkerTimes measure_worker_times() const override;
 
   /// Runs `callback` in the event loop's next turn.
   void post_callback(std::function<void()> callback);
@@ -81,6 +85,8 @@ class SimulatedCpu final : public Clock, public Executor {
   Duration clock_offset_;
   mutable TimePoint last_reading_;
   Duration cpu_time_{};
+  Duration awake_time_offset_{};  ///< The times at which workers fell asleep, less those at which they woke.
+  Duration lost_time_{};
   Duration loop_busy_until_{};
   std::optional<Duration> pause_time_;
   bool is_halted_ = false;

@@ -66,6 +66,18 @@ void SimulatedNetwork::disconnect(NodeId peer) {
   }
 }
 
+void SimulatedNetwork::set_persistent_peers(const std::vector<NodeId>& peers) {
+  if (cpu_.is_halted()) return;
+  for (const NodeId peer : peers) {
+    if (const auto entry = links_by_peer_.find(peer); entry != links_by_peer_.end()) {
+      if (is_idle(*entry->second)) connect_link(*entry->second);
+    } else if (const std::optional<Address> address = handler_->find_address(peer)) {
+      open_link(peer, *address);
+    }
+  }
+  persistent_peers_ = peers;
+}
+
 bool SimulatedNetwork::is_connected(NodeId peer) const {
   const auto entry = links_by_peer_.find(peer);
   return entry != links_by_peer_.end() && entry->second->is_open && !is_idle(*entry->second);
@@ -75,14 +87,22 @@ std::size_t SimulatedNetwork::get_peer_count() const {
   return std::ranges::count_if(links_by_peer_, [this](const auto& entry) { return !is_idle(*entry.second); });
 }
 
-LinkEstimate SimulatedNetwork::get_link_estimate() const {
-  const double fraction = profile_.measurable_link_cpu_fraction;
-  return {2 * (fabric_.get_latency(machine_) + profile_.packet_cpu_time),
-          scale_duration(profile_.packet_cpu_time, fraction), profile_.link_bytes_per_second,
-          profile_.link_cpu_seconds_per_byte * fraction, fraction};
+void SimulatedNetwork::update_estimate() {
+  if (!estimator_.advance_window(TimePoint(timeline_.get_time()))) return;
+  estimator_.record_round_trip(2 * fabric_.get_latency(machine_));
+  estimate_ = estimator_.get_estimate();
+}
+
+void SimulatedNetwork::measure_write(Link& link, const Packet& packet) {
+  if (!packet.messages.empty()) estimator_.record_message();
+  estimator_.record_write(packet.size_bytes,
+                          scale_duration(get_cpu_time(packet), profile_.measurable_link_cpu_fraction));
+  if (link.burst_limiter.is_active()) return;
+  estimator_.update_backlog(link.backlog, packet.size_bytes, link.queued_bytes > 0, TimePoint(egress_busy_until_));
 }
 
 LinkHealth SimulatedNetwork::check_link_health() {
+  update_estimate();
   LinkHealth health;
   const Duration now = timeline_.get_time();
   for (auto& [id, link] : links_) {
@@ -166,7 +186,8 @@ void SimulatedNetwork::connect_link(Link& link) {
 
 bool SimulatedNetwork::is_idle(const Link& link) const {
   return link.is_open && !link.stall_time && link.queued_bytes == 0 &&
-         timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout;
+         timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout &&
+         !std::ranges::binary_search(persistent_peers_, link.peer);
 }
 
 void SimulatedNetwork::accept_link(const Packet& packet) {
@@ -246,6 +267,7 @@ void SimulatedNetwork::request_send(Link& link) {
 }
 
 void SimulatedNetwork::send_waiting_packets() {
+  update_estimate();
   while (egress_busy_until_ - timeline_.get_time() < get_wire_time(profile_.max_packet_bytes)) {
     Link* link = take_waiting_link();
     if (link == nullptr) {
@@ -295,6 +317,7 @@ void SimulatedNetwork::send_data_packet(Link& link) {
   egress_busy_until_ =
       std::max(egress_busy_until_, timeline_.get_time()) + get_wire_time(packet.size_bytes * (is_duplicated ? 2 : 1));
   const Duration departure_time = std::max(egress_busy_until_, charge_packet(packet));
+  measure_write(link, packet);
   transmit_packet(link, std::move(packet), departure_time);
 }
 
@@ -404,6 +427,8 @@ void SimulatedNetwork::process_data(Link& link, Packet& packet) {
     return request_send(link);
   }
   const Duration read_time = charge_packet(packet);
+  estimator_.record_read(packet.size_bytes);
+  if (!packet.messages.empty()) estimator_.record_message();
   if (timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout) restart_slow_start(link);
   link.last_use_time = timeline_.get_time();
   link.uncredited_bytes += packet.size_bytes;
@@ -425,11 +450,15 @@ ProtocolTraffic& SimulatedNetwork::use_protocol(Link& link, MessageType type) {
   return traffic_[index];
 }
 
-Duration SimulatedNetwork::charge_packet(const Packet& packet) {
+Duration SimulatedNetwork::get_cpu_time(const Packet& packet) const {
   const bool is_handshake = packet.kind == Packet::Kind::kConnect;
-  const Duration cpu_time = profile_.packet_cpu_time * (is_handshake ? kHandshakePacketCount : 1) +
-                            profile_.message_cpu_time * packet.messages.size() +
-                            from_seconds(packet.size_bytes * profile_.link_cpu_seconds_per_byte);
+  return profile_.packet_cpu_time * (is_handshake ? kHandshakePacketCount : 1) +
+         profile_.message_cpu_time * packet.messages.size() +
+         from_seconds(packet.size_bytes * profile_.link_cpu_seconds_per_byte);
+}
+
+Duration SimulatedNetwork::charge_packet(const Packet& packet) {
+  const Duration cpu_time = get_cpu_time(packet);
   traffic_[get_protocol_index(packet.first_type)].cpu_time += cpu_time;
   return cpu_.charge_loop_time(cpu_time);
 }

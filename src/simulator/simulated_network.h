@@ -16,6 +16,7 @@
 #include "simulator/simulated_cpu.h"
 #include "simulator/traffic.h"
 #include "transport/burst_limiter.h"
+#include "transport/link_estimator.h"
 
 namespace nudge {
 
@@ -30,9 +31,10 @@ class SimulatedNetwork final : public Network {
   void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override;
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
+  void set_persistent_peers(const std::vector<NodeId>& peers) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override;
-  [[nodiscard]] LinkEstimate get_link_estimate() const override;
+  [[nodiscard]] LinkEstimate get_link_estimate() const override { return estimate_; }
   [[nodiscard]] LinkHealth check_link_health() override;
 
   [[nodiscard]] const MachineTraffic& get_traffic() const { return traffic_; }
@@ -69,6 +71,7 @@ class SimulatedNetwork final : public Network {
     Duration last_use_time{};
     std::uint64_t sent_bytes = 0;  ///< In large packets, since the link opened.
     BurstLimiter burst_limiter;
+    LinkEstimator::Backlog backlog;
     bool is_awaiting_refill = false;
     std::bitset<kMaxProtocolCount> used_protocols;
   };
@@ -99,6 +102,9 @@ class SimulatedNetwork final : public Network {
   void process_packet(Packet& packet);
   void process_data(Link& link, Packet& packet);
   ProtocolTraffic& use_protocol(Link& link, MessageType type);
+  void update_estimate();
+  void measure_write(Link& link, const Packet& packet);
+  [[nodiscard]] Duration get_cpu_time(const Packet& packet) const;
   Duration charge_packet(const Packet& packet);
   [[nodiscard]] Duration get_wire_time(std::uint64_t size_bytes) const;
   [[nodiscard]] std::uint64_t get_window_bytes(const Link& link) const;
@@ -118,6 +124,9 @@ class SimulatedNetwork final : public Network {
   bool is_send_scheduled_ = false;
   Duration egress_busy_until_{};
   Duration ingress_busy_until_{};
+  std::vector<NodeId> persistent_peers_;
+  LinkEstimator estimator_{&cpu_};
+  LinkEstimate estimate_ = estimator_.get_estimate();
   MachineTraffic traffic_;
 };
 

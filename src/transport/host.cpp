@@ -34,10 +34,14 @@ class Host::Implementation {
   explicit Implementation(const HostOptions& options)
       : setup(options),
         process(loop, options.log_file, options.log_level),
-        network(create_tcp_network(
-            loop, {process.get_node_id(), options.listen_address, options.secret, {}, options.uses_unix_sockets})),
-        rerouting_network(loop, process, *network),
         executor(loop, options.worker_count),
+        network(create_tcp_network(loop, {process.get_node_id(),
+                                          options.listen_address,
+                                          options.secret,
+                                          {},
+                                          options.uses_unix_sockets,
+                                          &executor.get_monitor()})),
+        rerouting_network(loop, process, *network),
         signals(loop.get_io_context()) {
     executor.set_processors(setup.pinned_processors);
     wait_for_signal();
@@ -54,9 +58,9 @@ class Host::Implementation {
   ProcessSetup setup;
   EventLoop loop;
   LinuxProcess process;
+  ThreadExecutor executor;
   std::unique_ptr<TcpNetwork> network;
   ReroutingNetwork rerouting_network;
-  ThreadExecutor executor;
   asio::signal_set signals;
   std::map<int, std::function<void()>> signal_handlers;
 };
@@ -74,6 +78,10 @@ HostOutcome Host::run() {
     if (!has_abandoned_threads()) throw;
     return {.exit_code = ExitCode::kFailed, .reason = error.what(), .has_abandoned_threads = true};
   }
+  const LinkEstimate link = get_network().get_link_estimate();
+  get_process().log(LogLevel::kInfo, fmt::format("link costs: {:.0f} us per message, {:.2f} ns per byte, {:.0f} MB/s",
+                                                 1e6 * to_seconds(link.message_cpu_time),
+                                                 1e9 * link.cpu_seconds_per_byte, link.bytes_per_second / 1e6));
   HostOutcome outcome = implementation_->process.get_outcome();
   outcome.has_abandoned_threads = has_abandoned_threads();
   if (!outcome.is_restart) implementation_->network->shut_down(kFlushTimeout);

@@ -2,27 +2,75 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/random.h"
+
 namespace nudge {
 namespace {
 
 using namespace std::chrono_literals;
 
-TEST(LinkEstimator, ConvergesToASlowLinkAndIgnoresAPreemption) {
-  LinkEstimator estimator;
-  for (int sample_index = 0; sample_index < 100; ++sample_index) {
-    estimator.add_write_sample(100, 90us);
-    estimator.add_write_sample(200'000, 690us);
-    estimator.add_throughput_sample(1'550'000, 10ms);
-    estimator.add_round_trip_sample(820us);
+/// One worker that loses 500 us per message and 5 ns per byte, of which the writes show a fifth.
+class LinkEstimatorTest : public testing::Test, private WorkerMonitor {
+ protected:
+  void run_windows(int window_count, Duration max_background_time = 3ms) {
+    for (int index = 0; index < window_count; ++index) {
+      Duration lost_time = random.draw_duration(max_background_time);
+      for (std::uint64_t count = random.draw_index(8); count > 0; --count) {
+        const std::size_t size_bytes = random.draw_boolean(0.2) ? 250'000 : 300;
+        const Duration cost = 500us + size_bytes * 5ns;
+        estimator.record_message();
+        estimator.record_write(size_bytes, cost / 5);
+        lost_time += cost;
+      }
+      end_window(40ms, lost_time);
+    }
   }
-  const LinkEstimate estimate = estimator.get_estimate();
-  EXPECT_NEAR(to_seconds(estimate.message_cpu_time), 90e-6, 1e-6);
-  EXPECT_NEAR(to_seconds(estimate.round_trip), 1e-3, 1e-5);
-  EXPECT_NEAR(estimate.cpu_seconds_per_byte, 3e-9, 1e-10);
-  EXPECT_NEAR(estimate.bytes_per_second, 155e6, 1e6);
+  void end_window(Duration elapsed, Duration lost_time) {
+    if (is_awake) times = {times.awake_time + elapsed, times.lost_time + lost_time};
+    estimator.advance_window(now += elapsed);
+  }
+  void expect_true_costs(double tolerance) const {
+    EXPECT_NEAR(to_seconds(estimator.get_estimate().message_cpu_time) / 500e-6, 1, tolerance);
+    EXPECT_NEAR(estimator.get_estimate().cpu_seconds_per_byte / 5e-9, 1, tolerance);
+  }
+  [[nodiscard]] bool are_all_workers_awake() const override { return is_awake; }
+  [[nodiscard]] WorkerTimes measure_worker_times() const override { return times; }
 
-  estimator.add_write_sample(100, 1s);
-  EXPECT_LT(estimator.get_estimate().message_cpu_time, 130us);
+  LinkEstimator estimator{this};
+  SeededRandom random{1};
+  TimePoint now;
+  WorkerTimes times;
+  bool is_awake = true;
+};
+
+TEST_F(LinkEstimatorTest, FindsTheCostsOutsideTheSystemCallsWithinASecond) {
+  run_windows(25);
+  expect_true_costs(0.3);
+}
+
+TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForOtherProgramsOrAPause) {
+  run_windows(1000, 20ms);
+  estimator.record_message();
+  end_window(10s, 10s);
+  expect_true_costs(0.3);
+}
+
+TEST_F(LinkEstimatorTest, IgnoresTrafficWhileAWorkerSleeps) {
+  run_windows(200);
+  is_awake = false;
+  run_windows(5000);
+  expect_true_costs(0.1);
+}
+
+TEST_F(LinkEstimatorTest, BandwidthIsThatOfAllLinksAndIgnoresASlowReceiver) {
+  std::array<LinkEstimator::Backlog, 4> backlogs;
+  const auto write_frame = [&](LinkEstimator::Backlog& backlog, Duration elapsed) {
+    estimator.record_write(100'000, 50us);
+    estimator.update_backlog(backlog, 100'000, true, now += elapsed);
+  };
+  for (std::size_t index = 0; index < 100; ++index) write_frame(backlogs[index % backlogs.size()], 1ms);
+  for (int index = 0; index < 50; ++index) write_frame(backlogs[0], 20ms);
+  EXPECT_NEAR(estimator.get_estimate().bytes_per_second, 100e6, 1e6);
 }
 
 }  // namespace

@@ -1,14 +1,21 @@
 #include "transport/messenger.h"
 
+#include <set>
+
 namespace nudge {
 
 Messenger::Messenger(Clock& clock, Network& network, Process& process)
-    : network_(network),
+    : clock_(clock),
+      network_(network),
       process_(process),
       self_(process.get_node_id()),
       overflow_timer_(clock, [this] { report_overflow(); }),
       loopback_timer_(clock, [this] { deliver_all(loopback_); }) {
   network.set_handler(*this);
+}
+
+Messenger::~Messenger() {
+  for (const auto& [destination, held] : held_messages_) clock_.cancel_timer(held.timer_id);
 }
 
 void Messenger::begin_epoch(Epoch epoch, const std::function<void()>& notify_components) {
@@ -82,9 +89,40 @@ bool Messenger::decode_message(NodeId source, const MessageTraits& traits, Decod
 
 void Messenger::send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
   ++send_surpluses_[type >> 8U];
+  send_held_messages(destination);
   if (destination != self_) return network_.send(destination, lane, type, std::move(payload));
   loopback_.push_back({self_, type, std::move(payload)});
   loopback_timer_.start_unless_pending(Duration::zero());
+}
+
+void Messenger::hold_payload(NodeId destination, WireMessage message, Duration max_delay) {
+  if (destination == self_ || max_delay <= Duration::zero())
+    return send_payload(destination, message.lane, message.type, std::move(message.payload));
+  ++send_surpluses_[message.type >> 8U];
+  HeldMessages& held = held_messages_[destination];
+  held.messages.push_back(std::move(message));
+  const TimePoint deadline = clock_.get_time() + max_delay;
+  if (deadline >= held.deadline) return;
+  held.deadline = deadline;
+  clock_.cancel_timer(held.timer_id);
+  held.timer_id = clock_.start_timer(max_delay, [this, destination] { send_held_messages(destination); });
+}
+
+void Messenger::send_held_messages(NodeId destination) {
+  const auto entry = held_messages_.extract(destination);
+  if (!entry) return;
+  clock_.cancel_timer(entry.mapped().timer_id);
+  for (WireMessage& message : entry.mapped().messages)
+    network_.send(destination, message.lane, message.type, std::move(message.payload));
+}
+
+void Messenger::set_persistent_peers(Protocol protocol, std::vector<NodeId> peers) {
+  persistent_peers_[protocol] = std::move(peers);
+  std::set<NodeId> all_peers;
+  for (const auto& [owner, ids] : persistent_peers_) all_peers.insert(ids.begin(), ids.end());
+  // Another protocol may not have seen the current view yet.
+  std::erase_if(all_peers, [this](NodeId id) { return id == self_ || (member_filter_ && !member_filter_(id)); });
+  network_.set_persistent_peers({all_peers.begin(), all_peers.end()});
 }
 
 void Messenger::deliver_all(std::vector<Envelope>& envelopes) {

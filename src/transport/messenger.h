@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "platform/platform.h"
+#include "transport/frame.h"
 
 namespace nudge {
 
@@ -57,6 +58,9 @@ class Messenger final : private NetworkHandler {
   static constexpr std::uint64_t kMaxDeferredBytes = std::uint64_t{256} << 20U;
 
   Messenger(Clock& clock, Network& network, Process& process);
+  Messenger(const Messenger&) = delete;
+  Messenger& operator=(const Messenger&) = delete;
+  ~Messenger();
 
   /// `handler(NodeId source, Message message)`. One handler per message type.
   template <typename Message, typename Handler>
@@ -74,6 +78,11 @@ class Messenger final : private NetworkHandler {
   void send(NodeId destination, const Message& message, Lane lane = Message::kTraits.lane) {
     send_payload(destination, lane, Message::kTraits.get_type(), encode(epoch_, message));
   }
+  /// Shares the write of the next message to `destination`, which it precedes, or else leaves after `max_delay`.
+  template <typename Message>
+  void send_within(NodeId destination, const Message& message, Duration max_delay) {
+    hold_payload(destination, {Message::kTraits.lane, Message::kTraits.get_type(), encode(epoch_, message)}, max_delay);
+  }
   /// Encodes once.
   template <typename Message>
   void send_to_all(const std::vector<NodeId>& destinations, const Message& message) {
@@ -86,6 +95,10 @@ class Messenger final : private NetworkHandler {
     static_assert(Message::kTraits.scope == MessageScope::kAlways);
     network_.send_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(), encode(epoch_, message));
   }
+
+  /// Opens the links to `peers` and keeps them open. Replaces the set of `protocol`. This node and duplicates are
+  /// ignored.
+  void set_persistent_peers(Protocol protocol, std::vector<NodeId> peers);
 
   void set_address_resolver(AddressResolver resolver) { resolver_ = std::move(resolver); }
   /// Without a filter, no peer is a member.
@@ -111,6 +124,11 @@ class Messenger final : private NetworkHandler {
     MessageType type;
     BufferChain payload;
   };
+  struct HeldMessages {
+    std::vector<WireMessage> messages;
+    TimePoint deadline = TimePoint::max();
+    TimerId timer_id;
+  };
 
   void on_message(NodeId source, MessageType type, BufferChain payload) override;
   void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) override;
@@ -121,10 +139,13 @@ class Messenger final : private NetworkHandler {
   bool decode_message(NodeId source, const MessageTraits& traits, Decoder& decoder,
                       const std::function<void()>& read_fields);
   void send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload);
+  void hold_payload(NodeId destination, WireMessage message, Duration max_delay);
+  void send_held_messages(NodeId destination);
   void defer_message(Epoch epoch, Envelope envelope);
   void report_overflow();
   void deliver_all(std::vector<Envelope>& envelopes);
 
+  Clock& clock_;
   Network& network_;
   Process& process_;
   NodeId self_;
@@ -137,6 +158,8 @@ class Messenger final : private NetworkHandler {
   Timer overflow_timer_;
   std::vector<Envelope> loopback_;
   Timer loopback_timer_;
+  std::map<NodeId, HeldMessages> held_messages_;
+  std::map<Protocol, std::vector<NodeId>> persistent_peers_;
   AddressResolver resolver_;
   std::function<bool(NodeId)> member_filter_;
   std::vector<LinkFailureHandler> link_failure_handlers_;

@@ -56,6 +56,20 @@ class MessengerTest : public testing::Test {
   NodeId receiver_id = receiver.messenger.get_self();
 };
 
+TEST_F(MessengerTest, HeldMessagePrecedesTheNextOneOrLeavesAtTheEarliestDeadline) {
+  sender.messenger.send_within(receiver_id, UnscopedMessage{1}, std::chrono::hours(1));
+  deliver_messages();
+  EXPECT_THAT(receiver.values, IsEmpty());
+  sender.messenger.send(receiver_id, UnscopedMessage{2});
+  sender.messenger.send_within(receiver_id, UnscopedMessage{3}, std::chrono::hours(1));
+  deliver_messages();
+  EXPECT_THAT(receiver.values, ElementsAre(1, 2));
+  sender.messenger.send_within(receiver_id, UnscopedMessage{4}, std::chrono::milliseconds(500));
+  sender.messenger.send_within(receiver_id, UnscopedMessage{5}, std::chrono::hours(1));
+  deliver_messages();
+  EXPECT_THAT(receiver.values, ElementsAre(1, 2, 3, 4, 5));
+}
+
 TEST_F(MessengerTest, DefersMessagesUntilTheComponentsKnowTheirEpoch) {
   for (const int epoch : {1, 2, 3}) {
     sender.messenger.begin_epoch(Epoch{} + epoch, [] {});

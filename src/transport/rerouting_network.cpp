@@ -78,6 +78,11 @@ void ReroutingNetwork::disconnect(NodeId peer) {
   links_.disconnect(peer);
 }
 
+void ReroutingNetwork::set_persistent_peers(const std::vector<NodeId>& peers) {
+  for (const NodeId id : peers) get_peer(id);  // Their links can relay.
+  links_.set_persistent_peers(peers);
+}
+
 bool ReroutingNetwork::is_connected(NodeId peer) const {
   const auto entry = peers_.find(peer);
   return (entry == peers_.end() || !entry->second.relay_state) && links_.is_connected(peer);

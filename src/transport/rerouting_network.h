@@ -21,6 +21,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override;
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
+  void set_persistent_peers(const std::vector<NodeId>& peers) override;
 
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override { return links_.get_peer_count(); }

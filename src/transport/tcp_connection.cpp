@@ -22,7 +22,6 @@ using asio::ip::tcp;
 constexpr std::size_t kCloseFrameCount = 2;
 /// Within a large message, only about the next frame's header is read ahead, so that its data is not copied.
 constexpr std::size_t kShortReadAheadBytes = 4096;
-constexpr std::size_t kThroughputSampleBytes = std::size_t{1} << 20U;
 constexpr std::size_t kMaxIovecCount = IOV_MAX;
 constexpr SecretProof kRefusalProof{};
 /// A congested link is not a stalled one. But an outage also inflates the kernel's estimate of the round trip.
@@ -82,7 +81,7 @@ void TcpConnection::check_timeouts(TimePoint now) {
 
 void TcpConnection::update_silence(TimePoint now) {
   const TcpStatus status = get_tcp_status(socket_.native_handle());
-  context_.estimator.add_round_trip_sample(status.min_round_trip);
+  context_.estimator.record_round_trip(status.min_round_trip);
   is_unanswered_ = status.is_unanswered;
   has_data_in_flight_ = status.has_data_in_flight;
   const bool has_progress = std::exchange(acknowledged_bytes_, status.acknowledged_bytes) != status.acknowledged_bytes;
@@ -233,6 +232,7 @@ bool TcpConnection::read_socket() {
     return false;
   }
   const auto size_bytes = static_cast<std::size_t>(result);
+  context_.estimator.record_read(size_bytes);
   reader_->commit_input(std::min(size_bytes, direct_bytes));
   if (size_bytes > direct_bytes) reader_->copy_input(std::span(context_.read_buffer).first(size_bytes - direct_bytes));
   return true;
@@ -301,18 +301,10 @@ void TcpConnection::write_socket() {
   activity_time_ = get_monotonic_time();
   if (!std::exchange(has_data_in_flight_, true)) progress_time_ = activity_time_;
   writer_.consume_output(size_bytes);
-  if (is_new_frame) context_.estimator.add_write_sample(size_bytes, activity_time_ - start_time);
-  if (!burst_limiter_.is_active()) measure_throughput(size_bytes, start_time, activity_time_);
+  context_.estimator.record_write(size_bytes, activity_time_ - start_time);
+  if (!burst_limiter_.is_active())
+    context_.estimator.update_backlog(backlog_, size_bytes, has_output(), activity_time_);
   burst_limiter_.record_write(size_bytes, start_time);
-}
-
-void TcpConnection::measure_throughput(std::size_t written_bytes, TimePoint start_time, TimePoint end_time) {
-  if (backlog_bytes_ == 0) backlog_start_time_ = start_time;
-  backlog_bytes_ += written_bytes;
-  if (backlog_bytes_ >= kThroughputSampleBytes) {
-    context_.estimator.add_throughput_sample(std::exchange(backlog_bytes_, 0), end_time - backlog_start_time_);
-  }
-  if (!has_output()) backlog_bytes_ = 0;
 }
 
 void TcpConnection::begin_close() {

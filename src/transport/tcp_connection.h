@@ -98,7 +98,6 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void write_socket();
   void wait_until_writable();
   void resume_writing();
-  void measure_throughput(std::size_t written_bytes, TimePoint start_time, TimePoint end_time);
   void finish_close_if_confirmed();
 
   ConnectionContext& context_;
@@ -132,8 +131,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   std::uint64_t acknowledged_bytes_ = 0;
   Duration expected_delay_{};
   TimePoint progress_time_;  ///< When the peer's kernel last made progress, or owed no acknowledgement.
-  TimePoint backlog_start_time_;
-  std::size_t backlog_bytes_ = 0;
+  LinkEstimator::Backlog backlog_;
 };
 
 }  // namespace nudge

@@ -52,7 +52,8 @@ class LinkTable final : public TcpNetwork {
  public:
   LinkTable(EventLoop& loop, const TcpNetworkOptions& options)
       : loop_(loop),
-        context_{loop.get_io_context(), options.self, options.secret, options.limits, options.uses_unix_sockets},
+        context_{loop.get_io_context(),         options.self, options.secret, options.limits, options.uses_unix_sockets,
+                 LinkEstimator(options.workers)},
         check_timer_(loop.get_io_context()),
         estimate_(context_.estimator.get_estimate()) {
     if (!options.listen_address.empty()) start_listeners(options.listen_address);
@@ -78,6 +79,11 @@ class LinkTable final : public TcpNetwork {
 
   void disconnect(NodeId peer) override {
     while (links_by_peer_.contains(peer)) remove_link(*links_by_peer_[peer].back());
+  }
+
+  void set_persistent_peers(const std::vector<NodeId>& peers) override {
+    persistent_peers_ = peers;
+    for (const NodeId peer : peers) open_link(peer);
   }
 
   [[nodiscard]] bool is_connected(NodeId peer) const override {
@@ -130,6 +136,7 @@ class LinkTable final : public TcpNetwork {
   }
 
   void handle_messages(Link& link, std::vector<WireMessage>& messages) {
+    context_.estimator.record_message();
     const std::lock_guard guard(loop_.get_lock());
     for (WireMessage& message : messages) {
       if (link.is_removed || loop_.is_stopped()) return;
@@ -141,6 +148,7 @@ class LinkTable final : public TcpNetwork {
     const std::lock_guard guard(loop_.get_lock());
     if (link.is_removed) return;
     remove_link(link);
+    if (is_persistent(link.peer)) open_link(link.peer);
     for (auto& [message, is_for_address] : std::exchange(link.outbox, {})) {
       if (is_for_address) {
         send_to_address(link.address, message.lane, message.type, std::move(message.payload));
@@ -191,6 +199,12 @@ class LinkTable final : public TcpNetwork {
     return &link;
   }
 
+  void open_link(NodeId peer) {
+    if (Link* link = get_peer_link(peer); link != nullptr && link->needs_connect) schedule_link(*link);
+  }
+
+  [[nodiscard]] bool is_persistent(NodeId peer) const { return std::ranges::binary_search(persistent_peers_, peer); }
+
   void enqueue_message(Link& link, OutgoingMessage message) {
     const std::size_t size_bytes = get_size_bytes(message.message.payload);
     if (size_bytes > kMaxMessageBytes) {
@@ -227,7 +241,7 @@ class LinkTable final : public TcpNetwork {
   /// Only the end that connected closes a link, and a client never does, because its peer could not reopen it.
   [[nodiscard]] bool should_close(const Link& link, TimePoint now) const {
     if (listeners_.empty() || link.address.empty() || !link.is_open() || link.has_output()) return false;
-    if (now - link.get_activity_time() >= context_.limits.idle_timeout) return true;
+    if (now - link.get_activity_time() >= context_.limits.idle_timeout && !is_persistent(link.peer)) return true;
     // With one connection for both directions, TCP acknowledgements travel with the data.
     return link.peer < context_.self && std::ranges::any_of(links_by_peer_.at(link.peer), [](const Link* other) {
              return other->address.empty() && other->is_open();
@@ -248,13 +262,17 @@ class LinkTable final : public TcpNetwork {
     };
     std::vector<Connect> connects;
     std::vector<LinkPointer> removed_links;
+    std::optional<LinkEstimate> new_estimate;
+    if (context_.estimator.advance_window(loop_.get_time())) new_estimate = context_.estimator.get_estimate();
     {
       const std::lock_guard guard(loop_.get_lock());
+      if (new_estimate) estimate_ = *new_estimate;
       for (LinkPointer& link : scheduled_links_) {
         link->is_scheduled = false;
         if (link->is_removed) {
           removed_links.push_back(std::move(link));
         } else if (!link->is_closing()) {
+          if (!link->outbox.empty()) context_.estimator.record_message();
           for (OutgoingMessage& entry : link->outbox) link->enqueue_message(std::move(entry.message));
           link->outbox.clear();
           if (std::exchange(link->needs_connect, false)) connects.push_back({link, link->peer});
@@ -319,7 +337,6 @@ class LinkTable final : public TcpNetwork {
     std::vector<LinkPointer> closing_links;
     {
       const std::lock_guard guard(loop_.get_lock());
-      estimate_ = context_.estimator.get_estimate();
       std::ranges::copy_if(links_, std::back_inserter(closing_links),
                            [&](const LinkPointer& link) { return should_close(*link, now); });
     }
@@ -340,6 +357,7 @@ class LinkTable final : public TcpNetwork {
   absl::flat_hash_map<Address, Link*> links_by_address_;
   std::deque<Link*> unauthenticated_links_;  ///< Oldest first.
   std::vector<LinkPointer> scheduled_links_;
+  std::vector<NodeId> persistent_peers_;
   LinkEstimate estimate_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "platform/event_loop.h"
 #include "platform/network.h"
+#include "platform/worker_monitor.h"
 #include "transport/link_limits.h"
 
 namespace nudge {
@@ -17,6 +18,7 @@ struct TcpNetworkOptions {
   LinkLimits limits;
   /// Also listens on a Unix socket, and prefers those of other nodes of this user that do.
   bool uses_unix_sockets = false;
+  const WorkerMonitor* workers = nullptr;  ///< For the LinkEstimate.
 };
 
 /// send() only queues. The loop writes each link's messages at the end of its turn, outside the node lock.

@@ -174,6 +174,17 @@ TEST(TcpNetwork, IdleLinksCloseWithoutLossOrReordering) {
   pair.expect_no_failures();
 }
 
+TEST(TcpNetwork, PersistentLinkOpensWithoutAMessageAndIsNotClosedAsIdle) {
+  EndpointPair pair({.idle_timeout = 1ms, .check_interval = 1ms});
+  pair.first.run_locked([&] { pair.first.network->set_persistent_peers({pair.second.id}); });
+  ASSERT_TRUE(pair.second.wait_until([&] { return pair.second.network->is_connected(pair.first.id); }));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(pair.first.run_locked([&] { return pair.first.address_lookup_count; }), 1U);
+  pair.first.run_locked([&] { pair.first.network->set_persistent_peers({}); });
+  EXPECT_TRUE(pair.second.wait_until([&] { return pair.second.network->get_peer_count() == 0; }));
+  pair.expect_no_failures();
+}
+
 TEST(TcpNetwork, CloseThatThePeerDoesNotAnswerIsAStall) {
   EndpointPair pair({.idle_timeout = 200ms, .check_interval = 1ms});
   std::promise<void> stall_seen;
