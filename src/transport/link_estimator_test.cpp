@@ -56,10 +56,10 @@ TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForOtherProgramsOrAPause) {
 }
 
 TEST_F(LinkEstimatorTest, IgnoresTrafficWhileAWorkerSleeps) {
-  run_windows(200);
+  run_windows(200, 300us);
   is_awake = false;
   run_windows(5000);
-  expect_true_costs(0.1);
+  expect_true_costs(0.03);
 }
 
 TEST_F(LinkEstimatorTest, BandwidthIsThatOfAllLinksAndIgnoresASlowReceiver) {
