@@ -32,6 +32,8 @@ ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const C
       callbacks_(std::move(callbacks)),
       self_(messenger.get_self()),
       join_list_(options, self_),
+      guard_(platform.process, state, stored,
+             [this] { return is_member() && get_leaderless_time() < options_.timeouts.first_contact; }),
       route_(build_own_route()),
       coordinator_loss_time_(platform.clock.get_time()),
       seed_timer_(platform.clock, [this] { probe_seeds(); }),
@@ -212,33 +214,15 @@ void ControlTree::close_probe_link(NodeId peer) {
   if (parent_ && parent_->id != peer && !has_child(peer)) platform_.network.disconnect(peer);
 }
 
-/// Two histories that both have a coordinator never merge. A second run, or a history that was restarted without
-/// acknowledged steps, stops while it lacks such steps. Otherwise only the operator can choose between them.
 void ControlTree::handle_other_history(NodeId source, const Advertisement& advertisement) {
-  const RootAnnouncement& other = advertisement.route.root;
-  const std::optional<ReplicatedState>& known = state_ ? state_ : stored_.state;
-  if (!known || !advertisement.route.has_coordinator()) return;
-  const bool is_other_run = other.run_id != known->run_id;
-  const bool lacks_steps = advertisement.acknowledged_step > known->committed_step &&
-                           (is_other_run || known->lineage.drops_commits_of(other.lineage));
-  if (lacks_steps && is_member() && advertisement.authority == Authority::kMember &&
-      advertisement.identity == options_.run_identity) {
-    return callbacks_.on_superseded(
-        fmt::format("this cluster was started without steps that are acknowledged: the node at {} runs {} at step {}. "
-                    "To join it, start these nodes on empty data directories",
-                    advertisement.address, is_other_run ? fmt::format("run {:016x}", other.run_id) : "the same run",
-                    advertisement.acknowledged_step));
+  if (!advertisement.route.has_coordinator()) return;
+  if (advertisement.authority == Authority::kMember && advertisement.identity == options_.run_identity) {
+    if (const std::optional<std::string> reason = guard_.find_stop_reason(advertisement))
+      return callbacks_.on_superseded(*reason);
   }
-  if (is_other_run ? !is_member() : can_follow_history(other.lineage, advertisement.acknowledged_step)) return;
-  if (is_member() && advertisement.acknowledged_step < known->committed_step) advertise_to({source});
-  // A coordinator of an earlier generation may not have noticed yet that it has lost its voters.
-  if (!is_other_run && other.generation < known->position.generation) return;
-  if (std::exchange(other_generation_, other.generation) == other.generation) return;
-  platform_.process.log(LogLevel::kError,
-                        fmt::format("this node holds run {:016x} at step {}, and does not join the cluster of {}, "
-                                    "which runs another history, of run {:016x} at step {}. Stop one of them.",
-                                    known->run_id, known->committed_step, advertisement.address, other.run_id,
-                                    advertisement.acknowledged_step));
+  if (guard_.can_follow_coordinator(advertisement.route.root, advertisement.acknowledged_step)) return;
+  if (is_member() && advertisement.acknowledged_step < get_acknowledged_step()) advertise_to({source});
+  guard_.log_other_history(advertisement);
 }
 
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
@@ -379,19 +363,7 @@ Route ControlTree::build_own_route() const {
 
 bool ControlTree::is_usable_route(const Route& route, Step sender_step) const {
   if (route.path.empty() || std::find(route.path.begin(), route.path.end(), self_) != route.path.end()) return false;
-  const std::optional<ReplicatedState>& known = state_ ? state_ : stored_.state;
-  if (!route.has_coordinator() || !known) return true;
-  return route.root.run_id == known->run_id ? can_follow_history(route.root.lineage, sender_step) : !is_member();
-}
-
-bool ControlTree::can_follow_history(const Lineage& lineage, Step committed_step) const {
-  StepOrigin origin = stored_.state ? stored_.state->lineage.find_origin(stored_.acknowledged_step) : StepOrigin{};
-  if (state_ && state_->committed_step >= origin.step) origin = state_->lineage.find_origin(state_->committed_step);
-  if (lineage.includes_origin(origin)) return true;
-  // The histories have diverged, as after `recover`. Steps are deterministic, so a node whose own history has ended
-  // loses nothing by joining one that has computed all of them again.
-  const bool is_own_history_running = is_member() && get_leaderless_time() < options_.timeouts.first_contact;
-  return !is_own_history_running && committed_step >= origin.step;
+  return !route.has_coordinator() || guard_.can_follow_coordinator(route.root, sender_step);
 }
 
 /// False on a node that was paused, until its parent or its voters have answered a new message.

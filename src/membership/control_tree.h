@@ -10,8 +10,8 @@
 #include <set>
 #include <vector>
 
-#include "consensus/stored_run.h"
 #include "membership/control_plane.h"
+#include "membership/history_guard.h"
 #include "membership/join_list.h"
 #include "membership/messages.h"
 
@@ -52,8 +52,7 @@ class ControlTree {
   [[nodiscard]] bool is_founder() const { return join_list_.get_own_index() == 0; }
   /// True if the route to a coordinator was confirmed recently, and the state is as new as all on it were then.
   [[nodiscard]] bool is_current() const;
-  /// True if this node may take on a history of its run with `lineage` that has reached `committed_step`.
-  [[nodiscard]] bool can_follow_history(const Lineage& lineage, Step committed_step) const;
+  [[nodiscard]] const HistoryGuard& get_history_guard() const { return guard_; }
   /// How long the route has had no coordinator.
   [[nodiscard]] Duration get_leaderless_time() const;
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const;
@@ -112,7 +111,7 @@ class ControlTree {
   ControlTreeCallbacks callbacks_;
   NodeId self_;
   JoinList join_list_;
-  Generation other_generation_;  ///< Of the last warning.
+  HistoryGuard guard_;
   RootAnnouncement announcement_;
   Route route_;
   TimePoint coordinator_loss_time_;

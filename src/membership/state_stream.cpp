@@ -75,7 +75,7 @@ void StateStream::receive_state(NodeId source, StateUpdate update) {
                     "directories and empty ones. To join the cluster, use an empty directory.",
                     known->run_id, known->committed_step, state.run_id, state.committed_step));
   }
-  if (!tree_.can_follow_history(state.lineage, state.committed_step)) return;
+  if (!tree_.get_history_guard().can_follow_history(state.lineage, state.committed_step)) return;
 
   requested_parent_ = {};
   if (state_ && state.position <= state_->position) return;
