@@ -87,3 +87,33 @@ A finer neighbour covers half a patch, so `halo_width` was limited to that. This
 patches and the default halo. The cells beyond belong to patches that are not neighbours and may be finer again, so true
 values need a chain of exchanges. Instead a field can ask for the last covered layer to be repeated, and the stencil does.
 It is not the default, because for a physical field it would be a silent loss of accuracy.
+
+## Checks that vectorize
+
+**Problem.** Every checked loop was scalar, because each access could throw. With real kernels that cost 66% on Euler.
+
+| option | result |
+|---|---|
+| Peel the first iteration, so that its tests dominate the loop's. | Not built: a guarded read may be valid although its offset is not valid everywhere, so the failing branch cannot be `noreturn`. |
+| Redirect suspect reads to a dummy buffer. | Not built: a valid guarded kernel would compute with garbage, and might hang or stop. |
+| Test the loop's box against the view's at each access, and let the compiler hoist it. | A dozen operations per access and loop, with a hundred accesses in a flux. |
+| **One bit per class of offset, ANDed with a mask of the view.** | Chosen. The constants of all accesses fold into two ANDs per view. |
+
+A set flag discards the result and runs the kernel again with exact checks, which then stay on for that kernel. Suspect reads
+happen, and suspect writes go to a spare row. A kernel's first call is exact, so only a conditional mistake ever reads outside
+its array, by at most 4 planes.
+
+Nanoseconds per cell or face with the data in cache, the fastest of 3,000 calls on a loaded machine, g++ 12 with AVX-512:
+
+| | heat, 16^3 | heat, 32^3 | Euler flux along y, rows of 32 | the same with `ivdep` |
+|---|---|---|---|---|
+| unchecked | 0.79 | 0.57 | 9.6 | 6.8 |
+| checked | 0.72 | 0.58 | 7.9 | 6.4 |
+| checked, with row lengths known at compile time | 0.50 | 0.46 | 7.7 | 5.4 |
+
+- Constant row lengths were left out. They need two to four more copies of every loop, and the loop is only a quarter of heat's time.
+- `ivdep` applies only in flux updates, whose contract is new. A released kernel may scatter into its own histogram, which `ivdep`
+  would silently break. Other loops get run-time alias tests, whose limit is raised from 10 to 200.
+- The first version vectorized heat but not Euler. g++ turned `component >= count` into branches, threaded them through the
+  output's address, and no longer saw it as affine. The masks are now made by shifts, and a test counts the vectorized loops.
+- `NUDGE_UNCHECKED_INDICES` stays for kernels with loops of their own, where no offset is a known constant.

@@ -74,6 +74,8 @@ struct ArrayView {
 
   /// Throws Error for an index that the task must not access. See "Index checks" in docs/mesh.md.
   [[nodiscard, gnu::always_inline]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
+// The loops of Region are as fast with the checks as without. A kernel's own loops vectorize only without them, but a
+// bad index then gives wrong values and no error. So define this only after a checked run. See journal/index-checks.md.
 #ifndef NUDGE_UNCHECKED_INDICES
     using detail::loop_state;
     constexpr bool kIsOutput = !std::is_const_v<Value>;
