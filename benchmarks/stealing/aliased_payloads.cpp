@@ -80,7 +80,7 @@ AliasedHeap& get_heap() {
 }  // namespace
 
 [[gnu::noinline]] void* operator new(std::size_t size_bytes) {
-  if (size_bytes == kBufferHeaderBytes + kPayloadBytes) return get_heap().allocate_slot();
+  if (size_bytes == nudge::Buffer::kDefaultAlignment + kPayloadBytes) return get_heap().allocate_slot();
   void* memory = std::malloc(size_bytes);
   if (memory == nullptr) throw std::bad_alloc();
   return memory;

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/codec.h"
@@ -63,6 +65,13 @@ struct BasicAppliedWork {
 };
 using AppliedWork = BasicAppliedWork<Duration, std::uint64_t>;
 
+template <typename Time>
+struct KernelTime {
+  std::uint64_t task_count = 0;
+  Time cpu_time{};
+  NUDGE_FIELDS(task_count, cpu_time)
+};
+
 template <typename Time, typename Bytes>
 struct BasicCounters {
   std::uint64_t tasks_executed = 0;    ///< Compute tasks, re-executions included.
@@ -76,8 +85,9 @@ struct BasicCounters {
   Bytes stored_bytes = 0;  ///< Written to this node's disk.
   DurationHistogram halo_task_wait;
   Step computed_step;  ///< The newest step of which this node has finished an activation.
+  std::map<std::string, KernelTime<Time>> kernel_times;  ///< The tasks_executed by kernel name.
   NUDGE_FIELDS(tasks_executed, tasks_reexecuted, task_cpu_time, steal_cpu_time, idle_times, migrations, migrated_bytes,
-               unprofitable_migrations, stored_bytes, halo_task_wait, computed_step)
+               unprofitable_migrations, stored_bytes, halo_task_wait, computed_step, kernel_times)
 };
 using NodeCounters = BasicCounters<Duration, std::uint64_t>;
 

@@ -1,6 +1,7 @@
 // One patch's work in one step, on the node that holds it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct Activation : ActivationState {
     kQueued,     ///< Waits for a worker to finish or begin a stage.
     kAdvancing,  ///< A worker owns `execution`.
     kInStage,
+    kInShard,  ///< See ShardPatch.
   };
   struct TaskState {
     std::uint32_t compute_index = 0;  ///< Among the stage's compute tasks.
@@ -45,7 +47,25 @@ struct Activation : ActivationState {
     Duration ready_interior_time{};  ///< The engine's time in interior tasks when this one became ready.
   };
 
-  [[nodiscard]] bool is_running() const { return phase == Phase::kAdvancing || running_task_count > 0; }
+  [[nodiscard]] bool is_running() const {
+    return phase == Phase::kAdvancing || phase == Phase::kInShard || running_task_count > 0;
+  }
+  void add_task_time(Duration cpu_time) {
+    work += {.task_count = 1, .task_cpu_time = cpu_time};
+    longest_task_time = std::max(longest_task_time, cpu_time);
+  }
+  void count_sent_message(const PatchMessage& message) {
+    ++sent_message_count;
+    work.halo_bytes += message.payload.size();
+  }
+  /// At the start of a step.
+  void reset_measurements() {
+    work = {};
+    longest_task_time = {};
+    sent_message_count = 0;
+  }
+  /// Takes the neighbors from the first stage of each step that sends anything.
+  void update_neighbors();
   /// Loads what the start of a task needs: `id`, and the members from `cost` on.
   void prefetch_scheduling_state() const {
     prefetch_object(id);
@@ -54,7 +74,9 @@ struct Activation : ActivationState {
 
   Phase phase = Phase::kGated;
   std::vector<Contribution> contributions;  ///< Retained until the step commits.
-  AppliedWork work;
+  AppliedWork work;                         ///< Without the remote bytes, which are counted as messages leave.
+  Duration longest_task_time{};
+  bool is_light = false;         ///< All tasks of its previous step on this node were short enough for a shard.
   std::uint64_t size_bytes = 0;  ///< Of the blocks at the start of the step.
   std::uint32_t sent_message_count = 0;
   std::uint32_t running_task_count = 0;

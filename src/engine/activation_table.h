@@ -42,6 +42,10 @@ class ActivationTable {
   void remove_unstarted(Activation& activation);
   /// Removes a live activation, and moves what recovery may need into its step's progress.
   void move_to_finished(Activation& activation);
+  /// The activation stays live, but find_live no longer returns it.
+  void move_to_shard(Activation& activation);
+  /// Finishes the step of an activation in a shard, and admits its next one. Returns false if that was admitted before.
+  [[nodiscard]] bool continue_in_shard(Activation& activation);
   void count_contribution(ReductionKey key) { ++get_progress(key.step).contributor_counts[key.round]; }
   void drop_steps_through(Step step);
 
@@ -53,6 +57,8 @@ class ActivationTable {
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
   /// Null unless the activation is live or has finished here.
   [[nodiscard]] const ActivationSummary* find_admitted(ActivationId id) const;
+  /// The first step after `id.step` in which the patch is admitted.
+  [[nodiscard]] std::optional<Step> find_next_admitted_step(ActivationId id) const;
   /// In id order.
   [[nodiscard]] std::vector<ActivationSummary> list_admitted(Step step) const;
   /// Null if there is none.
@@ -63,6 +69,8 @@ class ActivationTable {
   [[nodiscard]] bool have_all_contributed(ReductionKey key) const;
 
  private:
+  [[nodiscard]] bool admit_to_step(const Activation& activation);
+  void finish_in_step(Activation& activation);
   void remove_live(Activation& activation);
 
   std::deque<Activation> pool_;

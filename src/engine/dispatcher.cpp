@@ -11,6 +11,20 @@ constexpr std::size_t kShortJobsPerWakeup = 8;
 /// be overtaken by more urgent work.
 constexpr std::size_t kMinBatchesPerWorker = 4;
 
+/// See ShardEffects::traced_jobs.
+std::vector<TracedJob> list_traced_jobs(JobBatch& batch) {
+  std::vector<TracedJob> jobs;
+  for (const JobBatch::Item& item : batch.get_finished_items()) {
+    TracedJob job{.activation = item.work.activation->id, .end_time = item.cpu_time, .kind = JobKind::kStageChange};
+    if (item.work.task != ReadyWork::kAdvance) {
+      job.kernel = item.work.activation->execution.get_graph().get_tasks()[item.work.task].kernel;
+      job.kind = batch.is_measured() ? JobKind::kComputeTask : JobKind::kShortTask;
+    }
+    jobs.push_back(job);
+  }
+  return jobs;
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(const EngineContext& context, Engine& engine)
@@ -25,7 +39,9 @@ std::string Dispatcher::describe_running_tasks() const {
   for (const Worker& worker : workers_) {
     if (worker.idle_cause != nullptr) continue;
     const JobBatch& batch = worker.has_taken_reserve ? *worker.reserve : *worker.batch;
-    if (const std::string task = batch.describe_current_task(); !task.empty()) text += task + " is running\n";
+    const std::string task =
+        worker.shard != nullptr ? worker.shard->describe_current_task() : batch.describe_current_task();
+    if (!task.empty()) text += task + " is running\n";
   }
   return text;
 }
@@ -55,7 +71,8 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   Router& router = engine_.get_router();
   engine_.set_in_worker(true);
-  const bool has_job = assign_batch(worker);
+  Job* job = assign_job(worker_index);
+  const bool has_job = job != nullptr;
   if (!has_job && worker.idle_cause == nullptr) set_idle_cause(worker, find_idle_cause());
   if (has_job && worker.idle_cause != nullptr) set_idle_cause(worker, nullptr);
   engine_.set_in_worker(false);
@@ -63,22 +80,26 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   const ReadyQueue& queue = engine_.get_queue();
   router.set_idle(idle_worker_count_ > 0);
   // Short jobs produce the halos, so the batches are complete when none is left.
-  if (!has_job || (queue.get_short_job_count() == 0 && worker.batch->is_measured())) router.flush();
+  if (!has_job || worker.shard != nullptr || (queue.get_short_job_count() == 0 && job->is_measured())) router.flush();
   if (!has_job) return nullptr;
 
   ++started_job_count_;
   const bool has_surplus = queue.get_compute_task_count() > 0 || !background_jobs_.empty() ||
-                           queue.get_short_job_count() > kShortJobsPerWakeup;
+                           queue.get_short_job_count() > kShortJobsPerWakeup ||
+                           engine_.get_shards().get_runnable_count() > 0;
   if (idle_worker_count_ > 0 && has_surplus) context_.platform.executor.wake_worker();
   if (context_.trace.is_recording()) worker.traced_start_time = context_.platform.clock.get_time();
-  return worker.batch.get();
+  return job;
 }
 
 void Dispatcher::complete_job(std::size_t worker_index, Duration /*cpu_time*/) {
   Worker& worker = workers_[worker_index];
-  if (worker.traced_start_time) trace_batch(worker_index);
+  Shard* shard = std::exchange(worker.shard, nullptr);
+  if (worker.traced_start_time) {
+    trace_jobs(worker_index, shard != nullptr ? shard->get_effects().traced_jobs : list_traced_jobs(*worker.batch));
+  }
   engine_.set_in_worker(true);
-  complete_batch(*worker.batch);
+  shard != nullptr ? engine_.finish_slice(worker_index, idle_worker_count_) : complete_batch(*worker.batch);
   if (worker.has_taken_reserve) {
     complete_batch(*worker.reserve);
     worker.reserve->assign_work({}, true);
@@ -124,30 +145,35 @@ void Dispatcher::complete_item(JobBatch::Item& item) {
   }
 }
 
-bool Dispatcher::assign_batch(Worker& worker) {
+Job* Dispatcher::assign_job(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
   engine_.run_deferred_calls();
   if (is_halted_ || engine_.has_failed()) {
     cancel_items(worker.reserve->get_items());
     worker.reserve->assign_work({}, true);
-    return false;
+    return nullptr;
   }
   if (!background_jobs_.empty()) {
     worker.batch->assign_background_job(std::move(background_jobs_.front()));
     background_jobs_.pop_front();
-    return true;
+    return worker.batch.get();
   }
   popped_work_.clear();
   engine_.get_queue().pop_short_jobs(JobBatch::kMaxItemCount, popped_work_);
   worker.batch->assign_work(popped_work_, false);
   if (!popped_work_.empty()) {
     start_items(*worker.batch);
-    return true;
+    return worker.batch.get();
   }
   std::swap(worker.batch, worker.reserve);
-  if (worker.batch->get_items().empty()) assign_compute_tasks(*worker.batch);
+  if (worker.batch->get_items().empty() && engine_.has_task_before_shards()) assign_compute_tasks(*worker.batch);
+  if (worker.batch->get_items().empty()) {
+    if (worker.shard = engine_.begin_slice(worker_index); worker.shard != nullptr) return worker.shard;
+    assign_compute_tasks(*worker.batch);
+  }
   // Only with short tasks and a long queue is the lock often busy, and a reserve delays nothing much.
   if (workers_.size() > 1 && worker.batch->get_items().size() > 1) assign_compute_tasks(*worker.reserve);
-  return !worker.batch->get_items().empty();
+  return worker.batch->get_items().empty() ? nullptr : worker.batch.get();
 }
 
 void Dispatcher::assign_compute_tasks(JobBatch& batch) {
@@ -177,26 +203,20 @@ void Dispatcher::start_items(JobBatch& batch) {
   }
 }
 
-/// Divides the batch's time among its items: by their CPU times, or equally if those are not measured.
-void Dispatcher::trace_batch(std::size_t worker_index) {
+/// Divides the worker's elapsed time among `jobs`: by their CPU times, or equally if those are not measured.
+void Dispatcher::trace_jobs(std::size_t worker_index, std::vector<TracedJob> jobs) {
   Worker& worker = workers_[worker_index];
   Duration time = std::exchange(worker.traced_start_time, std::nullopt).value().time_since_epoch();
   const Duration end_time = context_.platform.clock.get_time().time_since_epoch();
-  const auto get_weight = [](const JobBatch::Item& item) { return std::max(item.cpu_time, Duration(1)); };
+  const auto get_weight = [](const TracedJob& job) { return std::max(job.end_time, Duration(1)); };
   Duration remaining_weight{};
-  for (const JobBatch::Item& item : worker.batch->get_finished_items()) remaining_weight += get_weight(item);
-  for (const JobBatch::Item& item : worker.batch->get_finished_items()) {
-    TracedJob job{.activation = item.work.activation->id,
-                  .start_time = time,
-                  .worker_index = static_cast<std::uint16_t>(worker_index),
-                  .kind = JobKind::kStageChange};
-    const double share = to_seconds(get_weight(item)) / to_seconds(remaining_weight);
+  for (const TracedJob& job : jobs) remaining_weight += get_weight(job);
+  for (TracedJob& job : jobs) {
+    const double share = to_seconds(get_weight(job)) / to_seconds(remaining_weight);
+    remaining_weight -= get_weight(job);
+    job.worker_index = static_cast<std::uint16_t>(worker_index);
+    job.start_time = time;
     job.end_time = time = std::min(time + from_seconds(share * to_seconds(end_time - time)), end_time);
-    remaining_weight -= get_weight(item);
-    if (item.work.task != ReadyWork::kAdvance) {
-      job.kernel = item.work.activation->execution.get_graph().get_tasks()[item.work.task].kernel;
-      job.kind = worker.batch->is_measured() ? JobKind::kComputeTask : JobKind::kShortTask;
-    }
     context_.trace.add_job(job);
   }
 }

@@ -27,7 +27,10 @@ class Dispatcher final : private JobSource {
   void set_halted(bool is_halted);
   /// While the run is paused or recovering, all idle time counts as recovery.
   void set_paused(bool is_paused);
-  void set_task_inspector(TaskInspector inspector) { inspector_ = std::move(inspector); }
+  void set_task_inspector(TaskInspector inspector) {
+    inspector_ = std::move(inspector);
+    engine_.disable_shards();
+  }
   /// Adds the idle time so far to the node's counters.
   void update_idle_times();
 
@@ -49,6 +52,7 @@ class Dispatcher final : private JobSource {
     std::unique_ptr<JobBatch> batch;
     /// The worker's next compute tasks, if it has any items. They run early if the node lock is busy after `batch`.
     std::unique_ptr<JobBatch> reserve;
+    Shard* shard = nullptr;  ///< Runs in place of `batch`.
     std::atomic<bool> has_taken_reserve = false;
     std::optional<TimePoint> traced_start_time;  ///< Of a job that started while a trace was recorded.
 
@@ -60,13 +64,13 @@ class Dispatcher final : private JobSource {
   void complete_job(std::size_t worker_index, Duration cpu_time) override;
   [[nodiscard]] Job* take_reserve_job(std::size_t worker_index) override;
 
-  [[nodiscard]] bool assign_batch(Worker& worker);
+  [[nodiscard]] Job* assign_job(std::size_t worker_index);
   void assign_compute_tasks(JobBatch& batch);
   void start_items(JobBatch& batch);
   void complete_batch(JobBatch& batch);
   void complete_item(JobBatch::Item& item);
   void cancel_items(std::span<const JobBatch::Item> items);
-  void trace_batch(std::size_t worker_index);
+  void trace_jobs(std::size_t worker_index, std::vector<TracedJob> jobs);
   void set_idle_cause(Worker& worker, IdleCause cause);
   [[nodiscard]] IdleCause find_idle_cause() const;
 

@@ -7,13 +7,7 @@
 
 namespace nudge {
 
-void FinishedStep::create_records(PatchState& state, Step step) {
-  records.clear();
-  for (PatchState& child : end.spawned) records.push_back(child.create_record(step));
-  if (end.continues) records.push_back(state.create_record(step));
-}
-
-Engine::Engine(const EngineContext& context)
+Engine::Engine(const EngineContext& context, Duration base_light_task_time)
     : context_(context),
       reducer_(context.platform, context.messenger,
                {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
@@ -23,6 +17,9 @@ Engine::Engine(const EngineContext& context)
               {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
                .deliver_state = [this](const RoutedState& state) { receive_state(state); }}),
       window_(context, table_, reducer_),
+      shards_(context.application, context.platform.executor.get_worker_count(),
+              std::bind_front(&Reducer::find_result, &reducer_), [this] { wake_worker(); }),
+      base_light_task_time_(base_light_task_time),
       deferred_call_timer_(context.platform.clock, [this] {
         run_deferred_calls();
         router_.flush();
@@ -34,6 +31,7 @@ void Engine::on_view(const ViewPointer& view) {
   reducer_.on_view(*view);
   router_.on_view(view);
   window_.set_gate(router_.get_known_step());
+  shards_.limit_last_step(router_.get_known_step());
   for (const Activation* live : table_.get_live()) {
     for (const Contribution& contribution : live->contributions) reducer_.add_contribution(contribution, live->token);
   }
@@ -57,7 +55,7 @@ void Engine::open_window() {
   const Step limit = window_.get_limit();
   if (limit <= std::exchange(open_step_, limit)) return;
   for (Activation* live : table_.get_live()) {
-    if (live->phase == Activation::Phase::kGated && live->id.step <= limit) queue_advance(*live);
+    if (live->phase == Activation::Phase::kGated && live->id.step <= limit) start_step(*live);
   }
 }
 
@@ -96,13 +94,10 @@ ActivationState Engine::create_state(PatchState patch, Step step, const PatchCos
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   const Step step = activation.id.step;
   PatchState& state = activation.execution.get_state();
-  // Each reduction ends with a flush of its own.
-  const PatchCost& cost = activation.cost;
-  router_.set_stage_count(are_reductions_frequent(cost.stage_count, cost.reduction_count) ? 1 : cost.stage_count);
-  cost_model_.finish_step(activation.cost);
+  if (activation.phase != Activation::Phase::kInShard) cost_model_.finish_step(activation.cost);
+  activation.is_light = activation.longest_task_time <= get_light_task_time(activation);
   table_.move_to_finished(activation);
   window_.add_finished_work(activation, finished.end);
-  context_.counters.computed_step = std::max(context_.counters.computed_step, step);
   schedule_deferred_calls();
 
   const std::uint64_t chunk_generation = context_.storage.get_chunk_generation();
@@ -111,12 +106,17 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
     for (PatchState& child : finished.end.spawned) child.forget_stored_chunks();
     if (!finished.records.empty()) finished.create_records(state, step);
   }
-  const bool was_unamortized = activation.load.unamortized_seconds > 0;
-  activation.load.add_step(activation.work.task_cpu_time);
+  update_load(activation, activation.work);
   if (finished.end.continues && !finished.records.empty()) activation.load.add_record(finished.records.back());
-  if (was_unamortized && activation.load.unamortized_seconds == 0) --context_.counters.unprofitable_migrations;
   step < window_.get_final_step() ? start_successors(activation, finished) : table_.release(activation);
   for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
+}
+
+void Engine::update_load(Activation& activation, const AppliedWork& work) {
+  context_.counters.computed_step = std::max(context_.counters.computed_step, activation.id.step);
+  const bool was_unamortized = activation.load.unamortized_seconds > 0;
+  activation.load.add_step(work.task_cpu_time);
+  if (was_unamortized && activation.load.unamortized_seconds == 0) --context_.counters.unprofitable_migrations;
 }
 
 void Engine::start_successors(Activation& activation, FinishedStep& finished) {
@@ -164,10 +164,10 @@ void Engine::make_live(Activation& activation) {
   table_.add_live(activation);
   activation.phase = Activation::Phase::kGated;
   activation.size_bytes = activation.execution.get_state().get_size_bytes();
-  activation.work = {};
-  activation.sent_message_count = 0;
-  router_.deliver_early_messages(activation.id);
-  if (activation.id.step <= window_.get_limit()) return queue_advance(activation);
+  activation.reset_measurements();
+  router_.reserve_step(activation.id.step);
+  router_.deliver_early_messages(activation.id.patch, activation.id.step, activation.id.step);
+  if (activation.id.step <= window_.get_limit()) return start_step(activation);
   open_step_ = std::min(open_step_, activation.id.step - 1);
 }
 

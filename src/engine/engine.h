@@ -10,24 +10,20 @@
 #include "engine/activation_table.h"
 #include "engine/engine_context.h"
 #include "engine/ready_queue.h"
+#include "engine/shard_scheduler.h"
 #include "engine/step_failure.h"
 #include "engine/step_window.h"
 #include "routing/router.h"
 
 namespace nudge {
 
-/// What a worker hands back from the last stage of a step.
-struct FinishedStep {
-  StepEnd end;
-  /// Of the spawned patches and then the continuing one. Empty if the step is not stored.
-  std::vector<PatchRecord> records;
-
-  void create_records(PatchState& state, Step step);
-};
-
 class Engine {
  public:
-  explicit Engine(const EngineContext& context);
+  /// An activation is light if no task takes longer than `base_light_task_time`, plus a time per byte of its patch.
+  Engine(const EngineContext& context, Duration base_light_task_time);
+
+  /// Every task then passes through the ready queue.
+  void disable_shards() { has_shards_ = false; }
 
   /// Contributes everything retained again, because the old epoch's partial results are void.
   void on_view(const ViewPointer& view);
@@ -61,6 +57,11 @@ class Engine {
   void finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
   void begin_stage(Activation& activation);
   void finish_step(Activation& activation, FinishedStep& finished);
+  /// Within a step, light patches precede the interior tasks of the ready queue, which other nodes could borrow.
+  [[nodiscard]] bool has_task_before_shards() const { return queue_.has_task_before(newest_shard_step_); }
+  /// Returns null if no shard can run.
+  [[nodiscard]] Shard* begin_slice(std::size_t worker_index);
+  void finish_slice(std::size_t worker_index, std::size_t idle_worker_count);
   /// Makes the deferred calls to the reducer, storage and the sampler, which may call back.
   void run_deferred_calls();
 
@@ -70,6 +71,7 @@ class Engine {
   [[nodiscard]] LoadSampler& get_sampler() { return sampler_; }
   [[nodiscard]] ActivationTable& get_table() { return table_; }
   [[nodiscard]] ReadyQueue& get_queue() { return queue_; }
+  [[nodiscard]] const ShardScheduler& get_shards() const { return shards_; }
   [[nodiscard]] Router& get_router() { return router_; }
   [[nodiscard]] const StepWindow& get_window() const { return window_; }
   [[nodiscard]] CostModel& get_cost_model() { return cost_model_; }
@@ -84,6 +86,14 @@ class Engine {
   /// True if the activation was admitted before. Fails the run if it then had another state.
   bool is_repeated(const ActivationState& state);
   void make_live(Activation& activation);
+  /// Hands an activation that the window allows to a shard or to the ready queue.
+  void start_step(Activation& activation);
+  [[nodiscard]] Duration get_light_task_time(const Activation& activation) const;
+  void continue_activation(Activation& activation, const AppliedWork& work);
+  void update_load(Activation& activation, const AppliedWork& work);
+  void count_tasks(const KernelTimes::Entry& tasks);
+  void send_message(PatchMessage message, bool is_deferrable);
+  void add_contribution(Activation& activation, Contribution contribution);
   void enter_stage(Activation& activation);
   void classify_tasks(Activation& activation);
   void queue_task(Activation& activation, TaskIndex task);
@@ -104,6 +114,13 @@ class Engine {
   Router router_;
   StepWindow window_;
   LoadSampler sampler_;
+  ShardScheduler shards_;
+  /// A stage cannot end before its results arrive, so these are all in their stages.
+  std::map<ReductionKey, std::vector<Activation*>> reduction_waiters_;
+  Duration base_light_task_time_;
+  bool has_shards_ = true;
+  Step newest_shard_step_;  ///< Of the shard that ran last.
+  absl::flat_hash_map<std::uint32_t, KernelTime<Duration>*> kernel_counters_;
   Step open_step_;  ///< Every activation up to this step has been let through the window.
   std::optional<StepFailure> step_failure_;
   Duration interior_time_{};  ///< Per worker, in the compute tasks that precede no remote send.

@@ -2,22 +2,13 @@
 #include <algorithm>
 
 #include "engine/engine.h"
+#include "engine/reduction_inputs.h"
 
 namespace nudge {
 namespace {
 
-/// Takes the neighbors from the first stage of each step that sends anything.
-void update_neighbors(Activation& activation) {
-  const std::span<const StageGraph::Port> sends = activation.execution.get_graph().get_sends();
-  if (sends.empty() || activation.neighbors_step == activation.id.step) return;
-  activation.neighbors_step = activation.id.step;
-  activation.neighbors.clear();
-  for (const StageGraph::Port& port : sends) {
-    if (port.peer != activation.id.patch) activation.neighbors.push_back(port.peer);
-  }
-  std::ranges::sort(activation.neighbors);
-  activation.neighbors.erase(std::ranges::unique(activation.neighbors).begin(), activation.neighbors.end());
-}
+/// Bounds the size of the counters, which every node reports.
+constexpr std::size_t kMaxKernelNameCount = 64;
 
 }  // namespace
 
@@ -27,7 +18,7 @@ void Engine::begin_stage(Activation& activation) {
     if (task.kind == TaskKind::kCompute) task_identities_.push_back({task.kernel, task.argument});
   }
   cost_model_.begin_stage(activation.cost, task_identities_);
-  update_neighbors(activation);
+  activation.update_neighbors();
   enter_stage(activation);
 }
 
@@ -36,7 +27,9 @@ void Engine::start_task(Activation& activation, TaskIndex task, TimePoint start_
   const Activation::TaskState& state = activation.tasks[task];
   if (state.unblocks_remote_send)
     context_.counters.halo_task_wait.add_sample(interior_time_ - state.ready_interior_time);
-  if (state.is_compute) cost_model_.begin_task(activation.cost, state.compute_index, start_time);
+  if (!state.is_compute) return;
+  cost_model_.begin_task(activation.cost, state.compute_index, start_time);
+  router_.begin_stage({activation.id.step, activation.execution.get_stage_info().stage_index});
 }
 
 void Engine::cancel_compute_task(Activation& activation, TaskIndex task) {
@@ -62,13 +55,12 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
         if (activation.tasks[other].queue_entry != 0) queue_compute_task(activation, other);
       }
     }
-    activation.work += {.task_count = 1, .task_cpu_time = cpu_time};
+    activation.add_task_time(cpu_time);
     if (!activation.tasks[task].unblocks_remote_send) {
       interior_time_ += cpu_time / context_.platform.executor.get_worker_count();
     }
-    ++context_.counters.tasks_executed;
+    count_tasks({activation.execution.get_graph().get_tasks()[task].kernel, 1, cpu_time});
     context_.counters.tasks_reexecuted += activation.id.step <= activation.last_repeated_step ? 1 : 0;
-    context_.counters.task_cpu_time += cpu_time;
   }
   activation.execution.complete_task(task, ready_tasks_);
   queue_ready_tasks(activation);
@@ -76,19 +68,38 @@ void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& ou
   // A neighbor's tasks probably await the same open reduction, so its halos can wait for a larger batch.
   const bool is_deferrable = !outputs.messages.empty() && activation.execution.is_awaiting_reduction();
   for (PatchMessage& message : outputs.messages) {
-    const std::uint64_t size_bytes = message.payload.size();
-    ++activation.sent_message_count;
-    activation.work.halo_bytes += size_bytes;
-    if (router_.send_message(std::move(message), is_deferrable)) activation.work.remote_halo_bytes += size_bytes;
+    activation.count_sent_message(message);
+    send_message(std::move(message), is_deferrable);
   }
-  for (Contribution& contribution : outputs.contributions) {
-    reducer_.add_contribution(contribution, activation.token);
-    table_.count_contribution(contribution.key);
-    activation.cost.reduction_count += contribution.lifetime == Lifetime::kStep ? 1 : 0;
-    activation.contributions.push_back(std::move(contribution));
-    schedule_deferred_calls();
-  }
+  for (Contribution& contribution : outputs.contributions) add_contribution(activation, std::move(contribution));
   if (activation.execution.is_stage_done()) queue_advance(activation);
+}
+
+void Engine::count_tasks(const KernelTimes::Entry& tasks) {
+  NodeCounters& counters = context_.counters;
+  counters.tasks_executed += tasks.task_count;
+  counters.task_cpu_time += tasks.cpu_time;
+  KernelTime<Duration>*& counter = kernel_counters_[tasks.kernel];
+  if (counter == nullptr) {
+    const std::string name = context_.application.get_kernel_name(tasks.kernel);
+    const bool is_listed = counters.kernel_times.size() < kMaxKernelNameCount || counters.kernel_times.contains(name);
+    counter = &counters.kernel_times[is_listed ? name : "(other)"];
+  }
+  counter->task_count += tasks.task_count;
+  counter->cpu_time += tasks.cpu_time;
+}
+
+void Engine::send_message(PatchMessage message, bool is_deferrable) {
+  const Step step = message.destination.step;
+  const AppliedWork work{.remote_halo_bytes = message.payload.size()};
+  if (router_.send_message(std::move(message), is_deferrable)) window_.add_work(step, work);
+}
+
+void Engine::add_contribution(Activation& activation, Contribution contribution) {
+  reducer_.add_contribution(contribution, activation.token);
+  table_.count_contribution(contribution.key);
+  activation.contributions.push_back(std::move(contribution));
+  schedule_deferred_calls();
 }
 
 void Engine::enter_stage(Activation& activation) {
@@ -140,7 +151,6 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   if (!state.is_compute) return queue_.push_short_job(activation, task);
 
   queue_compute_task(activation, task);
-  router_.release_step(activation.id.step);
 }
 
 void Engine::queue_compute_task(Activation& activation, TaskIndex task) {
@@ -162,7 +172,7 @@ void Engine::queue_advance(Activation& activation) {
 
 bool Engine::deliver_message(PatchMessage& message) {
   Activation* activation = table_.find_live(message.destination);
-  if (activation == nullptr) return false;
+  if (activation == nullptr) return shards_.deliver_message(message);
   try {
     if (activation->phase != Activation::Phase::kInStage ||
         !activation->execution.deliver_message(message, ready_tasks_)) {
@@ -176,25 +186,26 @@ bool Engine::deliver_message(PatchMessage& message) {
 }
 
 void Engine::deliver_results() {
-  for (Activation* live : table_.get_live()) {
-    if (live->phase != Activation::Phase::kInStage) continue;
-    fill_reductions(*live);
-    queue_ready_tasks(*live);
-  }
+  std::erase_if(reduction_waiters_, [this](const auto& entry) {
+    const ResolvedReduction* result = reducer_.find_result(entry.first);
+    if (result == nullptr) return false;
+    for (Activation* waiter : entry.second) {
+      deliver_result(waiter->execution, *result, ready_tasks_);
+      queue_ready_tasks(*waiter);
+    }
+    return true;
+  });
+  shards_.deliver_results();
   router_.flush_all();
   schedule_deferred_calls();
 }
 
 void Engine::fill_reductions(Activation& activation) {
-  const std::span<const StageGraph::Await> awaits = activation.execution.get_graph().get_awaits();
-  for (std::size_t index = 0; index < awaits.size(); ++index) {
-    if (activation.execution.has_reduction(index)) continue;
-    const ReductionKey key = awaits[index].key;
+  visit_missing_reductions(activation.execution, [&](ReductionKey key) {
     const ResolvedReduction* result = reducer_.find_result(key);
-    if (result != nullptr && (result->lifetime == Lifetime::kPersistent || key.step == activation.id.step)) {
-      activation.execution.deliver_reduction(index, result->values, ready_tasks_);
-    }
-  }
+    if (result == nullptr) return reduction_waiters_[key].push_back(&activation);
+    deliver_result(activation.execution, *result, ready_tasks_);
+  });
 }
 
 }  // namespace nudge

@@ -3,25 +3,9 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "platform/crash_reporter.h"
+#include "engine/job_error.h"
 
 namespace nudge {
-namespace {
-
-template <typename Function>
-void call_and_store_error(std::optional<std::string>& error, Function function) {
-  try {
-    function();
-  } catch (const std::bad_alloc& exception) {
-    // Other nodes may have the memory.
-    CrashReporter::report_fault({.kind = CallFault::Kind::kOutOfMemory});
-    error = exception.what();
-  } catch (const std::exception& exception) {
-    error = exception.what();
-  }
-}
-
-}  // namespace
 
 void JobBatch::assign_background_job(BackgroundJob job) {
   assign_work({}, false);

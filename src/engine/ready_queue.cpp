@@ -6,6 +6,7 @@ namespace nudge {
 namespace {
 
 constexpr unsigned kStageBits = 20;
+constexpr std::uint64_t kInteriorBit = std::uint64_t{1} << 63U;
 /// Hashing or packing this much takes some tens of microseconds. Larger patches are better spread over the workers.
 constexpr std::uint64_t kMaxShortBatchBytes = 256 << 10;
 
@@ -17,12 +18,16 @@ void ReadyQueue::push_compute_task(Activation& activation, TaskIndex task, std::
   activation.tasks[task].queue_entry = push_count_;
   if (!has_priorities_) order = 0;
   const bool is_urgent = has_priorities_ && activation.tasks[task].unblocks_remote_send;
-  const std::uint64_t urgency_bit = is_urgent ? 0 : std::uint64_t{1} << 63U;
+  const std::uint64_t urgency_bit = is_urgent ? 0 : kInteriorBit;
   const std::uint64_t stage_index = activation.execution.get_stage_info().stage_index;
   compute_tasks_.push_back({urgency_bit | activation.id.step.value << kStageBits | stage_index,
                             std::uint64_t{order} << 32U | push_count_,
                             {&activation, activation.serial, task, estimated_seconds}});
   std::push_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
+}
+
+bool ReadyQueue::has_task_before(Step step) const {
+  return !compute_tasks_.empty() && compute_tasks_.front().major_key < (kInteriorBit | step.value << kStageBits);
 }
 
 void ReadyQueue::pop_short_jobs(std::size_t max_count, std::vector<ReadyWork>& batch) {

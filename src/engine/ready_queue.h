@@ -38,6 +38,8 @@ class ReadyQueue {
   /// Likewise for compute tasks, of one urgency, step and stage. Only a single one may exceed `max_seconds` in all.
   void pop_compute_tasks(std::size_t max_count, float max_seconds, std::vector<ReadyWork>& batch);
 
+  /// True if a compute task unblocks a remote send, or belongs to a step before `step`.
+  [[nodiscard]] bool has_task_before(Step step) const;
   /// Both counts include replaced entries, and the work of activations that have left.
   [[nodiscard]] std::size_t get_short_job_count() const { return short_jobs_.size(); }
   [[nodiscard]] std::size_t get_compute_task_count() const { return compute_tasks_.size(); }

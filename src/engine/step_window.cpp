@@ -43,6 +43,17 @@ void StepWindow::add_finished_work(const Activation& activation, const StepEnd& 
   progress.is_storage_notified = false;
 }
 
+void StepWindow::add_work(Step step, const AppliedWork& work, const Token& token) {
+  if (step > committed_step_) table_.get_progress(get_commit_step(step)).unreported_work += {work, token};
+}
+
+void StepWindow::add_summaries(const StepSummaries& summaries) {
+  for (const auto& [step, summary] : summaries) {
+    if (step <= committed_step_) continue;
+    table_.get_progress(get_commit_step(step)).unreported_work.summaries[step].merge_summary(summary);
+  }
+}
+
 Step StepWindow::report_finished_steps() {
   bool is_withholding = false;  // Storage takes a finished step to mean that the earlier ones are finished too.
   for (auto& [step, progress] : table_.get_step_progress()) {

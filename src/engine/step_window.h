@@ -27,6 +27,8 @@ class StepWindow {
   [[nodiscard]] bool is_stored(Step step) const {
     return is_commit_step(step, settings_.commit_interval, settings_.final_step);
   }
+  /// The first stored step at or after `step`.
+  [[nodiscard]] Step get_commit_step(Step step) const;
   /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
   [[nodiscard]] Step get_storage_limit() const;
   [[nodiscard]] Step get_limit() const { return std::min({get_storage_limit(), gate_step_, failed_step_ - 1}); }
@@ -37,12 +39,13 @@ class StepWindow {
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
 
   void add_finished_work(const Activation& activation, const StepEnd& step_end);
+  /// These two add the parts of that separately. `token` is that of a finished activation at the start of `step`.
+  void add_work(Step step, const AppliedWork& work, const Token& token = {});
+  void add_summaries(const StepSummaries& summaries);
   /// Tells storage of the steps up to which no activation is live. Returns the oldest live step, or kMaxStep.
   Step report_finished_steps();
 
  private:
-  /// The first stored step at or after `step`.
-  [[nodiscard]] Step get_commit_step(Step step) const;
   [[nodiscard]] Step get_previous_commit_step(Step step) const;
   [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const StepProgress& progress) const;
 

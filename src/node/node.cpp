@@ -40,7 +40,7 @@ class Node::Components final : public ControlObserver {
                                           std::optional<BlockId> block) { engine.fail_modified_record(id, block); }})),
         trace(application),
         context{platform, messenger, application, *control, *storage, counters, trace},
-        engine(context),
+        engine(context, options.base_light_task_time),
         dispatcher(context, engine),
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),

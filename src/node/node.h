@@ -19,6 +19,8 @@ namespace nudge {
 struct NodeOptions {
   ControlOptions control;
   std::string policy = kDefaultPolicyName;
+  /// Tasks up to this time run in shards even on a small patch, since the ready queue costs a few microseconds each.
+  Duration base_light_task_time = std::chrono::microseconds(20);
   double audit_fraction = 0;  ///< Share of tasks that another node runs again, to find nondeterministic kernels.
   std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();  ///< See BalancerContext.
   /// Off only to reproduce a starved boundary in the simulator. See journal/simulated-comparison.md.

@@ -17,7 +17,7 @@ class Job {
   virtual void run() = 0;
   /// Returns true if another part follows. `cpu_time` is the thread CPU time of run(), or zero if it is not measured.
   [[nodiscard]] virtual bool advance(Duration /*cpu_time*/) { return false; }
-  /// True if the executor must measure run()'s CPU time.
+  /// True if the executor must measure the CPU time of the current part.
   [[nodiscard]] virtual bool is_measured() const = 0;
   /// The CPU time that the current part probably takes. Zero if it is unknown, or if the part must be measured exactly.
   [[nodiscard]] virtual Duration get_expected_time() const { return {}; }

@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "base/buffer_cache.h"
 #include "base/overhead_time.h"
 #include "platform/cpu_clock.h"
 #include "platform/crash_reporter.h"
@@ -26,11 +27,14 @@ constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
 /// Returns the measured CPU time of all parts.
 Duration run_parts(Job& job, std::atomic<std::uint64_t>& progress_count, ThreadCpuClock& cpu_clock) {
   job.prepare();
-  const bool is_measured = job.is_measured();
-  Duration time = is_measured ? cpu_clock.get_time() : Duration{};
+  bool is_measured = false;
+  Duration time{};
   Duration part_time{};
   Duration total_time{};
   do {
+    const bool was_measured = std::exchange(is_measured, job.is_measured());
+    if (is_measured && !was_measured) time = cpu_clock.get_time();
+    part_time = {};
     job.run();
     progress_count.fetch_add(1, std::memory_order_relaxed);
     const Duration overhead_time = take_overhead_time();
@@ -125,6 +129,7 @@ void ThreadExecutor::run_worker(Worker& worker) {
   if (!processors_.empty()) pin_thread(processors_.at(worker.index));
   lower_thread_priority();
   request_huge_pages();
+  const BufferCache buffer_cache;
   try {
     worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {

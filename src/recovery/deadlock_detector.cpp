@@ -11,12 +11,15 @@ constexpr Duration kPollInterval = std::chrono::seconds(2);
 constexpr int kRequiredUnchangedPolls = 2;
 constexpr std::uint32_t kReductionWaitRank = ~0U - 1;
 
-std::vector<const PatchExecution*> list_oldest_executions(const ActivationTable& table) {
+std::vector<const PatchExecution*> list_oldest_executions(Engine& engine) {
+  const ActivationTable& table = engine.get_table();
+  const bool are_shards_readable = !engine.get_shards().has_running_shard();
   std::vector<const PatchExecution*> executions;
   const Activation* oldest = table.find_oldest_live();
   for (const Activation* live : table.get_live()) {
-    if (live->id.step == oldest->id.step && live->phase == Activation::Phase::kInStage)
-      executions.push_back(&live->execution);
+    const bool is_readable = live->phase == Activation::Phase::kInStage ||
+                             (live->phase == Activation::Phase::kInShard && are_shards_readable);
+    if (live->id.step == oldest->id.step && is_readable) executions.push_back(&live->execution);
   }
   return executions;
 }
@@ -29,7 +32,7 @@ std::string describe_waiting_tasks(const EngineContext& context, Engine& engine)
         "the commit waits for reduction round {} of step {}, which needs one contribution from every patch", key->round,
         key->step);
   }
-  return describe_waits(context.application, list_oldest_executions(engine.get_table()));
+  return describe_waits(context.application, list_oldest_executions(engine));
 }
 
 void DeadlockDetector::Activity::merge_result(const Activity& other) {
@@ -109,7 +112,7 @@ DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
   });
   activity.description = describe_waiting_tasks(context_, engine_);
   if (!activity.description.empty()) activity.wait_rank = kReductionWaitRank;
-  for (const PatchExecution* execution : list_oldest_executions(engine_.get_table())) {
+  for (const PatchExecution* execution : list_oldest_executions(engine_)) {
     if (!execution->is_awaiting_message() || execution->get_id().step != activity.oldest_step) continue;
     activity.wait_rank = std::min(activity.wait_rank, execution->get_stage_info().stage_index);
   }

@@ -1,7 +1,6 @@
 // Collects patch messages and patch states per peer, and sends them by how soon they are needed.
 #pragma once
 
-#include <limits>
 #include <map>
 #include <optional>
 
@@ -9,6 +8,14 @@
 
 namespace nudge {
 
+struct StagePosition {
+  Step step;
+  std::uint32_t stage_index = 0;
+  friend auto operator<=>(const StagePosition&, const StagePosition&) = default;
+};
+
+/// The flush rule: a batch waits until the node moves on to a new stage or runs out of work, which is when its peers
+/// need it, or until sending it costs a negligible share of the time that it has waited.
 class RouteBatcher {
  public:
   RouteBatcher(const Platform& platform, BatchRelay& relay);
@@ -17,13 +24,13 @@ class RouteBatcher {
   void add_state(NodeId peer, RoutedState state);
   void clear();
 
-  /// These two give the duration of a stage, which limits how long flush_due waits.
-  void begin_step();
-  void set_stage_count(std::uint32_t stage_count) { stage_count_ = stage_count; }
+  /// A compute task of `stage` starts on this node.
+  void begin_stage(StagePosition stage);
+  [[nodiscard]] StagePosition get_newest_stage() const { return newest_stage_; }
 
   /// Sends everything.
   void flush_all();
-  /// Sends the batches that are not deferrable, unless that was done so recently that its CPU cost would matter.
+  /// For a node that has work.
   void flush_due();
 
  private:
@@ -38,13 +45,10 @@ class RouteBatcher {
   const Platform& platform_;
   BatchRelay& relay_;
   std::map<NodeId, PendingBatch> batches_;
-  bool has_urgent_batch_ = false;
-  TimePoint next_flush_time_;
-  std::optional<TimePoint> step_start_time_;
-  double step_seconds_ = std::numeric_limits<double>::infinity();  ///< Of the previous step.
-  std::uint32_t stage_count_ = 1;
-  Timer urgent_timer_;
-  Timer deferrable_timer_;
+  StagePosition newest_stage_;
+  bool has_new_stage_ = false;
+  std::optional<TimePoint> urgent_since_;  ///< Of the oldest message that is not deferrable.
+  Timer flush_timer_;
 };
 
 }  // namespace nudge

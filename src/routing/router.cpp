@@ -23,7 +23,7 @@ void Router::on_view(const ViewPointer& view) {
   NUDGE_CHECK(view_ == nullptr || view->get_epoch() > view_->get_epoch());
   view_ = view;
   known_step_ = std::min(known_step_, newest_step_);
-  interrupted_step_ = std::max(released_step_, view->get_base_step() + 1);
+  interrupted_step_ = std::max(batcher_.get_newest_stage().step, view->get_base_step() + 1);
   // The other nodes send theirs again.
   for (auto& [step, traffic] : traffic_) {
     for (auto& [patch, messages] : traffic.early_messages) {
@@ -81,14 +81,23 @@ void Router::send_state(const ActivationSummary& summary, BufferChain encoded_st
   traffic_[summary.id.step].sent_states.push_back(std::move(sent));
 }
 
-void Router::deliver_early_messages(ActivationId id) {
-  if (id.step > newest_step_ && id.step.value % kOwnerCacheLifetimeSteps == 0) cached_owners_.clear();
-  newest_step_ = std::max(newest_step_, id.step);
-  const auto traffic = traffic_.find(id.step);
-  if (traffic == traffic_.end()) return;
-  if (auto early = traffic->second.early_messages.extract(id.patch)) {
-    for (PatchMessage& message : early.mapped()) callbacks_.deliver_message(message);
+void Router::deliver_early_messages(PatchId patch, Step first_step, Step last_step) {
+  for (auto traffic = traffic_.lower_bound(first_step); traffic != traffic_.end() && traffic->first <= last_step;
+       ++traffic) {
+    if (auto early = traffic->second.early_messages.extract(patch)) {
+      for (PatchMessage& message : early.mapped()) callbacks_.deliver_message(message);
+    }
   }
+}
+
+void Router::reserve_step(Step step) {
+  if (step.value / kOwnerCacheLifetimeSteps > newest_step_.value / kOwnerCacheLifetimeSteps) cached_owners_.clear();
+  newest_step_ = std::max(newest_step_, step);
+}
+
+Step Router::get_last_step_of_owners(Step step) const {
+  const auto next_version = table_.maps.upper_bound(step);
+  return next_version == table_.maps.end() ? known_step_ : std::min(known_step_, next_version->first - 1);
 }
 
 std::vector<ActivationSummary> Router::list_sent_states(Step step) const {

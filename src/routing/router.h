@@ -42,8 +42,10 @@ class Router {
   [[nodiscard]] const TileTable& get_table() const { return table_; }
   /// The last step whose owners are known.
   [[nodiscard]] Step get_known_step() const { return known_step_; }
-  /// The last step of any activation that this node has held or sent.
+  /// The last step of any activation that this node has held or sent, or may have started.
   [[nodiscard]] Step get_newest_step() const { return newest_step_; }
+  /// The last step that is known to have the same owners as `step`.
+  [[nodiscard]] Step get_last_step_of_owners(Step step) const;
   /// False if the owner is this node, or is not known yet.
   [[nodiscard]] bool is_remote(ActivationId id) const { return id.step <= known_step_ && find_owner(id) != self_; }
 
@@ -52,8 +54,12 @@ class Router {
   bool send_message(PatchMessage message, bool is_deferrable);
   /// For an activation that is_remote.
   void send_state(const ActivationSummary& summary, BufferChain encoded_state);
-  /// Call when an activation has become live.
-  void deliver_early_messages(ActivationId id);
+  /// For a message to a patch on this node. Holds it if its destination is not live yet.
+  void receive_message(PatchMessage message);
+  /// Call when `patch` has begun to accept the messages of these steps.
+  void deliver_early_messages(PatchId patch, Step first_step, Step last_step);
+  /// Call before an activation of `step` may start.
+  void reserve_step(Step step);
   /// The retained states of `step`.
   [[nodiscard]] std::vector<ActivationSummary> list_sent_states(Step step) const;
   /// `id.step` is at most get_known_step.
@@ -61,13 +67,7 @@ class Router {
 
   /// While a worker is idle, batching gains nothing, and everything is sent at once.
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
-  /// The stages per step for which halos are flushed separately.
-  void set_stage_count(std::uint32_t stage_count) { batcher_.set_stage_count(stage_count); }
-  /// Tasks of `step` can run.
-  void release_step(Step step) {
-    if (step > released_step_) batcher_.begin_step();
-    released_step_ = std::max(released_step_, step);
-  }
+  void begin_stage(StagePosition stage) { batcher_.begin_stage(stage); }
   /// The last step that had begun here when the epoch began. A lost node is taken to have come as far.
   [[nodiscard]] Step get_interrupted_step() const { return interrupted_step_; }
   /// Call after a series of the calls above.
@@ -88,7 +88,6 @@ class Router {
 
   [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
   void receive_batch(RouteBatch batch);
-  void receive_message(PatchMessage message);
   void resend_retained_traffic();
 
   const Application& application_;
@@ -104,7 +103,6 @@ class Router {
   Step committed_step_;
   Step known_step_;
   Step newest_step_;
-  Step released_step_;
   Step interrupted_step_;
   bool is_idle_ = true;
 };

@@ -168,10 +168,12 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
   Duration duration = scale_duration(overhead.get_charged_time(), get_slowdown());
   bool is_batched = false;
   if (job != nullptr && !is_halted_) {
-    const bool is_measured = job->is_measured();
+    is_batched = true;
     job->prepare();
     worker.job_cpu_time = Duration::zero();
     for (bool has_part = true; has_part;) {
+      const bool is_measured = job->is_measured();
+      is_batched &= !is_measured;
       const SimulatedTimeScope body;
       job->run();
       const bool is_charged = body.get_charged_time() > Duration::zero();
@@ -182,7 +184,6 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
       duration += body_time + scale_duration(profile_.job_cpu_time, get_slowdown());
       has_part = job->advance(measured_time);
     }
-    is_batched = !is_measured;
   }
   cpu_time_ += duration;
   const Duration elapsed = scale_duration(duration, 1 / (1 - profile_.background_cpu_fraction));

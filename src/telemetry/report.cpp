@@ -83,6 +83,10 @@ Json build_report(const RunTotals& totals) {
   const double wall_s = to_seconds(totals.wall_time);
   const double idle_fraction = compute_idle_fraction(totals);
   const TotalTime storage_time = counters.idle_times.storage + totals.usage.replication_cpu_time;
+  Json kernels = Json::object();
+  for (const auto& [name, time] : counters.kernel_times) {
+    kernels[name] = {{"task_count", time.task_count}, {"cpu_s", to_seconds(time.cpu_time)}};
+  }
   return {
       {"node_count", totals.node_count},
       {"worker_count", totals.worker_count},
@@ -91,6 +95,7 @@ Json build_report(const RunTotals& totals) {
       {"steps_committed", totals.step_count},
       {"steps_per_hour", compute_steps_per_hour(totals)},
       {"task_cpu_s", to_seconds(totals.work.task_cpu_time)},
+      {"kernels", kernels},
       {"process_cpu_s", to_seconds(totals.usage.process_cpu_time)},
       {"lost_fraction", compute_lost_fraction(totals)},
       {"idle_fraction", idle_fraction},

@@ -25,6 +25,10 @@ void combine_counters(BasicCounters<Time, Bytes>& target, const BasicCounters<So
     combine_field(target.idle_times.*kWaitCauses<Time>[index].second,
                   source.idle_times.*kWaitCauses<SourceTime>[index].second);
   }
+  for (const auto& [name, source_time] : source.kernel_times) {
+    combine_field(target.kernel_times[name].task_count, source_time.task_count);
+    combine_field(target.kernel_times[name].cpu_time, source_time.cpu_time);
+  }
   std::vector<std::uint64_t>& buckets = target.halo_task_wait.bucket_counts;
   const std::vector<std::uint64_t>& source_buckets = source.halo_task_wait.bucket_counts;
   buckets.resize(std::max(buckets.size(), source_buckets.size()));

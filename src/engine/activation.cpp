@@ -1,0 +1,17 @@
+#include "engine/activation.h"
+
+namespace nudge {
+
+void Activation::update_neighbors() {
+  const std::span<const StageGraph::Port> sends = execution.get_graph().get_sends();
+  const auto [patch, step] = execution.get_id();
+  if (sends.empty() || std::exchange(neighbors_step, step) == step) return;
+  neighbors.clear();
+  for (const StageGraph::Port& port : sends) {
+    if (port.peer != patch) neighbors.push_back(port.peer);
+  }
+  std::ranges::sort(neighbors);
+  neighbors.erase(std::ranges::unique(neighbors).begin(), neighbors.end());
+}
+
+}  // namespace nudge
