@@ -6,7 +6,7 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL hwloc libxxhash raft>=0.22)
+pkg_check_modules(nudge_system REQUIRED IMPORTED_TARGET GLOBAL hwloc liblz4 libxxhash libzstd raft>=0.22)
 # Its CMake build, which Spack uses, installs a CMake package. Debian's Meson build installs a pkg-config file.
 find_package(httplib CONFIG QUIET)
 if(NOT TARGET httplib::httplib)

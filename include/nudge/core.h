@@ -172,6 +172,12 @@ inline constexpr PatchRange kAllPatches{{0}, {std::numeric_limits<std::uint64_t>
 
 using TilePosition = std::array<std::uint64_t, 3>;
 
+/// For a block that is an array of doubles: the distances in values between neighbors. Zero if there is no such axis.
+struct BlockLayout {
+  std::uint64_t row_stride = 0;
+  std::uint64_t plane_stride = 0;
+};
+
 /// A simulation. Its methods are called concurrently. Read-only tables are members, loaded once per node.
 class Application {
  public:
@@ -184,6 +190,8 @@ class Application {
   [[nodiscard]] virtual std::string get_kernel_name(std::uint32_t kernel) const = 0;
   /// The name of a block in error messages, such as that of the field which it holds. Empty if it has none.
   [[nodiscard]] virtual std::string get_block_name(BlockId /*block*/) const { return {}; }
+  /// A hint that lets storage compress the block better. It never changes the output.
+  [[nodiscard]] virtual BlockLayout get_block_layout(BlockId /*block*/) const { return {}; }
   /// The coordinates of a patch in error messages, such as "level 2, cells [64, 96) x [0, 32)". Empty if it has none.
   [[nodiscard]] virtual std::string describe_patch(PatchId /*patch*/, ConstBytes /*descriptor*/) const { return {}; }
 

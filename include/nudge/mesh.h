@@ -145,6 +145,7 @@ class SimulationBase : public Application {
   [[nodiscard]] std::uint64_t get_step_count() const override;
   [[nodiscard]] std::string get_kernel_name(std::uint32_t kernel) const override;
   [[nodiscard]] std::string get_block_name(BlockId block) const override;
+  [[nodiscard]] BlockLayout get_block_layout(BlockId block) const override;
   [[nodiscard]] std::string describe_patch(PatchId patch, ConstBytes descriptor) const override;
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override;
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override;

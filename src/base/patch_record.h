@@ -32,6 +32,8 @@ struct Chunk {
   Buffer data;   ///< Empty if the chunk is unchanged since this node's previous record of the patch or its parent.
   /// Numbers the hashed contents within one process, so it is not encoded. Zero in a decoded chunk.
   std::uint64_t serial = 0;
+  /// `data` is a frame of compress_chunk. Only on the way to a segment, so it is not encoded.
+  bool is_compressed = false;
 
   [[nodiscard]] ChunkKey get_key() const { return {hash, serial}; }
   NUDGE_FIELDS(hash, data)

@@ -24,7 +24,7 @@ constexpr auto kRuntimeLibraryPrefixes = std::to_array<std::string_view>(
      "libasan.so", "libtsan.so", "libubsan.so",
      // Those of cmake/dependencies.cmake.
      "libabsl_", "libcpp-httplib.so", "libhttplib.so", "libcrypto.so", "libssl.so", "libz.so", "libbrotli", "libfmt.so",
-     "libhwloc.so", "libraft.so", "libspdlog.so", "libtomlplusplus.so", "libxxhash.so"});
+     "libhwloc.so", "libraft.so", "libspdlog.so", "libtomlplusplus.so", "libxxhash.so", "liblz4.so", "libzstd.so"});
 
 constexpr auto kSystemLibraryDirectories =
     std::to_array<std::string_view>({"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});

@@ -17,6 +17,16 @@ std::string SimulationBase::get_block_name(BlockId block) const {
   return block < names.size() ? names[block] : std::string();
 }
 
+BlockLayout SimulationBase::get_block_layout(BlockId block) const {
+  const Program& program = get_compiled_program();
+  const auto field = std::ranges::find(program.persistent_fields, block, get_current_block);
+  if (field == program.persistent_fields.end()) return {};
+  const FieldSpec& spec = program.fields[field->index];
+  const std::uint64_t row_stride = spec.owned_box.upper[0];
+  return {spec.dimension_count > 1 ? row_stride : 0,
+          spec.dimension_count > 2 ? row_stride * spec.owned_box.upper[1] : 0};
+}
+
 std::string SimulationBase::describe_patch(PatchId patch, ConstBytes /*descriptor*/) const {
   const Topology& topology = program_->topology;
   const PatchGeometry geometry = topology.get_geometry(patch, topology.get_numbering().get_location(patch));

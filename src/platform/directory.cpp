@@ -136,7 +136,9 @@ void publish_output(const std::filesystem::path& partial_path, const std::filesy
 }
 
 void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
-  write_chain(open_file(name), offset, data);
+  OpenFile& file = open_file(name);
+  file.end_offset = std::max(file.end_offset, offset + get_size_bytes(data));
+  write_chain(file, offset, data);
 }
 
 void DirectoryWriter::sync_file(const std::string& name) {
@@ -174,6 +176,29 @@ void DirectoryWriter::remove_file(const std::string& name) {
   if (std::filesystem::remove(directory_ / name)) sync_path((directory_ / name).parent_path());
 }
 
+void DirectoryWriter::recycle_file(const std::string& name) {
+  const bool is_spare = spare_files_.add_file(directory_ / name);
+  remove_file(name);
+  if (is_spare) sync_path((directory_ / name).parent_path());
+}
+
+std::uint64_t DirectoryWriter::count_spare_bytes() const {
+  std::uint64_t size_bytes = spare_files_.get_size_bytes();
+  for (const auto& [name, file] : files_) size_bytes += file.count_stale_bytes();
+  return size_bytes;
+}
+
+void DirectoryWriter::release_spare_space() {
+  spare_files_.delete_files_before(TimePoint::max());
+  for (auto& [name, file] : files_) file.truncate_stale_bytes();
+}
+
+void DirectoryWriter::OpenFile::truncate_stale_bytes() {
+  // After a failure the stale bytes only take space.
+  if (count_stale_bytes() > 0) std::ignore = ::ftruncate(handle.get_descriptor(), static_cast<off_t>(end_offset));
+  reused_bytes = 0;
+}
+
 void DirectoryWriter::report_deleted_file(const std::string& name) {
   files_.erase(name);
   written_names_.erase(name);
@@ -182,19 +207,25 @@ void DirectoryWriter::report_deleted_file(const std::string& name) {
 
 void DirectoryWriter::close_idle_files(std::size_t max_count) {
   while (files_.size() > max_count) {
-    files_.erase(std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+    const auto oldest = std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_use; });
+    oldest->second.truncate_stale_bytes();
+    files_.erase(oldest);
   }
+  spare_files_.delete_files_before(std::chrono::steady_clock::now() - SpareFiles::kLifetime);
 }
 
 DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
   auto found = files_.find(name);
   if (found == files_.end()) {
-    if (written_names_.contains(name) && !std::filesystem::exists(directory_ / name)) report_deleted_file(name);
+    const bool is_new = !std::filesystem::exists(directory_ / name);
+    if (written_names_.contains(name) && is_new) report_deleted_file(name);
+    const bool is_reused = is_new && spare_files_.take_file(directory_ / name);
     // Copy on write: a write in place would also change a snapshot that `cp -al` has made.
     if (struct stat status{}; ::stat((directory_ / name).c_str(), &status) == 0 && status.st_nlink > 1) {
       replace_file(name, {read_file_range(directory_ / name, 0, status.st_size)});
     }
     found = files_.emplace(name, OpenFile{create_file(directory_, name, access_)}).first;
+    if (is_reused) found->second.reused_bytes = std::filesystem::file_size(directory_ / name);
     written_names_.insert(name);
   }
   found->second.last_use = ++use_count_;

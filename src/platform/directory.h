@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "platform/disk.h"
+#include "platform/spare_files.h"
 
 namespace nudge {
 
@@ -80,7 +81,13 @@ class DirectoryWriter {
   void sync_file(const std::string& name);
   void replace_file(const std::string& name, const BufferChain& data);
   void remove_file(const std::string& name);
-  /// Closes synced files if more than `max_count` are open.
+  /// See Disk::recycle.
+  void recycle_file(const std::string& name);
+  /// The size of the spare files, and of the unwritten ends of reused files.
+  [[nodiscard]] std::uint64_t count_spare_bytes() const;
+  /// Frees those bytes. Does not throw.
+  void release_spare_space();
+  /// Closes synced files if more than `max_count` are open, and deletes expired spare files.
   void close_idle_files(std::size_t max_count);
 
  private:
@@ -89,6 +96,11 @@ class DirectoryWriter {
     bool is_direct = false;
     bool is_entry_synced = false;
     std::uint64_t last_use = 0;
+    std::uint64_t reused_bytes = 0;  ///< The size of the spare file that it was.
+    std::uint64_t end_offset = 0;    ///< Of the writes.
+
+    [[nodiscard]] std::uint64_t count_stale_bytes() const { return reused_bytes - std::min(reused_bytes, end_offset); }
+    void truncate_stale_bytes();
   };
 
   [[nodiscard]] OpenFile& open_file(const std::string& name);
@@ -100,6 +112,7 @@ class DirectoryWriter {
   std::map<std::string, OpenFile> files_;
   std::set<std::string> written_names_;  ///< Also those of closed files.
   std::uint64_t use_count_ = 0;
+  SpareFiles spare_files_;
   Buffer staging_;
 };
 

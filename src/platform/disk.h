@@ -25,6 +25,13 @@ struct FileSystemInfo {
   bool is_in_memory = false;
 };
 
+/// A check of the bytes of a write.
+struct WriteVerifier {
+  std::function<bool(const BufferChain&)> is_intact;  ///< May run on another thread, without the node lock.
+  /// The bytes may change, so only a check after the write is conclusive. Otherwise corrupt bytes are not written.
+  bool runs_after_write = false;
+};
+
 /// A name may have the form SUBDIRECTORY/FILE; list_files need not return such files.
 /// Operations on one file take effect in call order. Callbacks run on the event loop, never inside the call.
 /// After a power loss, an unfinished write may be missing, torn or partly garbage; finished ones are intact.
@@ -44,11 +51,20 @@ class Disk {
   virtual void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) = 0;
   /// Creates the file if needed. On success the bytes and the directory entry are synced. Queued writes share a sync.
   virtual void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) = 0;
+  /// As write, but fails with std::errc::illegal_byte_sequence if the verifier rejects the bytes. That callback may run
+  /// inside the call.
+  virtual void write_verified(const std::string& name, std::uint64_t offset, BufferChain data, WriteVerifier verifier,
+                              WriteCallback callback);
   /// Replaces the whole file atomically and durably.
   virtual void replace(const std::string& name, BufferChain data, WriteCallback callback) = 0;
   /// Durable on success. A missing file is no error.
   virtual void remove(const std::string& name, WriteCallback callback) = 0;
 
+  /// As remove, but a later file with the same extension may reuse the disk blocks. Where that file has not been
+  /// written, also behind its last write, it may then have this one's bytes.
+  virtual void recycle(const std::string& name, WriteCallback callback) { remove(name, std::move(callback)); }
+  /// The elapsed time of recent writes, with their syncs. Zero if unknown.
+  [[nodiscard]] virtual double get_write_seconds_per_byte() const { return 0; }
   /// As of a recent operation.
   [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;
   /// Of a data directory.

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <cmath>
 #include <thread>
 
 namespace nudge {
@@ -12,8 +13,18 @@ using Kind = DiskOperation::Kind;
 
 /// Bounds how long one write waits for the others that share its sync.
 constexpr std::uint64_t kMaxRoundBytes = 16 << 20;
+/// Spare files must not fill a disk, which other nodes may share.
+constexpr std::uint64_t kMinFreeBytesPerSpareByte = 16;
 constexpr std::size_t kMaxOpenPrivateFiles = 16;
 constexpr Duration kSharedFileIdleTimeout = std::chrono::milliseconds(500);
+/// The weight of a round in the measured write time falls by the factor e while this much more is written.
+constexpr double kWriteTimeDecayBytes = 64 << 20;
+
+void run_verifier(DiskOperation& operation, bool is_written) {
+  const WriteVerifier& verifier = operation.verifier;
+  if (operation.error || !verifier.is_intact || verifier.runs_after_write != is_written) return;
+  if (!verifier.is_intact(operation.data)) operation.error = std::make_error_code(std::errc::illegal_byte_sequence);
+}
 
 }  // namespace
 
@@ -50,20 +61,29 @@ void DiskThread::stop_thread(std::optional<Duration> timeout) {
 void DiskThread::run_rounds() {
   ::pthread_setname_np(::pthread_self(), "nudge-disk");
   for (Round round; !(round = take_round()).empty();) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
     execute_round(round);
     sync_written_files(round);
+    if (round.back().kind == Kind::kWrite) measure_write_time(round, std::chrono::steady_clock::now() - start_time);
     writer_.close_idle_files(access_ == FileAccess::kShared ? 1 : kMaxOpenPrivateFiles);
     if (round.back().kind != Kind::kRead) measure_free_bytes();
     post_results(std::move(round));
     if (access_ == FileAccess::kShared) close_shared_files_if_idle();
+    if (writer_.count_spare_bytes() > 0 && !wait_for_operation(SpareFiles::kLifetime)) writer_.release_spare_space();
   }
+  writer_.release_spare_space();
+  const std::lock_guard guard(mutex_);
+  has_ended_ = true;
+  state_changed_.notify_all();
+}
+
+bool DiskThread::wait_for_operation(Duration timeout) {
+  std::unique_lock guard(mutex_);
+  return state_changed_.wait_for(guard, timeout, [this] { return !queue_.empty() || is_stopping_; });
 }
 
 void DiskThread::close_shared_files_if_idle() {
-  std::unique_lock guard(mutex_);
-  if (state_changed_.wait_for(guard, kSharedFileIdleTimeout, [this] { return !queue_.empty() || is_stopping_; }))
-    return;
-  guard.unlock();
+  if (wait_for_operation(kSharedFileIdleTimeout)) return;
   writer_.close_idle_files(0);
   reader_ = {};
 }
@@ -78,29 +98,30 @@ DiskThread::Round DiskThread::take_round() {
     size_bytes += std::min(queue_.front().size_bytes, kMaxRoundBytes);
     round.push_back(std::move(queue_.front()));
   }
-  if (round.empty()) {
-    has_ended_ = true;
-    state_changed_.notify_all();
-  }
   return round;
 }
 
 /// Adjacent writes to one file become one.
 void DiskThread::execute_round(Round& round) {
+  for (DiskOperation& operation : round) run_verifier(operation, false);
   for (auto first = round.begin(); first != round.end();) {
+    BufferChain data = first->data;
     auto end = first + 1;
-    for (; end != round.end() && end->kind == Kind::kWrite && end->name == first->name &&
+    for (; end != round.end() && end->kind == Kind::kWrite && end->name == first->name && end->error == first->error &&
            end->offset == end[-1].offset + end[-1].size_bytes;
          ++end) {
-      std::ranges::move(end->data, std::back_inserter(first->data));
+      std::ranges::copy(end->data, std::back_inserter(data));
     }
-    const std::error_code error = capture_error([&] { execute_operation(*first); });
-    for (; first != end; ++first) first->error = error;
+    const std::error_code error = first->error ? first->error : capture_error([&] { execute_operation(*first, data); });
+    for (; first != end; ++first) {
+      first->error = error;
+      run_verifier(*first, true);
+      first->data.clear();
+    }
   }
 }
 
-void DiskThread::execute_operation(DiskOperation& operation) {
-  const BufferChain data = std::move(operation.data);
+void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& data) {
   switch (operation.kind) {
     case Kind::kRead:
       operation.result = access_ == FileAccess::kShared
@@ -113,6 +134,8 @@ void DiskThread::execute_operation(DiskOperation& operation) {
       return writer_.replace_file(operation.name, data);
     case Kind::kRemove:
       return writer_.remove_file(operation.name);
+    case Kind::kRecycle:
+      return writer_.recycle_file(operation.name);
   }
 }
 
@@ -142,7 +165,20 @@ void DiskThread::measure_free_bytes() {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(directory_, error);
   // After an error the next write reports the real cause, which is not a full disk.
-  if (!error) free_bytes_ = space.available;
+  if (error) return;
+  const std::uint64_t spare_bytes = writer_.count_spare_bytes();
+  if (space.available < kMinFreeBytesPerSpareByte * (spare_bytes + kMaxRoundBytes)) writer_.release_spare_space();
+  free_bytes_ = space.available + spare_bytes;
+}
+
+void DiskThread::measure_write_time(const Round& round, Duration elapsed_time) {
+  double size_bytes = 0;
+  for (const DiskOperation& operation : round) size_bytes += static_cast<double>(operation.size_bytes);
+  const double decay = std::exp(-size_bytes / kWriteTimeDecayBytes);
+  recent_write_seconds_ = decay * recent_write_seconds_ + to_seconds(elapsed_time);
+  recent_write_bytes_ = decay * recent_write_bytes_ + size_bytes;
+  // The time of the first few small writes is all latency.
+  write_seconds_per_byte_ = recent_write_seconds_ / std::max<double>(recent_write_bytes_, kMaxRoundBytes);
 }
 
 }  // namespace nudge

@@ -13,7 +13,7 @@
 namespace nudge {
 
 struct DiskOperation {
-  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove };
+  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove, kRecycle };
 
   Kind kind;
   std::string name;
@@ -22,6 +22,7 @@ struct DiskOperation {
   BufferChain data;
   Disk::WriteCallback on_written;
   Disk::ReadCallback on_read;
+  WriteVerifier verifier;
   std::error_code error;
   Buffer result;
 };
@@ -38,20 +39,24 @@ class DiskThread {
   /// Waits until the submitted operations are executed, or for `timeout`. The loop is not used afterwards.
   void stop_thread(std::optional<Duration> timeout);
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
+  [[nodiscard]] double get_write_seconds_per_byte() const { return write_seconds_per_byte_; }
 
  private:
   using Round = std::vector<DiskOperation>;
 
   void run_rounds();
+  /// Returns false if no operation arrives within `timeout`.
+  [[nodiscard]] bool wait_for_operation(Duration timeout);
   /// An open file would keep a shared file system from being unmounted.
   void close_shared_files_if_idle();
   /// Empty once the thread is to end.
   [[nodiscard]] Round take_round();
   void execute_round(Round& round);
-  void execute_operation(DiskOperation& operation);
+  void execute_operation(DiskOperation& operation, const BufferChain& data);
   void sync_written_files(Round& round);
   void post_results(Round round);
   void measure_free_bytes();
+  void measure_write_time(const Round& round, Duration elapsed_time);
 
   EventLoop& loop_;
   std::filesystem::path directory_;
@@ -59,6 +64,9 @@ class DiskThread {
   DirectoryWriter writer_;
   SequentialReader reader_;
   std::atomic<std::uint64_t> free_bytes_{0};
+  double recent_write_seconds_ = 0;
+  double recent_write_bytes_ = 0;
+  std::atomic<double> write_seconds_per_byte_{0};
 
   std::mutex mutex_;
   std::condition_variable state_changed_;

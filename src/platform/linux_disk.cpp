@@ -82,12 +82,27 @@ class LinuxDisk : public ReadOnlyDisk {
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override {
     enqueue_operation({Kind::kWrite, name, offset, get_size_bytes(data), std::move(data), std::move(callback)});
   }
+  void write_verified(const std::string& name, std::uint64_t offset, BufferChain data, WriteVerifier verifier,
+                      WriteCallback callback) override {
+    enqueue_operation({Kind::kWrite,
+                       name,
+                       offset,
+                       get_size_bytes(data),
+                       std::move(data),
+                       std::move(callback),
+                       {},
+                       std::move(verifier)});
+  }
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
     enqueue_operation({Kind::kReplace, name, 0, get_size_bytes(data), std::move(data), std::move(callback)});
   }
   void remove(const std::string& name, WriteCallback callback) override {
     enqueue_operation({Kind::kRemove, name, 0, 0, {}, std::move(callback)});
   }
+  void recycle(const std::string& name, WriteCallback callback) override {
+    enqueue_operation({Kind::kRecycle, name, 0, 0, {}, std::move(callback)});
+  }
+  [[nodiscard]] double get_write_seconds_per_byte() const override { return thread_->get_write_seconds_per_byte(); }
   [[nodiscard]] std::uint64_t get_free_bytes() const override { return thread_->get_free_bytes(); }
   [[nodiscard]] FileSystemInfo get_file_system_info() const override { return file_system_info_; }
 
@@ -144,7 +159,8 @@ FileHandle lock_data_directory(const fs::path& directory) {
     lock = acquire_host_lock(directory);
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (entry.is_regular_file()) sync_existing_file(entry);
+    if (!entry.is_regular_file()) continue;
+    entry.path().extension() == SpareFiles::kExtension ? void(fs::remove(entry)) : sync_existing_file(entry);
   }
   check_system_call(::fsync(FileHandle(directory, O_RDONLY | O_DIRECTORY).get_descriptor()));
   return lock;

@@ -64,6 +64,55 @@ TEST(LinuxDisk, WritesAlignedPiecesInPlace) {
   EXPECT_EQ(disk->read_blocking("file", 4096, 1 << 20), flatten_chain(data));
 }
 
+TEST(LinuxDisk, RejectedBytesFailOnlyTheirOwnWrite) {
+  for (const bool runs_after_write : {false, true}) {
+    const TemporaryDirectory directory;
+    EventLoop loop;
+    const auto disk = open_data_directory(loop, directory.get_path());
+    const Buffer page = create_pattern(4096, 1);
+    std::vector<std::error_code> errors;
+    for (std::uint64_t index = 0; index < 3; ++index) {
+      disk->write_verified("file", 4096 * index, {page},
+                           {[=](const BufferChain&) { return index != 1; }, runs_after_write},
+                           [&](std::error_code error) {
+                             errors.push_back(error);
+                             if (errors.size() == 3) loop.stop();
+                           });
+    }
+    loop.run();
+    EXPECT_THAT(errors, testing::ElementsAre(std::error_code(), std::errc::illegal_byte_sequence, std::error_code()));
+    EXPECT_EQ(disk->read_blocking("file", 4096, 4096) == page, runs_after_write);
+    EXPECT_EQ(disk->read_blocking("file", 8192, 4096), page);
+  }
+}
+
+TEST(DirectoryWriter, ReusesARecycledFileAndReleasesWhatIsLeft) {
+  const TemporaryDirectory directory;
+  const fs::path& path = directory.get_path();
+  DirectoryWriter writer(path);
+  for (const char* name : {"a.segment", "b.segment"}) writer.write_file(name, 0, {create_pattern(12288, 1)});
+  for (const char* name : {"a.segment", "b.segment", "missing.segment"}) writer.recycle_file(name);
+  EXPECT_FALSE(fs::exists(path / "a.segment"));
+  for (const char* name : {"control.log", "c.segment"}) writer.write_file(name, 0, {create_pattern(4096, 2)});
+  EXPECT_EQ(fs::file_size(path / "control.log"), 4096);
+  EXPECT_EQ(fs::file_size(path / "c.segment"), 12288);
+  EXPECT_EQ(writer.count_spare_bytes(), 12288 + 8192);
+
+  writer.release_spare_space();
+  EXPECT_EQ(read_file_range(path / "c.segment", 0, 12288), create_pattern(4096, 2));
+  EXPECT_EQ(std::distance(fs::directory_iterator(path), {}), 2);
+}
+
+TEST(DirectoryWriter, ReuseLeavesAHardLinkedSnapshotUnchanged) {
+  const TemporaryDirectory directory;
+  DirectoryWriter writer(directory.get_path());
+  writer.write_file("a.segment", 0, {create_pattern(4096, 1)});
+  fs::create_hard_link(directory.get_path() / "a.segment", directory.get_path() / "snapshot");
+  writer.recycle_file("a.segment");
+  writer.write_file("b.segment", 0, {create_pattern(4096, 2)});
+  EXPECT_EQ(read_file_range(directory.get_path() / "snapshot", 0, 4096), create_pattern(4096, 1));
+}
+
 TEST(LinuxDisk, DataDirectoryIsPrivateAndLocked) {
   const TemporaryDirectory directory;
   const fs::path path = directory.get_path() / "node";

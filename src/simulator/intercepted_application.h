@@ -24,6 +24,7 @@ class InterceptedApplication final : public Application {
     return inner_.get_kernel_name(kernel);
   }
   [[nodiscard]] std::string get_block_name(BlockId block) const override { return inner_.get_block_name(block); }
+  [[nodiscard]] BlockLayout get_block_layout(BlockId block) const override { return inner_.get_block_layout(block); }
   [[nodiscard]] std::string describe_patch(PatchId patch, ConstBytes descriptor) const override {
     return inner_.describe_patch(patch, descriptor);
   }

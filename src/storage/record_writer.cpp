@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/chunk_codec.h"
+
 namespace nudge {
 namespace {
 
@@ -28,7 +30,8 @@ std::optional<BlockId> find_modified_block(const PatchRecord& record) {
   auto chunk = record.chunks.begin();
   for (BlockId block = 0; block < record.block_sizes.size(); ++block) {
     for (std::uint64_t index = 0; index < count_chunks(record.block_sizes[block]); ++index, ++chunk) {
-      if (!chunk->data.empty() && hash_bytes(chunk->data.get_bytes()) != chunk->hash) return block;
+      if (chunk->data.empty() || chunk->is_compressed) continue;
+      if (hash_bytes(chunk->data.get_bytes()) != chunk->hash) return block;
     }
   }
   return std::nullopt;
@@ -202,7 +205,9 @@ bool RecordWriter::supply_missing_chunks(RecordGroup& group, const ReplicatedSeg
   for (const auto& [key, data] : fetched_chunks_) offer_chunk(key, data);
   for (auto& [step, other] : groups_) {
     for (const Chunk* chunk : list_chunks(other.records)) {
-      if (!chunk->data.empty()) offer_chunk(chunk->get_key(), chunk->data);
+      if (chunk->data.empty() || !missing_chunks.contains(chunk->get_key())) continue;
+      offer_chunk(chunk->get_key(),
+                  chunk->is_compressed ? decompress_chunk(chunk->data.get_bytes(), chunk->hash) : chunk->data);
     }
   }
   for (Chunk* chunk : list_chunks(group.records)) {

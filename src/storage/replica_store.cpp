@@ -85,45 +85,45 @@ void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& h
   if (const std::string error = explain_missing_space(size_bytes); !error.empty()) {
     return send_append_reply(requester, header, error);
   }
-  // This node's own batches share their bytes with running patches, so only a check after the write is conclusive.
+  // This node's own batches share their bytes with running patches.
   const bool is_own = requester.id == context_.messenger.get_self();
-  const auto verify_bytes = [header](const BufferChain& chain) {
-    return compute_verified_digest(header.segment, header.location, chain);
-  };
-  const std::optional<std::uint64_t> digest = is_own ? std::nullopt : verify_bytes(bytes);
-  if (!is_own && !digest) return send_append_reply(requester, header, kCorruptBatchError, true);
-  const auto on_written = [=, this, unverified = is_own ? bytes : BufferChain()](std::error_code error) {
-    finish_append(header, error, is_own ? verify_bytes(unverified) : digest);
+  const auto verified_header = std::make_shared<BatchHeader>(header);
+  const auto verify_bytes = [verified_header](const BufferChain& chain) {
+    const auto digest = compute_verified_digest(verified_header->segment, verified_header->location, chain);
+    verified_header->location.digest = digest.value_or(0);
+    return digest.has_value();
   };
   unfinished_appends_[{header.segment, offset}] = {requester};
   unfinished_bytes_ += size_bytes;
-  disk_.write(format_segment_name(header.segment), offset, std::move(bytes), on_written);
+  disk_.write_verified(format_segment_name(header.segment), offset, std::move(bytes), {verify_bytes, is_own},
+                       [=, this](std::error_code error) { finish_append(*verified_header, error, is_own); });
 }
 
-void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error,
-                                 std::optional<std::uint64_t> digest) {
-  const bool is_corrupt = !digest;
-  BatchLocation batch = header.location;
-  batch.digest = digest.value_or(0);
+void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error, bool is_own) {
+  const bool is_corrupt = error == std::errc::illegal_byte_sequence;
+  const BatchLocation& batch = header.location;
   const auto requesters = unfinished_appends_.extract({header.segment, batch.offset});
   unfinished_bytes_ -= batch.get_end_offset() - batch.offset;
+  if (is_own || !is_corrupt) index_written_batch(header, error);
+  const std::string disk_error = is_corrupt ? kCorruptBatchError : error.message();
+  for (const Requester& requester : requesters.mapped())
+    send_append_reply(requester, header, error ? disk_error : "", is_corrupt);
+}
+
+void ReplicaStore::index_written_batch(const BatchHeader& header, std::error_code error) {
+  const BatchLocation& batch = header.location;
   // Also after an error, so that the partly written file is deleted with the step.
   SegmentIndex& segment =
       segments_.try_emplace(header.segment, format_segment_name(header.segment), header).first->second;
   segment.add_batch(batch);
   std::erase_if(catalogs_, [&](const auto& cached) { return cached->step == batch.step; });
-  if (error) {
-    segment.mark_corrupt(batch.offset);
-    last_failure_time_ = context_.platform.clock.get_time();
-    if (error == std::errc::no_such_file_or_directory) check_all_segments();
-  } else if (is_corrupt) {
-    segment.mark_corrupt(batch.offset);
-  } else {
+  if (!error) {
     context_.counters.stored_bytes += batch.get_end_offset() - batch.offset;
+    return;
   }
-  std::string disk_error = is_corrupt ? kCorruptBatchError : "";
-  if (error) disk_error = error.message();
-  for (const Requester& requester : requesters.mapped()) send_append_reply(requester, header, disk_error, is_corrupt);
+  segment.mark_corrupt(batch.offset);
+  if (error != std::errc::illegal_byte_sequence) last_failure_time_ = context_.platform.clock.get_time();
+  if (error == std::errc::no_such_file_or_directory) check_all_segments();
 }
 
 void ReplicaStore::check_all_segments() {
@@ -220,7 +220,7 @@ void ReplicaStore::remove_unindexed_file(const SegmentId& id) {
 }
 
 void ReplicaStore::remove_file(const std::string& name) {
-  disk_.remove(name, [this, name](std::error_code error) {
+  disk_.recycle(name, [this, name](std::error_code error) {
     if (error) context_.log(LogLevel::kWarning, "cannot delete {}: {}", name, error.message());
   });
 }

@@ -52,8 +52,8 @@ class ReplicaStore {
   void index_file(const FileInfo& file);
   void append_batches(const Requester& requester, const BufferChain& batches);
   void append_batch(const Requester& requester, const BatchHeader& header, BufferChain bytes);
-  /// `digest` is absent if the written bytes are corrupt.
-  void finish_append(const BatchHeader& header, std::error_code error, std::optional<std::uint64_t> digest);
+  void finish_append(const BatchHeader& header, std::error_code error, bool is_own);
+  void index_written_batch(const BatchHeader& header, std::error_code error);
   /// After another process has deleted one of the files.
   void check_all_segments();
   void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error,

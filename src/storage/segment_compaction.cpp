@@ -68,7 +68,7 @@ class SegmentCompaction : public std::enable_shared_from_this<SegmentCompaction>
           [this, join, chunks = std::vector(run.begin(), run.end())](std::error_code error, const Buffer& bytes) {
             has_failed_ |= static_cast<bool>(error);
             for (const ChunkExtent& chunk : chunks) {
-              data_by_offset_[chunk.offset] = extract_verified_chunk(bytes, chunks.front().offset, chunk);
+              data_by_offset_[chunk.offset] = extract_stored_chunk(bytes, chunks.front().offset, chunk);
             }
             join();
           });
@@ -87,7 +87,7 @@ class SegmentCompaction : public std::enable_shared_from_this<SegmentCompaction>
       PatchRecord record{step_, stored.patch, stored.token, stored.descriptor, stored.block_sizes, {}, stored.hash};
       // With the offset as the serial, the chunks that the source shares stay shared.
       for (const ChunkExtent& chunk : stored.chunks)
-        record.chunks.push_back({chunk.hash, data_by_offset_[chunk.offset], chunk.offset});
+        record.chunks.push_back({chunk.hash, data_by_offset_[chunk.offset], chunk.offset, chunk.is_compressed});
       records.push_back(std::move(record));
     }
     data_by_offset_.clear();

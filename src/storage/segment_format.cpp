@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/chunk_codec.h"
+
 namespace nudge {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr std::uint32_t kBatchMagic = 0x4745534e;  // "NSEG"
 constexpr std::uint64_t kChecksumBytes = sizeof(Hash128);
 constexpr std::uint64_t kMaxSectionBytes = std::uint64_t{1} << 32U;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 60U;
+constexpr std::uint32_t kCompressedSizeBit = 1U << 31U;
 constexpr const char* kSegmentSuffix = ".segment";
 /// Beyond this, a segment stores further repeated chunks every time.
 constexpr std::uint64_t kMaxCopiedBytes = 256 << 20;
@@ -72,6 +75,20 @@ std::uint64_t BatchLocation::get_end_offset() const {
          kBatchAlignmentBytes;
 }
 
+bool ChunkExtent::matches_bytes(ConstBytes stored_bytes) const {
+  return is_compressed ? is_frame_intact(stored_bytes, hash) : hash_bytes(stored_bytes) == hash;
+}
+
+void ChunkExtent::save(Encoder& encoder) const {
+  encoder(hash, offset, size_bytes | (is_compressed ? kCompressedSizeBit : 0));
+}
+
+void ChunkExtent::load(Decoder& decoder) {
+  decoder(hash, offset, size_bytes);
+  is_compressed = (size_bytes & kCompressedSizeBit) != 0;
+  size_bytes &= ~kCompressedSizeBit;
+}
+
 std::string format_segment_name(const SegmentId& segment) {
   return fmt::format("{:016x}-{:08}{}", segment.writer, segment.sequence, kSegmentSuffix);
 }
@@ -86,8 +103,9 @@ std::optional<BatchHeader> decode_batch_header(const BufferChain& bytes) {
   BatchHeader header;
   Decoder{header_bytes}(magic, version, header);
   if (magic != kBatchMagic || !has_valid_checksum(header_bytes.front(), 0)) return std::nullopt;
-  if (version != kSegmentFormatVersion) {
-    throw_error("a segment has format version {}, and this build reads version {}", version, kSegmentFormatVersion);
+  if (version == 0 || version > kSegmentFormatVersion) {
+    throw_error("a segment has format version {}, and this build reads versions 1 to {}", version,
+                kSegmentFormatVersion);
   }
   const BatchLocation& location = header.location;
   if (location.offset % kBatchAlignmentBytes != 0 || location.offset > kMaxOffset ||
@@ -129,7 +147,7 @@ std::optional<std::uint64_t> compute_verified_digest(const SegmentId& segment, c
   Decoder chunks(data);
   const bool has_intact_chunks = std::ranges::all_of(metadata->chunks, [&](const ChunkExtent& chunk) {
     return chunk.offset == location.get_metadata_offset() - chunks.get_remaining_bytes() &&
-           hash_bytes(chunks.read_buffer(chunk.size_bytes).get_bytes()) == chunk.hash;
+           chunk.matches_bytes(chunks.read_buffer(chunk.size_bytes).get_bytes());
   });
   return has_intact_chunks ? std::optional(metadata->compute_digest()) : std::nullopt;
 }
@@ -154,7 +172,8 @@ std::optional<ChunkExtent> SegmentEncoder::find_chunk(const ChunkKey& key) const
   const auto& [hash, serial] = key;
   const auto first = first_chunks_.find(hash);
   if (first == first_chunks_.end()) return std::nullopt;
-  if (first->second.serial == serial) return ChunkExtent{hash, first->second.offset, first->second.size_bytes};
+  const FirstChunk& chunk = first->second;
+  if (chunk.serial == serial) return ChunkExtent{hash, chunk.offset, chunk.size_bytes, chunk.is_compressed};
   const auto later = later_chunks_.find(key);
   return later == later_chunks_.end() ? std::nullopt : std::optional(later->second);
 }
@@ -164,7 +183,10 @@ std::optional<ChunkExtent> SegmentEncoder::find_equal_chunk(const Chunk& chunk) 
     if (const std::optional<ChunkExtent> extent = find_chunk(chunk.get_key())) return extent;
   }
   const auto copy = copied_chunks_.find(chunk.hash);
-  if (copy == copied_chunks_.end() || copy->second.second != chunk.data) return std::nullopt;
+  if (copy == copied_chunks_.end() || copy->second.first.is_compressed != chunk.is_compressed ||
+      copy->second.second != chunk.data) {
+    return std::nullopt;
+  }
   return later_chunks_[chunk.get_key()] = copy->second.first;
 }
 
@@ -175,10 +197,14 @@ ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
   }
   NUDGE_CHECK(!chunk.data.empty());
   const ChunkExtent extent{chunk.hash, header_.location.get_metadata_offset(),
-                           static_cast<std::uint32_t>(chunk.data.size())};
-  if (!first_chunks_.try_emplace(chunk.hash, FirstChunk{chunk.serial, extent.offset, extent.size_bytes}).second) {
+                           static_cast<std::uint32_t>(chunk.data.size()), chunk.is_compressed};
+  const FirstChunk first{chunk.serial, extent.offset, extent.size_bytes, extent.is_compressed};
+  if (!first_chunks_.try_emplace(chunk.hash, first).second) {
     later_chunks_[chunk.get_key()] = extent;
-    if (copied_bytes_ < kMaxCopiedBytes && !copied_chunks_.contains(chunk.hash)) {
+    // Another size means that the content is now compressed differently.
+    const auto copy = copied_chunks_.find(chunk.hash);
+    if (copied_bytes_ < kMaxCopiedBytes &&
+        (copy == copied_chunks_.end() || copy->second.first.size_bytes != extent.size_bytes)) {
       // Sharing the bytes would keep their whole block alive.
       copied_chunks_[chunk.hash] = {extent, Buffer::copy_from(chunk.data.get_bytes())};
       copied_bytes_ += extent.size_bytes;

@@ -14,7 +14,8 @@
 namespace nudge {
 
 inline constexpr std::size_t kReplicaCount = 3;
-inline constexpr std::uint32_t kSegmentFormatVersion = 1;
+/// Version 1 is the same without compressed chunks.
+inline constexpr std::uint32_t kSegmentFormatVersion = 2;
 inline constexpr std::uint64_t kBatchHeaderBytes = 104;
 /// Batches share no disk block, so a torn write cannot damage an earlier batch.
 inline constexpr std::uint64_t kBatchAlignmentBytes = 4096;
@@ -55,9 +56,14 @@ struct BatchHeader {
 
 struct ChunkExtent {
   Hash128 hash;
-  std::uint64_t offset = 0;  ///< In the segment.
-  std::uint32_t size_bytes = 0;
-  NUDGE_FIELDS(hash, offset, size_bytes)
+  std::uint64_t offset = 0;      ///< In the segment.
+  std::uint32_t size_bytes = 0;  ///< As stored.
+  bool is_compressed = false;
+
+  /// True if `stored_bytes` are what was written, which does not take decompressing them.
+  [[nodiscard]] bool matches_bytes(ConstBytes stored_bytes) const;
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
 };
 
 /// A PatchRecord whose chunks lie in this batch or in earlier batches of the segment.
@@ -125,6 +131,7 @@ class SegmentEncoder {
     std::uint64_t serial;
     std::uint64_t offset;
     std::uint32_t size_bytes;
+    bool is_compressed;
   };
 
   [[nodiscard]] ChunkExtent add_chunk(const Chunk& chunk);

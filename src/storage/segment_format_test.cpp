@@ -20,10 +20,10 @@ void recompute_checksum(MutableBytes section, std::uint64_t seed) {
 TEST(SegmentFormat, RefusesOtherVersion) {
   const StorageCluster cluster(3);
   Buffer batch = flatten_chain(SegmentEncoder(kSegment, {}).encode_records({cluster.create_record({1}, 0)})[0].bytes);
-  batch.get_mutable_bytes()[4] = std::byte{2};
+  batch.get_mutable_bytes()[4] = std::byte{3};
   EXPECT_FALSE(decode_batch_header({batch}));
   recompute_checksum(batch.get_mutable_bytes().first(kBatchHeaderBytes), 0);
-  EXPECT_THAT([&] { return decode_batch_header({batch}); }, throws_error_with("format version 2"));
+  EXPECT_THAT([&] { return decode_batch_header({batch}); }, throws_error_with("format version 3"));
 }
 
 TEST(SegmentFormat, FuzzedFileNeverYieldsWrongBytes) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "storage/chunk_codec.h"
 #include "storage/join.h"
 
 namespace nudge {
@@ -62,10 +63,15 @@ Extent get_run_extent(std::span<const ChunkExtent> run) {
   return {run.front().offset, run.back().offset + run.back().size_bytes};
 }
 
-Buffer extract_verified_chunk(const Buffer& run_bytes, std::uint64_t run_offset, const ChunkExtent& chunk) {
+Buffer extract_stored_chunk(const Buffer& run_bytes, std::uint64_t run_offset, const ChunkExtent& chunk) {
   if (chunk.offset - run_offset + chunk.size_bytes > run_bytes.size()) return {};
   Buffer data = run_bytes.slice(chunk.offset - run_offset, chunk.size_bytes);
-  return hash_bytes(data.get_bytes()) == chunk.hash ? data : Buffer();
+  return chunk.matches_bytes(data.get_bytes()) ? data : Buffer();
+}
+
+Buffer extract_verified_chunk(const Buffer& run_bytes, std::uint64_t run_offset, const ChunkExtent& chunk) {
+  const Buffer data = extract_stored_chunk(run_bytes, run_offset, chunk);
+  return chunk.is_compressed ? decompress_chunk(data.get_bytes(), chunk.hash) : data;
 }
 
 StepCatalog::StepCatalog(Step step, std::vector<SegmentFile> files, ReadFunction read, CorruptionHandler on_corruption)

@@ -31,7 +31,10 @@ using ReadFunction = std::function<void(const std::string& name, std::uint64_t o
 /// Splits `chunks` into runs that are contiguous in the segment and fit one read.
 [[nodiscard]] std::vector<std::span<const ChunkExtent>> split_into_runs(std::span<const ChunkExtent> chunks);
 [[nodiscard]] Extent get_run_extent(std::span<const ChunkExtent> run);
-/// Returns the part of `run_bytes`, which start at `run_offset`, that is `chunk`, or no bytes if its hash differs.
+/// Returns the part of `run_bytes`, which start at `run_offset`, that is `chunk`, as it is stored. Returns no bytes if
+/// it is corrupt.
+[[nodiscard]] Buffer extract_stored_chunk(const Buffer& run_bytes, std::uint64_t run_offset, const ChunkExtent& chunk);
+/// The same, decompressed.
 [[nodiscard]] Buffer extract_verified_chunk(const Buffer& run_bytes, std::uint64_t run_offset,
                                             const ChunkExtent& chunk);
 

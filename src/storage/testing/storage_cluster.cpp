@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/chunk_codec.h"
 #include "storage/cluster_reader.h"
 
 namespace nudge {
@@ -172,6 +173,12 @@ void StorageCluster::write_patch(TestNode& node, Step step, std::uint64_t patch_
     for (std::size_t i = 0; i < record.chunks.size(); ++i) {
       if (record.chunks[i].hash == previous_record.chunks[i].hash) record.chunks[i].data = {};
     }
+  }
+  for (Chunk& chunk : record.chunks) {
+    const std::uint64_t codec_index = chunk.hash.low % (kChunkCodecs.size() + 1);
+    chunk.is_compressed = layout_.is_compressed && !chunk.data.empty() && codec_index < kChunkCodecs.size();
+    if (chunk.is_compressed)
+      chunk.data = compress_chunk(chunk.data.get_bytes(), chunk.hash, kChunkCodecs[codec_index], {1});
   }
   node.storage->write_record(std::move(record));
 }

@@ -28,6 +28,7 @@ struct PatchLayout {
   std::uint64_t patch_count = 12;
   std::uint64_t rewritten_bytes = 3000;
   std::uint64_t static_chunk_count = 0;
+  bool is_compressed = false;  ///< Two thirds of the chunks are then written as frames.
 };
 
 class StorageCluster {

@@ -26,11 +26,13 @@ class Nudge(CMakePackage):
     depends_on("cpp-httplib@0.11:0.15")
     depends_on("fmt@9")
     depends_on("hwloc@2:")
+    depends_on("lz4")
     depends_on("nlohmann-json@3.11:")
     depends_on("openssl@3:")
     depends_on("spdlog@1.10:1.12")
     depends_on("tomlplusplus@3")
     depends_on("xxhash@0.8:")
+    depends_on("zstd")
 
     def cmake_args(self) -> list[str]:
         return [self.define("NUDGE_BUILD_TESTS", False), self.define("CMAKE_UNITY_BUILD", True)]

@@ -1,0 +1,46 @@
+#include "engine/record_compressor.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/simulated_time.h"
+#include "graph/patch_state.h"
+#include "graph/testing/ring_application.h"
+
+namespace nudge {
+namespace {
+
+/// Of 500 records with a block of small integers and one of random words: how many have each block compressed.
+std::array<int, 2> count_compressed_blocks(RecordCompressor& compressor) {
+  std::mt19937_64 random(1);
+  std::array<int, 2> counts{};
+  for (int index = 0; index < 500; ++index) {
+    PatchState state;
+    for (const BlockId block : {0, 1}) {
+      for (auto& word : view_as<std::uint64_t>(state.resize_block(block, 2048, Lifetime::kPersistent))) {
+        word = block == 0 ? random() % 1000 : random();
+      }
+    }
+    PatchRecord record = state.create_record({1});
+    compressor.compress_record(record);
+    EXPECT_EQ(compute_patch_hash(record), record.hash);
+    for (const BlockId block : {0, 1}) counts[block] += record.chunks[block].is_compressed ? 1 : 0;
+  }
+  return counts;
+}
+
+TEST(RecordCompressor, CompressesOnlyTheBlocksForWhichItPaysAtTheCurrentCost) {
+  const RingApplication application({});
+  RecordCompressor compressor(application);
+  const SimulatedTimeScope simulated_time;
+  for (const double stored_byte_seconds : {1e-9, 20e-9, 1e-9}) {
+    compressor.set_stored_byte_seconds(stored_byte_seconds);
+    const auto [integer_count, random_count] = count_compressed_blocks(compressor);
+    EXPECT_NEAR(integer_count, stored_byte_seconds > 2e-9 ? 500 : 0, 20);
+    EXPECT_EQ(random_count, 0);
+  }
+}
+
+}  // namespace
+}  // namespace nudge
