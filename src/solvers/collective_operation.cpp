@@ -71,6 +71,10 @@ BlockId CollectiveOperation::reserve_work_block(Program& program) {
   return work_blocks_.emplace_back(program.reserve_block(fmt::format("solver workspace {}", work_blocks_.size())));
 }
 
+void CollectiveOperation::clear_work_blocks(PatchEditor& patch) const {
+  for (const BlockId block : work_blocks_) patch.resize_block(block, 0, Lifetime::kStep);
+}
+
 int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
   std::vector<std::uint64_t>& state = stage.descriptor.operation_state;
   PatchEditor& patch = outcome.get_patch();
@@ -83,7 +87,7 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
     state.front() = std::bit_cast<std::uint64_t>(Progress{get_progress(stage).stage_index + 1, *parameter});
     return index;
   }
-  for (const BlockId block : work_blocks_) patch.resize_block(block, 0, Lifetime::kStep);
+  clear_work_blocks(patch);
   state.clear();
   return index + 1;
 }

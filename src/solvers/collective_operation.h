@@ -44,7 +44,7 @@ class CollectiveOperation : public Operation {
   static constexpr int kMaxStageCount = 1 << kMaxLevel;
 
   /// Returns the parameter of a further stage, or nothing to end the operation.
-  virtual std::optional<std::uint32_t> plan_next_stage(PatchStage& /*stage*/, const PatchEditor& /*patch*/) const {
+  virtual std::optional<std::uint32_t> plan_next_stage(PatchStage& /*stage*/, PatchEditor& /*patch*/) const {
     return std::nullopt;
   }
 
@@ -53,6 +53,7 @@ class CollectiveOperation : public Operation {
                    std::optional<int> face_axis = std::nullopt);
   /// Returns a block that is empty when the operation starts.
   BlockId reserve_work_block(Program& program);
+  void clear_work_blocks(PatchEditor& patch) const;
 
   [[nodiscard]] static Progress get_progress(const PatchStage& stage);
   /// `exchange_index` is below 256. `stage_offset` is 1 for messages that the next stage receives.

@@ -127,6 +127,19 @@ const EllipticCase kEllipticCases[] = {
      .mesh = kUniformSquare,
      .b = {[](const Point& point) { return 0.1 + point[0]; },
            [](const Point& point) { return 0.1 / (0.1 + point[0]); }}},
+    {.name = "TurningAnisotropy100",
+     .max_cycle_count = 10,
+     .mesh = kUniformSquare,
+     .b = {[](const Point& point) { return std::pow(100, 2 * point[1] - 1); }, create_constant(1)}},
+    {.name = "TurningAnisotropy1e4",
+     .max_cycle_count = 10,
+     .mesh = kUniformSquare,
+     .b = {[](const Point& point) { return std::pow(1e4, 2 * point[1] - 1); }, create_constant(1)}},
+    {.name = "PolarAxis",
+     .max_cycle_count = 20,
+     .mesh = {.root_patches = {8, 8}, .patch_cells = 16, .boundaries = {Boundary::kWall}},
+     .b = {[](const Point& point) { return point[0]; }, [](const Point& point) { return 0.1 / point[0]; }},
+     .is_b_on_faces = true},
     {.name = "Cube", .max_cycle_count = 18, .dimension_count = 3, .mesh = kRefinedCube, .b = {get_smooth_b}},
     {.name = "PeriodicCube", .max_cycle_count = 15, .dimension_count = 3, .mesh = kPeriodicCube},
     {.name = "SingularPlanesXY", .max_cycle_count = 15, .dimension_count = 3, .mesh = kPeriodicCube, .axes = {0, 1}},
@@ -167,6 +180,19 @@ TEST(EllipticSolve, ConservesTheIntegralWithDiscontinuousCoefficients) {
       EXPECT_NEAR(integrate_field(mesh.last_step, solution, 2) / integrate_field(mesh.last_step, source, 2), 1, 1e-10);
     }
   }
+}
+
+TEST(EllipticSolve, StartsAgainIfAnAnisotropyThatTheSurveyMissesStallsIt) {
+  // Layers of 4 cells have an anisotropy of 1e6, which the means over quadrants hide.
+  TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 32, .boundaries = {Boundary::kPeriodic, Boundary::kWall}});
+  const Field b = mesh.add_field([](const Point& point) { return std::sin(16 * kTwoPi * point[1]) > 0 ? 1 : 1e-6; });
+  const Field source = mesh.add_field(get_noise);
+  const Field values = mesh.add_field(get_noise);
+  const Reduction cycles = mesh.simulation.add_reduction("cycles", Max{});
+  mesh.simulation.add_elliptic_solve("solve", {values, values, 1.0, {1.0, b}, {}, 1e-10, 45, cycles});
+  mesh.run_steps();
+  EXPECT_GT(mesh.last_step.commit.reductions[0].values[0], 16);
+  EXPECT_NEAR(integrate_field(mesh.last_step, values, 2) / integrate_field(mesh.last_step, source, 2), 1, 1e-10);
 }
 
 TEST(EllipticSolve, MeetsTheToleranceInTheResidualThatAKernelComputes) {

@@ -11,6 +11,9 @@ namespace {
 /// While nearly all cycles reduce the residual to below this share, older directions cost more time than they save.
 constexpr double kFastReduction = 0.3;
 constexpr double kStagnantReduction = 0.9;
+/// The iteration has stalled if this many cycles do not reduce the residual to this share.
+constexpr int kStallWindowCycleCount = 16;
+constexpr double kStallReduction = 0.1;
 /// If less of an image's square is outside the stored images, its norm would be inaccurate, and the method restarts.
 constexpr double kMinOrthogonalShare = 1e-8;
 /// Bounds the relative rounding error of an inner product.
@@ -33,21 +36,27 @@ void add_multiple(double factor, std::span<const double> values, double* __restr
   for (std::size_t index = 0; index < values.size(); ++index) target[index] += factor * values[index];
 }
 
-void KrylovUpdate::orthonormalize_values(std::span<double> values, std::span<double> history, std::size_t offset,
-                                         std::size_t stride) const {
-  if (step.stored_count == 0) return;
-  for (std::size_t slot = 0; slot < projections.size(); ++slot) {
-    add_multiple(-projections[slot], history.subspan(slot * stride + offset, values.size()), values.data());
-  }
-  double* __restrict stored = &history[(step.stored_count - 1) * stride + offset];
+std::span<const double> KrylovUpdate::orthonormalize_values(std::span<const double> values, std::span<double> history,
+                                                            std::size_t offset, std::size_t stride) const {
+  if (step.stored_count == 0) return values;
+  const auto get_slot = [&](std::size_t slot) { return history.subspan(slot * stride + offset, values.size()); };
+  const std::size_t own_slot = step.stored_count - 1;
+  const std::span<double> stored = get_slot(own_slot);
   const double scale = step.scale;
-  for (std::size_t index = 0; index < values.size(); ++index) stored[index] = values[index] *= scale;
+  const double replaced_projection = own_slot < projections.size() ? projections[own_slot] : 0;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    stored[index] = scale * (values[index] - replaced_projection * stored[index]);
+  }
+  for (std::size_t slot = 0; slot < projections.size(); ++slot) {
+    if (slot != own_slot) add_multiple(-scale * projections[slot], get_slot(slot), stored.data());
+  }
+  return stored;
 }
 
 KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
                                         std::span<const double> products) {
   std::shift_left(recent_norms_.begin(), recent_norms_.end(), 1);
-  KrylovUpdate update = cycle == 0 ? plan_guess(problem.tolerance, products) : plan_direction(products);
+  KrylovUpdate update = cycle == first_cycle_ ? plan_guess(problem.tolerance, products) : plan_direction(products);
   const bool is_finite = std::isfinite(recent_norms_.back());
   if (is_finite && recent_norms_.back() <= target_norm_) {
     update.step.action = KrylovAction::kFinish;
@@ -60,6 +69,10 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticPro
         name, cycle, initial_norm_ / reference_norm_,
         fmt::join(std::span(recent_norms_).last(std::clamp<std::size_t>(cycle, 1, recent_norms_.size())), ", "),
         problem.tolerance));
+  } else if (can_start_again_ == 1 && cycle % kStallWindowCycleCount == 0) {
+    if (cycle > 0 && recent_norms_.back() > kStallReduction * window_start_norm_)
+      update.step.action = KrylovAction::kStart;
+    window_start_norm_ = recent_norms_.back();
   }
   return update;
 }

@@ -14,11 +14,13 @@ namespace nudge::mesh {
 
 inline constexpr std::size_t kMaxDirectionCount = 16;
 
-/// r.r, r.w, w.w, |r - w|^2 in cycle 0, and then w times each stored image.
+/// r.r, r.w, w.w, |r - w|^2 for the initial guess, and then w times each stored image.
 enum KrylovProduct : std::uint8_t { kResidualSquared, kResidualImage, kImageSquared, kGuessResidual, kFirstProjection };
 
 /// What follows an update.
 enum class KrylovAction : std::uint32_t {  // NOLINT(performance-enum-size): KrylovStep must have no padding.
+  /// The setup. After a cycle it means that the iteration has stalled, and starts again with all cells gathered.
+  kStart,
   kFinish,
   kCycleOnResidual,
   /// The residual has hardly changed, so it would give nearly the same direction again.
@@ -34,10 +36,10 @@ struct KrylovStep {
 };
 
 struct KrylovUpdate {
-  /// Orthonormalizes `values`, which start at `offset` in their vector, and stores them. `history` holds the stored
-  /// vectors at intervals of `stride`, and has room for this one.
-  void orthonormalize_values(std::span<double> values, std::span<double> history, std::size_t offset,
-                             std::size_t stride) const;
+  /// Returns the orthonormalized form of `values`, which start at `offset` in their vector, and stores it. `history`
+  /// holds the stored vectors at intervals of `stride`, and has room for this one.
+  [[nodiscard]] std::span<const double> orthonormalize_values(std::span<const double> values, std::span<double> history,
+                                                              std::size_t offset, std::size_t stride) const;
   /// The size that `history` needs during the update.
   [[nodiscard]] std::size_t count_slots() const { return std::max<std::size_t>(projections.size(), step.stored_count); }
 
@@ -51,9 +53,10 @@ void add_multiple(double factor, std::span<const double> values, double* target)
 /// The decisions of the iteration, which the root of the gather tree takes.
 class KrylovControl {
  public:
-  explicit KrylovControl(double source_norm) : reference_norm_(source_norm) {}
+  KrylovControl(double source_norm, int first_cycle, bool can_start_again)
+      : reference_norm_(source_norm), first_cycle_(first_cycle), can_start_again_(can_start_again ? 1 : 0) {}
 
-  /// In cycle 0 the residual is the right-hand side, and the direction is the initial guess. The result refers to
+  /// In first_cycle the residual is the right-hand side, and the direction is the initial guess. The result refers to
   /// `products`. Throws Error if the iteration has failed.
   [[nodiscard]] KrylovUpdate plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
                                          std::span<const double> products);
@@ -63,7 +66,10 @@ class KrylovControl {
   [[nodiscard]] KrylovUpdate plan_direction(std::span<const double> products);
 
   double reference_norm_;
+  int first_cycle_;
+  int can_start_again_;
   double target_norm_ = 0;
+  double window_start_norm_ = 0;
   double initial_norm_ = 0;
   std::array<double, 6> recent_norms_{};  ///< The latest is the last.
 };

@@ -81,7 +81,7 @@ void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuil
 
 template <typename Base, OuterCoupling Coupling>
 std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchStage& stage,
-                                                                        const PatchEditor& /*patch*/) const {
+                                                                        PatchEditor& /*patch*/) const {
   record_contributions(stage);
   return std::nullopt;
 }

@@ -33,7 +33,7 @@ class LineSolve : public Base {
   virtual void load_equations(const PatchStage& stage, const TaskContext& task,
                               const LineEquations& equations) const = 0;
 
-  std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, const PatchEditor& patch) const final;
+  std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   void eliminate_cells(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 

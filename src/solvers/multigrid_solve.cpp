@@ -9,18 +9,6 @@
 namespace nudge::mesh {
 namespace {
 
-/// The parameter of each stage after the first.
-struct CycleStatus {
-  [[nodiscard]] bool has_action(KrylovAction expected) const { return static_cast<KrylovAction>(action) == expected; }
-  [[nodiscard]] BlockId get_source_block(const CycleBlocks& blocks) const {
-    return has_action(KrylovAction::kCycleOnImage) ? blocks.image : blocks.residual;
-  }
-
-  std::uint16_t gathered_index = 0;
-  std::uint8_t action = 0;
-  bool is_nonsingular = false;
-};
-
 constexpr int kSurveyRoundTrip = 0;
 constexpr int kCycleRoundTrip = 255;
 
@@ -42,10 +30,22 @@ void store_control(TaskContext& task, BlockId block, const KrylovControl& contro
 
 }  // namespace
 
+/// The parameter of each stage.
+struct MultigridSolve::CycleStatus {
+  [[nodiscard]] bool has_action(KrylovAction expected) const { return static_cast<KrylovAction>(action) == expected; }
+  [[nodiscard]] BlockId get_source_block(const CycleBlocks& blocks) const {
+    return has_action(KrylovAction::kCycleOnImage) ? blocks.image : blocks.residual;
+  }
+
+  std::uint16_t gathered_index = 0;
+  std::uint8_t action = 0;
+  bool is_nonsingular = false;
+};
+
 void MultigridSolve::compile(Program& program) {
-  for (BlockId* block :
-       {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image, &blocks_.coarse_vectors,
-        &history_block_, &coarse_conductances_block_, &status_block_, &control_block_, &system_block_}) {
+  for (BlockId* block : {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image,
+                         &blocks_.coarse_vectors, &solution_block_, &history_block_, &coarse_conductances_block_,
+                         &status_block_, &control_block_, &system_block_}) {
     *block = reserve_work_block(program);
   }
   const auto add_task_type = [&](const char* suffix, auto method) {
@@ -57,26 +57,31 @@ void MultigridSolve::compile(Program& program) {
   update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
   apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
-  count_task_ = program.add_task_type(name + ".count_cycles", [](const PatchStage& stage, TaskContext& task) {
-    contribute_cycle_count(stage, task, get_progress(stage).stage_index - 1);
-  });
+  store_task_ = add_task_type(".store", &MultigridSolve::store_solution);
 }
 
-std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, const PatchEditor& patch) const {
+std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
+  if (get_status(stage).has_action(KrylovAction::kFinish)) {
+    record_contributions(stage);
+    return std::nullopt;
+  }
   const auto status = view_as<CycleStatus>(patch.read_block(status_block_)).front();
-  const auto parameter = std::bit_cast<std::uint32_t>(status);
-  if (!status.has_action(KrylovAction::kFinish)) return parameter;
-  if (get_problem().cycle_count && get_progress(stage).parameter != parameter) return parameter;
-  record_contributions(stage);
-  return std::nullopt;
+  if (!status.has_action(KrylovAction::kStart)) return std::bit_cast<std::uint32_t>(status);
+  clear_work_blocks(patch);
+  return 0;
+}
+
+MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) {
+  return std::bit_cast<CycleStatus>(get_progress(stage).parameter);
 }
 
 void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
-  const Progress progress = get_progress(stage);
-  if (progress.stage_index == 0) {
+  if (get_status(stage).has_action(KrylovAction::kFinish)) {
+    return declare_contributions(stage,
+                                 builder.add_task(store_task_).reads(solution_block_).writes(get_result_block()));
+  }
+  if (get_status(stage).has_action(KrylovAction::kStart)) {
     declare_setup(stage, builder);
-  } else if (std::bit_cast<CycleStatus>(progress.parameter).has_action(KrylovAction::kFinish)) {
-    return declare_contributions(stage, builder.add_task(count_task_, 0, TaskKind::kCommunication));
   } else {
     declare_cycle(stage, builder);
   }
@@ -85,7 +90,7 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (tree.is_root()) builder.writes(control_block_).writes(system_block_);
   tree.declare_gather(builder);
 
-  builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(get_result_block());
+  builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(solution_block_);
   builder.writes(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
   tree.declare_reply(builder.writes(history_block_));
   declare_sends(stage, builder, get_channel(stage, 0, 1));
@@ -105,7 +110,7 @@ void MultigridSolve::declare_setup(const PatchStage& stage, StageBuilder& builde
 }
 
 void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builder) const {
-  const auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  const CycleStatus status = get_status(stage);
   const int segment_count = count_cycle_segments(status.gathered_index);
   for (int segment_index = 1; segment_index < segment_count; ++segment_index) {
     const CycleSegment segment = get_cycle_segment(status.gathered_index, segment_index);
@@ -153,18 +158,26 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   apply_wall_conditions(stage, conductances, sources);
   ArrayPacker record;
   record.append_array(survey_patch(stage, conductances, sources, source_square));
+  record.append_array(sample_strengths(conductances));
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   const std::vector<GatheredRecord> records = tree.gather_records(task, record);
   if (!tree.is_root()) return;
 
   std::vector<double> sums;
+  std::vector<Point> strengths;
   for (const GatheredRecord& gathered : records) {
     ArrayUnpacker arrays(gathered.bytes);
     accumulate_array(arrays, sums);
+    std::ranges::copy(arrays.read_array<Point>(), std::back_inserter(strengths));
   }
-  const ProblemSurvey survey(grid, name, sums, records.size());
-  const std::vector<Index> extents = plan_levels(grid, survey.strengths, records.size());
-  store_control(task, control_block_, KrylovControl(survey.source_norm), survey.mean_weights, {});
+  const ProblemSurvey survey(name, sums);
+  const auto cycle = static_cast<int>(get_progress(stage).stage_index);
+  const std::vector<Index> extents =
+      cycle == 0 ? plan_levels(grid, std::move(strengths), records.size()) : std::vector(2, grid.extents);
+  const bool can_start_again =
+      extents.back() != grid.extents && records.size() * grid.count_cells() <= kMaxEarlyGatheredCellCount;
+  store_control(task, control_block_, KrylovControl(survey.source_norm, cycle, can_start_again), survey.mean_weights,
+                {});
   tree.send_replies(task, records, [&](std::size_t, ArrayPacker& reply) {
     reply.append_array(extents);
     reply.append_array(survey.source_means);
@@ -183,8 +196,7 @@ void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task)
 
   const MutableArray solution = open_result(stage, task);
   const MutableArray guess = grid.view_padded(resize_values(task, blocks_.direction, grid.count_padded_cells()).data());
-  for_each_row(grid.extents,
-               [&](const Index& row) { std::swap_ranges(&guess[row], &guess[row] + grid.extents[0], &solution[row]); });
+  for_each_row(grid.extents, [&](const Index& row) { std::copy_n(&solution[row], grid.extents[0], &guess[row]); });
   for_each_interface(stage, grid, [&](const Link& link, const PatchInterface& interface) {
     ArrayPacker message;
     pack_side_conductances(stage, link, levels, message);
@@ -214,7 +226,7 @@ void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task)
 }
 
 void MultigridSolve::continue_cycle(const PatchStage& stage, TaskContext& task) const {
-  const auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  const CycleStatus status = get_status(stage);
   const auto segment_index = static_cast<int>(task.get_argument());
   const CycleSegment segment = get_cycle_segment(status.gathered_index, segment_index);
   const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
@@ -238,7 +250,7 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   hierarchy.get_level(0).stencil.apply_operator(direction, view_dense(image.data(), get_grid().extents));
   std::vector<double> products{compute_inner_product(residual, residual), compute_inner_product(residual, image),
                                compute_inner_product(image, image), 0};
-  if (get_progress(stage).stage_index == 0) {
+  if (get_status(stage).has_action(KrylovAction::kStart)) {
     std::vector<double> difference(residual.begin(), residual.end());
     add_multiple(-1, image, difference.data());
     products[kGuessResidual] = compute_inner_product(difference, difference);
@@ -249,7 +261,7 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   const double cell_volume = stage.get_geometry().get_cell_volume();
   for (double& product : products) product /= cell_volume;
   record.append_array(products);
-  const auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  const CycleStatus status = get_status(stage);
   std::vector<double> direction_integrals;
   if (!status.is_nonsingular) direction_integrals = sum_planes(get_grid(), direction);
   for (double& integral : direction_integrals) integral *= cell_volume;
@@ -266,7 +278,7 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, 
                                     std::span<GatheredRecord> records) const {
   const auto cycle = static_cast<int>(get_progress(stage).stage_index);
   const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
-  if (cycle == 0) {
+  if (get_status(stage).has_action(KrylovAction::kStart)) {
     ArrayPacker system;
     gathered_level.pack_system(records, system);
     store_bytes(task, system_block_, system.get_bytes());
@@ -291,14 +303,14 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, 
   std::vector<double> stored_images;
   append_values(stored_images, state.read_array());
   stored_images.resize(update.count_slots() * image.size());
-  update.orthonormalize_values(image, stored_images, 0, image.size());
-  if (update.step.length != 0) add_multiple(-update.step.length, image, residual.data());
+  const std::span<const double> new_image = update.orthonormalize_values(image, stored_images, 0, image.size());
+  if (update.step.length != 0) add_multiple(-update.step.length, new_image, residual.data());
   store_control(task, control_block_, control, mean_weights, stored_images);
 
   std::vector<double> corrections;
   if (update.step.action != KrylovAction::kFinish) {
     corrections = gathered_level.solve_system(ArrayUnpacker(task.read_block(system_block_)),
-                                              update.step.action == KrylovAction::kCycleOnImage ? image : residual);
+                                              update.step.action == KrylovAction::kCycleOnImage ? new_image : residual);
   }
   const std::size_t patch_size = corrections.size() / records.size();
   get_tree(stage, kCycleRoundTrip).send_replies(task, records, [&](std::size_t record_index, ArrayPacker& reply) {
@@ -322,16 +334,17 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   const std::span<double> image = write_values(task, blocks_.image);
   const std::size_t stride = 2 * image.size();
   const std::span<double> history = resize_values(task, history_block_, update.count_slots() * stride);
-  const MutableArray solution = open_result(stage, task);
+  const std::span<double> solution = resize_values(task, solution_block_, image.size());
   // A rejected initial guess need not be finite.
   const bool is_applied = update.step.length != 0;
-  update.orthonormalize_values(image, history, 0, stride);
-  if (is_applied) add_multiple(-update.step.length, image, residual.data());
-  std::size_t offset = image.size();
+  const std::span<const double> new_image = update.orthonormalize_values(image, history, 0, stride);
+  if (is_applied) add_multiple(-update.step.length, new_image, residual.data());
+  std::size_t offset = 0;
   for_each_row(grid.extents, [&](const Index& row) {
-    const std::span<double> values(&direction[row], grid.extents[0]);
-    update.orthonormalize_values(values, history, std::exchange(offset, offset + values.size()), stride);
-    if (is_applied) add_multiple(update.step.length, values, &solution[row]);
+    const std::span<const double> values = update.orthonormalize_values(std::span(&direction[row], grid.extents[0]),
+                                                                        history, image.size() + offset, stride);
+    if (is_applied) add_multiple(update.step.length, values, &solution[offset]);
+    offset += values.size();
   });
   resize_values(task, history_block_, update.step.stored_count * stride);
 
@@ -339,10 +352,18 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   const CycleStatus status{static_cast<std::uint16_t>(gathered_index), static_cast<std::uint8_t>(update.step.action),
                            direction_means.empty()};
   store_bytes(task, status_block_, std::as_bytes(std::span(&status, 1)));
-  if (status.has_action(KrylovAction::kFinish)) return;
+  if (status.has_action(KrylovAction::kFinish) || status.has_action(KrylovAction::kStart)) return;
+  if (status.has_action(KrylovAction::kCycleOnImage)) std::ranges::copy(new_image, image.begin());
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
   std::ranges::copy(reply.read_array(), vectors.get_padded_correction(gathered_index).begin());
   vectors.run_segment(get_cycle_segment(gathered_index, 0), status.get_source_block(blocks_), get_channel(stage, 0, 1));
+}
+
+void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) const {
+  const MutableArray result = open_result(stage, task);
+  const ConstArray solution = view_dense(read_values(task, solution_block_).data(), result.extents);
+  for_each_row(result.extents, [&](const Index& row) { std::copy_n(&solution[row], result.extents[0], &result[row]); });
+  contribute_cycle_count(stage, task, get_progress(stage).stage_index - 1);
 }
 
 }  // namespace nudge::mesh

@@ -1,7 +1,7 @@
 // The stages and tasks of an elliptic solve along two or three axes. See "Method" in docs/solvers.md.
 //
-// Stage 0 builds the hierarchy and tests the initial guess. Each later stage is one cycle. A stage's last task applies
-// the root's reply and runs the next cycle's first segment, so that it need not wait for the stage change.
+// Stage 0 builds the hierarchy and tests the initial guess. Each later stage but the last is one cycle. A stage's last
+// task applies the root's reply and runs the next cycle's first segment, so that it need not wait for the stage change.
 #pragma once
 
 #include "solvers/cycle_vectors.h"
@@ -16,7 +16,10 @@ class MultigridSolve final : public EllipticOperation {
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
 
  private:
-  std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, const PatchEditor& patch) const override;
+  struct CycleStatus;
+
+  [[nodiscard]] static CycleStatus get_status(const PatchStage& stage);
+  std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const override;
 
   void declare_setup(const PatchStage& stage, StageBuilder& builder) const;
   void declare_cycle(const PatchStage& stage, StageBuilder& builder) const;
@@ -30,6 +33,7 @@ class MultigridSolve final : public EllipticOperation {
   void apply_reply(const PatchStage& stage, TaskContext& task) const;
   void continue_cycle(const PatchStage& stage, TaskContext& task) const;
   void end_cycle(const PatchStage& stage, TaskContext& task) const;
+  void store_solution(const PatchStage& stage, TaskContext& task) const;
 
   [[nodiscard]] std::vector<Conductances> open_levels(TaskContext& task, std::span<const Index> extents) const;
   /// Computes the direction's image, and sends `record` with the inner products to the root.
@@ -39,7 +43,8 @@ class MultigridSolve final : public EllipticOperation {
                       std::span<GatheredRecord> records) const;
 
   CycleBlocks blocks_;
-  BlockId history_block_ = 0;  ///< The stored images and directions. During the setup, level 0's Conductances.
+  BlockId solution_block_ = 0;  ///< The result field keeps its values until the end, since an operand may read them.
+  BlockId history_block_ = 0;   ///< The stored images and directions. During the setup, level 0's Conductances.
   BlockId coarse_conductances_block_ = 0;
   BlockId status_block_ = 0;   ///< The next stage's parameter. During the setup, the extents of the levels.
   BlockId control_block_ = 0;  ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
@@ -50,7 +55,7 @@ class MultigridSolve final : public EllipticOperation {
   TaskType update_task_ = 0;
   TaskType smooth_task_ = 0;
   TaskType apply_task_ = 0;
-  TaskType count_task_ = 0;
+  TaskType store_task_ = 0;
 };
 
 }  // namespace nudge::mesh

@@ -10,8 +10,20 @@ constexpr std::size_t kMaxGatheredCellCount = 4096;
 constexpr std::size_t kMinGatheredCellCount = 256;
 /// A gathered cell costs about as much as this many cells of a patch.
 constexpr std::size_t kGatheredCellCost = 16;
-/// An axis is coarsened if its strength is at least this share of the largest.
-constexpr double kMinStrengthShare = 0.45;
+/// An axis is coarsened if its strength has these shares of the largest: in the median sample, and in all but outliers.
+constexpr double kMinMedianShare = 0.45;
+constexpr double kMinLowShare = 0.02;
+constexpr std::size_t kSamplesPerOutlier = 100;
+
+bool is_strong_enough(std::span<const Point> strengths, int axis, std::size_t cell_count) {
+  const auto count_below = [&](double share) -> std::size_t {
+    return std::ranges::count_if(strengths,
+                                 [&](const Point& sample) { return sample[axis] < share * std::ranges::max(sample); });
+  };
+  return count_below(kMinMedianShare) <= strengths.size() / 2 &&
+         (cell_count > kMaxEarlyGatheredCellCount ||
+          count_below(kMinLowShare) <= strengths.size() / kSamplesPerOutlier);
+}
 
 /// Replaces the half-cell conductances on the linked sides of `level`. Returns the conductances of the interfaces.
 std::vector<double> connect_sides(const PatchStage& stage, const Conductances& level,
@@ -66,17 +78,19 @@ std::vector<double> compute_ghost_ratios(const Conductances& fine, const Conduct
 
 }  // namespace
 
-std::vector<Index> plan_levels(const PatchGrid& grid, Point strengths, std::size_t patch_count) {
+std::vector<Index> plan_levels(const PatchGrid& grid, std::vector<Point> strengths, std::size_t patch_count) {
   const std::size_t max_cell_count =
       std::clamp(patch_count * grid.count_cells() / kGatheredCellCost, kMinGatheredCellCount, kMaxGatheredCellCount);
   std::vector<Index> levels{grid.extents};
   while (levels.size() == 1 || patch_count * count_elements(levels.back()) > max_cell_count) {
-    const double min_strength = kMinStrengthShare * std::ranges::max(strengths);
     Index extents = levels.back();
+    const std::size_t cell_count = patch_count * count_elements(extents);
     grid.for_each_axis([&](int axis) {
-      if (strengths[axis] < min_strength || extents[axis] == 1) return;
-      extents[axis] = (extents[axis] + 1) / 2;
-      strengths[axis] /= 4;
+      if (is_strong_enough(strengths, axis, cell_count)) extents[axis] = (extents[axis] + 1) / 2;
+    });
+    grid.for_each_axis([&](int axis) {
+      if (extents[axis] == levels.back()[axis]) return;
+      for (Point& sample : strengths) sample[axis] /= 4;
     });
     if (levels.size() > 1 && extents == levels.back()) break;
     levels.push_back(extents);

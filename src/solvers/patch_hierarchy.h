@@ -7,9 +7,14 @@
 
 namespace nudge::mesh {
 
+/// Bounds the memory of a tree's root where the hierarchy ends early by choice.
+inline constexpr std::size_t kMaxEarlyGatheredCellCount = std::size_t{1} << 21U;
+
 /// The extents of each level. A point smoother works only along the strongly coupled axes, so only those are coarsened.
-/// `strengths` is the typical conductance along each axis.
-[[nodiscard]] std::vector<Index> plan_levels(const PatchGrid& grid, Point strengths, std::size_t patch_count);
+/// Where none is strong throughout the mesh, the algebraic multigrid of the gathered level takes over early.
+/// `strengths` has the sample_strengths of all patches.
+[[nodiscard]] std::vector<Index> plan_levels(const PatchGrid& grid, std::vector<Point> strengths,
+                                             std::size_t patch_count);
 
 /// Calls function(link, interface) for the patch's links along the axes of `grid`.
 template <typename Function>

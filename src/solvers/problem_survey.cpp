@@ -1,6 +1,5 @@
 #include "solvers/problem_survey.h"
 
-#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -9,34 +8,15 @@
 namespace nudge::mesh {
 namespace {
 
-/// The sums are each axis's logarithmic strength, then these, then each plane's masses and wall conductances, then each
+/// The sums are these, then each plane's masses and wall conductances, then each
 /// plane's source.
-enum SurveySum : std::uint8_t { kSourceSquare = 3, kVolume, kSplitPlaneCount, kFirstPlaneSum };
+enum SurveySum : std::uint8_t { kSourceSquare, kVolume, kSplitPlaneCount, kFirstPlaneSum };
 
 std::optional<int> find_normal_axis(const PatchGrid& grid) {
   for (int axis = 0; axis < 3; ++axis) {
     if (!grid.axes[axis]) return axis;
   }
   return std::nullopt;
-}
-
-/// The bits of a positive double are nearly linear in its logarithm. Unlike std::log, they are the same on every
-/// machine.
-double approximate_logarithm(double value) { return static_cast<double>(std::bit_cast<std::int64_t>(value)); }
-double invert_logarithm(double logarithm) { return std::bit_cast<double>(static_cast<std::int64_t>(logarithm)); }
-
-/// The mean logarithm of the conductances along `axis`, sampled in a few cells of the patch's diagonal.
-double sample_log_strength(const Conductances& conductances, int axis) {
-  constexpr int kSampleCount = 4;
-  const Index& extents = conductances.grid.extents;
-  double sum = 0;
-  for (int sample = 0; sample < kSampleCount; ++sample) {
-    Index face = extents;
-    for (int& index : face) index = index * (2 * sample + 1) / (2 * kSampleCount);
-    face[axis] = std::max(face[axis], 1);
-    sum += approximate_logarithm(conductances.faces[axis][face] + kNegligibleConductance);
-  }
-  return sum / kSampleCount;
 }
 
 }  // namespace
@@ -70,12 +50,34 @@ void subtract_from_planes(const PatchGrid& grid, std::span<const double> plane_v
   });
 }
 
+std::vector<Point> sample_strengths(const Conductances& conductances) {
+  const Index& extents = conductances.grid.extents;
+  std::vector<Point> samples;
+  Box{{}, {2, 2, 2}}.for_each_index([&](const Index& octant) {
+    Box cells;
+    for (int axis = 0; axis < 3; ++axis) {
+      cells.lower[axis] = octant[axis] * extents[axis] / 2;
+      cells.upper[axis] = (octant[axis] + 1) * extents[axis] / 2;
+    }
+    if (cells.is_empty()) return;
+    Point& sample = samples.emplace_back();
+    conductances.grid.for_each_axis([&](int axis) {
+      const Box faces{cells.lower, shift_index(cells.upper, axis, 1)};
+      get_layer(faces, 0, faces.lower[0]).for_each_index([&](const Index& start) {
+        const double* row = &conductances.faces[axis][start];
+        sample[axis] += std::reduce(row, row + faces.get_extent(0));
+      });
+      sample[axis] /= static_cast<double>(faces.count_indices());
+    });
+  });
+  return samples;
+}
+
 std::vector<double> survey_patch(const PatchStage& stage, const Conductances& conductances, const ConstArray& sources,
                                  double source_square) {
   const PatchGrid& grid = conductances.grid;
   const Topology& topology = stage.program.topology;
   std::vector<double> sums(kFirstPlaneSum);
-  grid.for_each_axis([&](int axis) { sums[axis] = sample_log_strength(conductances, axis); });
   sums[kSourceSquare] = source_square;
   sums[kVolume] = stage.get_geometry().get_cell_volume() * static_cast<double>(grid.count_cells());
   sums[kSplitPlaneCount] = stage.get_location().level > 0 && (get_refined_axes(topology) & ~grid.axes).any() ? 1 : 0;
@@ -85,11 +87,8 @@ std::vector<double> survey_patch(const PatchStage& stage, const Conductances& co
   return sums;
 }
 
-ProblemSurvey::ProblemSurvey(const PatchGrid& grid, std::string_view name, std::span<const double> sums,
-                             std::size_t patch_count)
+ProblemSurvey::ProblemSurvey(std::string_view name, std::span<const double> sums)
     : source_norm(std::sqrt(sums[kSourceSquare])) {
-  grid.for_each_axis(
-      [&](int axis) { strengths[axis] = invert_logarithm(sums[axis] / static_cast<double>(patch_count)); });
   const std::size_t plane_count = (sums.size() - kFirstPlaneSum) / 2;
   const std::span<const double> row_sums = sums.subspan(kFirstPlaneSum, plane_count);
   if (std::ranges::count(row_sums, 0.0) == 0) return;

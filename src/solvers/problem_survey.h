@@ -13,15 +13,16 @@ namespace nudge::mesh {
 void subtract_from_planes(const PatchGrid& grid, std::span<const double> plane_values, double factor,
                           const MutableArray& values);
 
+/// The mean conductance along each axis, in each quadrant or octant of the patch.
+[[nodiscard]] std::vector<Point> sample_strengths(const Conductances& conductances);
 /// The patch's terms of the sums that ProblemSurvey takes. `source_square` is the integral of the source's square.
 [[nodiscard]] std::vector<double> survey_patch(const PatchStage& stage, const Conductances& conductances,
                                                const ConstArray& sources, double source_square);
 
 struct ProblemSurvey {
-  ProblemSurvey(const PatchGrid& grid, std::string_view name, std::span<const double> sums, std::size_t patch_count);
+  ProblemSurvey(std::string_view name, std::span<const double> sums);
 
   double source_norm = 0;
-  Point strengths{};  ///< By axis, the geometric mean of the conductances.
   /// By plane: 1 / volume if it is singular, else 0. Empty if none is singular.
   std::vector<double> mean_weights;
   std::vector<double> source_means;  ///< With those weights.
