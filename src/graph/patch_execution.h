@@ -53,6 +53,8 @@ class PatchExecution {
   void adopt_decoded(const Application& application);
   /// Unshares the blocks that unfinished tasks write. Needed after the execution was encoded.
   void prepare_writes();
+  /// Encodes the execution with only the inputs of the ready `tasks`. No task may be running.
+  [[nodiscard]] BufferChain encode_for_tasks(std::span<const TaskIndex> tasks);
   /// Returns nothing if another stage follows.
   [[nodiscard]] std::optional<StepEnd> finish_stage(const Application& application);
   /// After finish_stage has returned `step_end`. `token` is the patch's at the start of the step.

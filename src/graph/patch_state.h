@@ -45,6 +45,7 @@ class PatchState final : public PatchEditor {
   void clear_block(BlockId block);
   void discard_step_blocks();
 
+  [[nodiscard]] Lifetime get_lifetime(BlockId block) const { return blocks_[block].lifetime; }
   [[nodiscard]] BlockId get_block_count() const { return static_cast<BlockId>(blocks_.size()); }
   /// Nothing if the chunk has changed since its last record in this process, or may be changing.
   [[nodiscard]] std::optional<ChunkKey> find_chunk_key(BlockId block, std::uint64_t chunk_index) const;

@@ -1,0 +1,183 @@
+#include "graph/task_transfer.h"
+
+#include <algorithm>
+#include <bitset>
+#include <cstring>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+
+struct WrittenBlock {
+  BlockId block;
+  ByteRange range;  ///< Encloses the task's write accesses, within the block's current size.
+  bool is_resizable;
+};
+
+SmallVector<WrittenBlock, 4> list_written_blocks(const PatchExecution& execution, TaskIndex task) {
+  SmallVector<WrittenBlock, 4> blocks;
+  for (const StageGraph::Access& access : execution.get_graph().get_accesses(task)) {
+    if (access.mode == AccessMode::kRead) continue;
+    const std::uint64_t size_bytes = execution.get_state().read_block(access.block).size();
+    std::uint64_t begin = std::min(access.range.offset, size_bytes);
+    std::uint64_t end = std::min(get_range_end(access.range), size_bytes);
+    auto found = std::ranges::find(blocks, access.block, &WrittenBlock::block);
+    if (found == blocks.end()) found = blocks.insert(found, {access.block, {begin, end - begin}, false});
+    begin = std::min(begin, found->range.offset);
+    end = std::max(end, get_range_end(found->range));
+    found->range = {begin, end - begin};
+    found->is_resizable |=
+        access.mode == AccessMode::kWrite && access.range.offset == 0 && access.range.size == ByteRange{}.size;
+  }
+  return blocks;
+}
+
+/// Pads the last word with zeros.
+void copy_words(const PatchState& state, const WrittenBlock& written, std::vector<std::uint64_t>& words) {
+  words.resize((written.range.size + kWordBytes - 1) / kWordBytes);
+  if (words.empty()) return;
+  words.back() = 0;
+  std::memcpy(words.data(), state.read_block(written.block).data() + written.range.offset, written.range.size);
+}
+
+/// Touches only the bytes that change, because a running task may own the others.
+void apply_xor_word(MutableBytes target, std::uint64_t offset, std::uint64_t difference) {
+  const bool has_zero_byte = ((difference - 0x0101010101010101U) & ~difference & 0x8080808080808080U) != 0;
+  if (!has_zero_byte && offset + kWordBytes <= target.size()) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, target.data() + offset, kWordBytes);
+    word ^= difference;
+    std::memcpy(target.data() + offset, &word, kWordBytes);
+    return;
+  }
+  for (; difference != 0 && offset < target.size(); difference >>= 8U, ++offset) {
+    if ((difference & 0xffU) != 0) target[offset] ^= static_cast<std::byte>(difference);
+  }
+}
+
+/// A run is the index of its first word, its word count, and its words.
+void apply_xor_runs(MutableBytes target, ConstBytes runs) {
+  const auto take_word = [&runs] {
+    if (runs.size() < kWordBytes) throw_error("the changes to a block are truncated");
+    std::uint64_t word = 0;
+    std::memcpy(&word, runs.data(), kWordBytes);
+    runs = runs.subspan(kWordBytes);
+    return word;
+  };
+  while (!runs.empty()) {
+    std::uint64_t index = take_word();
+    if (index > target.size() / kWordBytes) throw_error("changed word {} is outside {} bytes", index, target.size());
+    for (std::uint64_t count = take_word(); count > 0; --count)
+      apply_xor_word(target, kWordBytes * index++, take_word());
+  }
+}
+
+}  // namespace
+
+BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
+  std::bitset<kMaxBlockCount> is_accessed;
+  for (const TaskIndex task : tasks) {
+    NUDGE_CHECK(is_task_ready(task));
+    for (const StageGraph::Access& access : graph_.get_accesses(task)) is_accessed.set(access.block);
+  }
+  BufferChain encoded;
+  {
+    PatchExecution copy = *this;
+    for (BlockId block = 0; block < state_.get_block_count(); ++block) {
+      if (!is_accessed[block]) copy.state_.clear_block(block);
+    }
+    for (std::size_t index = 0; index < messages_.size(); ++index) {
+      if (std::ranges::count(tasks, graph_.get_receives()[index].task) == 0) copy.messages_[index].payload = {};
+    }
+    encoded = encode(copy);
+  }
+  prepare_writes();
+  return encoded;
+}
+
+Hash128 TaskEffects::compute_hash() const {
+  Hash128 hash;
+  std::uint64_t seed = 0;
+  for (const BlockEffect& block : blocks) hash += hash_bytes(block.data.get_bytes(), ++seed);
+  for (const PatchMessage& message : outputs.messages) hash += hash_bytes(message.payload.get_bytes(), ++seed);
+  for (const Contribution& part : outputs.contributions) hash += hash_bytes(as_bytes(std::span(part.values)), ++seed);
+  return hash;
+}
+
+void EffectRecorder::save_blocks(const PatchExecution& execution, TaskIndex task) {
+  const auto blocks = list_written_blocks(execution, task);
+  saved_words_.resize(std::max(saved_words_.size(), blocks.size()));
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (!blocks[index].is_resizable) copy_words(execution.get_state(), blocks[index], saved_words_[index]);
+  }
+}
+
+std::vector<BlockEffect> EffectRecorder::extract_effects(const PatchExecution& execution, TaskIndex task) {
+  const PatchState& state = execution.get_state();
+  std::vector<BlockEffect> effects;
+  for (const WrittenBlock& written : list_written_blocks(execution, task)) {
+    if (written.is_resizable) {
+      effects.push_back({Buffer::copy_from(state.read_block(written.block)), state.get_lifetime(written.block)});
+      continue;
+    }
+    const std::vector<std::uint64_t>& old_words = saved_words_[effects.size()];
+    copy_words(state, written, new_words_);
+    NUDGE_CHECK(new_words_.size() == old_words.size());
+    std::ranges::transform(new_words_, old_words, new_words_.begin(), std::bit_xor());
+    runs_.clear();
+    const auto is_changed = [](std::uint64_t word) { return word != 0; };
+    for (auto begin = std::ranges::find_if(new_words_, is_changed); begin != new_words_.end();) {
+      const auto end = std::find(begin, new_words_.end(), 0);
+      runs_.push_back(begin - new_words_.begin());
+      runs_.push_back(end - begin);
+      runs_.insert(runs_.end(), begin, end);
+      begin = std::find_if(end, new_words_.end(), is_changed);
+    }
+    effects.push_back({Buffer::copy_from(as_bytes(std::span(runs_)))});
+  }
+  return effects;
+}
+
+void apply_block_effects(PatchExecution& execution, TaskIndex task, const TaskEffects& effects) {
+  NUDGE_CHECK(execution.is_task_ready(task));
+  execution.prepare_task(task);
+  const auto blocks = list_written_blocks(execution, task);
+  if (blocks.size() != effects.blocks.size()) {
+    throw_error("it declares {} written blocks, and its result has {}", blocks.size(), effects.blocks.size());
+  }
+  PatchState& state = execution.get_state();
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const auto& [data, lifetime] = effects.blocks[index];
+    if (blocks[index].is_resizable) {
+      std::ranges::copy(data.get_bytes(), state.resize_block(blocks[index].block, data.size(), lifetime).begin());
+    } else {
+      apply_xor_runs(state.get_prepared_bytes(blocks[index].block, blocks[index].range), data.get_bytes());
+    }
+  }
+}
+
+std::uint64_t count_transfer_bytes(const PatchExecution& execution, std::span<const TaskIndex> tasks) {
+  const StageGraph& graph = execution.get_graph();
+  std::bitset<kMaxBlockCount> is_sent;
+  std::bitset<kMaxBlockCount> is_written;
+  std::uint64_t size_bytes = execution.count_input_bytes();
+  for (const TaskIndex task : tasks) {
+    for (const StageGraph::Access& access : graph.get_accesses(task)) {
+      const std::uint64_t block_bytes = execution.get_state().read_block(access.block).size();
+      if (!is_sent[access.block]) size_bytes += block_bytes;
+      is_sent[access.block] = true;
+      if (access.mode == AccessMode::kRead || is_written[access.block]) continue;
+      size_bytes += std::min(block_bytes, access.range.size);
+      is_written[access.block] = true;
+    }
+  }
+  for (const StageGraph::Scratch& scratch : graph.get_scratch_blocks()) {
+    if (is_written[scratch.block] && execution.get_state().read_block(scratch.block).empty()) {
+      size_bytes += scratch.size_bytes;
+    }
+  }
+  return size_bytes;
+}
+
+}  // namespace nudge
