@@ -46,3 +46,6 @@ target_link_libraries(client_reader PRIVATE nudge::nudge)
 
 add_executable(localized_application tests/localized_application.cpp)
 target_link_libraries(localized_application PRIVATE nudge)
+
+add_executable(changing_application tests/changing_application.cpp)
+target_link_libraries(changing_application PRIVATE nudge)

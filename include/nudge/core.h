@@ -8,11 +8,13 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <span>
 #include <string>
 #include <type_traits>
+#include <vector>
 
 #include "nudge/types.h"
 
@@ -125,6 +127,7 @@ class TaskContext {
 class PatchEditor {
  public:
   [[nodiscard]] virtual PatchId get_id() const = 0;
+  [[nodiscard]] virtual ConstBytes get_descriptor() const = 0;
   /// Invalidates StageInfo::descriptor.
   virtual void set_descriptor(ConstBytes descriptor) = 0;
   [[nodiscard]] virtual ConstBytes read_block(BlockId block) const = 0;
@@ -178,6 +181,18 @@ struct BlockLayout {
   std::uint64_t plane_stride = 0;
 };
 
+/// Converts the state of another build or input, for --from. An empty function leaves its part unchanged. Both must be
+/// deterministic, and are called concurrently.
+struct Continuation {
+  /// The persistent results of one step, by round.
+  using Reductions = std::map<std::uint64_t, std::vector<double>>;
+
+  /// Fills the empty `patch`, for example by moving blocks from `former`, which has the same id.
+  std::function<void(PatchEditor& former, PatchEditor& patch)> convert_patch;
+  /// The result must have every round that a later step awaits.
+  std::function<Reductions(const Reductions& former)> convert_reductions;
+};
+
 /// A simulation. Its methods are called concurrently. Read-only tables are members, loaded once per node.
 class Application {
  public:
@@ -199,6 +214,11 @@ class Application {
   /// Must increase strictly with `index`.
   [[nodiscard]] virtual PatchId get_initial_patch_id(std::uint64_t index) const = 0;
   virtual void initialize_patch(PatchEditor& patch) const = 0;
+  /// For --from. Gets the get_configuration of the source, and throws Error if its state is unusable.
+  [[nodiscard]] virtual Continuation plan_continuation(
+      const std::map<std::string, std::string>& /*former_configuration*/) const {
+    return {};
+  }
 
   // A tile is a range of ids whose patches are close in space. Tiles lie in a grid, where those that exchange messages
   // should be adjacent. This is a hint for placement, and never changes the output. By default each initial patch and

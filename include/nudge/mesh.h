@@ -150,6 +150,8 @@ class SimulationBase : public Application {
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override;
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override;
   void initialize_patch(PatchEditor& patch) const override;
+  [[nodiscard]] Continuation plan_continuation(
+      const std::map<std::string, std::string>& former_configuration) const override;
   [[nodiscard]] TilePosition get_tile_grid() const override;
   [[nodiscard]] TilePosition get_tile_position(PatchId patch) const override;
   [[nodiscard]] PatchRange get_tile_patches(const TilePosition& position) const override;

@@ -13,6 +13,7 @@
 #include "cli/run_identity.h"
 #include "cli/setting_options.h"
 #include "cli/slurm.h"
+#include "cli/source_options.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
@@ -41,6 +42,7 @@ constexpr Duration kRestartShutdownTimeout = 60s;
 
 void bind_options(CLI::App& command, NodeConfig& config) {
   add_run_options(command, config.run);
+  add_source_options(command, config.run.source);
   command.get_option("--nodes")->description("The number of nodes to wait for; by default the length of --join");
   command.get_option("--workers")->each([&config](const std::string&) { config.has_worker_count = true; });
   CLI::Option* listen = command.add_option("--listen", config.listen_address, "HOST:PORT; not needed under srun");
@@ -152,6 +154,7 @@ std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome
 
 HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity,
                             const std::string& secret, ProcessState& state) {
+  NodeSource source(config.run.source, workload, identity.run);
   std::jthread shutdown_deadline;  // It outlives the disks.
   Host host({.listen_address = config.listen_address,
              .secret = secret,
@@ -175,6 +178,8 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
     config.run.workload.step_count = workload.final_step.value;
     return needs_restart;
   };
+  options.origin_source = &source;
+  options.control.open_origin = std::bind_front(&NodeSource::open_origin, &source);
   options.control.name = config.name;
   options.control.address = config.advertised_address;
   options.control.failure_domain = config.failure_domain;
@@ -248,6 +253,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   apply_default_memory_budget(config.run, 1);
   warn_if_cores_are_shared(config);
   if (!state.is_reexecuted) check_original_is_not_running(config, secret);
+  check_source_is_separate(config.run, config.data_directory);
   // The lock comes first: it waits for a killed predecessor, which also holds the port.
   EndpointFile endpoint_file(config.data_directory);
   resolve_addresses(config, secret);
@@ -260,6 +266,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   if (std::error_code error; std::filesystem::equivalent(config.run.archive_directory, config.data_directory, error)) {
     throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
   }
+  prepare_node_source(config, create_application);
 
   WorkloadOptions& workload_options = config.run.workload;
   // A bad workload is reported before any wait for other nodes.

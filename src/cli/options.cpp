@@ -69,6 +69,8 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
   add_option("--nodes", options.node_count);
   add_option("--workers", options.worker_count);
   add_option("--memory-budget-mib", options.memory_budget_mib, options.memory_budget_mib > 0);
+  for (const std::filesystem::path& directory : options.source.directories) add_option("--from", directory.string());
+  add_option("--from-step", options.source.step.value_or(0), options.source.step.has_value());
   for (const auto& [name, value] : format_settings(options)) {
     add_option("--" + name, value, !value.empty());
     add_option("--reset", name, value.empty() && options.settings.named.contains(name));

@@ -24,6 +24,12 @@ struct WorkloadOptions {
   std::filesystem::path report_path;
 };
 
+/// --from and --from-step.
+struct SourceOptions {
+  std::vector<std::filesystem::path> directories;  ///< Absolute.
+  std::optional<std::uint64_t> step;
+};
+
 /// How nodes compute it. For `run`, `node` and `simulate`.
 struct RunOptions {
   WorkloadOptions workload;
@@ -36,6 +42,7 @@ struct RunOptions {
   double audit_fraction = 0;
   std::uint64_t memory_budget_mib = 0;  ///< Zero is no limit.
   SettingsRequest settings;             ///< The members above that the run stores. See setting_options.h.
+  SourceOptions source;
 };
 
 /// An application and the values it was created from.

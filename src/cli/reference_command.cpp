@@ -1,9 +1,11 @@
 // `reference`: computes the run in this process, without scheduler, transport or storage.
 #include <sys/resource.h>
 
+#include "base/history_gap.h"
 #include "cli/commands.h"
 #include "cli/crash_report.h"
 #include "cli/output.h"
+#include "cli/source_options.h"
 #include "cli/step_export.h"
 #include "platform/process_tuning.h"
 #include "reference/reference.h"
@@ -14,6 +16,7 @@ namespace {
 
 struct ReferenceCommandOptions {
   WorkloadOptions workload;
+  SourceOptions source;
   std::size_t thread_count = 1;
   bool check_determinism = false;
   std::uint64_t export_step = 0;
@@ -22,6 +25,7 @@ struct ReferenceCommandOptions {
 
 void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
   add_workload_options(command, options.workload);
+  add_source_options(command, options.source);
   command.add_option("--threads", options.thread_count, "Threads; does not affect the output")
       ->check(require_integer(1, 1024));
   command.add_flag("--check", options.check_determinism,
@@ -40,7 +44,31 @@ void write_report(const ReferenceCommandOptions& options, RunTotals totals) {
   write_report_file(options.workload.report_path, totals);
 }
 
-ExitCode execute_reference(const ReferenceCommandOptions& options, const ApplicationFactory& create_application) {
+/// Prints the digests up to the origin, as `run` does.
+ReferenceStart load_reference_start(SourceRun& source) {
+  ReferenceStart start{source.get_origin().step};
+  for (const RecordSummary& record : source.list_all_records()) {
+    start.patches.push_back(source.convert_record(source.read_record(record.patch)));
+  }
+  source.read_commits(Step{1}, [&](const CommitRecord& commit) {
+    if (!is_history_gap(commit)) print_step_line(commit.step, format_hex(commit.digest));
+    std::ranges::copy_if(commit.reductions, std::back_inserter(start.reductions), [&](const ReductionResult& result) {
+      return result.key.step + kMaxReductionLag > start.step;
+    });
+    return true;
+  });
+  return start;
+}
+
+ExitCode execute_reference(const ReferenceCommandOptions& arguments, const ApplicationFactory& create_application) {
+  ReferenceCommandOptions options = arguments;
+  const std::unique_ptr<SourceRun> source = options.source.directories.empty()
+                                                ? nullptr
+                                                : open_source_run(options.source, options.workload, create_application);
+  if (source && !options.export_target.path.empty() && Step{options.export_step} <= source->get_origin().step) {
+    throw_error("--export-step {} is not after {}; use `export` on the source", options.export_step,
+                describe_run_origin(source->get_origin()));
+  }
   const Workload workload = load_workload(options.workload, 1, create_application);
   const Step exported_step{options.export_step};
   if (exported_step > workload.final_step ||
@@ -68,13 +96,14 @@ ExitCode execute_reference(const ReferenceCommandOptions& options, const Applica
     }
     print_step_line(commit.step, format_hex(commit.digest));
   };
-  totals.work +=
-      run_reference(*workload.application, {.final_step = workload.final_step,
-                                            .commit_interval = options.workload.commit_interval,
-                                            .thread_count = options.thread_count,
-                                            .check_determinism = options.check_determinism,
-                                            .needs_records = [&](Step step) { return step == exported_step; },
-                                            .on_step = on_step});
+  totals.work += run_reference(*workload.application,
+                               {.final_step = workload.final_step,
+                                .commit_interval = options.workload.commit_interval,
+                                .thread_count = options.thread_count,
+                                .check_determinism = options.check_determinism,
+                                .needs_records = [&](Step step) { return step == exported_step; },
+                                .on_step = on_step},
+                               source ? load_reference_start(*source) : ReferenceStart{});
   if (!options.workload.report_path.empty()) write_report(options, totals);
   return ExitCode::kFinished;
 }

@@ -3,6 +3,7 @@
 #include "cli/local_cluster.h"
 #include "cli/run_identity.h"
 #include "client/operations.h"
+#include "consensus/run_origin.h"
 #include "storage/segment_format.h"
 
 namespace nudge {
@@ -51,7 +52,7 @@ Workload load_or_resume_workload(const std::filesystem::path& directory, RunOpti
   if (!stored) return workload;
   const std::string difference =
       describe_identity_difference(*stored, build_run_identity(*workload.application, workload.scale));
-  if (!difference.empty()) throw_error("cannot resume the stored run: {}", difference);
+  if (!difference.empty()) throw_error("cannot resume the stored run: {}. {}", difference, kContinuationAdvice);
   check_archive_is_not_newer(directory, run.archive_directory);
   return workload;
 }

@@ -10,6 +10,7 @@
 #include "cli/resume.h"
 #include "cli/run_follower.h"
 #include "cli/setting_options.h"
+#include "cli/source_options.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
 #include "observability/snapshot_collector.h"
@@ -30,6 +31,7 @@ struct RunCommandOptions {
 
 void bind_options(CLI::App& command, RunCommandOptions& options) {
   add_run_options(command, options.run);
+  add_source_options(command, options.run.source);
   command.get_option("--nodes")->check(require_integer(1, kMaxLocalNodeCount));
   command.add_option("--data-dir", options.directory, "Holds all nodes' directories; an existing run is resumed")
       ->required();
@@ -67,6 +69,7 @@ void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
 ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactory& create_application) {
   RunCommandOptions options = arguments;
   options.directory = std::filesystem::absolute(options.directory);
+  check_source_is_separate(options.run, options.directory);
   EndpointFile endpoint_file(options.directory);
   const std::filesystem::path& report_path = options.run.workload.report_path;
   check_output_path(report_path);
@@ -76,6 +79,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   check_archive_is_not_inherited(options);
   prepare_archive_directory(options.run.archive_directory, options.directory);
   keep_stored_settings(options.run.archive_directory, options.run);
+  prepare_run_source(options.directory, options.run, create_application);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);
   const std::filesystem::path secret_file =
       prepare_run_secret(options.directory, StoredCluster({options.directory}).has_run());

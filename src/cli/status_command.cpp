@@ -5,6 +5,7 @@
 #include "cli/run_identity.h"
 #include "cli/setting_options.h"
 #include "client/operations.h"
+#include "consensus/run_origin.h"
 #include "telemetry/report.h"
 
 namespace nudge {
@@ -46,21 +47,23 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
                      {"worker_count", node.worker_count},
                      {"is_draining", node.is_draining}});
   }
-  const Json object = {{"state", status.state},
-                       {"reason", status.reason},
-                       {"committed_step", status.committed_step.value},
-                       {"final_step", status.final_step.value},
-                       {"epoch", reply.epoch.value},
-                       {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
-                       {"nodes", nodes},
-                       {"min_copies", status.min_copies ? Json(*status.min_copies) : Json()},
-                       {"min_failure_domains", status.min_failure_domains ? Json(*status.min_failure_domains) : Json()},
-                       {"settings", format_settings_json(reply.settings)},
-                       {"consumers", status.consumers},
-                       {"waiting_tasks", status.waiting_tasks},
-                       {"warnings", list_warnings(status, reply)},
-                       {"configuration", extract_configuration(reply.identity)},
-                       {"report", reply.epoch == Epoch{} ? Json() : build_report(reply.totals)}};
+  const Json object = {
+      {"state", status.state},
+      {"reason", status.reason},
+      {"committed_step", status.committed_step.value},
+      {"final_step", status.final_step.value},
+      {"epoch", reply.epoch.value},
+      {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
+      {"nodes", nodes},
+      {"min_copies", status.min_copies ? Json(*status.min_copies) : Json()},
+      {"min_failure_domains", status.min_failure_domains ? Json(*status.min_failure_domains) : Json()},
+      {"settings", format_settings_json(reply.settings)},
+      {"origin", reply.variables.contains(kOriginVariable) ? Json::parse(reply.variables.at(kOriginVariable)) : Json()},
+      {"consumers", status.consumers},
+      {"waiting_tasks", status.waiting_tasks},
+      {"warnings", list_warnings(status, reply)},
+      {"configuration", extract_configuration(reply.identity)},
+      {"report", reply.epoch == Epoch{} ? Json() : build_report(reply.totals)}};
   fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
 }
 
@@ -69,6 +72,13 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   if (!status.reason.empty()) fmt::print("reason: {}\n", status.reason);
   fmt::print("committed_step: {}\nfinal_step: {}\n", status.committed_step, status.final_step);
   if (!reply.settings.empty()) fmt::print("settings: {}\n", format_settings_text(reply.settings));
+  if (const std::optional<RunOrigin> origin = find_run_origin(reply.variables)) {
+    fmt::print("origin: {}\n", describe_run_origin(origin));
+    const Json differences = Json::parse(reply.variables.at(kOriginVariable)).at("differences");
+    for (const auto& [key, values] : differences.items()) {
+      fmt::print("  {}: {} -> {}\n", key, values.at("source").dump(), values.at("run").dump());
+    }
+  }
   fmt::print("coordinator: {}\n", status.coordinator.empty() ? "none" : status.coordinator);
   fmt::print("min_copies: {}\n", status.min_copies ? std::to_string(*status.min_copies) : "unknown");
   fmt::print("min_failure_domains: {}\n",

@@ -213,6 +213,7 @@ StatusReply Cluster::get_status() {
                     .consumers = list_consumers(stored.get_run().variables),
                     .identity = stored.get_run().identity,
                     .settings = read_stored_settings(stored.get_run().settings, stored.get_run().variables)};
+  reply.variables = stored.get_run().variables;
   StoredCopyCount count = stored.count_copies();
   reply.min_copies = count.min_copies;
   reply.copy_warnings = std::move(count.warnings);

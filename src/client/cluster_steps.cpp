@@ -1,7 +1,6 @@
 // The methods of Cluster that list and read saved steps.
 #include <algorithm>
 
-#include "base/history_gap.h"
 #include "client/cluster.h"
 #include "consensus/stored_settings.h"
 #include "storage/archive_format.h"
@@ -39,14 +38,6 @@ std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, cons
   return archive;
 }
 
-/// `commit` is the first at or after `step`.
-void check_is_commit_of(Step step, const CommitRecord& commit) {
-  if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
-  if (commit.step == step) return;
-  throw_error("step {} was not stored because of --commit-interval: the nearest committed steps are {} and {}", step,
-              commit.previous_step, commit.step);
-}
-
 std::vector<CommitRecord> collect_stored_commits(const StoredCluster& stored, Step first_step, std::size_t max_count) {
   std::vector<CommitRecord> commits;
   stored.read_commits(first_step, [&](const CommitRecord& commit) {
@@ -77,15 +68,7 @@ std::vector<Step> list_steps_in_run_archive(const Variables& variables, const Ru
 }
 
 void read_stored_step(StoredCluster& stored, Step step, const ClusterReader::RecordConsumer& consume_record) {
-  const std::vector<CommitRecord> commits = collect_stored_commits(stored, step, 1);
-  if (commits.empty()) {
-    throw_error(
-        "step {} is not committed in the given directories, which end at step {}. "
-        "If the run has others, they may have later steps",
-        step, stored.get_run().committed_step);
-  }
-  check_is_commit_of(step, commits.front());
-  stored.read_step(commits.front(), consume_record);
+  stored.read_step(stored.read_commit(step), consume_record);
 }
 
 std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes,

@@ -43,8 +43,9 @@ Step register_consumer(Cluster& cluster, const WatchOptions& options) {
     reply = cluster.get_status();
   }
   const auto position = reply.consumers.find(options.consumer);
+  const Step last_read_step{position == reply.consumers.end() ? 0 : position->second};
   const Step first_step =
-      options.first_step.value_or(Step{position == reply.consumers.end() ? 1 : position->second + 1});
+      options.first_step.value_or(std::max(last_read_step, parse_retention_state(reply.variables).origin_step) + 1);
   const auto is_settled = [&](const StatusReply& current) {
     const auto entry = current.consumers.find(options.consumer);
     return has_ended(current.status.state) || (entry != current.consumers.end() && entry->second < first_step.value);

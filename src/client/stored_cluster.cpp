@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/history_gap.h"
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
+#include "consensus/disk_label.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
 #include "storage/auditor.h"
@@ -118,25 +120,56 @@ void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_
   }
 }
 
-void StoredCluster::read_step(const CommitRecord& commit,
-                              const std::function<void(const PatchRecord&)>& consume_record) {
-  if (!is_saved_on_nodes(commit.step) && !is_archived(commit.step)) {
-    const std::vector<AbsentStep> absent_steps = has_archive() ? list_absent_steps() : std::vector<AbsentStep>{};
-    if (std::ranges::count(absent_steps, commit.step, &AbsentStep::step) > 0) {
-      throw_error("the kept step {} is lost: the archive lacks {}", commit.step, format_manifest_name(commit.step));
-    }
-    if (retention_ && commit.step <= node_step_)
-      throw Error(retention_->explain_drop(commit.step).value_or("the step is not saved"));
-    throw_error("step {} was dropped by retention: the archive has only its digest", commit.step);
+CommitRecord StoredCluster::read_commit(Step step) const {
+  if (step > get_run().committed_step) {
+    throw_error(
+        "step {} is not committed in the given directories, which end at step {}. "
+        "If the run has others, they may have later steps",
+        step, get_run().committed_step);
   }
+  CommitRecord result;
+  read_commits(step, [&](const CommitRecord& commit) {
+    result = commit;
+    return false;
+  });
+  check_is_commit_of(step, result);
+  return result;
+}
+
+void StoredCluster::check_is_saved(Step step) const {
+  if (is_saved_on_nodes(step) || is_archived(step)) return;
+  const std::vector<AbsentStep> absent_steps = has_archive() ? list_absent_steps() : std::vector<AbsentStep>{};
+  if (std::ranges::count(absent_steps, step, &AbsentStep::step) > 0) {
+    throw_error("the kept step {} is lost: the archive lacks {}", step, format_manifest_name(step));
+  }
+  if (retention_ && step <= node_step_) throw Error(retention_->explain_drop(step).value_or("the step is not saved"));
+  throw_error("step {} was dropped by retention: the archive has only its digest", step);
+}
+
+OfflineReader& StoredCluster::open_combined_reader() {
   std::vector<Disk*> disks = node_disks_;
   if (archive_ != nullptr) disks.push_back(archive_);
-  open_reader(combined_reader_, disks).read_step(commit, consume_record);
+  return open_reader(combined_reader_, disks);
+}
+
+OfflineStep StoredCluster::open_step(Step step, const PatchRange& range) {
+  return open_combined_reader().open_step(step, range);
+}
+
+bool StoredCluster::is_one_node() const {
+  const auto has_label = [](const std::filesystem::path& directory) { return exists(directory / kLabelFileName); };
+  return archive_ == nullptr && std::ranges::count_if(node_directories_, has_label) == 1;
+}
+
+void StoredCluster::read_step(const CommitRecord& commit,
+                              const std::function<void(const PatchRecord&)>& consume_record) {
+  check_is_saved(commit.step);
+  open_combined_reader().read_step(commit, consume_record);
 }
 
 StoredCopyCount StoredCluster::count_copies() {
   const Step last_step = get_run().committed_step;
-  if (last_step == Step{}) return {};
+  if (last_step == parse_retention_state(get_run().variables).origin_step) return {};
   Step first_step{1};
   while (first_step < last_step && !is_saved_on_nodes(first_step)) first_step = first_step + 1;
   StoredCopyCount count{kReplicaCount};
@@ -253,6 +286,13 @@ bool StoredCluster::is_saved_on_nodes(Step step) const {
 bool StoredCluster::is_archived(Step step) const {
   return std::ranges::binary_search(archived_steps_, step) &&
          (step == archived_steps_.back() || !archive_retention_.is_pruned(step));
+}
+
+void check_is_commit_of(Step step, const CommitRecord& commit) {
+  if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
+  if (commit.step == step) return;
+  throw_error("step {} was not stored because of --commit-interval: the nearest committed steps are {} and {}", step,
+              commit.previous_step, commit.step);
 }
 
 std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories) {

@@ -40,6 +40,14 @@ class StoredCluster {
 
   /// Passes the commits from `first_step` on. Throws Error if no directory has one of them.
   void read_commits(Step first_step, const CommitConsumer& consume_commit) const;
+  /// Throws Error if `step` is not committed.
+  [[nodiscard]] CommitRecord read_commit(Step step) const;
+  /// Throws Error if retention dropped the committed `step`.
+  void check_is_saved(Step step) const;
+  /// See OfflineReader::open_step.
+  [[nodiscard]] OfflineStep open_step(Step step, const PatchRange& range);
+  /// True if the directories are those of a single node, which may hold only a part of each step.
+  [[nodiscard]] bool is_one_node() const;
   /// Throws Error if the step is lost, or retention dropped it.
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
 
@@ -62,6 +70,7 @@ class StoredCluster {
 
  private:
   void add_directory(const std::filesystem::path& directory);
+  [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_saved_on_nodes(Step step) const;
   [[nodiscard]] bool is_archived(Step step) const;
 
@@ -82,6 +91,9 @@ class StoredCluster {
   std::optional<OfflineReader> archive_reader_;
   std::optional<OfflineReader> combined_reader_;
 };
+
+/// Throws Error unless `commit`, the first at or after `step`, is that of `step`.
+void check_is_commit_of(Step step, const CommitRecord& commit);
 
 /// Of the run in these data directories or archives, which need not exist.
 [[nodiscard]] std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories);

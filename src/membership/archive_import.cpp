@@ -2,16 +2,25 @@
 
 #include <algorithm>
 
+#include "consensus/run_origin.h"
+
 namespace nudge {
 namespace {
 
 constexpr Duration kArchiveReadRetryDelay = std::chrono::seconds(10);
 
+std::optional<ArchivedRun> open_archive_or_origin(const ControlOptions& options, const ReplicatedState& state) {
+  std::optional<ArchivedRun> archive = options.open_archive ? options.open_archive() : std::nullopt;
+  const bool may_have_origin = state.committed_step == Step{} || state.variables.contains(kOriginVariable);
+  if (!archive && may_have_origin && options.open_origin) return options.open_origin(state.variables);
+  return archive;
+}
+
 }  // namespace
 
 ReplicatedState ArchiveImporter::create_first_state() {
   ReplicatedState state{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
-  const std::optional<ArchivedRun> archive = options_.open_archive ? options_.open_archive() : std::nullopt;
+  const std::optional<ArchivedRun> archive = open_archive_or_origin(options_, state);
   if (archive) import_archive(*archive, state);
   return state;
 }
@@ -35,8 +44,8 @@ void ArchiveImporter::reconcile_with_archive(ReplicatedState& state) {
 
 void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState& state) {
   if (archive.identity != options_.run_identity) {
-    throw_error("the archive holds a different run: {}",
-                describe_identity_difference(archive.identity, options_.run_identity));
+    throw_error("the archive holds a different run: {}. {}",
+                describe_identity_difference(archive.identity, options_.run_identity), kContinuationAdvice);
   }
   state.committed_step = archive.base_step;
   state.variables = archive.variables;
@@ -51,12 +60,12 @@ void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState
   copy_archived_commits(archive);
 }
 
-void ArchiveImporter::complete_history(Step committed_step) {
-  if (is_copying_ || !options_.open_archive) return;
+void ArchiveImporter::complete_history(const ReplicatedState& state) {
+  if (is_copying_) return;
   try {
-    std::optional<ArchivedRun> archive = options_.open_archive();
+    std::optional<ArchivedRun> archive = open_archive_or_origin(options_, state);
     if (!archive || !describe_identity_difference(archive->identity, options_.run_identity).empty()) return;
-    archive->base_step = std::min(archive->base_step, committed_step);
+    archive->base_step = std::min(archive->base_step, state.committed_step);
     copy_archived_commits(*archive);
   } catch (const Error& error) {
     platform_.process.log(LogLevel::kWarning, fmt::format("can't complete the commit history: {}", error.what()));

@@ -17,8 +17,8 @@ class ArchiveImporter {
   [[nodiscard]] ReplicatedState create_first_state();
   /// For a `state` from the disks. Fails the invocation if the archive has a later step.
   void reconcile_with_archive(ReplicatedState& state);
-  /// Continues the commit history from the archive, up to `committed_step`, in the background.
-  void complete_history(Step committed_step);
+  /// Continues the commit history of `state` from the archive or the source of --from, in the background.
+  void complete_history(const ReplicatedState& state);
 
  private:
   void import_archive(const ArchivedRun& archive, ReplicatedState& state);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "consensus/run_origin.h"
 #include "consensus/stored_run.h"
 #include "membership/failure_detector.h"
 #include "membership/join_client.h"
@@ -15,8 +16,8 @@ namespace {
 StoredLog read_matching_log(Disk& disk, const RunIdentity& identity) {
   StoredLog log = read_stored_log(disk);
   if (log.state && log.state->identity != identity) {
-    throw_error("the data directory holds a different run: {}",
-                describe_identity_difference(log.state->identity, identity));
+    throw_error("the data directory holds a different run: {}. {}",
+                describe_identity_difference(log.state->identity, identity), kContinuationAdvice);
   }
   return log;
 }

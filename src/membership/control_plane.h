@@ -51,6 +51,8 @@ struct ControlOptions {
   bool is_draining = false;  ///< Joins only to hand over what its disk holds.
   /// Optional. Called on the node that starts an invocation. Returns nothing for an empty archive. Throws Error.
   std::function<std::optional<ArchivedRun>()> open_archive;
+  /// Optional. As open_archive, for the source of --from. `variables` are the run's, or empty when it is founded.
+  std::function<std::optional<ArchivedRun>(const std::map<std::string, std::string>& variables)> open_origin;
   Timeouts timeouts;
 };
 

@@ -45,7 +45,7 @@ void HistoryService::handle_tick() {
     // The node that imported the archive may have failed before any other had copied its history.
     if (++failed_request_count_ % kFailuresPerArchiveRead == 0 && state_ &&
         state_->configuration.front().id == messenger_.get_self()) {
-      importer_.complete_history(state_->committed_step);
+      importer_.complete_history(*state_);
     }
   }
   follow_state();

@@ -75,7 +75,10 @@ class StageGlobals : public Interface {
   [[nodiscard]] double get_reduction(Reduction reduction, int index) const final {
     const ReductionSpec& spec = check_reduction(operation_.accesses.awaited_reductions, "awaits", reduction, index);
     const std::optional<ReductionKey> key = get_awaited_key(stage_, reduction);
-    return key ? source_->get_reduction(*key)[index] : spec.initial_value;
+    if (!key) return spec.initial_value;
+    // The source of --from may lack the reduction, or its last elements.
+    const std::span<const double> values = source_->get_reduction(*key);
+    return index < std::ssize(values) ? values[index] : spec.initial_value;
   }
 
  protected:

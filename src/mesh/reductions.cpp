@@ -6,6 +6,7 @@
 #include <set>
 
 #include "mesh/patch_stage.h"
+#include "mesh/stored_layout.h"
 
 namespace nudge::mesh {
 namespace {
@@ -43,6 +44,7 @@ std::span<double> open_history(const ReductionSpec& spec, TaskContext& task) {
 }
 
 /// Repeats the last contribution of a loop or retry, which was not known to be the last, as the stored round.
+/// Also contributes the scalars, which are equal on all patches, so that the commit has them.
 class StoreReductionsOperation final : public Operation {
  public:
   explicit StoreReductionsOperation(std::vector<Reduction> reductions)
@@ -54,6 +56,8 @@ class StoreReductionsOperation final : public Operation {
         const ReductionSpec& spec = stage.program.reductions[reduction.index];
         submit_stored_round(stage, task, reduction, open_history(spec, task).first(spec.size));
       }
+      const std::size_t scalar_count = stage.program.scalars.size();
+      if (scalar_count > 0) task.contribute(kScalarRound, std::span(stage.descriptor.scalars).first(scalar_count));
     });
   }
   [[nodiscard]] bool has_tasks(const PatchStage& /*stage*/) const override { return true; }
@@ -63,6 +67,8 @@ class StoreReductionsOperation final : public Operation {
       const ReductionSpec& spec = stage.program.reductions[reduction.index];
       builder.writes(*spec.history_block).contributes(reduction.index, spec.op, Lifetime::kPersistent);
     }
+    if (!stage.program.scalars.empty())
+      builder.contributes(kScalarRound, ReductionOperator::kMax, Lifetime::kPersistent);
   }
 
  private:
@@ -162,7 +168,8 @@ void compile_reductions(Program& program) {
     }
     if (needs_history) spec.history_block = program.reserve_block(fmt::format("reduction '{}'", spec.name));
   }
-  if (!stored_at_end.empty()) program.add_operation<StoreReductionsOperation>(std::move(stored_at_end));
+  if (!stored_at_end.empty() || !program.scalars.empty())
+    program.add_operation<StoreReductionsOperation>(std::move(stored_at_end));
 }
 
 std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction) {

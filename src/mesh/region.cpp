@@ -32,7 +32,9 @@ class InitialRegion final : public PatchRegion {
     return patch_.write_block(kPayloadBlock, range);
   }
   MutableBytes create_payload(std::uint64_t size_bytes) override {
-    if (header_.location.level > 0) throw Error("create_payload is only for patches of level 0");
+    // At step 0, --from initializes the new fields of a refined patch, and discards the payload.
+    if (header_.location.level > 0 && get_step() != Step{})
+      throw Error("create_payload is only for patches of level 0");
     header_.payload_size_bytes = size_bytes;
     return patch_.resize_block(kPayloadBlock, size_bytes, Lifetime::kPersistent);
   }

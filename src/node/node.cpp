@@ -45,7 +45,7 @@ class Node::Components final : public ControlObserver {
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
         auditor(context, dispatcher, options.audit_fraction),
-        census(context, engine, dispatcher,
+        census(context, engine, dispatcher, options.origin_source,
                {.create_initial_map =
                     [this, policy = options.policy] { return create_initial_map(policy, context.application, *view); },
                 .on_table = std::bind_front(&Balancer::on_first_table, &balancer),

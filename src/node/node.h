@@ -16,6 +16,8 @@
 
 namespace nudge {
 
+class OriginSource;
+
 struct NodeOptions {
   ControlOptions control;
   std::string policy = kDefaultPolicyName;
@@ -27,6 +29,7 @@ struct NodeOptions {
   bool has_task_priorities = true;
   /// Optional. Gets the run's settings before the first view. If it returns true, the node restarts to apply them.
   std::function<bool(const SettingMap&)> adopt_settings;
+  OriginSource* origin_source = nullptr;  ///< Optional. Must outlive the node and its workers.
 };
 
 /// For the services that run beside a node, and the simulator's checkers.

@@ -58,11 +58,12 @@ std::string explain_missing_initial_patches(const Application& application) {
 
 }  // namespace
 
-Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, Callbacks callbacks)
+Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source,
+               Callbacks callbacks)
     : context_(context),
       engine_(engine),
       callbacks_(std::move(callbacks)),
-      loader_(context, engine, dispatcher),
+      loader_(context, engine, dispatcher, origin_source),
       order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
                   std::bind_front(&Census::select_child_result, this)),
       listing_wave_(context.messenger, tree_, [this](std::monostate, const auto& callback) {
@@ -115,7 +116,7 @@ void Census::report_records(CensusReport report) {
   // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
   const RecordFilter filter{first_final_step_ == final_step,
                             find_archive_range(context_.application, tree_.rank, view_->get_size())};
-  context_.storage.list_records(
+  loader_.list_records(
       base_step, filter, [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
         if (view != view_) return;
         const Member& self = view->get_members()[tree_.rank];
@@ -213,6 +214,14 @@ void Census::check_tally() {
 
 void Census::report_missing_patches(const CensusListing& listing) {
   if (!has_paused_run_) return;
+  if (const std::optional<RunOrigin> origin = loader_.find_origin(view_->get_base_step())) {
+    return context_.control.report_pause(
+        view_->get_epoch(), kPauseSource,
+        fmt::format(
+            "the {} reachable nodes find only {} of the {} patches of {}. The run continues when a node joins and "
+            "the --from directories of the nodes have them all.",
+            view_->get_size(), tally_.patch_count, last_commit_.patch_count, describe_run_origin(origin)));
+  }
   std::vector<RecordSummary> inputs;
   inputs.reserve(listing.activations.size());
   for (const ActivationSummary& summary : listing.activations) inputs.push_back({summary.id.patch, summary.token});

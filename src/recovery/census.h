@@ -24,7 +24,8 @@ class Census {
     std::function<void()> on_complete;
   };
 
-  Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, Callbacks callbacks);
+  Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source,
+         Callbacks callbacks);
 
   /// After Engine::on_view.
   void on_view(const ViewPointer& view);

@@ -11,10 +11,12 @@ constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher)
+RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
+                         OriginSource* origin_source)
     : context_(context),
       engine_(engine),
       dispatcher_(dispatcher),
+      origin_source_(origin_source),
       start_timer_(context.platform.clock, [this] { start_loads(); }),
       retry_timer_(context.platform.clock, [this] {
         for (Load& load : std::exchange(unreadable_loads_, {})) queued_loads_.push_back(std::move(load));
@@ -34,6 +36,20 @@ void RerunLoader::on_view() {
   unreadable_loads_.clear();
   running_count_ = 0;
   has_paused_run_ = false;
+}
+
+std::optional<RunOrigin> RerunLoader::find_origin(Step step) const {
+  std::optional<RunOrigin> origin = find_run_origin(context_.control.get_variables());
+  return origin_source_ != nullptr && origin && origin->step == step ? origin : std::nullopt;
+}
+
+void RerunLoader::list_records(Step step, const RecordFilter& filter,
+                               std::function<void(std::vector<RecordSummary>)> callback) {
+  const std::optional<RunOrigin> origin = find_origin(step);
+  if (!origin) return context_.storage.list_records(step, filter, std::move(callback));
+  const auto records = std::make_shared<std::vector<RecordSummary>>();
+  dispatcher_.submit_job({[=, this] { *records = origin_source_->list_records(*origin, filter.archive_range); },
+                          [records, callback = std::move(callback)] { callback(std::move(*records)); }});
 }
 
 void RerunLoader::start_loads() {
@@ -56,6 +72,8 @@ void RerunLoader::start_load(const Load& load) {
 
 void RerunLoader::read_record(const Load& load) {
   const ActivationId id = load.entry.summary.id;
+  if (find_origin(id.step - 1))
+    return submit_creation(load, [this, id] { return origin_source_->load_patch(id.patch); });
   context_.storage.read_record(id.step - 1, id.patch, [this, load, id](std::optional<PatchRecord> record) {
     if (!is_current(load)) return;
     NUDGE_CHECK(!record || (record->patch == id.patch && record->step + 1 == id.step));

@@ -6,15 +6,20 @@
 
 #include "engine/dispatcher.h"
 #include "recovery/census_messages.h"
+#include "recovery/origin_source.h"
 
 namespace nudge {
 
 class RerunLoader {
  public:
-  RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher);
+  RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source);
 
   /// Abandons the previous epoch's orders.
   void on_view();
+  /// The run's origin, if the records of `step` are in the source of --from.
+  [[nodiscard]] std::optional<RunOrigin> find_origin(Step step) const;
+  /// As Storage::list_records, and also for the origin.
+  void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
 
  private:
   struct Order {
@@ -40,6 +45,7 @@ class RerunLoader {
   const EngineContext& context_;
   Engine& engine_;
   Dispatcher& dispatcher_;
+  OriginSource* origin_source_;
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;
   std::size_t running_count_ = 0;

@@ -28,9 +28,15 @@ struct ReferencePatch {
 
 class ReferenceRun {
  public:
-  ReferenceRun(const Application& application, const ReferenceOptions& options)
-      : application_(application), options_(options), patches_(count_initial_patches(application)) {
+  ReferenceRun(const Application& application, const ReferenceOptions& options, ReferenceStart start)
+      : application_(application), options_(options), commit_{.previous_step = start.step} {
     if (options.check_determinism) checker_ = std::make_unique<DeterminismChecker>(application);
+    for (PatchState& patch : start.patches) patches_.push_back({PatchExecution(std::move(patch))});
+    for (const auto& [key, values] : start.reductions) {
+      results_[key] = {Lifetime::kPersistent, Buffer::copy_from(as_bytes(std::span(values)))};
+    }
+    if (start.step != Step{}) return;
+    patches_.resize(count_initial_patches(application));
     visit_patches([&](ReferencePatch& patch) {
       if (checker_) checker_->check_initializer(&patch - patches_.data());
       patch.execution = PatchExecution(PatchState::create_initial(application, &patch - patches_.data()));
@@ -38,7 +44,7 @@ class ReferenceRun {
   }
 
   AppliedWork run_steps() {
-    for (Step step{1}; step <= options_.final_step; step = step + 1) {
+    for (Step step = commit_.previous_step + 1; step <= options_.final_step; step = step + 1) {
       compute_step(step);
       verify_step();
       replace_patches();
@@ -237,9 +243,9 @@ class ReferenceRun {
 
 }  // namespace
 
-AppliedWork run_reference(const Application& application, const ReferenceOptions& options) {
+AppliedWork run_reference(const Application& application, const ReferenceOptions& options, ReferenceStart start) {
   const CheckModeScope check_mode(options.check_determinism);
-  return ReferenceRun(application, options).run_steps();
+  return ReferenceRun(application, options, std::move(start)).run_steps();
 }
 
 }  // namespace nudge

@@ -8,9 +8,16 @@
 #include "base/commit_record.h"
 #include "base/counters.h"
 #include "base/patch_record.h"
-#include "nudge/core.h"
+#include "graph/patch_state.h"
 
 namespace nudge {
+
+/// A state to start from. With step 0, the application initializes it.
+struct ReferenceStart {
+  Step step;
+  std::vector<PatchState> patches;          ///< In id order.
+  std::vector<ReductionResult> reductions;  ///< Of the last kMaxReductionLag steps.
+};
 
 struct ReferenceOptions {
   Step final_step;
@@ -25,6 +32,6 @@ struct ReferenceOptions {
 };
 
 /// Throws Error that names the task if application code throws, or if no task can run although the step is unfinished.
-AppliedWork run_reference(const Application& application, const ReferenceOptions& options);
+AppliedWork run_reference(const Application& application, const ReferenceOptions& options, ReferenceStart start = {});
 
 }  // namespace nudge

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/history_gap.h"
+#include "consensus/run_origin.h"
 #include "consensus/stored_settings.h"
 
 #include "storage/prune_files.h"
@@ -14,7 +15,7 @@ namespace {
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
 constexpr std::array kArchivedVariablePrefixes{kSettingVariablePrefix, kPruneVariablePrefix, kRetentionVariable,
-                                               "storage/commit_intervals"};
+                                               kOriginVariable, "storage/commit_intervals"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 

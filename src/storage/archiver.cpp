@@ -84,7 +84,8 @@ void Archiver::amend_retention(RetentionState& state) {
 }
 
 bool Archiver::is_settled() const {
-  if (!context_.view || context_.archive == nullptr || context_.committed_step == Step{}) return true;
+  if (!context_.view || context_.archive == nullptr) return true;
+  if (context_.committed_step == context_.retention.get_logged_state().origin_step) return true;
   const Variables& variables = context_.control.get_variables();
   if (context_.control.get_status().state == RunState::kFailed && variables.contains(kArchiveFailureVariable))
     return true;

@@ -39,6 +39,26 @@ bool matches_commit(const std::vector<ListedRecord>& records, const CommitRecord
 
 }  // namespace
 
+OfflineStep::OfflineStep(std::vector<CatalogPointer> catalogs) : catalogs_(std::move(catalogs)) {
+  for (const CatalogPointer& catalog : catalogs_) {
+    for (const ListedRecord& record : catalog->list_records()) holders_.emplace(record.summary.patch, catalog.get());
+  }
+}
+
+std::vector<ListedRecord> OfflineStep::list_records() const { return merge_listings(catalogs_); }
+
+std::optional<PatchRecord> OfflineStep::read_record(const RecordSummary& summary) const {
+  for (auto [holder, end] = holders_.equal_range(summary.patch); holder != end; ++holder) {
+    std::optional<PatchRecord> record = read_record_blocking(*holder->second, summary.patch);
+    if (record && record->hash == summary.hash) return record;
+  }
+  return std::nullopt;
+}
+
+void check_listing(const std::vector<ListedRecord>& records, const CommitRecord& commit) {
+  if (!matches_commit(records, commit)) throw Error(describe_loss(commit, list_summaries(records), {}));
+}
+
 /// One data directory or archive.
 class OfflineReader::Source {
  public:
@@ -54,11 +74,11 @@ class OfflineReader::Source {
   }
 
   /// The catalog adds the corrupt copies that it finds to take_corruption_count().
-  [[nodiscard]] CatalogPointer load_catalog(Step step) {
+  [[nodiscard]] CatalogPointer load_catalog(Step step, const PatchRange& range = kAllPatches) {
     std::vector<SegmentFile> files;
     try {
       if (std::ranges::binary_search(archived_steps_, step)) {
-        files = select_parts(read_manifest(disk_, step), kAllPatches);
+        files = select_parts(read_manifest(disk_, step), range);
       }
     } catch (const Error&) {
       // The nodes' disks may have the step too.
@@ -117,24 +137,22 @@ OfflineReader::OfflineReader(const std::vector<Disk*>& disks) {
 
 OfflineReader::~OfflineReader() = default;
 
+OfflineStep OfflineReader::open_step(Step step, const PatchRange& range) {
+  std::vector<CatalogPointer> catalogs;
+  catalogs.reserve(sources_.size());
+  for (const auto& source : sources_) catalogs.push_back(source->load_catalog(step, range));
+  return OfflineStep(std::move(catalogs));
+}
+
 void OfflineReader::read_step(const CommitRecord& commit,
                               const std::function<void(const PatchRecord&)>& consume_record) {
-  std::vector<CatalogPointer> catalogs;
-  std::multimap<PatchId, const StepCatalog*> holders;
-  for (const auto& source : sources_) {
-    const CatalogPointer& catalog = catalogs.emplace_back(source->load_catalog(commit.step));
-    for (const ListedRecord& record : catalog->list_records()) holders.emplace(record.summary.patch, catalog.get());
-  }
-  const std::vector<ListedRecord> listing = merge_listings(catalogs);
-  if (!matches_commit(listing, commit)) throw Error(describe_loss(commit, list_summaries(listing), {}));
+  const OfflineStep step = open_step(commit.step, kAllPatches);
+  const std::vector<ListedRecord> listing = step.list_records();
+  check_listing(listing, commit);
 
   std::vector<PatchId> corrupt_patches;
   for (const ListedRecord& listed : listing) {
-    std::optional<PatchRecord> record;
-    for (auto [holder, end] = holders.equal_range(listed.summary.patch); holder != end && !record; ++holder) {
-      record = read_record_blocking(*holder->second, listed.summary.patch);
-      if (record && record->hash != listed.summary.hash) record.reset();
-    }
+    const std::optional<PatchRecord> record = step.read_record(listed.summary);
     if (!record) corrupt_patches.push_back(listed.summary.patch);
     if (corrupt_patches.empty()) consume_record(*record);
   }

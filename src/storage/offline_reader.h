@@ -2,11 +2,12 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "storage/storage.h"
+#include "storage/step_catalog.h"
 
 namespace nudge {
 
@@ -17,6 +18,24 @@ struct StepVerification {
   /// Empty unless min_copies is 0. Names what is lost.
   std::string loss;
 };
+
+/// The records of one step. It must not outlive its OfflineReader.
+class OfflineStep {
+ public:
+  explicit OfflineStep(std::vector<CatalogPointer> catalogs);
+
+  /// In patch order, each patch once.
+  [[nodiscard]] std::vector<ListedRecord> list_records() const;
+  /// Nothing if no copy is intact.
+  [[nodiscard]] std::optional<PatchRecord> read_record(const RecordSummary& summary) const;
+
+ private:
+  std::vector<CatalogPointer> catalogs_;
+  std::multimap<PatchId, const StepCatalog*> holders_;
+};
+
+/// Throws Error, naming what is lost, unless `records`, in patch order, are the whole step.
+void check_listing(const std::vector<ListedRecord>& records, const CommitRecord& commit);
 
 /// `disks` are data directories or archives, and must outlive it. Files that change after its construction may be
 /// missed: read a running cluster with ClusterReader. Ask Retention first whether a step is saved.
@@ -29,6 +48,8 @@ class OfflineReader {
   /// Passes the verified records of the step in patch order, with all chunk data. Holds one record or a few MiB at a
   /// time. Throws Error, naming what is lost, if the intact records do not match `commit`.
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
+  /// Skips the parts of an archive that have no patch of `range`.
+  [[nodiscard]] OfflineStep open_step(Step step, const PatchRange& range);
   /// Reads every copy of the step.
   [[nodiscard]] StepVerification verify_step(const CommitRecord& commit);
   /// As StepVerification::min_copies, from the checksummed listings alone, without reading any chunk.

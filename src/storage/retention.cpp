@@ -110,6 +110,7 @@ std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_vie
 }
 
 bool RetentionState::is_pruned(Step step) const {
+  if (origin_step != Step{} && step <= origin_step) return true;
   return std::ranges::any_of(prune_rules, [&](const PruneRule& rule) { return rule.deletes_step(step); });
 }
 
@@ -129,6 +130,7 @@ std::string format_retention_state(const RetentionState& state) {
   if (!state.former_periods.empty()) json["former_periods"] = format_series(state.former_periods);
   if (!state.pinned.empty()) json["pinned"] = format_series(state.pinned);
   if (!state.end_steps.empty()) json["end_steps"] = state.end_steps;
+  if (state.origin_step != Step{}) json["origin_step"] = state.origin_step.value;
   return json.dump();
 }
 
@@ -141,6 +143,7 @@ RetentionState parse_retention_state(const Variables& variables) {
     state.former_periods = parse_series(json, "former_periods");
     state.pinned = parse_series(json, "pinned");
     state.end_steps = json.value("end_steps", std::set<std::uint64_t>{});
+    state.origin_step = {json.value("origin_step", std::uint64_t{0})};
     // Release 0.1 advanced `archived` when it wrote a step. Those that the nodes still hold are read back first.
     if (state.archived > state.horizon) state.end_steps.insert(std::exchange(state.archived, state.horizon).value);
   });
@@ -191,6 +194,10 @@ bool Retention::is_saved(Step step) const { return !target_state_.is_dropped(ste
 
 std::optional<std::string> Retention::explain_drop(Step step) const {
   if (is_saved(step)) return std::nullopt;
+  if (step <= target_state_.origin_step) {
+    return fmt::format("step {} is only in the source of --from, which this run continues after step {}", step,
+                       target_state_.origin_step);
+  }
   if (target_state_.is_pruned(step)) return fmt::format("step {} was dropped by the prune command", step);
   // With end steps, `archived` may be the horizon of a state from release 0.1.
   if (is_periodic(step) || (step == target_state_.archived && target_state_.end_steps.empty())) {

@@ -65,6 +65,7 @@ struct RetentionState {
   /// The steps after `archived` at which an invocation with an archive has ended.
   std::set<std::uint64_t> end_steps;
   std::vector<PruneRule> prune_rules;  ///< From their own variables. They override all of the above.
+  Step origin_step;  ///< The --from-step. The steps up to it count as pruned: the run has only their commits.
 
   [[nodiscard]] bool is_pruned(Step step) const;
   /// True if a --keep-every has selected `step`, and it is not pruned.
@@ -72,7 +73,7 @@ struct RetentionState {
   [[nodiscard]] bool is_dropped(Step step) const;
 
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
-  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, prune_rules)
+  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, prune_rules, origin_step)
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);

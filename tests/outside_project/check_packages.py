@@ -41,6 +41,8 @@ def check_ring_programs(build_directory: Path) -> None:
     outputs = []
     for program in (build_directory / "ring_c", build_directory / "ring_fortran"):
         outputs.append(check_local_run(program, program.with_suffix(".data"), policy="shuffle"))
+        assert outputs[-1] == check_local_run(program, program.with_suffix(".continued"), "--from",
+                                              program.with_suffix(".data"), "--from-step", 4)
         assert "the workload is invalid" in run_command(program, "reference", "invalid", expected_code=1).stderr
         error = run_command(program, "reference", "undeclared", expected_code=1).stderr
         assert "send_value" in error and "undeclared access" in error

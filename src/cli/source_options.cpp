@@ -1,0 +1,136 @@
+#include "cli/source_options.h"
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "client/cluster.h"
+
+namespace nudge {
+namespace {
+
+/// How long a node without a run and without a readable source looks for a node that has the run.
+constexpr Duration kRunSearchTimeout = std::chrono::seconds(10);
+
+std::string normalize_directory(const std::string& directory) {
+  if (directory.empty()) return directory;
+  return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
+}
+
+bool contains_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
+  return *std::filesystem::relative(std::filesystem::absolute(path), std::filesystem::absolute(directory)).begin() !=
+         "..";
+}
+
+std::optional<Variables> find_stored_variables(const std::filesystem::path& directory) {
+  if (std::error_code error; !std::filesystem::is_directory(directory, error)) return std::nullopt;
+  const StoredCluster stored({directory});
+  return stored.has_run() ? std::optional(stored.get_run().variables) : std::nullopt;
+}
+
+/// True unless `options` are known to name another state. The source may have moved, or be gone.
+bool may_name_origin(const SourceOptions& options, const RunOrigin& origin) {
+  if (options.step.value_or(origin.step.value) != origin.step.value) return false;
+  if (options.directories == origin.directories) return true;
+  std::vector<std::filesystem::path> directories = options.directories;
+  std::erase_if(directories, [](const std::filesystem::path& path) { return !std::filesystem::is_directory(path); });
+  const StoredCluster source(directories);
+  if (!source.has_run()) return true;
+  // The directory of one node may lack the last commits.
+  if (source.get_run().committed_step < origin.step) return source.is_one_node();
+  return format_hex(source.read_commit(origin.step).digest) == origin.digest;
+}
+
+/// True if --from starts a new run.
+bool check_stored_origin(const std::filesystem::path& data_directory, const RunOptions& options) {
+  const std::optional<Variables> on_nodes = find_stored_variables(data_directory);
+  const std::optional<Variables> in_archive = find_stored_variables(options.archive_directory);
+  if (!on_nodes && !in_archive) return !options.source.directories.empty();
+  const std::optional<RunOrigin> origin = find_run_origin(on_nodes ? *on_nodes : *in_archive);
+  // An archive whose manifests are all damaged has no such variable.
+  if (on_nodes && in_archive && in_archive->contains(kRetentionVariable)) {
+    const std::optional<RunOrigin> archived_origin = find_run_origin(*in_archive);
+    if (!origin.value_or(RunOrigin{}).has_same_state(archived_origin.value_or(RunOrigin{}))) {
+      throw_error("the run in {} started from {}, but that in the --archive directory from {}", data_directory.string(),
+                  describe_run_origin(origin), describe_run_origin(archived_origin));
+    }
+  }
+  if (options.source.directories.empty() || (origin && may_name_origin(options.source, *origin))) return false;
+  throw_error("{} holds a run that started from {}. Give a new {} for this --from, or omit --from to resume that run",
+              (on_nodes ? data_directory : options.archive_directory).string(), describe_run_origin(origin),
+              on_nodes ? "--data-dir" : "--archive");
+}
+
+bool wait_for_existing_run(const NodeConfig& config) {
+  Cluster cluster({.addresses = config.join_addresses, .secret_file = config.secret_file});
+  const TimePoint deadline = std::chrono::steady_clock::now() + kRunSearchTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    const std::optional<StatusReply> reply = cluster.query_nodes(0);
+    if (reply && reply->status.committed_step > Step{}) return true;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  return false;
+}
+
+}  // namespace
+
+void add_source_options(CLI::App& command, SourceOptions& options) {
+  CLI::Option* directories =
+      command
+          .add_option("--from", options.directories,
+                      "Start from a saved step of this archive or data directory, whose build and input may differ")
+          ->allow_extra_args(false)
+          ->transform(normalize_directory);
+  command.add_option("--from-step", options.step, "The step of --from; by default its last")
+      ->check(require_integer(1))
+      ->needs(directories);
+}
+
+void check_source_is_separate(const RunOptions& options, const std::filesystem::path& data_directory) {
+  for (const std::filesystem::path& source : options.source.directories) {
+    for (const auto& [name, path] :
+         {std::pair("--data-dir", data_directory), {"--archive", options.archive_directory}}) {
+      if (path.empty() || (!contains_path(source, path) && !contains_path(path, source))) continue;
+      throw_error("{0} {1} overlaps --from {2}, which is never changed. Give the new run its own {0}", name,
+                  path.string(), source.string());
+    }
+  }
+}
+
+std::unique_ptr<SourceRun> open_source_run(const SourceOptions& options, WorkloadOptions& workload_options,
+                                           const ApplicationFactory& create_application) {
+  auto source = std::make_unique<SourceRun>(options);
+  if (!workload_options.scale) workload_options.scale = find_scale(source->get_identity());
+  const Workload workload = load_workload(workload_options, 1, create_application);
+  source->attach_workload(workload);
+  if (workload.final_step <= source->get_origin().step) {
+    throw_error("the run would start from {} and end at step {}. Step numbers continue, so give a larger --steps",
+                describe_run_origin(source->get_origin()), workload.final_step);
+  }
+  return source;
+}
+
+void prepare_run_source(const std::filesystem::path& data_directory, RunOptions& options,
+                        const ApplicationFactory& create_application) {
+  if (!check_stored_origin(data_directory, options)) return;
+  const std::unique_ptr<SourceRun> source = open_source_run(options.source, options.workload, create_application);
+  const std::vector<RecordSummary> records = source->list_all_records();
+  // Some refusals need a patch.
+  std::ignore = source->convert_record(source->read_record(records.front().patch));
+  options.source.step = source->get_origin().step.value;
+  fmt::print(stderr, "continuing from the {} patches of {}\n", records.size(),
+             describe_run_origin(source->get_origin()));
+}
+
+void prepare_node_source(NodeConfig& config, const ApplicationFactory& create_application) {
+  if (!check_stored_origin(config.data_directory, config.run)) return;
+  try {
+    std::ignore = SourceRun(config.run.source);
+  } catch (const Error&) {
+    // A node with an empty disk may join with the run's command line after the source is gone.
+    if (wait_for_existing_run(config)) return;
+    throw;
+  }
+  std::ignore = open_source_run(config.run.source, config.run.workload, create_application);
+}
+
+}  // namespace nudge

@@ -1,0 +1,68 @@
+// Reads the step from which --from starts a new run, and converts it for the new application.
+#pragma once
+
+#include <mutex>
+
+#include "cli/options.h"
+#include "client/stored_cluster.h"
+#include "recovery/origin_source.h"
+
+namespace nudge {
+
+/// Never writes to the source. The methods block and throw Error. Only convert_record is thread-safe.
+class SourceRun {
+ public:
+  /// Without `options.step`, selects the last step. Throws Error if the step is not saved.
+  explicit SourceRun(const SourceOptions& options);
+
+  [[nodiscard]] const RunOrigin& get_origin() const { return origin_; }
+  [[nodiscard]] const RunIdentity& get_identity() const { return stored_.get_run().identity; }
+
+  /// Precedes the methods below. Throws Error if `workload` cannot continue from this state.
+  void attach_workload(const Workload& workload);
+  /// Passes the commits from `first_step` up to the origin, with the reductions as the new application numbers them.
+  void read_commits(Step first_step, const CommitConsumer& consume_commit) const;
+  /// See OriginSource::list_records.
+  [[nodiscard]] std::vector<RecordSummary> list_share(std::optional<PatchRange> share);
+  /// Throws Error if a record of the step is missing.
+  [[nodiscard]] std::vector<RecordSummary> list_all_records();
+  /// `patch` has been listed.
+  [[nodiscard]] PatchRecord read_record(PatchId patch) const;
+  [[nodiscard]] PatchState convert_record(const PatchRecord& record) const;
+
+ private:
+  [[nodiscard]] std::vector<ListedRecord> list_range(const PatchRange& range);
+
+  StoredCluster stored_;
+  CommitRecord commit_;
+  RunOrigin origin_;
+  std::shared_ptr<const Application> application_;
+  Continuation continuation_;
+  /// Also those of earlier epochs, whose loads may still be queued.
+  std::map<PatchId, std::pair<RecordSummary, std::shared_ptr<const OfflineStep>>> listed_records_;
+};
+
+/// A node's access to the source. It opens it on first use, since a run with its own commits no longer needs it.
+class NodeSource final : public OriginSource {
+ public:
+  /// Without `options.directories`, uses those that the run has recorded.
+  NodeSource(SourceOptions options, Workload workload, RunIdentity identity)
+      : options_(std::move(options)), workload_(std::move(workload)), identity_(std::move(identity)) {}
+
+  /// For ControlOptions::open_origin.
+  [[nodiscard]] std::optional<ArchivedRun> open_origin(const Variables& variables);
+  [[nodiscard]] std::vector<RecordSummary> list_records(const RunOrigin& origin,
+                                                        const std::optional<PatchRange>& share) override;
+  [[nodiscard]] PatchState load_patch(PatchId patch) override;
+
+ private:
+  [[nodiscard]] std::unique_ptr<SourceRun> open_source(const std::optional<RunOrigin>& origin) const;
+
+  SourceOptions options_;
+  Workload workload_;
+  RunIdentity identity_;
+  std::mutex mutex_;
+  std::unique_ptr<SourceRun> source_;  ///< Of the workers.
+};
+
+}  // namespace nudge

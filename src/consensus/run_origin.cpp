@@ -1,0 +1,51 @@
+#include "consensus/run_origin.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+
+namespace nudge {
+
+std::string format_run_origin(const RunOrigin& origin, const RunIdentity& source_identity,
+                              const RunIdentity& identity) {
+  const auto find_value = [](const RunIdentity& entries, const std::string& key) {
+    return entries.contains(key) ? nlohmann::json(entries.at(key)) : nlohmann::json();
+  };
+  RunIdentity all_entries = identity;
+  all_entries.insert(source_identity.begin(), source_identity.end());
+  nlohmann::json differences = nlohmann::json::object();
+  for (const auto& [key, value] : all_entries) {
+    const nlohmann::json values{{"source", find_value(source_identity, key)}, {"run", find_value(identity, key)}};
+    if (values["source"] != values["run"]) differences[key] = values;
+  }
+  const nlohmann::json json{{"directories", origin.directories},
+                            {"step", origin.step.value},
+                            {"digest", origin.digest},
+                            {"differences", differences}};
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::optional<RunOrigin> find_run_origin(const std::map<std::string, std::string>& variables) {
+  const auto variable = variables.find(kOriginVariable);
+  if (variable == variables.end()) return std::nullopt;
+  try {
+    const nlohmann::json json = nlohmann::json::parse(variable->second);
+    RunOrigin origin;
+    json.at("directories").get_to(origin.directories);
+    json.at("step").get_to(origin.step.value);
+    json.at("digest").get_to(origin.digest);
+    return origin;
+  } catch (const nlohmann::json::exception& error) {
+    throw_error("the control variable {} is malformed: {}", kOriginVariable, error.what());
+  }
+}
+
+std::string describe_run_origin(const std::optional<RunOrigin>& origin) {
+  if (!origin) return "step 0";
+  const std::vector<std::string> paths(origin->directories.begin(), origin->directories.end());
+  return fmt::format("step {} of {}", origin->step, fmt::join(paths, ", "));
+}
+
+}  // namespace nudge

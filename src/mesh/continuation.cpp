@@ -1,0 +1,141 @@
+// Converts the state of a run with another program: fields, scalars and reductions match by name.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "mesh/region.h"
+#include "mesh/state_checks.h"
+#include "mesh/stored_layout.h"
+
+namespace nudge::mesh {
+namespace {
+
+std::string get_entry(const Configuration& configuration, const std::string& key) {
+  return configuration.contains(key) ? configuration.at(key) : "unset";
+}
+
+/// Any other entry of the mesh library determines the patches' ids, shapes, links or coordinates.
+bool is_changeable_entry(const std::string& key) {
+  constexpr std::array kPrefixes{"amr.field.",
+                                 "amr.scalar.",
+                                 "amr.reduction.",
+                                 "amr.regrid_interval",
+                                 "amr.refinement_buffer",
+                                 "amr.refine_initial_state",
+                                 "amr.descriptor_version"};
+  return !key.starts_with("amr.") ||
+         std::ranges::any_of(kPrefixes, [&](const char* prefix) { return key.starts_with(prefix); });
+}
+
+void check_same_mesh(const Configuration& former, const Configuration& current) {
+  for (const Configuration* configuration : {&former, &current}) {
+    for (const auto& [key, value] : *configuration) {
+      if (is_changeable_entry(key) || get_entry(former, key) == get_entry(current, key)) continue;
+      throw Error(fmt::format("the mesh option {} is '{}' there and '{}' here, and the stored patches depend on it",
+                              key.substr(key.find('.') + 1), get_entry(former, key), get_entry(current, key)));
+    }
+  }
+}
+
+class PatchConverter {
+ public:
+  PatchConverter(std::shared_ptr<const Program> program, const Configuration& former, const Configuration& current)
+      : program_(std::move(program)),
+        former_fields_(find_stored_indices(former, "amr.field.")),
+        former_scalars_(find_stored_indices(former, "amr.scalar.")) {
+    for (const Field field : program_->persistent_fields) {
+      const std::string& name = program_->fields[field.index].name;
+      if (!former_fields_.contains(name)) {
+        new_fields_.push_back(field);
+        continue;
+      }
+      for (const char* option : {"component_count", "face_axis"}) {
+        const std::string former_value =
+            get_entry(former, fmt::format("amr.field.{}.{}", former_fields_.at(name), option));
+        const std::string value = get_entry(current, fmt::format("amr.field.{}.{}", field.index, option));
+        if (former_value == value) continue;
+        throw Error(fmt::format("the {} of field '{}' is {} there and {} here. Rename the field to initialize it anew",
+                                option, name, former_value, value));
+      }
+    }
+  }
+
+  void operator()(PatchEditor& former, PatchEditor& patch) const {
+    const Descriptor stored(former.get_descriptor());
+    PatchStage stage(*program_, patch.get_id(), stored.header.location);
+    stage.descriptor.set_links(convert_links(stored));
+    if (!new_fields_.empty()) {
+      run_initializer(stage, patch);
+      check_finite_fields(stage, patch, new_fields_, "the initializer");
+    }
+    stage.descriptor.header.payload_size_bytes = stored.header.payload_size_bytes;
+    patch.move_block(kPayloadBlock, Lifetime::kPersistent, former, kPayloadBlock);
+    for (const Field field : program_->persistent_fields) {
+      const auto match = former_fields_.find(program_->fields[field.index].name);
+      if (match == former_fields_.end()) continue;
+      patch.move_block(get_current_block(field), Lifetime::kPersistent, former,
+                       get_current_block({static_cast<std::uint32_t>(match->second)}));
+    }
+    for (std::size_t index = 0; index < program_->scalars.size(); ++index) {
+      const auto match = former_scalars_.find(program_->scalars[index].name);
+      if (match != former_scalars_.end()) stage.descriptor.scalars[index] = stored.scalars.at(match->second);
+    }
+    stage.descriptor.store_to(patch);
+  }
+
+ private:
+  /// The configuration omits the fields of Lifetime::kStep, so only the links show whether the source linked corners.
+  [[nodiscard]] std::vector<Link> convert_links(const Descriptor& stored) const {
+    const Topology& topology = program_->topology;
+    const PatchLocation& location = stored.header.location;
+    if (topology.get_options().max_level == 0) {
+      return topology.create_links(location, topology.list_root_neighborhood(location));
+    }
+    std::vector<Link> links(stored.get_links().begin(), stored.get_links().end());
+    if (std::ranges::none_of(program_->fields, &FieldSpec::corner_ghosts)) {
+      std::erase_if(links, [](const Link& link) { return !link.is_face(); });
+      return links;
+    }
+    // A patch with neighbors along two axes also has a diagonal one: a sibling, or a part of another root.
+    const auto has_other_axis = [&](const Link& link) { return link.get_face_axis() != links.front().get_face_axis(); };
+    if (std::ranges::all_of(links, &Link::is_face) && std::ranges::any_of(links, has_other_axis)) {
+      throw Error("--from cannot add corner_ghosts to an adaptive mesh, as the source is not balanced across corners");
+    }
+    return links;
+  }
+
+  std::shared_ptr<const Program> program_;
+  StoredIndices former_fields_;
+  StoredIndices former_scalars_;
+  std::vector<Field> new_fields_;
+};
+
+}  // namespace
+
+Continuation SimulationBase::plan_continuation(const Configuration& former_configuration) const {
+  const Configuration configuration = get_configuration();
+  check_same_mesh(former_configuration, configuration);
+  const auto convert_reductions = [program = program_,
+                                   indices = find_stored_indices(former_configuration, "amr.reduction."),
+                                   scalar_indices = find_stored_indices(former_configuration, "amr.scalar.")](
+                                      const Continuation::Reductions& former) {
+    Continuation::Reductions reductions;
+    for (std::size_t index = 0; index < program->reductions.size(); ++index) {
+      const ReductionSpec& spec = program->reductions[index];
+      const auto result = indices.contains(spec.name) ? former.find(indices.at(spec.name)) : former.end();
+      // An empty result stands for the initial_value.
+      if (spec.lag > 0) reductions[index] = {};
+      if (result != former.end()) reductions[index] = result->second;
+    }
+    if (!former.contains(kScalarRound)) return reductions;
+    for (const ScalarSpec& scalar : program->scalars) {
+      const auto match = scalar_indices.find(scalar.name);
+      reductions[kScalarRound].push_back(match == scalar_indices.end() ? std::numeric_limits<double>::quiet_NaN()
+                                                                       : former.at(kScalarRound).at(match->second));
+    }
+    return reductions;
+  };
+  return {PatchConverter(program_, former_configuration, configuration), convert_reductions};
+}
+
+}  // namespace nudge::mesh
