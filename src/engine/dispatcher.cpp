@@ -194,7 +194,8 @@ void Dispatcher::start_items(JobBatch& batch) {
     Activation& activation = *item.work.activation;
     if (item.work.task == ReadyWork::kAdvance) {
       activation.phase = Activation::Phase::kAdvancing;
-      item.is_step_stored = engine_.get_window().is_stored(activation.id.step);
+      item.record_context =
+          engine_.get_window().is_stored(activation.id.step) ? &engine_.get_record_context() : nullptr;
       continue;
     }
     if (inspector_ && batch.is_measured() && activation.running_task_count == 0) inspector_(activation, item.work.task);

@@ -9,6 +9,7 @@ namespace nudge {
 
 Engine::Engine(const EngineContext& context, Duration base_light_task_time)
     : context_(context),
+      record_context_{context.storage, RecordCompressor(context.application)},
       reducer_(context.platform, context.messenger,
                {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
@@ -27,6 +28,7 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
 
 void Engine::on_view(const ViewPointer& view) {
   is_recovering_ = true;
+  record_context_.compressor.set_stored_byte_seconds(estimate_stored_byte_seconds(context_.platform));
   window_.on_view();
   reducer_.on_view(*view);
   router_.on_view(view);
@@ -43,6 +45,7 @@ void Engine::on_view(const ViewPointer& view) {
 }
 
 void Engine::on_commit(const CommitRecord& commit) {
+  record_context_.compressor.set_stored_byte_seconds(estimate_stored_byte_seconds(context_.platform));
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
@@ -93,19 +96,13 @@ ActivationState Engine::create_state(PatchState patch, Step step, const PatchCos
 
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   const Step step = activation.id.step;
-  PatchState& state = activation.execution.get_state();
   if (activation.phase != Activation::Phase::kInShard) cost_model_.finish_step(activation.cost);
   activation.is_light = activation.longest_task_time <= get_light_task_time(activation);
   table_.move_to_finished(activation);
   window_.add_finished_work(activation, finished.end);
   schedule_deferred_calls();
 
-  const std::uint64_t chunk_generation = context_.storage.get_chunk_generation();
-  if (std::exchange(activation.chunk_generation, chunk_generation) != chunk_generation) {
-    state.forget_stored_chunks();
-    for (PatchState& child : finished.end.spawned) child.forget_stored_chunks();
-    if (!finished.records.empty()) finished.create_records(state, step);
-  }
+  finished.set_chunk_generation(activation, context_.storage.get_chunk_generation());
   update_load(activation, activation.work);
   if (finished.end.continues && !finished.records.empty()) activation.load.add_record(finished.records.back());
   step < window_.get_final_step() ? start_successors(activation, finished) : table_.release(activation);

@@ -74,6 +74,7 @@ class Engine {
   [[nodiscard]] const ShardScheduler& get_shards() const { return shards_; }
   [[nodiscard]] Router& get_router() { return router_; }
   [[nodiscard]] const StepWindow& get_window() const { return window_; }
+  [[nodiscard]] RecordContext& get_record_context() { return record_context_; }
   [[nodiscard]] CostModel& get_cost_model() { return cost_model_; }
 
  private:
@@ -107,6 +108,7 @@ class Engine {
   void wake_worker();
 
   const EngineContext& context_;
+  RecordContext record_context_;
   ActivationTable table_;
   ReadyQueue queue_;
   CostModel cost_model_;

@@ -33,6 +33,7 @@ void Engine::start_step(Activation& activation) {
                                    sampler_.get_step() >= step ? sampler_.get_step() : kMaxStep});
   auto shard_patch = std::make_unique<ShardPatch>(activation, last_step);
   shard_patch->stored_step = stored_step;
+  shard_patch->record_context = &record_context_;
   // The margin keeps noise from moving a patch in and out.
   shard_patch->max_task_time = 2 * get_light_task_time(activation);
   table_.move_to_shard(activation);

@@ -1,22 +1,27 @@
 // What a worker hands back from the last stage of a step.
 #pragma once
 
-#include <vector>
-
-#include "graph/patch_execution.h"
+#include "engine/activation.h"
+#include "engine/record_compressor.h"
+#include "storage/storage.h"
 
 namespace nudge {
+
+/// What workers need to create records.
+struct RecordContext {
+  const Storage& storage;
+  RecordCompressor compressor;
+};
 
 struct FinishedStep {
   StepEnd end;
   /// Of the spawned patches and then the continuing one. Empty if the step is not stored.
   std::vector<PatchRecord> records;
 
-  void create_records(PatchState& state, Step step) {
-    records.clear();
-    for (PatchState& child : end.spawned) records.push_back(child.create_record(step));
-    if (end.continues) records.push_back(state.create_record(step));
-  }
+  /// Hashes and compresses the changed chunks. Call without the node lock, while they are in the cache.
+  void create_records(Activation& activation, RecordContext& context);
+  /// See Storage::get_chunk_generation. Creates the records again if they lack chunks that a new generation needs.
+  void set_chunk_generation(Activation& activation, std::uint64_t chunk_generation);
 };
 
 }  // namespace nudge

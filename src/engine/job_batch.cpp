@@ -70,7 +70,7 @@ void JobBatch::advance_activation(Item& item) const {
   if (!step_end) return execution.begin_stage(application_);
   item.finished_step.end = std::move(*step_end);
   item.finished_step.records.clear();
-  if (item.is_step_stored) item.finished_step.create_records(execution.get_state(), execution.get_id().step);
+  if (item.record_context != nullptr) item.finished_step.create_records(*item.work.activation, *item.record_context);
 }
 
 std::string JobBatch::describe_current_task() const {

@@ -29,7 +29,7 @@ class JobBatch final : public Job {
 
   struct Item {
     ReadyWork work;
-    bool is_step_stored = false;
+    RecordContext* record_context = nullptr;  ///< Null unless the step is stored.
     bool has_finished_step = false;
     Duration cpu_time{};
     TaskOutputs outputs;

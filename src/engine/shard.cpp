@@ -270,7 +270,7 @@ void Shard::release_patch() {
   Activation& activation = visited_->activation;
   const auto [id, step] = activation.execution.get_id();
   FinishedStep finished{std::move(visited_->step_end.value())};
-  if (step == visited_->stored_step) finished.create_records(activation.execution.get_state(), step);
+  if (step == visited_->stored_step) finished.create_records(activation, *visited_->record_context);
   effects_.progress.push_back({&activation, std::move(finished)});
   for (PatchMessage& message : activation.inbox) {
     if (message.destination.step > step) effects_.undelivered_messages.push_back(std::move(message));

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "engine/activation.h"
+#include "engine/finished_step.h"
 
 namespace nudge {
 
@@ -23,7 +23,8 @@ struct ShardPatch {
   Step first_step;
   /// The patch leaves the shard after this step at the latest. The engine may lower it while the shard runs.
   std::atomic<Step> last_step;
-  Step stored_step;                          ///< Needs records. Not before last_step.
+  Step stored_step;  ///< Needs records. Not before last_step.
+  RecordContext* record_context = nullptr;
   Duration max_task_time = Duration::max();  ///< It leaves after a step with a longer task.
 
   // Owned by the shard that visits the patch.

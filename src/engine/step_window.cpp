@@ -66,8 +66,6 @@ Step StepWindow::report_finished_steps() {
       is_withholding = !progress.is_storage_notified;
       if (progress.is_storage_notified) {
         context_.storage.finish_step(step, std::exchange(progress.unreported_work, {}), std::move(reductions));
-      } else {
-        context_.storage.await_reductions(step);
       }
     }
   }

@@ -6,8 +6,6 @@ namespace {
 /// Half of the engine's window, so that one group is computed while the previous one commits.
 constexpr std::uint64_t kMaxGroupStepCount = 4;
 constexpr Duration kMaxGroupTime = std::chrono::milliseconds(500);
-/// The fixed cost of a flush, about 1.5 ms of CPU time, is under 1% of a longer step.
-constexpr Duration kMaxGroupedStepTime = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -42,7 +40,7 @@ void FlushScheduler::measure_step_time() {
     const auto [start_step, start_time] = *measurement_start_;
     if (finished_step_ < start_step + kMaxGroupStepCount) return;
     step_time_ = (now - start_time) / (finished_step_.value - start_step.value);
-    group_step_count_ = step_time_ < kMaxGroupedStepTime ? kMaxGroupStepCount : 1;
+    group_step_count_ = kMaxGroupStepCount;
     while (group_step_count_ > 1 && step_time_ * group_step_count_ > kMaxGroupTime) group_step_count_ /= 2;
   }
   measurement_start_ = {finished_step_, now};

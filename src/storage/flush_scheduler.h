@@ -18,7 +18,6 @@ class FlushScheduler {
   void on_view();
   /// `is_urgent` if the engine may be waiting for the commit.
   void finish_step(Step step, bool is_urgent);
-  [[nodiscard]] bool is_grouping() const { return group_step_count_ > 1; }
 
  private:
   void measure_step_time();

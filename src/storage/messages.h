@@ -33,8 +33,6 @@ enum class StorageMessage : std::uint8_t {
   kArchiveWaveReply,
   kArchiveFileRequest,
   kArchiveFileReply,
-  kIdleSubscription,
-  kIdleNotice,
   kListingWave,
   kListingWaveReply,
   kLookupRequest,

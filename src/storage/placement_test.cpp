@@ -131,8 +131,14 @@ TEST(Placement, EveryDiskServesThreeWritersAgainAfterRestarts) {
     cluster.get_machine(3 * index).kill();
     cluster.start_epoch();
     for (std::size_t other = 0; other < kNodeCount; ++other) {
-      if (other != 3 * index) cluster.get_storage(other).await_reductions({index + 1});
+      if (other == 3 * index) continue;
+      // A record without a token makes the writer select its partners in this epoch.
+      PatchRecord record{.step = {index + 1}, .patch = {10 * other + 1}};
+      record.hash = compute_patch_hash(record);
+      cluster.get_storage(other).write_record(record);
+      cluster.get_storage(other).finish_step({index + 1}, {}, std::nullopt);
     }
+    cluster.get_simulator().run_for(1ms);
     cluster.restart_node(3 * index);
     cluster.start_epoch();
   }

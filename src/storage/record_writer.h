@@ -26,10 +26,6 @@ class RecordWriter {
   /// Nothing until all added records of `step` are synced on 3 members. Then the fewest failure domains of any of them.
   [[nodiscard]] std::optional<std::uint32_t> count_synced_domains(Step step) const;
   [[nodiscard]] bool is_congested() const;
-  /// Of the open segment for ordinary steps, or of the next one.
-  [[nodiscard]] std::optional<ReplicaNodes> find_replicas() {
-    return rolling_segment_ ? rolling_segment_->get_replicas() : selector_.select_replicas();
-  }
   [[nodiscard]] std::uint64_t get_chunk_generation() const { return chunk_generation_; }
 
  private:
@@ -39,6 +35,7 @@ class RecordWriter {
   struct RecordGroup {
     std::vector<PatchRecord> records;
     std::uint64_t data_bytes = 0;
+    std::uint64_t state_bytes = 0;  ///< Of all blocks, uncompressed.
     bool is_flushed = false;
     bool is_modified = false;  ///< The application has changed its bytes, so it is never stored.
     SegmentPointer segment;    ///< Null until the group is appended.

@@ -7,7 +7,6 @@
 #include "storage/commit_reporter.h"
 #include "storage/disk_forecast.h"
 #include "storage/flush_scheduler.h"
-#include "storage/idle_flusher.h"
 #include "storage/placement_rotator.h"
 #include "storage/pruner.h"
 #include "storage/record_source.h"
@@ -57,7 +56,6 @@ class NodeStorage final : public Storage {
     archiver_.on_view();
     store_.delete_dropped_segments();
     flush_scheduler_.on_view();
-    idle_flusher_.on_view();
   }
 
   void on_commit(const CommitRecord& commit) override {
@@ -91,13 +89,7 @@ class NodeStorage final : public Storage {
   void finish_step(Step step, const FinishedWork& work,
                    std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
-    idle_flusher_.end_wait(step);
     flush_scheduler_.finish_step(step, is_congested_);
-  }
-
-  void await_reductions(Step step) override {
-    if (!context_.view || flush_scheduler_.is_grouping()) return;
-    if (const std::optional<ReplicaNodes> replicas = writer_.find_replicas()) idle_flusher_.begin_wait(step, *replicas);
   }
 
   [[nodiscard]] std::uint64_t get_chunk_generation() const override { return writer_.get_chunk_generation(); }
@@ -183,7 +175,6 @@ class NodeStorage final : public Storage {
   RecordSource source_{context_, store_, server_};
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }, callbacks_.on_modified_record};
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
-  IdleFlusher idle_flusher_{context_, [this](Step step) { flush_records(step); }};
   CommitReporter reporter_{
       context_, [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
   SegmentCopier copier_{context_, store_, [this] { auditor_.request_audit(); }};

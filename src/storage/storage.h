@@ -78,8 +78,6 @@ class Storage {
   /// are the step's persistent results: the step is not proposed before some node has passed them.
   virtual void finish_step(Step step, const FinishedWork& work,
                            std::optional<std::vector<ReductionResult>> reductions) = 0;
-  /// As finish_step, but the step's reductions are still open, so other nodes may be busy. May repeat.
-  virtual void await_reductions(Step step) = 0;
   /// When this changes, the next record of every patch must carry all of its chunks. May be called by any thread.
   [[nodiscard]] virtual std::uint64_t get_chunk_generation() const = 0;
   /// True while too many bytes are unreplicated. Only the oldest uncommitted step is then computed.

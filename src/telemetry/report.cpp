@@ -5,6 +5,7 @@
 namespace nudge {
 namespace {
 
+constexpr double kSecondsPerDay = 86400;
 /// Storage is called the bottleneck when waiting for it and replication take more than this share of the core time.
 constexpr double kStorageBottleneckFraction = 0.05;
 
@@ -105,6 +106,7 @@ Json build_report(const RunTotals& totals) {
       {"is_storage_bottleneck", compute_core_fraction(totals, storage_time) > kStorageBottleneckFraction},
       {"committed_bytes", convert_byte_count(totals.committed_bytes)},
       {"stored_bytes", convert_byte_count(counters.stored_bytes)},
+      {"stored_bytes_per_node_day", divide_or_zero(kSecondsPerDay * counters.stored_bytes, wall_s * totals.node_count)},
       {"tasks_applied", totals.work.task_count},
       {"tasks_reexecuted", counters.tasks_reexecuted},
       {"steal_cpu_fraction_max", divide_or_zero(to_seconds(totals.usage.steal_cpu_time_max), wall_s)},
