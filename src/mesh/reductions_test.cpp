@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "mesh/stored_layout.h"
 #include "mesh/testing/snapshot.h"
 
 namespace nudge::mesh {
@@ -50,7 +51,9 @@ class Reductions : public testing::Test {
   [[nodiscard]] std::vector<double> list_stored_values() const {
     std::vector<double> values;
     const std::vector<StepSnapshot> steps = run_simulation(simulation, 1);
-    for (const ReductionResult& result : steps[0].commit.reductions) values.push_back(result.values.at(0));
+    for (const ReductionResult& result : steps[0].commit.reductions) {
+      if (result.key.round != kScalarRound) values.push_back(result.values.at(0));
+    }
     return values;
   }
 
