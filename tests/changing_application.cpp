@@ -1,5 +1,6 @@
 // A mesh program whose input adds a field, a scalar and a lagged reduction before the others, as a new build might.
 #include <cmath>
+#include <cstring>
 
 #include "nudge/mesh.h"
 
@@ -29,7 +30,7 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
 
   simulation.set_initializer([=](Region& region) {
     const PatchGeometry geometry = region.get_geometry();
-    region.create_payload(8)[0] = std::byte{7};
+    std::memcpy(region.create_payload(8).data(), "payload", 8);
     region.for_each_cell([&](const Index& cell) {
       const double x = geometry.get_cell_center(cell)[0];
       region.write(density)(cell) = x * (1 - x);

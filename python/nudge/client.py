@@ -14,6 +14,7 @@ from typing import IO, Any
 from nudge.errors import NudgeError
 from nudge.mesh import MeshLayout, MeshPatch
 from nudge.raw import Patch, read_raw_export
+from nudge.series import Series, parse_series
 
 PathArgument = str | os.PathLike[str]
 EXIT_CODE_LINE = re.compile(r"^exit code: (\d+)$", re.MULTILINE)
@@ -37,12 +38,15 @@ class Client:
     """Reads one run, running or stopped. Methods raise NudgeError with the subcommand's message."""
 
     def __init__(self, directory: PathArgument | None = None, *, addresses: Sequence[str] = (),
-                 secret_file: PathArgument | None = None, program: PathArgument = "nudge") -> None:
+                 secret_file: PathArgument | None = None, program: PathArgument = "nudge",
+                 workload: PathArgument | None = None) -> None:
         """Takes either `directory`, a data directory or an archive, or `addresses` (HOST:PORT) and `secret_file`.
 
-        `program` is `nudge` or any application that calls run_main; it need not be the run's own.
+        `program` is `nudge` or any application that calls run_main; it need not be the run's own. Only step 0 needs
+        the run's own, and its input file as `workload`.
         """
         self._program = os.fspath(program)
+        self._workload_arguments = [] if workload is None else ["--workload", os.path.abspath(workload)]
         if directory is not None and not addresses and secret_file is None:
             self._cluster_arguments = ["--data-dir", os.path.abspath(directory)]
         elif directory is None and addresses and secret_file is not None:
@@ -53,9 +57,7 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the object of `status --json`."""
-        with self._run_subcommand("status", "--json") as (_, output):
-            text = output.read()
-        status: dict[str, Any] = json.loads(text)
+        status: dict[str, Any] = json.loads(self._read_output("status", "--json"))
         return status
 
     def watch_steps(self, first_step: int | None = None, *,
@@ -82,20 +84,44 @@ class Client:
             rows = [line.split() for line in output]
         return [SavedStep(int(step), b"nodes" in locations, b"archive" in locations) for step, *locations in rows]
 
+    def read_series(self, names: Sequence[str] = (), *, first_step: int = 1, last_step: int | None = None) -> Series:
+        """Returns the array "step", and one for each of `names`: by default all scalars and persistent reductions."""
+        arguments = [f"--from={first_step}", *_format_repeated_option("name", names)]
+        if last_step is not None:
+            arguments.append(f"--to={last_step}")
+        return parse_series(self._read_output("series", *arguments))
+
     def read_patches(self, step: int) -> Generator[Patch, None, None]:
         """Yields the verified patches of a saved step in id order, and holds one at a time."""
-        with self._run_subcommand("export", f"--step={step}", "--output=/dev/stdout") as (_, output):
-            yield from read_raw_export(output)
+        return self._export_patches(step, [])
 
-    def read_mesh_patches(self, step: int) -> Generator[MeshPatch, None, None]:
-        """As read_patches, for an application of the mesh library."""
-        with contextlib.closing(self.read_patches(step)) as patches:
+    def read_mesh_patches(self, step: int, *, box: tuple[Sequence[float], Sequence[float]] | None = None,
+                          level: int | None = None, fields: Sequence[str] = ()) -> Generator[MeshPatch, None, None]:
+        """As read_patches, for an application of the mesh library.
+
+        Reads only the patches of `level` that overlap `box`, a lower and an upper corner, and only their `fields`.
+        """
+        arguments = _format_repeated_option("field", fields)
+        if box is not None:
+            arguments.append("--box=" + ",".join(str(float(value)) for corner in box for value in corner))
+        if level is not None:
+            arguments.append(f"--level={level}")
+        with contextlib.closing(self._export_patches(step, arguments)) as patches:
             for patch in patches:
                 yield self.mesh_layout.decode_patch(patch)
 
     @functools.cached_property
     def mesh_layout(self) -> MeshLayout:
-        return MeshLayout(self.get_status()["configuration"])
+        return MeshLayout(json.loads(self._read_output("status", "--configuration")))
+
+    def _export_patches(self, step: int, selection_arguments: list[str]) -> Generator[Patch, None, None]:
+        with self._run_subcommand("export", f"--step={step}", "--output=/dev/stdout", *self._workload_arguments,
+                                  *selection_arguments) as (_, output):
+            yield from read_raw_export(output, allows_empty=bool(selection_arguments))
+
+    def _read_output(self, name: str, *arguments: str) -> str:
+        with self._run_subcommand(name, *arguments) as (_, output):
+            return output.read().decode(errors="replace")
 
     @contextlib.contextmanager
     def _run_subcommand(self, name: str, *arguments: str) -> Iterator[tuple[IO[bytes], IO[bytes]]]:
@@ -122,6 +148,10 @@ class Client:
                     process.kill()
                     raise
                 _check_exit_code(name, process, error_file)
+
+
+def _format_repeated_option(name: str, values: Sequence[str]) -> list[str]:
+    return [f"--{name}={value}" for value in ([values] if isinstance(values, str) else values)]
 
 
 def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO[bytes]) -> None:

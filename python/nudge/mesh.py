@@ -67,7 +67,7 @@ class MeshLayout:
             cell_size=cell_size,
             fields={name: np.moveaxis(patch.blocks[1 + index].view("<f8").reshape(self._field_shapes[index], order="F"),
                                       -1, 0)
-                    for index, name in self._field_names.items()},
+                    for index, name in self._field_names.items() if patch.blocks[1 + index].size},
             scalars={name: scalars[index] for index, name in self._scalar_names.items()},
             payload=patch.blocks[0] if patch.blocks else np.empty(0, np.uint8),
         )

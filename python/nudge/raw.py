@@ -24,10 +24,13 @@ class Patch:
     """By block id, without trailing empty blocks. `blocks[i].view(np.float64)` gives a block's doubles."""
 
 
-def read_raw_export(stream: IO[bytes]) -> Iterator[Patch]:
-    """Yields the patches in id order, and holds one at a time. Raises NudgeError if `stream` is empty or truncated."""
+def read_raw_export(stream: IO[bytes], *, allows_empty: bool = False) -> Iterator[Patch]:
+    """Yields the patches in id order, and holds one at a time.
+
+    Raises NudgeError if `stream` is truncated, or empty without `allows_empty`, which suits a --box or --level.
+    """
     first_byte = stream.read(1)
-    if not first_byte:
+    if not first_byte and not allows_empty:
         raise NudgeError("the raw export is empty, but every step has at least one patch")
     while first_byte:
         patch_id, descriptor_size = struct.unpack("<QQ", first_byte + _read_exactly(stream, 15))

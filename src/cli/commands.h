@@ -65,6 +65,7 @@ void add_dashboard_command(CommandLine& command_line);
 void add_trace_command(CommandLine& command_line);
 void add_list_steps_command(CommandLine& command_line);
 void add_export_command(CommandLine& command_line);
+void add_series_command(CommandLine& command_line);
 void add_verify_command(CommandLine& command_line);
 void add_prune_command(CommandLine& command_line);
 void add_recover_command(CommandLine& command_line);

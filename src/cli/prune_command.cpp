@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
+#include "client/secret.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
@@ -188,6 +189,20 @@ class StoppedRun {
   StatusReply status_;
 };
 
+/// The stored archive of a copy is the original's, so without --archive only the copy itself is pruned.
+void drop_inherited_archive(const PruneOptions& options, StatusReply& run) {
+  const std::string stored_directory = get_setting(run.settings, kArchiveSetting);
+  if (!options.archive_directory.empty() || stored_directory.empty()) return;
+  const auto is_copy = [](const std::filesystem::path& path) {
+    return is_copied_directory(path) || is_copied_directory(path / "..");
+  };
+  if (std::ranges::none_of(options.location.directories, is_copy)) return;
+  fmt::print(stderr,
+             "{} was copied or moved, so its stored archive {}, which may belong to the original, is left unchanged\n",
+             options.location.directories.front().string(), stored_directory);
+  run.settings.erase(kArchiveSetting);
+}
+
 /// Only members know the run's settings.
 StatusReply query_member_status(Cluster& cluster) {
   StatusReply reply = cluster.query_running_cluster(0);
@@ -204,6 +219,7 @@ ExitCode execute_prune(const PruneOptions& options, const ApplicationFactory& /*
     stopped_run = std::make_unique<StoppedRun>(options);
   }
   StatusReply run = cluster ? query_member_status(*cluster) : stopped_run->get_status();
+  drop_inherited_archive(options, run);
   const std::vector<Step> archived_steps = list_steps_of_run_archive(options.archive_directory, run);
   const PruneRule rule = choose_prune_rule(options, run, archived_steps);
   if (rule.last_step == Step{} || options.is_dry_run) {

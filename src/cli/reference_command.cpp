@@ -32,7 +32,7 @@ void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
                    "Repeat each call, and name one that is nondeterministic or writes to an input");
   CLI::Option* output = add_export_options(command, options.export_target);
   output->needs(command.add_option("--export-step", options.export_step, "Write this step as `export` does")
-                    ->check(require_integer(1))
+                    ->check(require_integer(0))
                     ->needs(output));
 }
 
@@ -81,6 +81,11 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
 
   retain_freed_memory();
   const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload);
+  const auto get_identity = [&] { return build_run_identity(*workload.application, workload.scale); };
+  if (exported_step == Step{} && !options.export_target.path.empty()) {
+    export_step(options.export_target, exported_step, get_identity,
+                std::bind_front(create_initial_records, std::cref(*workload.application)));
+  }
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
   const auto on_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
@@ -89,10 +94,12 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
     totals.wall_time = elapsed;
     totals.add_commit(commit.step.value - commit.previous_step.value, commit.size_bytes, {});
     if (commit.step == exported_step) {
-      export_step(
-          options.export_target, exported_step,
-          [&] { return build_run_identity(*workload.application, workload.scale); },
-          [&](const RecordConsumer& consume_record) { std::ranges::for_each(records, consume_record); });
+      const auto read_records = [&](const RecordConsumer& consume_record, const RecordSelection& selection) {
+        for (const PatchRecord& record : records) {
+          if (selection.includes_patch(record.patch)) consume_record(record);
+        }
+      };
+      export_step(options.export_target, exported_step, get_identity, read_records);
     }
     print_step_line(commit.step, format_hex(commit.digest));
   };

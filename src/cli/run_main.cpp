@@ -26,6 +26,7 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   add_trace_command(command_line);
   add_list_steps_command(command_line);
   add_export_command(command_line);
+  add_series_command(command_line);
   add_verify_command(command_line);
   add_prune_command(command_line);
   add_recover_command(command_line);

@@ -16,11 +16,13 @@ constexpr std::size_t kMaxListedNodeCount = 32;
 struct StatusOptions {
   ClusterLocation location;
   bool is_json = false;
+  bool prints_configuration = false;
 };
 
 void bind_options(CLI::App& command, StatusOptions& options) {
   add_cluster_options(command, options.location);
   command.add_flag("--json", options.is_json, "Print one JSON object");
+  command.add_flag("--configuration", options.prints_configuration, "Print only the configuration, as JSON");
 }
 
 std::vector<std::string> list_warnings(const ClusterStatus& status, const StatusReply& reply) {
@@ -99,6 +101,11 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
 }
 
 ExitCode execute_status(const StatusOptions& options, const ApplicationFactory& /*create_application*/) {
+  if (options.prints_configuration) {
+    const Json configuration = extract_configuration(Cluster(options.location).get_run_identity());
+    fmt::print("{}\n", configuration.dump(2, ' ', false, Json::error_handler_t::replace));
+    return ExitCode::kFinished;
+  }
   const StatusReply reply = Cluster(options.location).get_status();
   (options.is_json ? print_json : print_text)(describe_cluster(reply), reply);
   return ExitCode::kFinished;

@@ -4,8 +4,12 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "cli/commands.h"
+#include "cli/export_selection.h"
 #include "cli/output.h"
+#include "graph/patch_state.h"
 #include "mesh/plotfile.h"
+#include "platform/linux_process.h"
 
 namespace nudge {
 namespace {
@@ -17,28 +21,48 @@ std::filesystem::path get_plotfile_directory(const ExportTarget& target) {
   return target.path.has_filename() ? target.path : target.path.parent_path();
 }
 
-void export_plotfile(const std::filesystem::path& directory, Step step, const RunIdentity& identity,
-                     const std::function<void(const RecordConsumer&)>& read_records) {
+void export_plotfile(const ExportTarget& target, Step step, mesh::Configuration configuration,
+                     const StepReader& read_records, const RecordSelection& selection) {
+  check_export_target(target);
+  for (const auto& [name, index] : mesh::find_stored_indices(configuration, "amr.field.")) {
+    if (target.field_names.empty() || std::ranges::count(target.field_names, name) > 0) continue;
+    configuration.erase(fmt::format("amr.field.{}.name", index));
+  }
+  const std::filesystem::path directory = get_plotfile_directory(target);
   const std::filesystem::path partial_directory = fmt::format("{}.{}.partial", directory.string(), getpid());
   const absl::Cleanup remove_partial_directory = [&] {
     std::error_code ignored;
     std::filesystem::remove_all(partial_directory, ignored);
   };
-  mesh::PlotfileWriter writer(extract_configuration(identity), step, partial_directory);
-  read_records(
-      [&](const PatchRecord& record) { writer.add_patch(record.descriptor.get_bytes(), join_blocks(record)); });
+  mesh::PlotfileWriter writer(configuration, step, partial_directory);
+  if (target.level) writer.set_finest_level(*target.level);
+  read_records([&](const PatchRecord& record) { writer.add_patch(record.descriptor.get_bytes(), join_blocks(record)); },
+               selection);
   writer.write_headers();
   commit_output(partial_directory, directory);
 }
 
 }  // namespace
 
+bool ExportTarget::is_plotfile() const { return format == kPlotfileFormat; }
+
 CLI::Option* add_export_options(CLI::App& command, ExportTarget& target) {
   command
       .add_option("--format", target.format,
                   "raw: a file of the stored bytes, in patch order; plotfile: a directory for ParaView, VisIt and yt")
       ->check(CLI::IsMember({"raw", kPlotfileFormat}));
-  return command.add_option("--output", target.path, "The file or directory to write");
+  CLI::Option* output = command.add_option("--output", target.path, "The file or directory to write");
+  command.add_option("--box", target.box, "Only the patches that overlap X0,Y0,X1,Y1 or X0,Y0,Z0,X1,Y1,Z1")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(output);
+  command.add_option("--level", target.level, "raw: only the patches of this level; plotfile: no finer level")
+      ->check(require_integer(0, mesh::kMaxLevel))
+      ->needs(output);
+  command.add_option("--field", target.field_names, "Only this field; may be repeated")
+      ->allow_extra_args(false)
+      ->needs(output);
+  return output;
 }
 
 void check_export_target(const ExportTarget& target) {
@@ -52,14 +76,29 @@ void check_export_target(const ExportTarget& target) {
 }
 
 void export_step(const ExportTarget& target, Step step, const std::function<RunIdentity()>& get_identity,
-                 const std::function<void(const RecordConsumer&)>& read_records) {
-  if (target.format == kPlotfileFormat) {
-    check_export_target(target);
-    return export_plotfile(get_plotfile_directory(target), step, get_identity(), read_records);
-  }
+                 const StepReader& read_records) {
+  const bool is_partial = !target.box.empty() || target.level || !target.field_names.empty();
+  const mesh::Configuration configuration =
+      is_partial || target.is_plotfile() ? extract_configuration(get_identity()) : mesh::Configuration();
+  const RecordSelection selection = is_partial ? select_mesh_records(target, configuration) : RecordSelection();
+  if (target.is_plotfile()) return export_plotfile(target, step, configuration, read_records, selection);
   OutputFile file(target.path);
-  read_records([&](const PatchRecord& record) { file.write(encode_raw_export(record)); });
+  bool is_empty = true;
+  const auto write_record = [&](const PatchRecord& record) {
+    file.write(encode_raw_export(select_blocks(record, selection.blocks)));
+    is_empty = false;
+  };
+  read_records(write_record, selection);
   file.commit();
+  if (is_empty) fmt::print(stderr, "{}step {} has no patch in this --box and --level\n", kWarningPrefix, step);
+}
+
+void create_initial_records(const Application& application, const RecordConsumer& consume_record,
+                            const RecordSelection& selection) {
+  for (std::uint64_t index = 0; index < application.get_initial_patch_count(); ++index) {
+    if (!selection.includes_patch(application.get_initial_patch_id(index))) continue;
+    consume_record(PatchState::create_initial(application, index).create_record(Step{}));
+  }
 }
 
 }  // namespace nudge

@@ -8,22 +8,33 @@
 
 #include "base/patch_record.h"
 #include "cli/run_identity.h"
+#include "storage/record_selection.h"
 
 namespace nudge {
 
 struct ExportTarget {
   std::string format = "raw";
   std::filesystem::path path;
+  std::vector<double> box;  ///< The lower corner, then the upper one.
+  std::optional<int> level;
+  std::vector<std::string> field_names;
+
+  [[nodiscard]] bool is_plotfile() const;
 };
 
 using RecordConsumer = std::function<void(const PatchRecord&)>;
+/// Passes the selected records of a step in patch order.
+using StepReader = std::function<void(const RecordConsumer&, const RecordSelection&)>;
 
-/// Adds --format and --output, and returns the latter.
+/// Adds --format, --box, --level, --field and --output, and returns the last.
 CLI::Option* add_export_options(CLI::App& command, ExportTarget& target);
 /// Throws Error if the target is set and cannot be written. Leaves nothing behind.
 void check_export_target(const ExportTarget& target);
-/// `read_records` passes the step's records in patch order. The target appears only when it is complete.
+/// The target appears only when it is complete.
 void export_step(const ExportTarget& target, Step step, const std::function<RunIdentity()>& get_identity,
-                 const std::function<void(const RecordConsumer&)>& read_records);
+                 const StepReader& read_records);
+/// Computes the records of step 0, which no run stores.
+void create_initial_records(const Application& application, const RecordConsumer& consume_record,
+                            const RecordSelection& selection);
 
 }  // namespace nudge

@@ -46,6 +46,27 @@ std::set<Step> print_absent_steps(const StoredCluster& stored) {
   return damaged_steps;
 }
 
+std::string describe_repair(const std::set<Step>& damaged_steps, const std::set<Step>& readable_steps,
+                            const std::set<Step>& archived_steps) {
+  StepSet archive_only_steps;
+  StepSet repairable_steps;
+  StepSet lost_steps;
+  for (const Step step : damaged_steps)
+    (readable_steps.contains(step)   ? repairable_steps
+     : archived_steps.contains(step) ? archive_only_steps
+                                     : lost_steps)
+        .append_step(step);
+  std::string text;
+  if (!repairable_steps.is_empty())
+    text = fmt::format(". A running cluster repairs {} from the intact copies", repairable_steps.format_steps());
+  if (!archive_only_steps.is_empty()) text += ". Only the archive has " + archive_only_steps.format_steps();
+  if (lost_steps.is_empty()) return text;
+  return text + fmt::format(
+                    ". These directories have no complete copy of {}, which only other directories of the run or a "
+                    "backup can restore",
+                    lost_steps.format_steps());
+}
+
 ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& /*create_application*/) {
   std::vector<std::filesystem::path> directories = options.directories;
   std::ranges::copy(options.archive_directories, std::back_inserter(directories));
@@ -55,6 +76,8 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
   const bool has_archive = stored.has_archive() || !options.archive_directories.empty();
   std::set<Step> damaged_steps = has_archive ? print_absent_steps(stored) : std::set<Step>{};
   std::set<Step> saved_steps = damaged_steps;
+  std::set<Step> readable_steps;  // On the nodes, from which alone a cluster repairs.
+  std::set<Step> archived_steps;
   const auto count_step = [&](Step step, bool is_intact) {
     saved_steps.insert(step);
     if (!is_intact) damaged_steps.insert(step);
@@ -69,6 +92,8 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
     const std::optional<StepVerification> in_archive = stored.verify_in_archive(commit);
     bool is_intact = !on_nodes || print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount);
     is_intact &= !in_archive || print_verification(commit.step, "in the archive", *in_archive, 1);
+    if (on_nodes && on_nodes->min_copies > 0) readable_steps.insert(commit.step);
+    if (in_archive && in_archive->min_copies > 0) archived_steps.insert(commit.step);
     if (on_nodes || in_archive) count_step(commit.step, is_intact);
     next_step = commit.step + 1;
     return true;
@@ -87,9 +112,8 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
   }
   const std::size_t saved_count = saved_steps.size();
   if (!damaged_steps.empty()) {
-    throw_error(
-        "{} of {} saved steps have corrupt or missing copies: {}. A running cluster repairs them from intact ones",
-        damaged_steps.size(), saved_count, StepSet(damaged_steps).format_steps());
+    throw_error("{} of {} saved steps have corrupt or missing copies: {}{}", damaged_steps.size(), saved_count,
+                StepSet(damaged_steps).format_steps(), describe_repair(damaged_steps, readable_steps, archived_steps));
   }
   if (!has_archive && !stored.list_absent_steps().empty()) {
     fmt::print(stderr, "the steps in the run's archive were not checked: add --archive DIR\n");

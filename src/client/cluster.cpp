@@ -226,6 +226,11 @@ RunIdentity Cluster::get_run_identity() {
   return StoredCluster(location_.directories).get_run().identity;
 }
 
+Variables Cluster::get_variables() {
+  if (location_.directories.empty()) return query_running_cluster(0).variables;
+  return StoredCluster(location_.directories).get_run().variables;
+}
+
 PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {
   if (addresses_.empty()) return poll_without_nodes(next_step, consume_commit);
   if (session_address_ != addresses_.front()) end_session();

@@ -42,12 +42,16 @@ class Cluster {
   /// Includes all members and the copy count. Falls back on the directories.
   [[nodiscard]] StatusReply get_status();
   [[nodiscard]] RunIdentity get_run_identity();
+  [[nodiscard]] Variables get_variables();
 
   /// Passes the available commits from `next_step` on, and advances it. Returns within about 2 seconds while the
   /// cluster runs. Each failure, or lack of progress, makes the next call use another node.
   PollResult poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit);
+  /// Passes the commits from `first_step` up to the last one at the time of the call.
+  void read_commits(Step first_step, const CommitConsumer& consume_commit);
   [[nodiscard]] std::vector<SavedStep> list_saved_steps();
-  void read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record);
+  void read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record,
+                 const RecordSelection& selection = {});
   /// Lets the node in use exit, which otherwise waits for this client after the end of the run.
   void end_session();
   /// Best effort: the status shows whether it took effect.
@@ -92,9 +96,11 @@ class Cluster {
   /// One or more consecutive commits, from the first node that has them.
   [[nodiscard]] std::vector<CommitRecord> fetch_commits(Step first_step, std::uint64_t max_count);
   /// Updates `reply` if `step` is after its committed step.
-  void read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record);
+  void read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record,
+                            const RecordSelection& selection);
   /// Tries the nodes, the directories and the run's archive. Each starts at the first record.
-  void read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record);
+  void read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record,
+                                 const RecordSelection& selection);
 
   ClusterLocation location_;
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.

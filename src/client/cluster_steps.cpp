@@ -67,10 +67,6 @@ std::vector<Step> list_steps_in_run_archive(const Variables& variables, const Ru
   return archive ? archive->get_archived_steps() : list_logged_archived_steps(variables);
 }
 
-void read_stored_step(StoredCluster& stored, Step step, const ClusterReader::RecordConsumer& consume_record) {
-  stored.read_step(stored.read_commit(step), consume_record);
-}
-
 std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes,
                                          const std::vector<Step>& archived_steps) {
   std::vector<Step> steps;
@@ -98,7 +94,8 @@ std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t 
               addresses_.size());
 }
 
-void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record) {
+void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record,
+                                   const RecordSelection& selection) {
   if (step > reply.status.committed_step) {
     const bool is_newest = update_to_newest_status(reply);
     const Step committed_step = reply.status.committed_step;
@@ -118,7 +115,7 @@ void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterR
         step, get_archive_directory(reply.variables).string());
   }
   try {
-    connection_->read_step(addresses_.get_addresses(), commit, consume_record);
+    connection_->read_step(addresses_.get_addresses(), commit, consume_record, selection);
   } catch (const Error&) {
     if (!is_possibly_stale(reply)) throw;
     throw_error(
@@ -127,34 +124,39 @@ void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterR
   }
 }
 
-void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record) {
+void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record,
+                        const RecordSelection& selection) {
   std::optional<PatchId> last_patch;
   try {
-    read_step_from_any_source(step, [&](const PatchRecord& record) {
-      if (last_patch && record.patch <= *last_patch) return;
-      try {
-        consume_record(record);
-      } catch (const Error&) {
-        throw ConsumerFailure();
-      }
-      last_patch = record.patch;
-    });
+    read_step_from_any_source(
+        step,
+        [&](const PatchRecord& record) {
+          if (last_patch && record.patch <= *last_patch) return;
+          try {
+            consume_record(record);
+          } catch (const Error&) {
+            throw ConsumerFailure();
+          }
+          last_patch = record.patch;
+        },
+        selection);
   } catch (const ConsumerFailure& failure) {
     failure.rethrow_nested();
   }
 }
 
-void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record) {
+void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record,
+                                        const RecordSelection& selection) {
   const auto read_if_archived = [&](const Variables& variables, const RunIdentity& identity) {
     const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
     if (!archive || !std::ranges::binary_search(archive->get_archived_steps(), step)) return false;
-    read_stored_step(*archive, step, consume_record);
+    archive->read_step(archive->read_commit(step), consume_record, selection);
     return true;
   };
   StatusReply reply;
   try {
     reply = query_running_cluster(0);
-    return read_step_from_nodes(step, reply, consume_record);
+    return read_step_from_nodes(step, reply, consume_record, selection);
   } catch (const Error&) {
     if (location_.directories.empty()) {
       if (read_if_archived(reply.variables, reply.identity)) return;
@@ -164,10 +166,26 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
   // The directories also have the copies of dead nodes.
   StoredCluster stored(location_.directories);
   try {
-    read_stored_step(stored, step, consume_record);
+    stored.read_step(stored.read_commit(step), consume_record, selection);
   } catch (const Error&) {
     if (stored.has_archive() || !read_if_archived(stored.get_run().variables, stored.get_run().identity)) throw;
   }
+}
+
+void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit) {
+  try {
+    const Step committed_step = query_current_cluster().status.committed_step;
+    for (bool is_reading = true; is_reading && first_step <= committed_step;) {
+      is_reading = std::ranges::all_of(fetch_commits(first_step, kMaxCommitsPerReply), [&](const CommitRecord& commit) {
+        first_step = commit.step + 1;
+        return consume_commit(commit);
+      });
+    }
+    return;
+  } catch (const Error&) {
+    if (location_.directories.empty()) throw;
+  }
+  StoredCluster(location_.directories).read_commits(first_step, consume_commit);
 }
 
 std::vector<SavedStep> Cluster::list_saved_steps() {

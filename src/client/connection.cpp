@@ -45,7 +45,8 @@ void ClientConnection::end_session(const Address& address) {
 }
 
 void ClientConnection::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
-                                 const ClusterReader::RecordConsumer& consume_record) {
+                                 const ClusterReader::RecordConsumer& consume_record,
+                                 const RecordSelection& selection) {
   std::exception_ptr exception;
   const auto consume_unless_failed = [&](const PatchRecord& record) {
     try {
@@ -57,8 +58,9 @@ void ClientConnection::read_step(const std::vector<Address>& addresses, const Co
   const auto completion = std::make_shared<std::promise<std::string>>();
   std::future<std::string> result = completion->get_future();
   host_.get_event_loop().post([&, completion] {
-    reader_.read_step(addresses, commit, consume_unless_failed,
-                      [completion](const std::string& error) { completion->set_value(error); });
+    reader_.read_step(
+        addresses, commit, consume_unless_failed,
+        [completion](const std::string& error) { completion->set_value(error); }, selection);
   });
   const std::string error = result.get();
   if (exception) std::rethrow_exception(exception);

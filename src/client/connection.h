@@ -53,7 +53,7 @@ class ClientConnection {
   void end_session(const Address& address);
   /// Calls `consume_record` on the event loop, and rethrows its exceptions. See ClusterReader::read_step.
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
-                 const ClusterReader::RecordConsumer& consume_record);
+                 const ClusterReader::RecordConsumer& consume_record, const RecordSelection& selection);
 
  private:
   struct PendingCall {

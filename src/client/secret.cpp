@@ -76,6 +76,10 @@ bool is_original_directory(const std::filesystem::path& directory) {
   return std::string(std::istreambuf_iterator(owner_file), {}) == identify_directory(directory);
 }
 
+bool is_copied_directory(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory / kSecretOwnerFileName) && !is_original_directory(directory);
+}
+
 std::filesystem::path prepare_run_secret(const std::filesystem::path& directory, bool has_run) {
   std::filesystem::path path = directory / "secret";
   const bool is_owner = is_original_directory(directory);

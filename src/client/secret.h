@@ -14,6 +14,8 @@ namespace nudge {
 void create_secret_file(const std::filesystem::path& path);
 /// False if the `run` directory `directory` is new, or was copied or moved since prepare_run_secret.
 [[nodiscard]] bool is_original_directory(const std::filesystem::path& directory);
+/// True if `run` has used the directory, but at another location.
+[[nodiscard]] bool is_copied_directory(const std::filesystem::path& directory);
 /// Returns the secret file of the `run` directory `directory`, which the caller has locked, and creates it if needed. A
 /// run that was copied or moved gets a new secret, so that its nodes cannot join the cluster of the original.
 [[nodiscard]] std::filesystem::path prepare_run_secret(const std::filesystem::path& directory, bool has_run);

@@ -161,10 +161,10 @@ bool StoredCluster::is_one_node() const {
   return archive_ == nullptr && std::ranges::count_if(node_directories_, has_label) == 1;
 }
 
-void StoredCluster::read_step(const CommitRecord& commit,
-                              const std::function<void(const PatchRecord&)>& consume_record) {
+void StoredCluster::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
+                              const RecordSelection& selection) {
   check_is_saved(commit.step);
-  open_combined_reader().read_step(commit, consume_record);
+  open_combined_reader().read_step(commit, consume_record, selection);
 }
 
 StoredCopyCount StoredCluster::count_copies() {

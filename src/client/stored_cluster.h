@@ -49,7 +49,8 @@ class StoredCluster {
   /// True if the directories are those of a single node, which may hold only a part of each step.
   [[nodiscard]] bool is_one_node() const;
   /// Throws Error if the step is lost, or retention dropped it.
-  void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
+  void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
+                 const RecordSelection& selection);
 
   /// Of all steps saved on the nodes' disks, and of the last step if only the archive has it. Reads no chunk.
   [[nodiscard]] StoredCopyCount count_copies();

@@ -55,6 +55,8 @@ std::vector<Number> read_numbers(const Configuration& configuration, const std::
   return numbers;
 }
 
+}  // namespace
+
 Topology read_topology(const Configuration& configuration) {
   const std::vector<int> root_patches = read_numbers<int>(configuration, "amr.root_patches");
   MeshOptions options{.patch_cells = read_numbers<int>(configuration, "amr.patch_cells")[0],
@@ -64,6 +66,8 @@ Topology read_topology(const Configuration& configuration) {
   std::ranges::copy(read_numbers<double>(configuration, "amr.upper"), options.upper.begin());
   return {static_cast<int>(root_patches.size()), options};
 }
+
+namespace {
 
 void append_cell_values(const FieldSpec& field, ConstBytes block, const Box& cells, std::vector<double>& values) {
   const InputView view = view_field(field, block);
@@ -129,7 +133,7 @@ void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std:
     throw Error(fmt::format("a stored patch has level {}, outside the run's levels", location.level));
   }
   if (location.level >= std::ssize(levels_)) {
-    check_level_fits_format(topology_, location.level);
+    check_level_fits_format(topology_, std::min(location.level, finest_level_));
     levels_.resize(location.level + 1);
   }
   // VTK cannot parse a header whose time is "nan" or "inf".
@@ -147,7 +151,7 @@ void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std:
   add_grid(location, values);
 }
 
-void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const double> values) {
+void PlotfileWriter::write_grid(const PatchLocation& location, std::span<const double> values) {
   const Box& cells = topology_.get_cell_box();
   Level& level = levels_[location.level];
   if (level.grids.empty() || level.data_file.tellp() >= data_file_bytes_) {
@@ -165,7 +169,13 @@ void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const dou
                                  variable_names_.size());
   level.data_file.write(reinterpret_cast<const char*>(values.data()),
                         static_cast<std::streamsize>(values.size_bytes()));
+}
+
+void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const double> values) {
+  if (location.level <= finest_level_) write_grid(location, values);
   if (location.level == 0) return;
+  const Box& cells = topology_.get_cell_box();
+  Level& level = levels_[location.level];
 
   // In id order, a patch's descendants are consecutive.
   level.parent_values.resize(values.size());
@@ -180,7 +190,8 @@ void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const dou
 
 void PlotfileWriter::write_headers() {
   const MeshOptions& options = topology_.get_options();
-  const int level_count = static_cast<int>(levels_.size());
+  const int level_count = std::min(static_cast<int>(levels_.size()), finest_level_ + 1);
+  if (level_count == 0) throw Error("the --box is outside the domain, and a plotfile needs at least one patch");
   std::string ratios;
   std::string domains;
   std::string steps;

@@ -14,6 +14,9 @@
 
 namespace nudge::mesh {
 
+/// The geometry of the run with this get_configuration. Throws Error if it is not a mesh simulation.
+[[nodiscard]] Topology read_topology(const std::map<std::string, std::string>& configuration);
+
 /// The format needs data under the finer levels too, so every refined patch is written as the restriction of its
 /// children. Face fields are averaged to cell centres. Memory is one patch per level, and the list of boxes.
 class PlotfileWriter {
@@ -26,6 +29,8 @@ class PlotfileWriter {
   PlotfileWriter(const std::map<std::string, std::string>& configuration, Step step, std::filesystem::path directory,
                  std::streamoff data_file_bytes = kDataFileBytes);
 
+  /// Before the first patch. Finer patches then appear only in their restrictions.
+  void set_finest_level(int level) { finest_level_ = level; }
   /// Patches must come in id order. `blocks` is indexed by BlockId. Throws Error if the format cannot hold the level.
   void add_patch(ConstBytes descriptor, std::span<const std::vector<std::byte>> blocks);
   /// Writes the headers, after the last patch.
@@ -49,6 +54,7 @@ class PlotfileWriter {
 
   void read_fields(const std::map<std::string, std::string>& configuration);
   void add_grid(const PatchLocation& location, std::span<const double> values);
+  void write_grid(const PatchLocation& location, std::span<const double> values);
   void write_level_header(int level_index);
   [[nodiscard]] std::string format_index_box(const Index& lower_patch, const Index& patch_counts) const;
   [[nodiscard]] std::string format_axes(const Point& values) const;
@@ -62,6 +68,7 @@ class PlotfileWriter {
   FieldSpec variables_;  ///< All variables as one cell field.
   std::optional<int> time_scalar_index_;
   double time_;
+  int finest_level_ = kMaxLevel;
   std::vector<Level> levels_;
 };
 

@@ -33,9 +33,10 @@ class ClusterReader::Implementation {
   }
 
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
-                 CompletionCallback on_completion) {
+                 CompletionCallback on_completion, const RecordSelection& selection) {
     NUDGE_CHECK(!read_);
-    read_ = std::make_unique<StepRead>(StepRead{commit, std::move(consume_record), std::move(on_completion)});
+    read_ =
+        std::make_unique<StepRead>(StepRead{commit, std::move(consume_record), std::move(on_completion), selection});
     for (const Address& address : addresses) request_listing(address, read_->asked_addresses.size() < kReplicaCount);
     timeout_timer_.start(1s);
   }
@@ -56,6 +57,7 @@ class ClusterReader::Implementation {
     CommitRecord commit;
     RecordConsumer consume_record;
     CompletionCallback on_completion;
+    RecordSelection selection;
     std::set<Address> asked_addresses;
     std::map<Address, std::string> failures;
     std::map<std::uint64_t, Request> requests;
@@ -85,6 +87,10 @@ class ClusterReader::Implementation {
       }
       auto& holders = entry->second.holders;
       holders.insert(listed.summary.copy_index == 0 ? holders.end() : holders.begin(), &holder);
+    }
+    if (!is_complete && read_->tally.matches_commit(read_->commit)) {
+      std::erase_if(read_->entries,
+                    [this](const auto& entry) { return !read_->selection.includes_patch(entry.first); });
     }
     for (const Address& address : reply.member_addresses) request_listing(address, false);
     advance_read();
@@ -158,7 +164,8 @@ class ClusterReader::Implementation {
     const TimePoint deadline =
         clock_.get_time() + kMinRequestTimeout + from_seconds(static_cast<double>(window_bytes) / kMinBytesPerSecond);
     for (auto& [address, patches] : patches_by_holder) {
-      messenger_.send_to_address(address, ReadRecords{++last_request_id_, read_->commit.step, patches});
+      messenger_.send_to_address(address,
+                                 ReadRecords{++last_request_id_, read_->commit.step, patches, read_->selection.blocks});
       read_->requests[last_request_id_] = {address, deadline, std::move(patches)};
     }
   }
@@ -194,8 +201,9 @@ ClusterReader::ClusterReader(Clock& clock, Messenger& messenger)
 ClusterReader::~ClusterReader() = default;
 
 void ClusterReader::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
-                              RecordConsumer consume_record, CompletionCallback on_completion) {
-  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion));
+                              RecordConsumer consume_record, CompletionCallback on_completion,
+                              const RecordSelection& selection) {
+  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion), selection);
 }
 
 }  // namespace nudge

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/record_selection.h"
 #include "storage/storage.h"
 
 namespace nudge {
@@ -24,7 +25,7 @@ class ClusterReader {
   /// Passes the verified records of the step in patch order, with all chunk data, and holds a bounded number of bytes.
   /// Asks `addresses`, and the members that they know. One call at a time.
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
-                 CompletionCallback on_completion);
+                 CompletionCallback on_completion, const RecordSelection& selection = {});
 
  private:
   class Implementation;

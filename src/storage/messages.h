@@ -136,7 +136,8 @@ struct ReadRecords {
   std::uint64_t request_id = 0;
   Step step;
   std::vector<PatchId> patches;
-  NUDGE_FIELDS(request_id, step, patches)
+  std::vector<BlockId> blocks;  ///< See RecordSelection.
+  NUDGE_FIELDS(request_id, step, patches, blocks)
 };
 
 struct RecordsReply {

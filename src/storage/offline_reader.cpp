@@ -14,9 +14,11 @@ namespace {
 /// For a smaller step, starting a thread per disk costs more than it saves.
 constexpr std::uint64_t kMinParallelBytes = 1 << 20;
 
-std::optional<PatchRecord> read_record_blocking(const StepCatalog& catalog, PatchId patch) {
+std::optional<PatchRecord> read_record_blocking(const StepCatalog& catalog, PatchId patch,
+                                                const std::vector<BlockId>& blocks = {}) {
   std::optional<PatchRecord> result;
-  catalog.read_record(patch, [&](std::optional<PatchRecord> record) { result = std::move(record); });
+  catalog.read_record(
+      patch, [&](std::optional<PatchRecord> record) { result = std::move(record); }, blocks);
   return result;
 }
 
@@ -47,9 +49,10 @@ OfflineStep::OfflineStep(std::vector<CatalogPointer> catalogs) : catalogs_(std::
 
 std::vector<ListedRecord> OfflineStep::list_records() const { return merge_listings(catalogs_); }
 
-std::optional<PatchRecord> OfflineStep::read_record(const RecordSummary& summary) const {
+std::optional<PatchRecord> OfflineStep::read_record(const RecordSummary& summary,
+                                                    const std::vector<BlockId>& blocks) const {
   for (auto [holder, end] = holders_.equal_range(summary.patch); holder != end; ++holder) {
-    std::optional<PatchRecord> record = read_record_blocking(*holder->second, summary.patch);
+    std::optional<PatchRecord> record = read_record_blocking(*holder->second, summary.patch, blocks);
     if (record && record->hash == summary.hash) return record;
   }
   return std::nullopt;
@@ -144,15 +147,16 @@ OfflineStep OfflineReader::open_step(Step step, const PatchRange& range) {
   return OfflineStep(std::move(catalogs));
 }
 
-void OfflineReader::read_step(const CommitRecord& commit,
-                              const std::function<void(const PatchRecord&)>& consume_record) {
+void OfflineReader::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
+                              const RecordSelection& selection) {
   const OfflineStep step = open_step(commit.step, kAllPatches);
   const std::vector<ListedRecord> listing = step.list_records();
   check_listing(listing, commit);
 
   std::vector<PatchId> corrupt_patches;
   for (const ListedRecord& listed : listing) {
-    const std::optional<PatchRecord> record = step.read_record(listed.summary);
+    if (!selection.includes_patch(listed.summary.patch)) continue;
+    const std::optional<PatchRecord> record = step.read_record(listed.summary, selection.blocks);
     if (!record) corrupt_patches.push_back(listed.summary.patch);
     if (corrupt_patches.empty()) consume_record(*record);
   }

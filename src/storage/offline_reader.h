@@ -27,7 +27,8 @@ class OfflineStep {
   /// In patch order, each patch once.
   [[nodiscard]] std::vector<ListedRecord> list_records() const;
   /// Nothing if no copy is intact.
-  [[nodiscard]] std::optional<PatchRecord> read_record(const RecordSummary& summary) const;
+  [[nodiscard]] std::optional<PatchRecord> read_record(const RecordSummary& summary,
+                                                       const std::vector<BlockId>& blocks = {}) const;
 
  private:
   std::vector<CatalogPointer> catalogs_;
@@ -47,7 +48,8 @@ class OfflineReader {
 
   /// Passes the verified records of the step in patch order, with all chunk data. Holds one record or a few MiB at a
   /// time. Throws Error, naming what is lost, if the intact records do not match `commit`.
-  void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record);
+  void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
+                 const RecordSelection& selection = {});
   /// Skips the parts of an archive that have no patch of `range`.
   [[nodiscard]] OfflineStep open_step(Step step, const PatchRange& range);
   /// Reads every copy of the step.

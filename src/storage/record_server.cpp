@@ -32,9 +32,12 @@ void RecordServer::serve_list(NodeId source, const ListRecords& request) {
 
 void RecordServer::serve_records(NodeId source, const ReadRecords& request) {
   store_.open_catalog(request.step, [this, source, request](const CatalogPointer& catalog) {
-    catalog->read_records(request.patches, [this, source, id = request.request_id, step = request.step](auto records) {
-      context_.messenger.send(source, RecordsReply{id, context_.retention.explain_drop(step), std::move(records)});
-    });
+    catalog->read_records(
+        request.patches,
+        [this, source, id = request.request_id, step = request.step](auto records) {
+          context_.messenger.send(source, RecordsReply{id, context_.retention.explain_drop(step), std::move(records)});
+        },
+        request.blocks);
   });
 }
 

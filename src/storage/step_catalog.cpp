@@ -16,8 +16,23 @@ PatchRecord create_record_without_data(Step step, const StoredRecord& stored) {
   return record;
 }
 
-bool is_record_intact(const PatchRecord& record) {
-  return std::ranges::none_of(record.chunks, [](const Chunk& chunk) { return chunk.data.empty(); }) &&
+/// As split_into_runs, for the chunks of `blocks`.
+std::vector<std::span<const ChunkExtent>> select_runs(const StoredRecord& record, const std::vector<BlockId>& blocks) {
+  if (blocks.empty()) return split_into_runs(record.chunks);
+  std::vector<std::span<const ChunkExtent>> runs;
+  std::span<const ChunkExtent> chunks = record.chunks;
+  for (BlockId block = 0; block < record.block_sizes.size(); ++block) {
+    const std::size_t chunk_count = std::min(count_chunks(record.block_sizes[block]), chunks.size());
+    if (is_block_selected(blocks, block))
+      std::ranges::copy(split_into_runs(chunks.first(chunk_count)), std::back_inserter(runs));
+    chunks = chunks.subspan(chunk_count);
+  }
+  return runs;
+}
+
+bool is_record_intact(const PatchRecord& record, std::ptrdiff_t read_chunk_count) {
+  return std::ranges::count_if(record.chunks, [](const Chunk& chunk) { return !chunk.data.empty(); }) ==
+             read_chunk_count &&
          compute_patch_hash(record) == record.hash;
 }
 
@@ -114,14 +129,15 @@ std::vector<ListedRecord> StepCatalog::list_records(const std::function<bool(Nod
   return records;
 }
 
-void StepCatalog::read_record(PatchId patch, RecordCallback callback) const {
+void StepCatalog::read_record(PatchId patch, RecordCallback callback, const std::vector<BlockId>& blocks) const {
   const auto first =
       std::ranges::lower_bound(entries_, patch, {}, [](const Entry& entry) { return entry.record.patch; });
-  read_entry(first - entries_.begin(), patch, std::move(callback));
+  read_entry(first - entries_.begin(), patch, std::move(callback), blocks);
 }
 
 void StepCatalog::read_records(const std::vector<PatchId>& patches,
-                               std::function<void(std::vector<PatchRecord>)> callback) const {
+                               std::function<void(std::vector<PatchRecord>)> callback,
+                               const std::vector<BlockId>& blocks) const {
   const auto results = std::make_shared<std::vector<std::optional<PatchRecord>>>(patches.size());
   const auto join = create_join(patches.size(), [results, callback = std::move(callback)] {
     std::vector<PatchRecord> records;
@@ -131,23 +147,29 @@ void StepCatalog::read_records(const std::vector<PatchId>& patches,
     callback(std::move(records));
   });
   for (std::size_t index = 0; index < patches.size(); ++index) {
-    read_record(patches[index], [results, index, join](std::optional<PatchRecord> record) {
-      (*results)[index] = std::move(record);
-      join();
-    });
+    read_record(
+        patches[index],
+        [results, index, join](std::optional<PatchRecord> record) {
+          (*results)[index] = std::move(record);
+          join();
+        },
+        blocks);
   }
 }
 
-void StepCatalog::read_entry(std::size_t index, PatchId patch, RecordCallback callback) const {
+void StepCatalog::read_entry(std::size_t index, PatchId patch, RecordCallback callback,
+                             const std::vector<BlockId>& blocks) const {
   if (index == entries_.size() || entries_[index].record.patch != patch) return callback(std::nullopt);
   const Entry& entry = entries_[index];
   const auto record = std::make_shared<PatchRecord>(create_record_without_data(step_, entry.record));
-  const auto runs = split_into_runs(entry.record.chunks);
-  const auto join =
-      create_join(runs.size(), [self = shared_from_this(), record, index, callback = std::move(callback)] {
-        if (is_record_intact(*record)) return callback(std::move(*record));
+  const auto runs = select_runs(entry.record, blocks);
+  std::ptrdiff_t chunk_count = 0;
+  for (const std::span<const ChunkExtent> run : runs) chunk_count += std::ssize(run);
+  const auto join = create_join(
+      runs.size(), [self = shared_from_this(), record, index, chunk_count, blocks, callback = std::move(callback)] {
+        if (is_record_intact(*record, chunk_count)) return callback(std::move(*record));
         self->on_corruption_(self->entries_[index].file->id);
-        self->read_entry(index + 1, record->patch, callback);
+        self->read_entry(index + 1, record->patch, callback, blocks);
       });
   for (const std::span<const ChunkExtent> run : runs) {
     const Extent extent = get_run_extent(run);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/record_selection.h"
 #include "storage/segment_index.h"
 #include "storage/storage.h"
 
@@ -59,10 +60,12 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
 
   /// In patch order, each patch once. With `is_listed`, only from the segments whose writers it accepts.
   [[nodiscard]] std::vector<ListedRecord> list_records(const std::function<bool(NodeId)>& is_listed = {}) const;
-  /// Passes the record with every chunk verified, or nothing if no listed copy is intact.
-  void read_record(PatchId patch, RecordCallback callback) const;
+  /// Passes the record with every chunk verified, or nothing if no listed copy is intact. `blocks` is as in
+  /// RecordSelection.
+  void read_record(PatchId patch, RecordCallback callback, const std::vector<BlockId>& blocks = {}) const;
   /// Passes those of the records that are intact, in the order of `patches`.
-  void read_records(const std::vector<PatchId>& patches, std::function<void(std::vector<PatchRecord>)> callback) const;
+  void read_records(const std::vector<PatchId>& patches, std::function<void(std::vector<PatchRecord>)> callback,
+                    const std::vector<BlockId>& blocks = {}) const;
 
  private:
   struct Entry {
@@ -71,7 +74,7 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   };
 
   void add_batch(const SegmentFile& file, const BatchLocation& batch, const Buffer& metadata_bytes);
-  void read_entry(std::size_t index, PatchId patch, RecordCallback callback) const;
+  void read_entry(std::size_t index, PatchId patch, RecordCallback callback, const std::vector<BlockId>& blocks) const;
 
   Step step_;
   std::vector<SegmentFile> files_;
