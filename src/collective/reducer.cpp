@@ -11,13 +11,15 @@ constexpr Duration kChildTimeout = std::chrono::milliseconds(20);
 struct PartialsMessage {
   static constexpr MessageTraits kTraits{Protocol::kReduction, 1};
   std::vector<PartialReduction> partials;
-  NUDGE_FIELDS(partials)
+  RankedLoads loads;
+  NUDGE_FIELDS(partials, loads)
 };
 
 struct ResultsMessage {
   static constexpr MessageTraits kTraits{Protocol::kReduction, 2};
   std::vector<ResolvedReduction> results;
-  NUDGE_FIELDS(results)
+  std::vector<PredictedLoad> loads;  ///< By rank, or empty.
+  NUDGE_FIELDS(results, loads)
 };
 
 Buffer copy_doubles(const std::vector<double>& values) { return Buffer::copy_from(as_bytes(std::span(values))); }
@@ -30,6 +32,7 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, Callbacks callb
       callbacks_(std::move(callbacks)),
       forward_timer_(platform.clock, [this] { forward_partials(); }) {
   messenger.subscribe<PartialsMessage>([this](NodeId child, const PartialsMessage& message) {
+    add_loads(message.loads);
     for (const PartialReduction& partial : message.partials) {
       update_partial(partial.get_key(), partial, [&](OpenReduction& reduction) {
         reduction.unsent->merge_partial(partial);
@@ -40,13 +43,16 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, Callbacks callb
   });
   messenger.subscribe<ResultsMessage>([this](NodeId source, ResultsMessage message) {
     for (ResolvedReduction& result : message.results) result.values = Buffer::copy_from(result.values.get_bytes());
-    spread_results(std::move(message.results), source);
+    spread_results(std::move(message.results), std::move(message.loads), source);
   });
 }
 
 void Reducer::on_view(const View& view) {
   tree_ = find_tree_position(view, messenger_.get_self());
   open_reductions_.clear();
+  load_position_ = {view.get_base_step(), true};
+  unsent_loads_.clear();
+  loads_.assign(tree_.parent ? 0 : view.get_size(), {});
   expected_children_ = {tree_.children.begin(), tree_.children.end()};
 
   // A result may have reached only some survivors, and those no longer contribute to it.
@@ -88,10 +94,14 @@ void Reducer::forward_partials() {
       next_send_time = std::min(next_send_time, send_time);
       continue;
     }
+    if (advance_load_position(key, reduction.unsent->get_lifetime()))
+      add_loads({{tree_.rank, callbacks_.predict_load()}});
     message.partials.push_back(*std::exchange(reduction.unsent, std::nullopt));
-    reduction.last_send_time = now;
   }
-  if (!message.partials.empty()) messenger_.send(*tree_.parent, message);
+  if (!message.partials.empty()) {
+    message.loads = std::exchange(unsent_loads_, {});
+    messenger_.send(*tree_.parent, message);
+  }
   if (next_send_time != TimePoint::max()) forward_timer_.start(next_send_time - now);
 }
 
@@ -116,24 +126,41 @@ void Reducer::update_partial(ReductionKey key, const PartialReduction& prototype
 }
 
 TimePoint Reducer::get_send_time(const OpenReduction& reduction) const {
-  if (!std::ranges::includes(reduction.reported_children, expected_children_)) {
-    return reduction.unsent_since + kChildTimeout;
+  const bool has_all_children = std::ranges::includes(reduction.reported_children, expected_children_);
+  return has_all_children ? TimePoint::min() : reduction.unsent_since + kChildTimeout;
+}
+
+bool Reducer::advance_load_position(ReductionKey key, Lifetime lifetime) {
+  const LoadPosition position = std::max(load_position_, {key.step, lifetime == Lifetime::kPersistent});
+  return std::exchange(load_position_, position) != position;
+}
+
+void Reducer::add_loads(const RankedLoads& loads) {
+  if (tree_.parent) unsent_loads_.insert(unsent_loads_.end(), loads.begin(), loads.end());
+  for (const auto& [rank, load] : loads) {
+    if (rank < loads_.size()) loads_[rank] = {load, load_position_.first};
   }
-  // Patches that are stolen late add further parts. Spacing them bounds the message rate near the root.
-  if (!reduction.last_send_time || tree_.children.empty()) return TimePoint::min();
-  return *reduction.last_send_time + kTreeRadix * platform_.network.get_link_estimate().message_cpu_time;
 }
 
 void Reducer::resolve_complete_reductions() {
   std::vector<ResolvedReduction> results;
+  bool has_loads = false;
   for (const auto& [key, reduction] : open_reductions_) {
     if (!reduction.unsent || !reduction.unsent->is_complete()) continue;
     results.push_back({key, reduction.unsent->get_lifetime(), copy_doubles(reduction.unsent->compute_values())});
+    has_loads |= advance_load_position(key, results.back().lifetime);
   }
-  spread_results(std::move(results), messenger_.get_self());
+  std::vector<PredictedLoad> loads;
+  if (has_loads) {
+    add_loads({{tree_.rank, callbacks_.predict_load()}});
+    // A member without patches sends nothing.
+    for (const auto& [load, step] : loads_)
+      loads.push_back(step + kMaxReductionLag < load_position_.first ? PredictedLoad{} : load);
+  }
+  spread_results(std::move(results), std::move(loads), messenger_.get_self());
 }
 
-void Reducer::spread_results(std::vector<ResolvedReduction> results, NodeId source) {
+void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source) {
   std::erase_if(results, [this](const ResolvedReduction& result) {
     return result.key.step <= committed_step_ || results_.contains(result.key);
   });
@@ -142,9 +169,10 @@ void Reducer::spread_results(std::vector<ResolvedReduction> results, NodeId sour
   std::vector<NodeId> neighbors(tree_.children.rbegin(), tree_.children.rend());
   if (tree_.parent) neighbors.push_back(*tree_.parent);
   std::erase(neighbors, source);
-  const ResultsMessage message{std::move(results)};
+  const ResultsMessage message{std::move(results), std::move(loads)};
   messenger_.send_to_all(neighbors, message);
   for (const ResolvedReduction& result : message.results) store_result(result);
+  if (!message.loads.empty()) callbacks_.on_loads(message.loads);
   callbacks_.on_results();
 }
 

@@ -42,6 +42,7 @@ struct Activation : ActivationState {
   struct TaskState {
     std::uint32_t compute_index = 0;  ///< Among the stage's compute tasks.
     std::uint32_t queue_entry = 0;    ///< The one valid entry of a queued compute task, or zero.
+    float estimated_seconds = 0;      ///< Of that entry.
     bool is_compute = false;
     bool unblocks_remote_send = false;
     Duration ready_interior_time{};  ///< The engine's time in interior tasks when this one became ready.

@@ -81,6 +81,7 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   router.set_idle(idle_worker_count_ > 0);
   // Short jobs produce the halos, so the batches are complete when none is left.
   if (!has_job || worker.shard != nullptr || (queue.get_short_job_count() == 0 && job->is_measured())) router.flush();
+  notify_lender(worker_index, job);
   if (!has_job) return nullptr;
 
   ++started_job_count_;
@@ -88,18 +89,36 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
                            queue.get_short_job_count() > kShortJobsPerWakeup ||
                            engine_.get_shards().get_runnable_count() > 0;
   if (idle_worker_count_ > 0 && has_surplus) context_.platform.executor.wake_worker();
-  if (context_.trace.is_recording()) worker.traced_start_time = context_.platform.clock.get_time();
+  if (context_.trace.is_recording() && !worker.has_lender_job) {
+    worker.traced_start_time = context_.platform.clock.get_time();
+  }
   return job;
 }
 
-void Dispatcher::complete_job(std::size_t worker_index, Duration /*cpu_time*/) {
+void Dispatcher::notify_lender(std::size_t worker_index, const Job* job) {
+  JobBatch& batch = *workers_[worker_index].batch;
+  if (is_halted_ || engine_.has_failed()) return;
+  if (job == nullptr) return engine_.get_lender().on_dispatch(worker_index, 0);
+  if (job != &batch || !batch.is_measured()) return;
+  double seconds = 0;
+  for (const JobBatch::Item& item : batch.get_items()) seconds += item.work.estimated_seconds;
+  engine_.get_lender().on_dispatch(worker_index, seconds);
+}
+
+void Dispatcher::complete_job(std::size_t worker_index, Duration cpu_time) {
   Worker& worker = workers_[worker_index];
   Shard* shard = std::exchange(worker.shard, nullptr);
   if (worker.traced_start_time) {
     trace_jobs(worker_index, shard != nullptr ? shard->get_effects().traced_jobs : list_traced_jobs(*worker.batch));
   }
   engine_.set_in_worker(true);
-  shard != nullptr ? engine_.finish_slice(worker_index, idle_worker_count_) : complete_batch(*worker.batch);
+  if (shard != nullptr) {
+    engine_.finish_slice(worker_index, idle_worker_count_);
+  } else {
+    if (worker.has_lender_job || worker.batch->is_measured())
+      engine_.get_lender().on_compute_end(worker_index, cpu_time);
+    if (!std::exchange(worker.has_lender_job, false)) complete_batch(*worker.batch);
+  }
   if (worker.has_taken_reserve) {
     complete_batch(*worker.reserve);
     worker.reserve->assign_work({}, true);
@@ -166,6 +185,10 @@ Job* Dispatcher::assign_job(std::size_t worker_index) {
     return worker.batch.get();
   }
   std::swap(worker.batch, worker.reserve);
+  if (Job* job = worker.batch->get_items().empty() ? engine_.get_lender().acquire_job(worker_index) : nullptr) {
+    worker.has_lender_job = true;
+    return job;
+  }
   if (worker.batch->get_items().empty() && engine_.has_task_before_shards()) assign_compute_tasks(*worker.batch);
   if (worker.batch->get_items().empty()) {
     if (worker.shard = engine_.begin_slice(worker_index); worker.shard != nullptr) return worker.shard;
@@ -189,7 +212,6 @@ void Dispatcher::assign_compute_tasks(JobBatch& batch) {
 }
 
 void Dispatcher::start_items(JobBatch& batch) {
-  TimePoint start_time = context_.platform.clock.get_time();
   for (JobBatch::Item& item : batch.get_items()) {
     Activation& activation = *item.work.activation;
     if (item.work.task == ReadyWork::kAdvance) {
@@ -198,9 +220,10 @@ void Dispatcher::start_items(JobBatch& batch) {
           engine_.get_window().is_stored(activation.id.step) ? &engine_.get_record_context() : nullptr;
       continue;
     }
-    if (inspector_ && batch.is_measured() && activation.running_task_count == 0) inspector_(activation, item.work.task);
-    engine_.start_task(activation, item.work.task, start_time);
-    start_time += from_seconds(item.work.estimated_seconds);
+    if (batch.is_measured() && activation.running_task_count == 0) {
+      engine_.get_lender().on_task_start(activation, item.work.task);
+    }
+    engine_.start_task(activation, item.work.task);
   }
 }
 

@@ -17,9 +17,6 @@ namespace nudge {
 
 class Dispatcher final : private JobSource {
  public:
-  /// Called just before a compute task starts, if no other task of the activation is running.
-  using TaskInspector = std::function<void(Activation&, TaskIndex)>;
-
   Dispatcher(const EngineContext& context, Engine& engine);
 
   void submit_job(BackgroundJob job);
@@ -27,10 +24,6 @@ class Dispatcher final : private JobSource {
   void set_halted(bool is_halted);
   /// While the run is paused or recovering, all idle time counts as recovery.
   void set_paused(bool is_paused);
-  void set_task_inspector(TaskInspector inspector) {
-    inspector_ = std::move(inspector);
-    engine_.disable_shards();
-  }
   /// Adds the idle time so far to the node's counters.
   void update_idle_times();
 
@@ -54,6 +47,7 @@ class Dispatcher final : private JobSource {
     std::unique_ptr<JobBatch> reserve;
     Shard* shard = nullptr;  ///< Runs in place of `batch`.
     std::atomic<bool> has_taken_reserve = false;
+    bool has_lender_job = false;                 ///< It runs instead of `batch`.
     std::optional<TimePoint> traced_start_time;  ///< Of a job that started while a trace was recorded.
 
     IdleCause idle_cause = &IdleTimes::recovery;  ///< Null while it has a job.
@@ -67,6 +61,7 @@ class Dispatcher final : private JobSource {
   [[nodiscard]] Job* assign_job(std::size_t worker_index);
   void assign_compute_tasks(JobBatch& batch);
   void start_items(JobBatch& batch);
+  void notify_lender(std::size_t worker_index, const Job* job);
   void complete_batch(JobBatch& batch);
   void complete_item(JobBatch::Item& item);
   void cancel_items(std::span<const JobBatch::Item> items);
@@ -80,7 +75,6 @@ class Dispatcher final : private JobSource {
   std::size_t idle_worker_count_;
   std::deque<BackgroundJob> background_jobs_;
   std::vector<ReadyWork> popped_work_;  ///< Reused, so that the hot path does not allocate.
-  TaskInspector inspector_;
   std::uint64_t started_job_count_ = 0;
   bool is_halted_ = false;
   bool is_paused_ = false;

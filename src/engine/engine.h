@@ -13,6 +13,7 @@
 #include "engine/shard_scheduler.h"
 #include "engine/step_failure.h"
 #include "engine/step_window.h"
+#include "engine/task_lender.h"
 #include "routing/router.h"
 
 namespace nudge {
@@ -49,7 +50,7 @@ class Engine {
   // For the dispatcher. While it is in a worker, that worker will call run_deferred_calls and look for work, so nobody
   // is woken.
   void set_in_worker(bool is_in_worker) { is_in_worker_ = is_in_worker; }
-  void start_task(Activation& activation, TaskIndex task, TimePoint start_time);
+  void start_task(Activation& activation, TaskIndex task);
   /// Queues a started task again, which has not run.
   void cancel_compute_task(Activation& activation, TaskIndex task);
   /// Starts loading the local activations to which finish_task will deliver the messages.
@@ -65,6 +66,16 @@ class Engine {
   /// Makes the deferred calls to the reducer, storage and the sampler, which may call back.
   void run_deferred_calls();
 
+  // For the lender, which is set before the first view.
+  void set_lender(TaskLender& lender) { lender_ = &lender; }
+  void count_tasks(const KernelTimes::Entry& tasks);
+  /// Takes a compute task out of the ready queue, until it is finished or queued again.
+  void lend_task(Activation& activation, TaskIndex task);
+  void requeue_lent_task(Activation& activation, TaskIndex task) { queue_task(activation, task); }
+  /// The task's changes to the blocks have been applied.
+  void finish_lent_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
+
+  [[nodiscard]] TaskLender& get_lender() const { return *lender_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] const std::optional<StepFailure>& get_step_failure() const { return step_failure_; }
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
@@ -92,9 +103,9 @@ class Engine {
   [[nodiscard]] Duration get_light_task_time(const Activation& activation) const;
   void continue_activation(Activation& activation, const AppliedWork& work);
   void update_load(Activation& activation, const AppliedWork& work);
-  void count_tasks(const KernelTimes::Entry& tasks);
   void send_message(PatchMessage message, bool is_deferrable);
   void add_contribution(Activation& activation, Contribution contribution);
+  void complete_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
   void enter_stage(Activation& activation);
   void classify_tasks(Activation& activation);
   void queue_task(Activation& activation, TaskIndex task);
@@ -115,6 +126,7 @@ class Engine {
   Reducer reducer_;
   Router router_;
   StepWindow window_;
+  TaskLender* lender_ = nullptr;
   LoadSampler sampler_;
   ShardScheduler shards_;
   /// A stage cannot end before its results arrive, so these are all in their stages.
@@ -133,6 +145,7 @@ class Engine {
   Timer deferred_call_timer_;
   // Reused, so that the hot path does not allocate.
   std::vector<TaskIndex> ready_tasks_;
+  std::vector<TaskIndex> compute_tasks_;
   std::vector<TaskIdentity> task_identities_;
 };
 

@@ -24,7 +24,8 @@ void Engine::start_step(Activation& activation) {
   const auto [patch, step] = activation.id;
   // A shard runs the tasks of a patch one after another, so it takes several patches to occupy each worker.
   const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * context_.platform.executor.get_worker_count();
-  if (!has_shards_ || !activation.is_light || !has_enough_patches || shards_.has_patch(patch)) {
+  if (!has_shards_ || !activation.is_light || !has_enough_patches || shards_.has_patch(patch) ||
+      lender_->select_for_audit(activation)) {
     return queue_advance(activation);
   }
   const Step stored_step = window_.get_commit_step(step);

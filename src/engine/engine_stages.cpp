@@ -3,6 +3,7 @@
 
 #include "engine/engine.h"
 #include "engine/reduction_inputs.h"
+#include "graph/task_transfer.h"
 
 namespace nudge {
 namespace {
@@ -14,27 +15,30 @@ constexpr std::size_t kMaxKernelNameCount = 64;
 
 void Engine::begin_stage(Activation& activation) {
   task_identities_.clear();
-  for (const StageGraph::Task& task : activation.execution.get_graph().get_tasks()) {
-    if (task.kind == TaskKind::kCompute) task_identities_.push_back({task.kernel, task.argument});
+  compute_tasks_.clear();
+  const std::span<const StageGraph::Task> tasks = activation.execution.get_graph().get_tasks();
+  for (TaskIndex task = 0; task < tasks.size(); ++task) {
+    if (tasks[task].kind != TaskKind::kCompute) continue;
+    task_identities_.push_back({tasks[task].kernel, tasks[task].argument});
+    compute_tasks_.push_back(task);
   }
-  cost_model_.begin_stage(activation.cost, task_identities_);
+  cost_model_.begin_stage(activation.cost, task_identities_,
+                          count_transfer_bytes(activation.execution, compute_tasks_));
   activation.update_neighbors();
   enter_stage(activation);
 }
 
-void Engine::start_task(Activation& activation, TaskIndex task, TimePoint start_time) {
+void Engine::start_task(Activation& activation, TaskIndex task) {
   ++activation.running_task_count;
   const Activation::TaskState& state = activation.tasks[task];
   if (state.unblocks_remote_send)
     context_.counters.halo_task_wait.add_sample(interior_time_ - state.ready_interior_time);
   if (!state.is_compute) return;
-  cost_model_.begin_task(activation.cost, state.compute_index, start_time);
   router_.begin_stage({activation.id.step, activation.execution.get_stage_info().stage_index});
 }
 
 void Engine::cancel_compute_task(Activation& activation, TaskIndex task) {
   --activation.running_task_count;
-  CostModel::cancel_task(activation.cost, activation.tasks[task].compute_index);
   queue_compute_task(activation, task);
 }
 
@@ -50,16 +54,33 @@ void Engine::prefetch_destinations(const TaskOutputs& outputs) const {
 void Engine::finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time) {
   --activation.running_task_count;
   if (activation.tasks[task].is_compute) {
+    if (!activation.tasks[task].unblocks_remote_send) {
+      interior_time_ += cpu_time / context_.platform.executor.get_worker_count();
+    }
+    count_tasks({activation.execution.get_graph().get_tasks()[task].kernel, 1, cpu_time});
+  }
+  complete_task(activation, task, outputs, cpu_time);
+}
+
+void Engine::lend_task(Activation& activation, TaskIndex task) {
+  NUDGE_CHECK(activation.tasks[task].queue_entry != 0);
+  queue_.remove_compute_task(activation, task);
+}
+
+void Engine::finish_lent_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time) {
+  NUDGE_CHECK(activation.execution.is_task_ready(task) && activation.tasks[task].queue_entry == 0);
+  complete_task(activation, task, outputs, cpu_time);
+  schedule_deferred_calls();
+}
+
+void Engine::complete_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time) {
+  if (activation.tasks[task].is_compute) {
     if (cost_model_.finish_task(activation.id.patch, activation.cost, activation.tasks[task].compute_index, cpu_time)) {
       for (TaskIndex other = 0; other < activation.tasks.size(); ++other) {
         if (activation.tasks[other].queue_entry != 0) queue_compute_task(activation, other);
       }
     }
     activation.add_task_time(cpu_time);
-    if (!activation.tasks[task].unblocks_remote_send) {
-      interior_time_ += cpu_time / context_.platform.executor.get_worker_count();
-    }
-    count_tasks({activation.execution.get_graph().get_tasks()[task].kernel, 1, cpu_time});
     context_.counters.tasks_reexecuted += activation.id.step <= activation.last_repeated_step ? 1 : 0;
   }
   activation.execution.complete_task(task, ready_tasks_);
@@ -151,6 +172,7 @@ void Engine::queue_task(Activation& activation, TaskIndex task) {
   if (!state.is_compute) return queue_.push_short_job(activation, task);
 
   queue_compute_task(activation, task);
+  lender_->on_task_ready(activation, task);
 }
 
 void Engine::queue_compute_task(Activation& activation, TaskIndex task) {

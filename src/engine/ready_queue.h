@@ -2,12 +2,28 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <tuple>
 #include <vector>
 
 #include "engine/activation.h"
 
 namespace nudge {
+
+/// Orders the stages of all steps.
+using StageKey = std::uint64_t;
+inline constexpr unsigned kStageBits = 20;
+/// The lowest runs first: the task's StageKey, plus kInteriorPriority unless it unblocks a remote send.
+using TaskPriority = std::uint64_t;
+inline constexpr TaskPriority kInteriorPriority = std::uint64_t{1} << 63U;
+inline constexpr StageKey kMaxStageKey = kInteriorPriority - 1;
+
+[[nodiscard]] constexpr StageKey make_stage_key(Step step, std::uint32_t stage_index) {
+  return step.value << kStageBits | stage_index;
+}
+[[nodiscard]] inline StageKey get_stage_key(const Activation& activation) {
+  return make_stage_key(activation.id.step, activation.execution.get_stage_info().stage_index);
+}
 
 struct ReadyWork {
   /// In place of a task: finish the activation's stage if it has one, and begin the next.
@@ -32,6 +48,14 @@ class ReadyQueue {
   /// Replaces the task's entry, if it is queued already.
   void push_compute_task(Activation& activation, TaskIndex task, std::uint32_t order, float estimated_seconds);
 
+  /// Does nothing unless the task is queued.
+  void remove_compute_task(Activation& activation, TaskIndex task);
+  [[nodiscard]] TaskPriority get_priority(const Activation& activation, TaskIndex task) const;
+  /// Of the compute task that runs next. Nothing if none is queued.
+  [[nodiscard]] std::optional<TaskPriority> find_next_priority();
+  /// The sum of the queued compute tasks' estimates.
+  [[nodiscard]] double get_ready_seconds() const { return ready_seconds_; }
+
   /// Appends the next microsecond jobs, at most `max_count`, to the empty `batch`. It stays empty only if none is
   /// ready.
   void pop_short_jobs(std::size_t max_count, std::vector<ReadyWork>& batch);
@@ -40,15 +64,18 @@ class ReadyQueue {
 
   /// True if a compute task unblocks a remote send, or belongs to a step before `step`.
   [[nodiscard]] bool has_task_before(Step step) const;
-  /// Both counts include replaced entries, and the work of activations that have left.
+  /// Both counts include the work of activations that have left.
   [[nodiscard]] std::size_t get_short_job_count() const { return short_jobs_.size(); }
-  [[nodiscard]] std::size_t get_compute_task_count() const { return compute_tasks_.size(); }
+  [[nodiscard]] std::size_t get_compute_task_count() const { return ready_task_count_; }
 
  private:
   struct ComputeTask {
     std::uint64_t major_key;
     std::uint64_t minor_key;
     ReadyWork work;
+
+    /// False if the entry was removed or replaced.
+    [[nodiscard]] bool is_valid() const;
   };
   struct RunsLater {
     bool operator()(const ComputeTask& left, const ComputeTask& right) const {
@@ -60,6 +87,8 @@ class ReadyQueue {
   std::vector<ComputeTask> compute_tasks_;
   std::vector<ComputeTask> candidates_;
   std::uint32_t push_count_ = 0;
+  std::size_t ready_task_count_ = 0;
+  double ready_seconds_ = 0;
   bool has_priorities_ = true;
 };
 

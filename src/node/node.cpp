@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "balancing/balancer.h"
-#include "engine/task_auditor.h"
+#include "lending/loan_scheduler.h"
 #include "node/invocation_settings.h"
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
@@ -44,7 +44,7 @@ class Node::Components final : public ControlObserver {
         dispatcher(context, engine),
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
-        auditor(context, dispatcher, options.audit_fraction),
+        lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
         census(context, engine, dispatcher, options.origin_source,
                {.create_initial_map =
                     [this, policy = options.policy] { return create_initial_map(policy, context.application, *view); },
@@ -62,9 +62,9 @@ class Node::Components final : public ControlObserver {
     view = new_view;
     messenger.begin_epoch(view->get_epoch(), [this] {
       storage->on_view(view);
+      lender.on_view(view);
       engine.on_view(view);
       balancer.on_view(view, control->get_settings());
-      auditor.on_view(*view);
       census.on_view(view);
       deadlock_detector.on_view(*view);
       dispatcher.update_idle_times();
@@ -75,6 +75,7 @@ class Node::Components final : public ControlObserver {
   void on_commit(const CommitRecord& commit) override {
     storage->on_commit(commit);
     engine.on_commit(commit);
+    lender.on_commit(commit.step);
     census.on_commit(commit);
     deadlock_detector.on_commit();
     trace.on_commit(commit.step);
@@ -106,7 +107,7 @@ class Node::Components final : public ControlObserver {
   Engine engine;
   Dispatcher dispatcher;
   Balancer balancer;
-  TaskAuditor auditor;
+  LoanScheduler lender;
   Census census;
   DeadlockDetector deadlock_detector;
   ViewPointer view;

@@ -99,7 +99,7 @@ DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};
   for (const Protocol protocol :
-       {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery}) {
+       {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery, Protocol::kStealing}) {
     activity.messages_in_transit += context_.messenger.get_send_surplus(protocol);
   }
   if (const Activation* oldest = engine_.get_table().find_oldest_live()) activity.oldest_step = oldest->id.step;

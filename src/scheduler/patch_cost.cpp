@@ -18,19 +18,8 @@ constexpr float kRunCountWeight = 0.25F;
 /// A task whose average falls below this is forgotten.
 constexpr float kMinRunsPerStep = 0.05F;
 
-/// Of a ChangeCalibrator's sums, per sample.
-constexpr float kDecay = 0.99F;
-
-/// Keeps a run of wrong predictions from hiding the next real change entirely.
-constexpr float kMinOwnChangeShare = 0.1F;
-
-constexpr float kMinInferredChangeShare = 0.7F;
 /// A scaled estimate stays below this multiple of the node's longest task, as one slow measurement can give any ratio.
 constexpr float kMaxScaledTaskFactor = 2;
-
-/// Of one patch in the recent share of increases. A missed increase costs more than a false one.
-constexpr float kIncreaseWeight = 0.2F;
-constexpr float kNoIncreaseWeight = 0.1F;
 
 /// An overrun is a task that is this long, and this many times longer than its estimate.
 constexpr float kMinOverrunSeconds = 2e-3F;
@@ -38,7 +27,7 @@ constexpr float kOverrunFactor = 2.5F;
 constexpr std::uint32_t kDistrustedTaskCount = 32;
 
 /// The high bits of a task order.
-enum class OrderClass : std::uint8_t { kProbe, kUnknown, kLocal };
+enum class OrderClass : std::uint8_t { kProbe, kCheap, kUnknown, kLendable };
 constexpr unsigned kOrderClassShift = 29;
 
 std::uint32_t make_order(OrderClass order_class, std::uint32_t key) {
@@ -46,10 +35,6 @@ std::uint32_t make_order(OrderClass order_class, std::uint32_t key) {
 }
 
 float get_relative_error(float left, float right) { return std::max(left, right) / std::min(left, right) - 1; }
-
-float get_elapsed_seconds(const StageTask& task, TimePoint now) {
-  return task.start_time && now > *task.start_time ? static_cast<float>(to_seconds(now - *task.start_time)) : 0;
-}
 
 /// Searches from `first_index` on, cyclically: tasks usually recur in the same order.
 std::uint32_t find_or_add_task(decltype(PatchCost::history)& history, TaskIdentity identity, std::size_t first_index) {
@@ -84,40 +69,27 @@ float InheritedCostPredictor::predict_seconds(float parent_seconds) const {
   return std::max(child_mean_ + slope * (parent_seconds - parent_mean_), kMinTaskSeconds);
 }
 
-void ChangeCalibrator::add_sample(float factor, float old_seconds, float seconds) {
-  if (factor == 1) return;
-
-  Sums& sums = sums_.at(factor > 1 ? 1 : 0);
-  sums.predicted_change = kDecay * sums.predicted_change + (factor - 1) * old_seconds;
-  sums.actual_change = kDecay * sums.actual_change + seconds - old_seconds;
-}
-
-float ChangeCalibrator::calibrate_factor(float factor, float min_share) const {
-  const Sums& sums = sums_.at(factor > 1 ? 1 : 0);
-  if (sums.predicted_change == 0) return factor;
-  return 1 + (factor - 1) * std::clamp(sums.actual_change / sums.predicted_change, min_share, 1.0F);
-}
-
 PatchCost CostModel::create_cost(const PatchCost* parent) {
   PatchCost cost;
   if (parent == nullptr) return cost;
+  cost.stage_count = parent->stage_count;
   for (const TaskHistory& task : parent->history) {
     const float runs_per_step = task.runs_per_step > 0 ? task.runs_per_step : static_cast<float>(task.run_count);
-    cost.history.push_back({.identity = task.identity, .seconds = task.seconds, .runs_per_step = runs_per_step});
+    cost.history.push_back({.identity = task.identity,
+                            .seconds = task.seconds,
+                            .runs_per_step = runs_per_step,
+                            .transfer_bytes = task.transfer_bytes});
   }
   return cost;
 }
 
 void CostModel::begin_step(PatchId /*patch*/, Step /*step*/, PatchCost& cost) {
   cost.is_measured = false;
-  cost.previous_stage_count = std::exchange(cost.stage_count, 0);
-  cost.previous_reduction_count = std::exchange(cost.reduction_count, 0);
+  if (cost.stage_count > 0) cost.previous_stage_count = std::exchange(cost.stage_count, 0);
   cost.measured_seconds = cost.predicted_seconds = 0;
-  cost.inferred_factor = 1;
 }
 
-void CostModel::begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks) {
-  cost.has_progressed = true;
+void CostModel::begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks, std::uint64_t transfer_bytes) {
   std::size_t next_index = cost.stage_tasks.empty() ? 0 : cost.stage_tasks.back().history_index + 1;
   erase_all(cost.stage_tasks);
   cost.stage_count += tasks.empty() ? 0 : 1;
@@ -131,28 +103,17 @@ void CostModel::begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks
       cost.probe_index = static_cast<std::uint32_t>(cost.stage_tasks.size());
     }
     cost.stage_seconds += seconds;
+    cost.history[history_index].transfer_bytes = static_cast<float>(transfer_bytes) / static_cast<float>(tasks.size());
     cost.stage_tasks.push_back({.history_index = history_index});
     next_index = history_index + 1;
   }
 }
 
-void CostModel::begin_task(PatchCost& cost, std::size_t task_index, TimePoint start_time) {
-  cost.stage_tasks.at(task_index).start_time = start_time;
-}
-
 bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task_index, Duration cpu_time) {
   const float seconds = std::max(static_cast<float>(to_seconds(cpu_time)), kMinTaskSeconds);
-  StageTask& stage_task = cost.stage_tasks.at(task_index);
-  stage_task.is_finished = true;
-  stage_task.start_time.reset();
-  TaskHistory& task = cost.history.at(stage_task.history_index);
+  TaskHistory& task = cost.history.at(cost.stage_tasks.at(task_index).history_index);
   const bool is_first_task = !cost.is_measured;
   if (task.run_count++ == 0 && task.sample_count > 0) {
-    if (const std::optional<float> change = find_cost_change(cost)) {
-      own_changes_.add_sample(*change, task.seconds, seconds);
-    } else {
-      inferred_changes_.add_sample(cost.inferred_factor, task.seconds, seconds);
-    }
     cost.measured_seconds += seconds;
     cost.predicted_seconds += task.seconds;
   }
@@ -163,19 +124,8 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   }
   update_history(task, seconds);
   longest_task_seconds_ = std::max(longest_task_seconds_, seconds);
-  cost.is_measured = cost.has_progressed = true;
-  if (cost.unpaid_price_seconds > 0) {
-    cost.unpaid_price_seconds -= seconds;
-    if (cost.unpaid_price_seconds <= 0) ++amortized_migration_count_;
-  }
-  const float change = is_first_task ? find_cost_change(cost).value_or(1) : 1;
-  if (is_large_change(change)) ++large_change_count_;
-  if (is_first_task) {
-    recent_increase_share_ = change > 1 && is_large_change(change)
-                                 ? std::lerp(recent_increase_share_, 1.0F, kIncreaseWeight)
-                                 : std::lerp(recent_increase_share_, 0.0F, kNoIncreaseWeight);
-  }
-  return change != 1;
+  cost.is_measured = true;
+  return is_first_task && estimate_cost_change(cost) != 1;
 }
 
 void CostModel::finish_step(PatchCost& cost) {
@@ -190,69 +140,37 @@ void CostModel::finish_step(PatchCost& cost) {
 
 std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const {
   const auto random_key = static_cast<std::uint32_t>(mix_bits(patch.value));
-  if (!cost.is_measured && task_index == cost.probe_index) {
-    // Cheap patches first, since an increase must be found sooner than a decrease. Within a factor of 4 the order is
-    // random, so that the first measurements sample the whole node.
-    const std::uint32_t cost_class = std::bit_cast<std::uint32_t>(cost.stage_seconds) << 1U & 0xfe000000U;
-    return make_order(OrderClass::kProbe, cost_class | random_key >> 7U);
+  const TaskHistory& task = cost.history.at(cost.stage_tasks.at(task_index).history_index);
+  const float seconds = cost.stage_seconds * estimate_cost_change(cost);
+  // Non-negative floats order as their bits do. The low bits of a key keep the tasks of one patch together.
+  const std::uint32_t cost_key = std::bit_cast<std::uint32_t>(seconds) << 1U;
+  if (seconds >= cheap_seconds_per_byte_ * task.transfer_bytes * static_cast<float>(cost.stage_tasks.size())) {
+    return make_order(task.sample_count > 0 ? OrderClass::kLendable : OrderClass::kUnknown,
+                      (~cost_key & 0xffff0000U) | random_key >> 16U);
   }
-  // Non-negative floats order as their bits do. The low bits of the key keep the tasks of one patch together.
-  const std::uint32_t descending_key =
-      (~std::bit_cast<std::uint32_t>(cost.stage_seconds * find_cost_change(cost).value_or(1)) << 1U & 0xffff0000U) |
-      random_key >> 16U;
-
-  const bool is_known = cost.history.at(cost.stage_tasks.at(task_index).history_index).sample_count > 0;
-  return make_order(is_known ? OrderClass::kLocal : OrderClass::kUnknown, descending_key);
+  if (!cost.is_measured && task_index == cost.probe_index) {
+    // An increase must be found early. Within a factor of 4 the order is random, so that the first measurements sample
+    // the whole node.
+    return make_order(OrderClass::kProbe, (cost_key & 0xfe000000U) | random_key >> 7U);
+  }
+  return make_order(OrderClass::kCheap, (cost_key & 0xffff0000U) | random_key >> 16U);
 }
 
 float CostModel::estimate_stage_task_seconds(const PatchCost& cost, std::size_t task_index) const {
   const TaskHistory& task = cost.history.at(cost.stage_tasks.at(task_index).history_index);
-  const float factor = task.run_count > 0 ? 1 : find_cost_change(cost).value_or(cost.inferred_factor);
-  return estimate_task_seconds(task) * std::max(factor, 1.0F);
+  const float seconds = estimate_task_seconds(task);
+  if (task.run_count > 0) return seconds;
+  return std::min(seconds * estimate_cost_change(cost),
+                  std::max(seconds, kMaxScaledTaskFactor * longest_task_seconds_));
 }
 
-WorkEstimate CostModel::estimate_work(const PatchCost& cost, TimePoint now) const {
-  const std::optional<float> change = find_cost_change(cost);
-  const float factor = change ? own_changes_.calibrate_factor(*change, kMinOwnChangeShare)
-                              : inferred_changes_.calibrate_factor(cost.inferred_factor, kMinInferredChangeShare);
-  const auto estimate_seconds = [&](const TaskHistory& task) {
-    if (factor == 1 || task.run_count > 0 || task.sample_count == 0) return estimate_task_seconds(task);
-    return std::min(task.seconds * factor, std::max(task.seconds, kMaxScaledTaskFactor * longest_task_seconds_));
-  };
-  WorkEstimate work;
-  for (const TaskHistory& task : cost.history) {
-    const float seconds = estimate_seconds(task);
-    const auto run_count = static_cast<float>(task.run_count);
-    work.step_seconds += seconds * (task.runs_per_step > 0 ? task.runs_per_step : std::max(run_count, 1.0F));
-    work.remaining_seconds += seconds * std::max(task.runs_per_step - run_count, 0.0F);
-  }
-  // A pending task certainly runs, even if the step has exceeded its usual run count.
-  for (const StageTask& stage_task : cost.stage_tasks) {
-    if (stage_task.is_finished) continue;
-    const TaskHistory& task = cost.history.at(stage_task.history_index);
-    const float seconds = estimate_seconds(task);
-    work.has_unmeasured_task |= task.sample_count == 0;
-    const float counted_runs = std::clamp(task.runs_per_step - static_cast<float>(task.run_count), 0.0F, 1.0F);
-    work.remaining_seconds += seconds * (1 - counted_runs) - std::min(get_elapsed_seconds(stage_task, now), seconds);
-  }
-  work.remaining_seconds = std::max(work.remaining_seconds, 0.0);
-  return work;
-}
-
-std::optional<float> CostModel::find_cost_change(const PatchCost& cost) const {
-  if (cost.predicted_seconds == 0) return std::nullopt;
+float CostModel::estimate_cost_change(const PatchCost& cost) const {
+  if (cost.predicted_seconds == 0) return 1;
   return is_outlier(cost.measured_seconds, cost.predicted_seconds) ? cost.measured_seconds / cost.predicted_seconds : 1;
 }
 
-void CostModel::fix_predictions(PatchCost& cost) const {
-  for (TaskHistory& task : cost.history) {
-    task.seconds = estimate_task_seconds(task);
-    task.is_predicted = task.sample_count == 0;
-  }
-}
-
 float CostModel::estimate_task_seconds(const TaskHistory& task) const {
-  if (task.sample_count > 0 || task.is_predicted) return task.seconds;
+  if (task.sample_count > 0) return task.seconds;
   const auto predictor = predictors_by_kernel_.find(task.identity.kernel);
   if (predictor != predictors_by_kernel_.end()) return predictor->second.predict_seconds(task.seconds);
   return task.seconds > 0 ? task.seconds : kUnknownTaskSeconds;
@@ -268,9 +186,7 @@ void CostModel::update_history(TaskHistory& task, float seconds) {
   const float run_count = std::max(task.runs_per_step, static_cast<float>(task.run_count));
   const auto max_sample_count = static_cast<std::uint8_t>(std::clamp<float>(run_count / 4, kMaxSampleCount, 250));
   if (task.sample_count == 0) {
-    first_run_error_seconds_ = std::max(kDecay * first_run_error_seconds_, seconds - estimate_task_seconds(task));
-    predictors_by_kernel_[task.identity.kernel].add_sample(std::exchange(task.is_predicted, false) ? 0 : task.seconds,
-                                                           seconds);
+    predictors_by_kernel_[task.identity.kernel].add_sample(task.seconds, seconds);
   } else {
     // A long average starts again only at the first run of a step, where costs change.
     const bool may_restart = max_sample_count == kMaxSampleCount || task.run_count == 1;

@@ -16,7 +16,7 @@ class CostModelTest : public ::testing::Test {
   void begin_stage(PatchCost& target, std::size_t task_count) {
     std::vector<TaskIdentity> tasks(task_count);
     for (std::size_t index = 0; index < task_count; ++index) tasks[index].argument = index;
-    model.begin_stage(target, tasks);
+    model.begin_stage(target, tasks, 1000);
   }
   void run_step(PatchCost& target, const std::vector<int>& task_milliseconds, int stage_count = 1) {
     model.begin_step(kPatch, {}, target);
@@ -30,8 +30,8 @@ class CostModelTest : public ::testing::Test {
     model.begin_step(kPatch, {}, target);
     begin_stage(target, task_milliseconds.size());
   }
-  [[nodiscard]] double get_remaining_ms(Duration now = {}) const {
-    return 1e3 * model.estimate_work(cost, TimePoint(now)).remaining_seconds;
+  [[nodiscard]] double estimate_task_ms(std::size_t task_index) const {
+    return 1e3 * model.estimate_stage_task_seconds(cost, task_index);
   }
 
   CostModel model;
@@ -49,50 +49,44 @@ TEST_F(CostModelTest, DistrustsEstimatesForSomeTasksAfterAnOverrun) {
   EXPECT_FALSE(model.has_recent_overrun());
 }
 
-TEST_F(CostModelTest, CountsTheStagesThatHaveNotBegun) {
+TEST_F(CostModelTest, CountsTheRunsOfATaskInAStep) {
   run_step(cost, {2, 8}, 3);
-  EXPECT_NEAR(get_remaining_ms(), 30, 0.01);
-  model.finish_task(kPatch, cost, 0, milliseconds(2));
-  EXPECT_NEAR(get_remaining_ms(), 28, 0.01);
-  model.begin_task(cost, 1, {});
-  EXPECT_NEAR(get_remaining_ms(milliseconds(5)), 23, 0.01);
+  EXPECT_EQ(cost.history.at(1).estimate_run_count(), 3);
+  EXPECT_EQ(cost.previous_stage_count, 3U);
 }
 
 TEST_F(CostModelTest, AppliesOneTasksJumpToTheWholePatch) {
   run_step(cost, {2, 3});
   model.finish_task(kPatch, cost, 0, milliseconds(20));
-  EXPECT_NEAR(get_remaining_ms(), 30, 0.01);
+  EXPECT_NEAR(estimate_task_ms(1), 30, 0.01);
 }
 
 TEST_F(CostModelTest, BoundsAJumpByTheLongestMeasuredTask) {
   run_step(cost, {1, 20});
   model.finish_task(kPatch, cost, 0, milliseconds(15));
-  EXPECT_NEAR(get_remaining_ms(), 40, 0.01);
+  EXPECT_NEAR(estimate_task_ms(1), 40, 0.01);
 }
 
 TEST_F(CostModelTest, AveragesNoiseAndFollowsAJump) {
   run_step(cost, {10});
   run_step(cost, {12});
-  EXPECT_NEAR(get_remaining_ms(), 11, 0.01);
+  EXPECT_NEAR(estimate_task_ms(0), 11, 0.01);
   run_step(cost, {100});
-  EXPECT_NEAR(get_remaining_ms(), 100, 0.01);
+  EXPECT_NEAR(estimate_task_ms(0), 100, 0.01);
 }
 
-TEST_F(CostModelTest, RunsTheCheapestTaskFirstThenTheLongestPatch) {
-  PatchCost small_cost;
-  run_step(small_cost, {1, 2});
-  run_step(cost, {8, 3});
-  EXPECT_LT(model.get_task_order(kPatch, small_cost, 0), model.get_task_order(kPatch, cost, 0));
-  EXPECT_LT(model.get_task_order(kPatch, cost, 1), model.get_task_order(kPatch, cost, 0));
-  EXPECT_LT(model.get_task_order(kPatch, cost, 0), model.get_task_order(kPatch, small_cost, 1));
-}
-
-TEST_F(CostModelTest, CountsAMigrationOnceItsPriceIsAmortized) {
-  cost.unpaid_price_seconds = 5e-3F;
-  run_step(cost, {3});
-  EXPECT_EQ(model.get_amortized_migration_count(), 0U);
-  run_step(cost, {3, 3});
-  EXPECT_EQ(model.get_amortized_migration_count(), 1U);
+TEST_F(CostModelTest, RunsProbesThenCheapPatchesThenTheLongestPatch) {
+  model.set_cheap_seconds_per_byte(1e-5F);
+  std::array<PatchCost, 4> costs;
+  run_step(costs[0], {2, 1});
+  run_step(costs[1], {4, 5});
+  run_step(costs[2], {20, 20});
+  run_step(costs[3], {8, 3});
+  std::vector<std::uint32_t> orders;
+  for (const auto& [patch_index, task_index] : {std::pair(0, 1), {1, 0}, {0, 0}, {1, 1}, {2, 0}, {3, 1}}) {
+    orders.push_back(model.get_task_order(kPatch, costs.at(patch_index), task_index));
+  }
+  EXPECT_EQ(std::ranges::adjacent_find(orders, std::greater_equal()), orders.end());
 }
 
 TEST(InheritedCostPredictorTest, UsesTheParentsCostOnlyIfItPredicts) {

@@ -54,8 +54,7 @@ void SimulationRun::add_checkers(const ExpectedRun& expected) {
   cluster_.add_observer(*inspector_);
   injector_.set_data_loss_handler([this](Machine& machine) { inspector_->record_data_loss(machine); });
   checkers_.push_back(std::make_unique<DurabilityChecker>(cluster_, expected, *inspector_));
-  checkers_.push_back(
-      std::make_unique<ExactlyOnceChecker>(cluster_, expected, options_.cluster.node.audit_fraction > 0));
+  checkers_.push_back(std::make_unique<ExactlyOnceChecker>(cluster_, expected));
   checkers_.push_back(std::make_unique<CommitOrderChecker>(cluster_));
   checkers_.push_back(std::make_unique<PauseChecker>(cluster_));
   checkers_.push_back(std::make_unique<StatusChecker>(cluster_, *inspector_));

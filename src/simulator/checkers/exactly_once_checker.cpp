@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
+#include "lending/borrower.h"
 #include "simulator/intercepted_application.h"
 
 namespace nudge {
 
 void ExactlyOnceChecker::on_node_start(Machine& machine, NodeEnvironment& environment) {
-  if (allows_repeats_) return;
   const NodeId id = machine.get_platform().process.get_node_id();
   const auto application = std::make_shared<InterceptedApplication>(
       *environment.application, [this, &machine, id](const Application& inner, TaskContext& task) {
-        record_execution(machine, id, get_task_key(task));
+        if (!is_running_task_copy()) record_execution(machine, id, get_task_key(task));
         inner.run_task(task);
       });
   environment.add_decorator(environment.application, application);

@@ -9,13 +9,14 @@
 
 namespace nudge {
 
-/// Records which incarnation runs each task. A task may run again only after the incarnation that ran it has left the
-/// view, and never once its step is acknowledged. The commits must account for each compute task once.
+/// Records which incarnation runs each task in place. It may run so again only after that incarnation has left the
+/// view, and never once its step is acknowledged. Loans and audits run on private copies, which change nothing by
+/// themselves. The commits must account for each compute task once, whether it ran in place or a copy's result was
+/// applied.
 class ExactlyOnceChecker final : public Checker {
  public:
-  /// With `allows_repeats`, for runs with audits, only the commits' accounts are checked.
-  ExactlyOnceChecker(const SimulatedCluster& cluster, const ExpectedRun& expected, bool allows_repeats)
-      : Checker("exactly once"), cluster_(cluster), expected_(expected), allows_repeats_(allows_repeats) {}
+  ExactlyOnceChecker(const SimulatedCluster& cluster, const ExpectedRun& expected)
+      : Checker("exactly once"), cluster_(cluster), expected_(expected) {}
 
   void on_node_start(Machine& machine, NodeEnvironment& environment) override;
   void on_commit(Machine& machine, const CommitRecord& commit) override;
@@ -26,7 +27,6 @@ class ExactlyOnceChecker final : public Checker {
 
   const SimulatedCluster& cluster_;
   const ExpectedRun& expected_;
-  bool allows_repeats_;
   std::map<TaskKey, std::vector<NodeId>> executors_;
   std::map<Step, std::uint64_t> applied_counts_;
 };

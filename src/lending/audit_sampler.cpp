@@ -1,0 +1,73 @@
+#include "lending/audit_sampler.h"
+
+#include <cmath>
+
+namespace nudge {
+namespace {
+
+/// The default sample's executions, bytes and messages cost this share of the task time.
+constexpr double kSampleBudgetShare = 0.002;
+/// A sampled task runs when a worker is idle, or else this many steps later.
+constexpr std::uint64_t kSampleDelaySteps = 2;
+constexpr double kMessageEndsPerAudit = 4;
+
+}  // namespace
+
+void AuditSampler::set_partners(std::vector<NodeId> partners) {
+  partners_ = std::move(partners);
+  if (partners_.empty()) partners_.push_back(context_.messenger.get_self());
+}
+
+void AuditSampler::add_task_time(Duration cpu_time) { budget_seconds_ += kSampleBudgetShare * to_seconds(cpu_time); }
+
+bool AuditSampler::is_sample_due() const {
+  return budget_seconds_ >= std::max(required_seconds_, kMessageEndsPerAudit * costs_.get_message_seconds());
+}
+
+bool AuditSampler::select_activation(const Activation& activation, const ActivationTable& table) {
+  if (!is_sample_due() || selected_id_.step >= activation.id.step || draw_index(table.get_live().size()) != 0)
+    return false;
+  selected_id_ = activation.id;
+  selected_stage_count_ = static_cast<std::uint32_t>(draw_index(std::max(activation.cost.previous_stage_count, 1U)));
+  return true;
+}
+
+Activation* AuditSampler::draw_activation(const ActivationTable& table) {
+  if (Activation* selected = table.find_live(selected_id_)) {
+    return selected->cost.stage_count > selected_stage_count_ ? selected : nullptr;
+  }
+  return table.get_live().empty() ? nullptr : table.get_live()[draw_index(table.get_live().size())];
+}
+
+void AuditSampler::sample_task(const ActivationTable& table) {
+  Activation* drawn = is_sample_due() ? draw_activation(table) : nullptr;
+  if (drawn == nullptr || drawn->tasks.empty()) return;
+  Activation& activation = *drawn;
+  if (activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0) return;
+  const auto task = static_cast<TaskIndex>(draw_index(activation.tasks.size()));
+  if (activation.tasks[task].queue_entry == 0) return;
+
+  const NodeId partner = partners_[draw_index(partners_.size())];
+  const std::uint64_t size_bytes = count_transfer_bytes(activation.execution, {&task, 1});
+  if (size_bytes > loans_.count_free_bytes(partner)) return;
+  const double cost_seconds = kMessageEndsPerAudit * costs_.get_message_seconds() +
+                              2 * (activation.tasks[task].estimated_seconds +
+                                   costs_.estimate_transfer_seconds(static_cast<double>(size_bytes)));
+  // The budget is saved up for an expensive task, so that cheap ones do not take all of it.
+  if (cost_seconds > budget_seconds_) {
+    required_seconds_ = std::min(cost_seconds, 2 * budget_seconds_);
+    return;
+  }
+  budget_seconds_ -= cost_seconds;
+  const TaskPriority priority = kInteriorPriority | make_stage_key(activation.id.step + kSampleDelaySteps, 0);
+  borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, priority));
+}
+
+void AuditSampler::on_task_start(Activation& activation, TaskIndex task) {
+  if (audit_fraction_ <= 0) return;
+  if (std::ldexp(static_cast<double>(context_.platform.process.generate_random() >> 11U), -53) >= audit_fraction_)
+    return;
+  borrower_.add_own_tasks(loans_.start_audit(partners_[draw_index(partners_.size())], activation, task, 0));
+}
+
+}  // namespace nudge

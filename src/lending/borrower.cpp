@@ -1,0 +1,202 @@
+#include "lending/borrower.h"
+
+#include <algorithm>
+
+#include "engine/job_error.h"
+#include "graph/task_replay.h"
+
+namespace nudge {
+namespace {
+
+/// Results leave before their loan is finished once their tasks have taken this many times the cost of a message.
+constexpr double kReturnIntervalInMessages = 200;
+
+thread_local bool is_in_task_copy = false;
+
+}  // namespace
+
+bool is_running_task_copy() { return is_in_task_copy; }
+
+struct Borrower::PatchCopy {
+  NodeId owner;  ///< Zero for this node's own tasks.
+  BufferChain encoded_execution;
+  std::optional<std::byte> poison;
+  std::optional<PatchExecution> execution;  ///< Decoded by the first task's worker.
+  bool is_running = false;                  ///< Its tasks run one at a time, so that their effects can be told apart.
+  bool has_owner_left = false;
+};
+
+class Borrower::CopyJob final : public Job {
+ public:
+  explicit CopyJob(const Application& application) : application_(application) {}
+
+  void prepare() override {
+    call_and_store_error(result.error, [this] {
+      PatchCopy& patch = *work.patch;
+      if (!patch.execution) {
+        auto execution = decode<PatchExecution>(patch.encoded_execution);
+        execution.adopt_decoded(application_);
+        patch.execution = std::move(execution);
+        patch.encoded_execution.clear();
+      }
+      execution_ = &*patch.execution;
+      const TaskIndex task = work.task.index;
+      if (task >= execution_->get_graph().get_tasks().size() || !execution_->is_task_ready(task)) {
+        throw_error("{} is nondeterministic: task {} is ready on only one node",
+                    execution_->describe_call(application_, "build_stage"), task);
+      }
+      execution_->prepare_task(task);
+      recorder_.save_blocks(*execution_, task);
+    });
+  }
+
+  void run() override {
+    if (result.error) return;
+    is_in_task_copy = true;
+    call_and_store_error(result.error, [this] {
+      if (const std::optional<std::byte> poison = work.patch->poison) poison_stack(*poison);
+      execution_->run_task(application_, work.task.index, result.effects.outputs, work.patch->poison);
+    });
+    is_in_task_copy = false;
+  }
+
+  bool advance(Duration cpu_time) override {
+    result.cpu_time = cpu_time;
+    if (result.error) return false;
+    result.effects.blocks = recorder_.extract_effects(*execution_, work.task.index);
+    result.effects_hash = result.effects.compute_hash();
+    if (work.patch->poison) result.effects = {};
+    return false;
+  }
+
+  [[nodiscard]] bool is_measured() const override { return true; }
+
+  // After a run without an error.
+  [[nodiscard]] std::uint32_t get_kernel() const { return execution_->get_graph().get_tasks()[work.task.index].kernel; }
+  [[nodiscard]] TracedJob create_traced_job(std::size_t worker_index, TimePoint end_time) const {
+    TracedJob job{.activation = execution_->get_id(),
+                  .start_time = start_time.time_since_epoch(),
+                  .end_time = end_time.time_since_epoch(),
+                  .worker_index = static_cast<std::uint16_t>(worker_index),
+                  .kind = JobKind::kComputeTask};
+    job.kernel = get_kernel();
+    return job;
+  }
+
+  QueuedTask work;
+  TaskResult result;
+  TimePoint start_time;
+
+ private:
+  const Application& application_;
+  PatchExecution* execution_ = nullptr;
+  EffectRecorder recorder_;
+};
+
+double Borrower::QueuedTask::get_awaited_seconds() const {
+  return patch->owner == NodeId{} || patch->poison ? 0 : task.estimated_seconds;
+}
+
+Borrower::Borrower(const EngineContext& context, Engine& engine, const LoanCosts& costs, ResultHandler on_own_result)
+    : context_(context), engine_(engine), costs_(costs), on_own_result_(std::move(on_own_result)) {
+  while (jobs_.size() < context.platform.executor.get_worker_count()) {
+    jobs_.push_back(std::make_unique<CopyJob>(context.application));
+  }
+  context.messenger.subscribe<CancelMessage>(std::bind_front(&Borrower::cancel_tasks, this));
+}
+
+Borrower::~Borrower() = default;
+
+void Borrower::on_view(const View& view) {
+  const auto has_left = [&](NodeId owner) { return owner != NodeId{} && !view.find_rank(owner); };
+  std::erase_if(queue_, [&](const auto& entry) { return has_left(entry.second.patch->owner); });
+  std::erase_if(unsent_results_, [&](const auto& entry) { return has_left(entry.first); });
+  queued_seconds_ = 0;
+  for (const auto& [priority, queued] : queue_) queued_seconds_ += queued.get_awaited_seconds();
+  for (const auto& job : jobs_) {
+    if (job->work.patch && has_left(job->work.patch->owner)) job->work.patch->has_owner_left = true;
+  }
+}
+
+bool Borrower::decline_loan(NodeId owner, const LoanMessage& message) {
+  double wait_seconds = 0;
+  for (const auto& [priority, queued] : queue_) {
+    if (queued.patch->owner != owner) wait_seconds += queued.get_awaited_seconds() / static_cast<double>(jobs_.size());
+  }
+  if (wait_seconds <= std::max(to_seconds(message.max_wait), costs_.get_reply_seconds())) return false;
+  ReturnMessage& reply = unsent_results_[owner].message;
+  for (const LentPatch& patch : message.patches) {
+    for (const LentTask& task : patch.tasks) reply.results.push_back({.id = task.id, .is_cancelled = true});
+  }
+  send_results(owner);
+  return true;
+}
+
+void Borrower::add_tasks(NodeId owner, LentPatch patch) {
+  const auto copy = std::make_shared<PatchCopy>(PatchCopy{owner, std::move(patch.encoded_execution)});
+  if (patch.poison) copy->poison = std::byte{*patch.poison};
+  queued_seconds_ = get_queued_seconds();
+  for (const LentTask& task : patch.tasks) {
+    queued_seconds_ += queue_.emplace(task.priority, QueuedTask{copy, task})->second.get_awaited_seconds();
+  }
+}
+
+std::optional<TaskPriority> Borrower::find_next_priority() const {
+  const auto next = find_next_task();
+  return next == queue_.end() ? std::nullopt : std::optional(next->first);
+}
+
+std::pair<Job*, double> Borrower::start_job(std::size_t worker_index) {
+  CopyJob& job = *jobs_[worker_index];
+  const auto next = find_next_task();
+  NUDGE_CHECK(next != queue_.end() && !job.work.patch);
+  job.work = std::move(queue_.extract(next).mapped());
+  job.work.patch->is_running = true;
+  job.result = {.id = job.work.task.id};
+  job.start_time = context_.platform.clock.get_time();
+  queued_seconds_ -= job.work.get_awaited_seconds();
+  return {&job, job.work.get_awaited_seconds()};
+}
+
+void Borrower::complete_job(std::size_t worker_index) {
+  CopyJob& job = *jobs_[worker_index];
+  if (!job.work.patch) return;
+  const std::shared_ptr<PatchCopy> patch = std::exchange(job.work.patch, nullptr);
+  patch->is_running = false;
+  if (context_.trace.is_recording() && !job.result.error && !patch->poison) {
+    context_.trace.add_job(job.create_traced_job(worker_index, context_.platform.clock.get_time()));
+  }
+  if (patch->owner == NodeId{}) return on_own_result_(job.result);
+  if (!patch->poison && !job.result.error) engine_.count_tasks({job.get_kernel(), 1, job.result.cpu_time});
+  if (patch->has_owner_left) return;
+
+  UnsentResults& unsent = unsent_results_[patch->owner];
+  unsent.cpu_time += job.result.cpu_time;
+  unsent.message.results.push_back(std::move(job.result));
+  const auto has_same_owner = [&](const auto& entry) { return entry.second.patch->owner == patch->owner; };
+  if (to_seconds(unsent.cpu_time) > kReturnIntervalInMessages * costs_.get_message_seconds() ||
+      std::none_of(queue_.begin(), queue_.upper_bound(job.work.task.priority), has_same_owner)) {
+    send_results(patch->owner);
+  }
+}
+
+Borrower::Queue::const_iterator Borrower::find_next_task() const {
+  return std::ranges::find_if(queue_, [](const auto& entry) { return !entry.second.patch->is_running; });
+}
+
+void Borrower::cancel_tasks(NodeId owner, const CancelMessage& message) {
+  const std::size_t cancelled_count = std::erase_if(queue_, [&](const auto& entry) {
+    const auto& [patch, task] = entry.second;
+    if (patch->owner != owner || task.id < message.begin_id || task.id >= message.end_id) return false;
+    queued_seconds_ -= entry.second.get_awaited_seconds();
+    unsent_results_[owner].message.results.push_back({.id = task.id, .is_cancelled = true});
+    return true;
+  });
+  if (cancelled_count > 0) send_results(owner);
+}
+
+void Borrower::send_results(NodeId owner) {
+  context_.messenger.send(owner, unsent_results_.extract(owner).mapped().message);
+}
+
+}  // namespace nudge

@@ -1,0 +1,73 @@
+// Runs tasks on private copies of their patches, and returns their effects.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "engine/engine.h"
+#include "lending/loan_costs.h"
+#include "lending/messages.h"
+
+namespace nudge {
+
+/// For checkers: true while this thread runs a task on a private copy.
+[[nodiscard]] bool is_running_task_copy();
+
+/// It never touches an activation, so a thief that is paused or cut off can do no harm.
+class Borrower {
+ public:
+  using ResultHandler = std::function<void(TaskResult&)>;
+
+  /// `on_own_result` gets the results of add_own_tasks.
+  Borrower(const EngineContext& context, Engine& engine, const LoanCosts& costs, ResultHandler on_own_result);
+  ~Borrower();
+
+  /// Drops the tasks and results of owners that have left.
+  void on_view(const View& view);
+  /// Returns the tasks at once, and true, if they would have to wait for longer than `message.max_wait`.
+  [[nodiscard]] bool decline_loan(NodeId owner, const LoanMessage& message);
+  void add_tasks(NodeId owner, LentPatch patch);
+  void add_own_tasks(LentPatch patch) { add_tasks({}, std::move(patch)); }
+
+  /// Of the task that start_job would start. Nothing if none can start.
+  [[nodiscard]] std::optional<TaskPriority> find_next_priority() const;
+  /// Returns the job, and its estimated seconds if it is work for another node.
+  [[nodiscard]] std::pair<Job*, double> start_job(std::size_t worker_index);
+  /// Does nothing unless the worker has a job from start_job.
+  void complete_job(std::size_t worker_index);
+  /// The work for other nodes that has not started.
+  [[nodiscard]] double get_queued_seconds() const { return queue_.empty() ? 0 : queued_seconds_; }
+
+ private:
+  struct PatchCopy;
+  class CopyJob;
+  struct QueuedTask {
+    std::shared_ptr<PatchCopy> patch;
+    LentTask task;
+
+    [[nodiscard]] double get_awaited_seconds() const;
+  };
+  struct UnsentResults {
+    ReturnMessage message;
+    Duration cpu_time{};
+  };
+  using Queue = std::multimap<TaskPriority, QueuedTask>;
+
+  [[nodiscard]] Queue::const_iterator find_next_task() const;
+  void cancel_tasks(NodeId owner, const CancelMessage& message);
+  void send_results(NodeId owner);
+
+  const EngineContext& context_;
+  Engine& engine_;
+  const LoanCosts& costs_;
+  ResultHandler on_own_result_;
+  Queue queue_;
+  double queued_seconds_ = 0;
+  std::vector<std::unique_ptr<CopyJob>> jobs_;  ///< By worker.
+  std::map<NodeId, UnsentResults> unsent_results_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,90 @@
+#include "lending/load_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace nudge {
+namespace {
+
+/// The slowdown is averaged over this much task time per worker, which is long against a single stall.
+constexpr double kSlowdownWindowSeconds = 2;
+
+bool has_blocked_compute_task(const Activation& activation) {
+  for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
+    const PatchExecution& execution = activation.execution;
+    if (activation.tasks[task].is_compute && !execution.is_task_done(task) && !execution.is_task_ready(task))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void LoadMeter::finish_work(std::size_t worker_index, TimePoint now, Duration cpu_time) {
+  elapsed_seconds_ += to_seconds(now - std::exchange(workers_[worker_index], {}).start_time);
+  cpu_seconds_ += to_seconds(cpu_time);
+  const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(workers_.size());
+  if (cpu_seconds_ > window_seconds) elapsed_seconds_ *= window_seconds / std::exchange(cpu_seconds_, window_seconds);
+}
+
+double LoadMeter::get_slowdown() const {
+  // The prior of 1 keeps a stall during the first tasks from counting as a slow node.
+  const double prior_seconds = std::max(0.0, kSlowdownWindowSeconds / 4 - cpu_seconds_);
+  return std::max(1.0, (elapsed_seconds_ + prior_seconds) / (cpu_seconds_ + prior_seconds));
+}
+
+double LoadMeter::estimate_running_seconds(TimePoint now) const {
+  double seconds = 0;
+  for (const RunningWork& work : workers_) {
+    // A task that has overrun its estimate is expected to overrun by as much again.
+    if (work.estimated_seconds > 0) seconds += std::abs(work.estimated_seconds - to_seconds(now - work.start_time));
+  }
+  return seconds;
+}
+
+PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
+  const CostModel& model = engine_.get_cost_model();
+  double task_seconds = 0;
+  double lendable_seconds = 0;
+  // Sums over the lendable tasks, weighted by their seconds.
+  double gain_sum = 0;
+  double stage_count_sum = 0;
+  for (const Activation* live : engine_.get_table().get_live()) {
+    const Activation& activation = *live;
+    const PatchCost& cost = activation.cost;
+    for (const TaskHistory& task : cost.history) {
+      const double seconds = model.estimate_task_seconds(task);
+      const double step_seconds = seconds * task.estimate_run_count();
+      task_seconds += step_seconds;
+      if (activation.phase == Activation::Phase::kInShard || !costs.is_profitable(seconds, task.transfer_bytes))
+        continue;
+      lendable_seconds += step_seconds;
+      gain_sum += step_seconds * seconds / costs.estimate_transfer_seconds(task.transfer_bytes);
+      stage_count_sum += step_seconds * std::max({cost.stage_count, cost.previous_stage_count, 1U});
+    }
+  }
+  PredictedLoad load{.task_seconds = CompactFloat(task_seconds), .slowdown = CompactFloat(get_slowdown())};
+  if (lendable_seconds == 0) return load;
+  const double stage_count = stage_count_sum / lendable_seconds;
+  // A thief gets at most half of a stage's work.
+  if (lendable_seconds / stage_count < 2 * costs.get_min_loan_seconds()) return load;
+  load.lendable_seconds = CompactFloat(lendable_seconds);
+  load.transfer_share = CompactFloat(lendable_seconds / gain_sum);
+  load.message_seconds = CompactFloat(2 * costs.get_message_seconds() * stage_count);
+  return load;
+}
+
+StageKey LoadMeter::find_blocked_stage() const {
+  StageKey stage = kMaxStageKey;
+  for (const Activation* live : engine_.get_table().get_live()) {
+    const Activation& activation = *live;
+    const bool is_gated = activation.phase == Activation::Phase::kGated;
+    stage = std::min(stage, make_stage_key(activation.id.step + (is_gated ? 0 : 1), 0));
+    if (activation.phase != Activation::Phase::kInStage || get_stage_key(activation) >= stage) continue;
+    if (!activation.execution.is_awaiting_reduction() && !activation.execution.is_awaiting_message()) continue;
+    stage = get_stage_key(activation) + (has_blocked_compute_task(activation) ? 0 : 1);
+  }
+  return stage;
+}
+
+}  // namespace nudge

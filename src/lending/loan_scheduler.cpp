@@ -1,0 +1,281 @@
+#include "lending/loan_scheduler.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+/// Sending requests takes at most this share of a node's time, and so on average does receiving them.
+constexpr double kMaxRequestShare = 0.01;
+/// A victim divides its surplus as if at least this many partners had asked, because more requests usually follow.
+constexpr double kMinThiefCount = 2;
+/// A loan of this many message costs is large enough that dividing it further, or delaying it, gains nothing.
+constexpr double kEfficientLoanInMessages = 30;
+/// What a search for lendable tasks costs, and the share of the time that searches without a result may take.
+constexpr Duration kSearchTimePerActivation = std::chrono::nanoseconds(50);
+constexpr int kSearchIntervalFactor = 200;
+
+}  // namespace
+
+LendingMode get_lending_mode(std::string_view policy_name) {
+  if (policy_name == "none" || policy_name == "barrier") return LendingMode::kOff;
+  return policy_name == "shuffle" ? LendingMode::kAlways : LendingMode::kPriced;
+}
+
+LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction)
+    : context_(context),
+      engine_(engine),
+      mode_(mode),
+      worker_count_(static_cast<double>(context.platform.executor.get_worker_count())),
+      meter_(engine, context.platform.executor.get_worker_count()),
+      loans_(context, engine, costs_),
+      borrower_(context, engine, costs_, [this](TaskResult& result) { loans_.add_own_result(result); }),
+      audits_(context, costs_, loans_, borrower_, audit_fraction),
+      poll_(context, costs_, *this),
+      request_timer_(context.platform.clock, [this] { request_tasks(context_.platform.clock.get_time()); }),
+      backup_timer_(context.platform.clock, [this] { context_.platform.executor.wake_worker(); }) {
+  engine.set_lender(*this);
+  if (audit_fraction > 0) engine.disable_shards();
+  context.messenger.subscribe<StealRequest>(std::bind_front(&LoanScheduler::receive_request, this));
+  context.messenger.subscribe<LoanMessage>(std::bind_front(&LoanScheduler::receive_loan, this));
+}
+
+void LoanScheduler::on_view(const ViewPointer& view) {
+  loans_.on_view(*view);
+  borrower_.on_view(*view);
+  poll_.on_view(*view);
+  update_costs();
+  rank_ = view->find_rank(context_.messenger.get_self()).value();
+  is_draining_ = view->get_members()[rank_].is_draining;
+  blocked_stage_.reset();
+  partners_.clear();
+  std::vector<NodeId> ids;
+  for (const Rank rank : graph_.emplace(view).list_partners(rank_)) {
+    const Member& member = view->get_members()[rank];
+    partners_.push_back({member.id, rank, static_cast<double>(member.worker_count)});
+    ids.push_back(member.id);
+  }
+  // Audits alone need only one link.
+  if (mode_ == LendingMode::kOff && !ids.empty()) ids.resize(1);
+  if (mode_ != LendingMode::kOff) context_.messenger.set_persistent_peers(Protocol::kStealing, ids);
+  audits_.set_partners(std::move(ids));
+}
+
+void LoanScheduler::update_costs() {
+  costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count()};
+  engine_.get_cost_model().set_cheap_seconds_per_byte(static_cast<float>(costs_.get_cheap_seconds_per_byte()));
+}
+
+void LoanScheduler::begin_step(Step step) {
+  if (step <= newest_step_) return;
+  newest_step_ = step;
+  update_costs();
+  if (mode_ == LendingMode::kPriced) poll_.on_step(step);
+}
+
+void LoanScheduler::on_task_ready(const Activation& activation, TaskIndex task) {
+  begin_step(activation.id.step);
+  blocked_stage_.reset();
+  const double seconds = activation.tasks[task].estimated_seconds;
+  if (costs_.is_profitable(seconds, get_task_bytes(activation, task))) released_seconds_ += seconds;
+}
+
+void LoanScheduler::on_dispatch(std::size_t worker_index, double estimated_seconds) {
+  const TimePoint now = context_.platform.clock.get_time();
+  meter_.start_work(worker_index, now, estimated_seconds);
+  if (mode_ == LendingMode::kPriced) request_tasks(now);
+}
+
+void LoanScheduler::offer_ready_tasks() {
+  audits_.sample_task(engine_.get_table());
+  if (mode_ == LendingMode::kOff || partners_.empty()) return;
+  if (mode_ == LendingMode::kAlways) return lend_random_tasks();
+  lend_planned_tasks();
+  serve_requests(context_.platform.clock.get_time());
+}
+
+void LoanScheduler::on_compute_end(std::size_t worker_index, Duration cpu_time) {
+  meter_.finish_work(worker_index, context_.platform.clock.get_time(), cpu_time);
+  audits_.add_task_time(cpu_time);
+  borrower_.complete_job(worker_index);
+}
+
+Job* LoanScheduler::acquire_job(std::size_t worker_index) {
+  // Once the worker has started a task, the others of its patch cannot be lent.
+  if (engine_.get_queue().get_ready_seconds() > 0) offer_ready_tasks();
+  const std::optional<TaskPriority> own_priority = find_own_priority();
+  const std::optional<TaskPriority> borrowed_priority = borrower_.find_next_priority();
+  const bool has_loan = borrower_.get_queued_seconds() > 0;
+  bool is_copy_next = borrowed_priority && (!own_priority || *borrowed_priority <= *own_priority);
+  if (auto backup = loans_.take_backup_task(is_copy_next && has_loan ? borrowed_priority : own_priority)) {
+    borrower_.add_own_tasks(std::move(*backup));
+    is_copy_next = true;
+  }
+  if (!is_copy_next) {
+    if (const std::optional<TimePoint> time = own_priority ? std::nullopt : loans_.find_backup_time()) {
+      backup_timer_.start(*time - context_.platform.clock.get_time());
+    }
+    return nullptr;
+  }
+  const auto [job, estimated_seconds] = borrower_.start_job(worker_index);
+  if (worker_count_ > 1) context_.platform.executor.wake_worker();
+  on_dispatch(worker_index, estimated_seconds);
+  return job;
+}
+
+std::optional<TaskPriority> LoanScheduler::find_own_priority() {
+  const std::optional<TaskPriority> priority = engine_.get_queue().find_next_priority();
+  if (priority || engine_.get_shards().get_runnable_count() == 0) return priority;
+  return kInteriorPriority | (make_stage_key(context_.counters.computed_step + 2, 0) - 1);
+}
+
+PredictedLoad LoanScheduler::predict_load() {
+  return mode_ == LendingMode::kPriced ? meter_.predict_load(costs_) : PredictedLoad{};
+}
+
+void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
+  if (mode_ != LendingMode::kPriced || !graph_ || loads.size() != graph_->get_view().get_size()) return;
+  poll_.on_loads();
+  const double lendable_seconds = loads[rank_].lendable_seconds.get_value();
+  const auto plan = lendable_seconds > 0 ? plan_loans(*graph_, loads, rank_) : std::map<Rank, double>();
+  const double stage_count =
+      std::max(1.0, loads[rank_].message_seconds.get_value() / (2 * costs_.get_message_seconds()));
+  for (std::size_t index = 0; index < partners_.size(); ++index) {
+    Partner& partner = partners_[index];
+    const double planned_seconds = plan.contains(partner.rank) ? plan.at(partner.rank) : 0;
+    partner.slowdown = loads[partner.rank].slowdown.get_value();
+    partner.has_lendable_tasks = loads[partner.rank].lendable_seconds.get_value() > 0;
+    partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
+    partner.owed_seconds = 0;
+    partner.min_planned_seconds = std::max(costs_.get_min_loan_seconds(), planned_seconds / stage_count / 3);
+    std::swap(partner, partners_[context_.platform.process.generate_random() % (index + 1)]);
+  }
+  request_timer_.start_unless_pending(from_seconds(costs_.get_reply_seconds()));
+}
+
+void LoanScheduler::receive_request(NodeId thief, const StealRequest& request) {
+  const auto partner = std::ranges::find(partners_, thief, &Partner::id);
+  if (partner == partners_.end()) return;
+  context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
+  partner->received_request = request.end_stage;
+  partner->request_time = context_.platform.clock.get_time();
+  serve_requests(partner->request_time);
+}
+
+void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
+  const auto partner = std::ranges::find(partners_, owner, &Partner::id);
+  if (partner != partners_.end() && !message.patches.empty() && !message.patches.front().poison) {
+    // It probably has more, so it is asked first.
+    partner->sent_request = partner->received_request = 0;
+    partner->has_lendable_tasks = true;
+    std::rotate(partners_.begin(), partner, partner + 1);
+    next_request_time_ = {};
+  }
+  if (borrower_.decline_loan(owner, message)) return;
+  for (LentPatch& patch : message.patches) borrower_.add_tasks(owner, std::move(patch));
+  context_.platform.executor.wake_worker();
+}
+
+void LoanScheduler::lend_planned_tasks() {
+  if (released_seconds_ == 0) return;
+  const double released_seconds = std::exchange(released_seconds_, 0);
+  for (Partner& partner : partners_) {
+    partner.owed_seconds += partner.planned_share * released_seconds;
+    if (partner.planned_share == 0) continue;
+    // The owner keeps enough to stay busy until the first results can return.
+    const double seconds =
+        std::min(partner.owed_seconds, estimate_queued_seconds() - worker_count_ * costs_.get_reply_seconds());
+    if (seconds >= partner.min_planned_seconds) partner.owed_seconds -= lend_tasks(partner, {.seconds = seconds});
+  }
+}
+
+void LoanScheduler::lend_random_tasks() {
+  const double seconds = engine_.get_queue().get_ready_seconds();
+  Partner& thief = partners_[context_.platform.process.generate_random() % partners_.size()];
+  lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = seconds, .requires_profit = false});
+}
+
+void LoanScheduler::serve_requests(TimePoint now) {
+  while (now >= next_serve_time_) {
+    const std::optional<TaskPriority> priority = engine_.get_queue().find_next_priority();
+    if (!priority) return;
+    const StageKey current_stage = *priority & kMaxStageKey;
+    Partner* thief = nullptr;
+    double thief_count = 0;
+    for (Partner& partner : partners_) {
+      if (partner.received_request <= current_stage || loans_.count_free_bytes(partner.id) == 0) continue;
+      ++thief_count;
+      // The newest request is the least likely to have been served by another victim.
+      if (thief == nullptr || partner.request_time > thief->request_time) thief = &partner;
+    }
+    if (thief == nullptr) return;
+    const double surplus_seconds = estimate_queued_seconds() + meter_.estimate_running_seconds(now) -
+                                   2 * worker_count_ * costs_.get_reply_seconds();
+    const auto compute_share = [&](double count) {
+      return surplus_seconds * thief->worker_count / (count * thief->worker_count + worker_count_);
+    };
+    const double max_seconds = compute_share(1);
+    if (max_seconds < costs_.get_min_loan_seconds()) return;
+    const double seconds = std::clamp(kEfficientLoanInMessages * costs_.get_message_seconds(),
+                                      compute_share(std::max(thief_count, kMinThiefCount)), max_seconds);
+    if (lend_tasks(*thief,
+                   {.seconds = seconds, .first_task_seconds = max_seconds, .end_stage = thief->received_request}) ==
+        0) {
+      next_serve_time_ =
+          now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
+      return;
+    }
+  }
+}
+
+double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
+  limits.size_bytes = loans_.count_free_bytes(thief.id);
+  if (limits.size_bytes == 0) return 0;
+  const Duration search_time = kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
+  charge_simulated_time(search_time);
+  context_.counters.steal_cpu_time += search_time;
+  const std::vector<TaskGroup> groups = select_tasks(engine_.get_table(), costs_, limits);
+  double seconds = 0;
+  for (const TaskGroup& group : groups) seconds += group.seconds;
+  if (groups.empty() || (limits.requires_profit && seconds < costs_.get_min_loan_seconds())) return 0;
+  // Several victims may serve one thief's requests at once, and borrowed tasks cannot be lent on.
+  const bool is_requested = limits.end_stage == thief.received_request;
+  const Duration max_wait =
+      is_requested ? from_seconds((estimate_queued_seconds() - seconds) / worker_count_ / 4) : Duration::max();
+  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count, max_wait);
+  thief.sent_request = thief.received_request = 0;
+  return seconds;
+}
+
+void LoanScheduler::request_tasks(TimePoint now) {
+  const double reply_seconds = costs_.get_reply_seconds();
+  const double queued_seconds = estimate_queued_seconds();
+  if (is_draining_ || queued_seconds > worker_count_ * reply_seconds) return;
+  if (engine_.get_queue().get_short_job_count() > 0 || engine_.get_shards().get_runnable_count() > 0) return;
+  if (std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
+
+  const Duration budget_interval = from_seconds(costs_.get_message_seconds() / (kMaxRequestShare * worker_count_));
+  const double busy_seconds = (queued_seconds + meter_.estimate_running_seconds(now)) / worker_count_;
+  const TimePoint send_time = std::max({now + from_seconds(busy_seconds - reply_seconds), next_request_time_,
+                                        request_budget_time_ - std::ssize(partners_) * budget_interval});
+  if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
+  // A partner that has asked for the same stages has nothing to lend in them.
+  const auto victim = std::ranges::find_if(partners_, [&](const Partner& partner) {
+    return partner.has_lendable_tasks && std::max(partner.sent_request, partner.received_request) < blocked_stage_;
+  });
+  if (victim == partners_.end()) return;
+  if (send_time > now) return request_timer_.start(send_time - now);
+
+  victim->sent_request = *blocked_stage_;
+  context_.messenger.send(victim->id, StealRequest{*blocked_stage_});
+  context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
+  request_budget_time_ = std::max(request_budget_time_, now) + budget_interval;
+  next_request_time_ = now + from_seconds(reply_seconds);
+  request_timer_.start(next_request_time_ - now);
+}
+
+double LoanScheduler::estimate_queued_seconds() const {
+  return engine_.get_queue().get_ready_seconds() + borrower_.get_queued_seconds();
+}
+
+}  // namespace nudge

@@ -1,0 +1,102 @@
+// Decides when this node lends tasks to its partners, and when it asks them for tasks. See docs/stealing.md.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "engine/task_lender.h"
+#include "lending/audit_sampler.h"
+#include "lending/borrower.h"
+#include "lending/load_meter.h"
+#include "lending/load_poll.h"
+#include "lending/loan_plan.h"
+#include "lending/loan_table.h"
+
+namespace nudge {
+
+enum class LendingMode : std::uint8_t {
+  kOff,     ///< Only audits.
+  kPriced,  ///< By the plan and on request.
+  kAlways,  ///< At every opportunity and at any cost, for tests.
+};
+
+[[nodiscard]] LendingMode get_lending_mode(std::string_view policy_name);
+
+class LoanScheduler final : public TaskLender {
+ public:
+  LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction);
+
+  /// Before the engine gets the view.
+  void on_view(const ViewPointer& view);
+  void on_commit(Step step) { begin_step(step + 1); }
+
+  [[nodiscard]] bool select_for_audit(const Activation& activation) override {
+    return audits_.select_activation(activation, engine_.get_table());
+  }
+  void on_task_ready(const Activation& activation, TaskIndex task) override;
+  void on_task_start(Activation& activation, TaskIndex task) override { audits_.on_task_start(activation, task); }
+  void on_dispatch(std::size_t worker_index, double estimated_seconds) override;
+  void on_compute_end(std::size_t worker_index, Duration cpu_time) override;
+  [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
+  [[nodiscard]] PredictedLoad predict_load() override;
+  void on_loads(const std::vector<PredictedLoad>& loads) override;
+
+ private:
+  struct Partner {
+    NodeId id;
+    Rank rank = 0;
+    double worker_count = 1;
+    double slowdown = 1;
+    bool has_lendable_tasks = true;
+    /// The ends of the standing requests to and from the partner, or zero.
+    StageKey sent_request = 0;
+    StageKey received_request = 0;
+    TimePoint request_time;  ///< Of received_request.
+    /// The plan gives the partner this share of the lendable work, as it becomes ready.
+    double planned_share = 0;
+    double owed_seconds = 0;
+    double min_planned_seconds = 0;  ///< Less owed work waits for more, to save messages.
+  };
+
+  void update_costs();
+  void begin_step(Step step);
+  void receive_request(NodeId thief, const StealRequest& request);
+  void receive_loan(NodeId owner, LoanMessage message);
+  /// Of the work that an idle worker would take from the engine, if there is any.
+  [[nodiscard]] std::optional<TaskPriority> find_own_priority();
+  void offer_ready_tasks();
+  void lend_planned_tasks();
+  void lend_random_tasks();
+  void serve_requests(TimePoint now);
+  /// Returns the estimated seconds of the lent tasks.
+  double lend_tasks(Partner& thief, LoanLimits limits);
+  /// Sends the next request if this node is about to run out of work, or else sets the timer.
+  void request_tasks(TimePoint now);
+  [[nodiscard]] double estimate_queued_seconds() const;
+
+  const EngineContext& context_;
+  Engine& engine_;
+  LendingMode mode_;
+  double worker_count_;
+  LoanCosts costs_;
+  LoadMeter meter_;
+  LoanTable loans_;
+  Borrower borrower_;
+  AuditSampler audits_;
+  LoadPoll poll_;
+  std::optional<PartnerGraph> graph_;
+  Rank rank_ = 0;
+  bool is_draining_ = false;
+  std::vector<Partner> partners_;  ///< In the order in which they are asked.
+  Step newest_step_;
+  double released_seconds_ = 0;            ///< Lendable work that has become ready, and is not yet owed to anybody.
+  std::optional<StageKey> blocked_stage_;  ///< Cached until a task becomes ready.
+  TimePoint next_serve_time_;
+  TimePoint next_request_time_;
+  TimePoint request_budget_time_;  ///< When the requests so far are paid for.
+  Timer request_timer_;
+  Timer backup_timer_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,223 @@
+#include "lending/loan_table.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+/// Bounds the memory that loans take on both sides.
+constexpr std::uint64_t kMaxBytesPerThief = 32 << 20;
+/// A thief starts only when it has a whole message, so a message ends once its bytes cost as much as this many
+/// messages.
+constexpr double kMaxTransferInMessages = 16;
+constexpr TaskPriority kLowestPriority = ~TaskPriority{0};
+constexpr std::uint8_t kOwnerPoison = 0;
+constexpr std::uint8_t kThiefPoison = 0x7f;
+
+TaskIdentity get_task_identity(const Activation& activation, TaskIndex index) {
+  const StageGraph::Task& task = activation.execution.get_graph().get_tasks()[index];
+  return {task.kernel, task.argument};
+}
+
+}  // namespace
+
+LoanTable::LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs)
+    : context_(context), engine_(engine), costs_(costs) {
+  context.messenger.subscribe<ReturnMessage>([this](NodeId thief, ReturnMessage message) {
+    for (TaskResult& result : message.results) add_result(thief, result);
+    close_completed_loans();
+  });
+}
+
+void LoanTable::on_view(const View& view) {
+  for (auto& [id, loan] : std::exchange(loans_, {})) {
+    loan.is_reliable = false;
+    if (view.find_rank(loan.thief) && loan.unapplied_count > 0) {
+      loans_.emplace(id, std::move(loan));
+      continue;
+    }
+    for (TaskRecord& record : loan.records) {
+      if (record.activation != nullptr) requeue_task(loan, record);
+    }
+  }
+}
+
+void LoanTable::requeue_task(Loan& loan, TaskRecord& record) {
+  Activation& activation = *std::exchange(record.activation, nullptr);
+  --loan.unapplied_count;
+  if (activation.serial == record.serial) engine_.requeue_lent_task(activation, record.task.index);
+}
+
+void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, Duration max_wait) {
+  const TimePoint now = context_.platform.clock.get_time();
+  TimePoint due_time = now + from_seconds(costs_.get_reply_seconds());
+  while (!groups.empty()) {
+    Loan& loan = loans_[next_id_] = {.thief = thief, .start_time = now};
+    LoanMessage message{.max_wait = max_wait};
+    double transfer_seconds = 0;
+    for (; !groups.empty() && transfer_seconds <= kMaxTransferInMessages * costs_.get_message_seconds();
+         groups = groups.subspan(1)) {
+      message.patches.push_back(add_group(loan, groups.front()));
+      transfer_seconds += costs_.estimate_transfer_seconds(static_cast<double>(groups.front().size_bytes));
+      due_time += from_seconds(slowdown * groups.front().seconds);
+    }
+    loan.due_time = due_time += from_seconds(transfer_seconds);
+    loan.unapplied_count = loan.missing_result_count = loan.records.size();
+    context_.counters.steal_cpu_time += from_seconds(2 * costs_.get_message_seconds());
+    context_.messenger.send(thief, message);
+  }
+}
+
+LentPatch LoanTable::add_group(Loan& loan, const TaskGroup& group) {
+  Activation& activation = *group.activation;
+  NUDGE_CHECK(activation.running_task_count == 0);
+  LentPatch patch{activation.execution.encode_for_tasks(group.tasks)};
+  for (const TaskIndex index : group.tasks) {
+    const LentTask task{next_id_++, index, engine_.get_queue().get_priority(activation, index),
+                        activation.tasks[index].estimated_seconds};
+    engine_.lend_task(activation, index);
+    patch.tasks.push_back(task);
+    loan.records.push_back(
+        {task, get_task_identity(activation, index), &activation, activation.serial, patch.encoded_execution});
+    loan.first_priority = std::min(loan.first_priority, task.priority);
+  }
+  loan.size_bytes += group.size_bytes;
+  return patch;
+}
+
+LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority) {
+  NUDGE_CHECK(activation.running_task_count == 0);
+  const LentTask lent{next_id_++, task, priority};
+  const BufferChain encoded = activation.execution.encode_for_tasks({&task, 1});
+  loans_[lent.id] = {.thief = thief,
+                     .size_bytes = get_size_bytes(encoded),
+                     .records = {{.task = lent,
+                                  .identity = get_task_identity(activation, task),
+                                  .encoded_execution = encoded,
+                                  .is_on_owner = true}},
+                     .missing_result_count = 2,
+                     .state = Loan::State::kAudit};
+  context_.messenger.send(thief, LoanMessage{{{encoded, {lent}, kThiefPoison}}});
+  return {encoded, {lent}, kOwnerPoison};
+}
+
+std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority> next_priority) {
+  if (loans_.empty()) return std::nullopt;
+  const TimePoint now = context_.platform.clock.get_time();
+  const TaskPriority end_priority = next_priority.value_or(kLowestPriority);
+  Loan* latest_loan = nullptr;
+  TaskRecord* record = nullptr;
+  for (auto& [id, loan] : loans_) {
+    if (loan.first_priority >= end_priority) continue;
+    // Other work gives way only to a loan that has taken twice its time.
+    if (next_priority && now < loan.due_time + (loan.due_time - loan.start_time)) continue;
+    const std::optional<std::size_t> index = find_backup_index(loan, end_priority);
+    if (!index) {
+      loan.first_priority = end_priority;
+      continue;
+    }
+    // A backup that is running when the results arrive delays their successors.
+    if (std::chrono::abs(now - loan.due_time) < from_seconds(loan.records[*index].task.estimated_seconds)) continue;
+    if (latest_loan != nullptr && latest_loan->due_time > loan.due_time) continue;
+    latest_loan = &loan;
+    record = &loan.records[*index];
+  }
+  if (record == nullptr) return std::nullopt;
+  record->is_on_owner = true;
+  ++latest_loan->missing_result_count;
+  return LentPatch{record->encoded_execution, {record->task}};
+}
+
+std::optional<TimePoint> LoanTable::find_backup_time() const {
+  std::optional<TimePoint> time;
+  for (const auto& [id, loan] : loans_) {
+    if (const std::optional<std::size_t> index = find_backup_index(loan, kLowestPriority)) {
+      time = std::min(time.value_or(TimePoint::max()),
+                      loan.due_time + from_seconds(loan.records[*index].task.estimated_seconds));
+    }
+  }
+  return time;
+}
+
+std::optional<std::size_t> LoanTable::find_backup_index(const Loan& loan, TaskPriority end_priority) {
+  for (std::size_t index = loan.records.size(); index-- > 0;) {
+    const TaskRecord& record = loan.records[index];
+    if (record.activation != nullptr && !record.is_on_owner && record.task.priority < end_priority) return index;
+  }
+  return std::nullopt;
+}
+
+std::uint64_t LoanTable::count_free_bytes(NodeId thief) const {
+  std::uint64_t free_bytes = kMaxBytesPerThief;
+  for (const auto& [id, loan] : loans_) {
+    if (loan.thief != thief) continue;
+    if (loan.state == Loan::State::kCancelled) return 0;
+    free_bytes -= std::min(free_bytes, loan.size_bytes);
+  }
+  return free_bytes;
+}
+
+void LoanTable::add_result(NodeId source, TaskResult& result) {
+  auto found = loans_.upper_bound(result.id);
+  if (found == loans_.begin()) return;
+  auto& [first_id, loan] = *--found;
+  if (result.id - first_id >= loan.records.size() || (source != NodeId{} && source != loan.thief)) return;
+  TaskRecord& record = loan.records[result.id - first_id];
+  if (!std::exchange(source == NodeId{} ? record.is_on_owner : record.is_on_thief, false)) return;
+
+  --loan.missing_result_count;
+  if (!result.is_cancelled) return use_result(loan, record, result);
+  if (record.activation != nullptr && !record.is_on_owner) return requeue_task(loan, record);
+  // A backup counts as work only if it has replaced the thief's execution.
+  if (record.first_hash) engine_.count_tasks({record.identity.kernel, 1, record.cpu_time});
+}
+
+void LoanTable::close_completed_loans() {
+  for (auto& [first_id, loan] : loans_) {
+    if (loan.state != Loan::State::kLent || loan.unapplied_count > 0) continue;
+    if (std::ranges::none_of(loan.records, &TaskRecord::is_on_thief)) continue;
+    loan.state = Loan::State::kCancelled;
+    context_.messenger.send(loan.thief, CancelMessage{first_id, first_id + loan.records.size()});
+  }
+  std::erase_if(loans_, [](const auto& entry) {
+    const Loan& loan = entry.second;
+    return loan.unapplied_count == 0 && (loan.missing_result_count == 0 || !loan.is_reliable);
+  });
+}
+
+void LoanTable::use_result(Loan& loan, TaskRecord& record, TaskResult& result) {
+  Activation* activation = std::exchange(record.activation, nullptr);
+  if (activation != nullptr) --loan.unapplied_count;
+  // The activation then stays unfinished, so its step cannot commit.
+  if (result.error) return report_failure(record, result.error);
+  if (record.first_hash.value_or(result.effects_hash) != result.effects_hash)
+    return report_failure(record, std::nullopt);
+  record.first_hash = result.effects_hash;
+  record.cpu_time = result.cpu_time;
+  if (activation == nullptr || activation->serial != record.serial) return;
+  try {
+    apply_block_effects(activation->execution, record.task.index, result.effects);
+  } catch (const Error& error) {
+    return report_failure(
+        record,
+        fmt::format("{} has an invalid result: {}",
+                    activation->execution.describe_task(context_.application, record.task.index), error.what()));
+  }
+  // Messages are retained until the commit, and must not keep the whole frame alive.
+  for (PatchMessage& message : result.effects.outputs.messages) {
+    message.payload = Buffer::copy_from(message.payload.get_bytes());
+  }
+  engine_.finish_lent_task(*activation, record.task.index, result.effects.outputs, result.cpu_time);
+}
+
+void LoanTable::report_failure(const TaskRecord& record, const std::optional<std::string>& error) {
+  auto execution = decode<PatchExecution>(record.encoded_execution);
+  if (error) return engine_.fail_step(execution.get_id().step, *error);
+  engine_.fail_run(fmt::format(
+      "{} is nondeterministic: its executions on two nodes disagree",
+      execution.describe_call(context_.application,
+                              fmt::format("task {}({})", context_.application.get_kernel_name(record.identity.kernel),
+                                          record.identity.argument))));
+}
+
+}  // namespace nudge

@@ -1,0 +1,87 @@
+// The owner's side of loans: it sends tasks, applies the first result of each, and compares the second.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/engine.h"
+#include "lending/messages.h"
+#include "lending/task_selection.h"
+
+namespace nudge {
+
+/// A lent task is in no queue of the engine. It returns there only when its record is closed, because the thief has
+/// declined it or left the view. So it either runs in place or has one result applied.
+class LoanTable {
+ public:
+  LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs);
+
+  void on_view(const View& view);
+  /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second.
+  void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, Duration max_wait);
+  /// Sends a copy of a ready task to `thief`, and returns another for this node to run. Their results are only
+  /// compared. No task of the activation is running.
+  [[nodiscard]] LentPatch start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority);
+  /// Returns a lent task that this node should run too. `next_priority` is that of its other work, if it has any.
+  [[nodiscard]] std::optional<LentPatch> take_backup_task(std::optional<TaskPriority> next_priority);
+  /// When take_backup_task will have a task for an idle worker. Nothing if no task is left.
+  [[nodiscard]] std::optional<TimePoint> find_backup_time() const;
+  /// For the tasks of start_audit and take_backup_task.
+  void add_own_result(TaskResult& result) {
+    add_result({}, result);
+    close_completed_loans();
+  }
+
+  /// How many more bytes `thief` may hold. Zero while it has not confirmed a cancellation, as it is then stalled.
+  [[nodiscard]] std::uint64_t count_free_bytes(NodeId thief) const;
+
+ private:
+  struct TaskRecord {
+    LentTask task;
+    TaskIdentity identity;
+    Activation* activation = nullptr;  ///< Null once a result is applied, and in an audit.
+    std::uint64_t serial = 0;
+    BufferChain encoded_execution;
+    std::optional<Hash128> first_hash;
+    Duration cpu_time{};
+    bool is_on_thief = true;
+    bool is_on_owner = false;
+  };
+  /// The tasks of one LoanMessage, with consecutive ids.
+  struct Loan {
+    enum class State : std::uint8_t { kLent, kCancelled, kAudit };
+
+    NodeId thief;
+    TimePoint start_time;
+    TimePoint due_time;
+    std::uint64_t size_bytes = 0;
+    std::vector<TaskRecord> records;
+    std::size_t unapplied_count = 0;
+    std::size_t missing_result_count = 0;
+    TaskPriority first_priority = ~TaskPriority{0};  ///< No task that lacks a result and a backup precedes it.
+    State state = State::kLent;
+    bool is_reliable = true;  ///< False once its epoch has ended, as messages may then have been lost.
+  };
+
+  [[nodiscard]] LentPatch add_group(Loan& loan, const TaskGroup& group);
+  /// The task that the thief runs last among those before `end_priority` that have no result and no backup.
+  [[nodiscard]] static std::optional<std::size_t> find_backup_index(const Loan& loan, TaskPriority end_priority);
+  /// `source` is zero for this node's own result.
+  void add_result(NodeId source, TaskResult& result);
+  void requeue_task(Loan& loan, TaskRecord& record);
+  void use_result(Loan& loan, TaskRecord& record, TaskResult& result);
+  /// Forgets the loans that have all results, and cancels those whose tasks are all applied.
+  void close_completed_loans();
+  /// Without `error`, two results of the task differ.
+  void report_failure(const TaskRecord& record, const std::optional<std::string>& error);
+
+  const EngineContext& context_;
+  Engine& engine_;
+  const LoanCosts& costs_;
+  std::map<LentTaskId, Loan> loans_;  ///< By the id of the first task.
+  LentTaskId next_id_ = 1;
+};
+
+}  // namespace nudge

@@ -1,0 +1,74 @@
+// The messages between the owner of a task and a thief.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/ready_queue.h"
+#include "graph/task_transfer.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+/// Numbers the tasks that one incarnation has lent.
+using LentTaskId = std::uint64_t;
+
+/// The sender is out of work until `end_stage`. There is no refusal: the request stands until it is served.
+struct StealRequest {
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 1};
+  StageKey end_stage = 0;
+  NUDGE_FIELDS(end_stage)
+};
+
+struct LentTask {
+  LentTaskId id = 0;
+  TaskIndex index = 0;
+  TaskPriority priority = 0;
+  float estimated_seconds = 0;
+  NUDGE_FIELDS(id, index, priority, estimated_seconds)
+};
+
+/// Ready tasks of one patch, with their inputs.
+struct LentPatch {
+  BufferChain encoded_execution;
+  std::vector<LentTask> tasks;
+  /// Set in an audit, which returns only the hash of the effects: the value of uninitialized bytes.
+  std::optional<std::uint8_t> poison;
+  NUDGE_FIELDS(encoded_execution, tasks, poison)
+};
+
+struct LoanMessage {
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 2, Lane::kMigration};
+  std::vector<LentPatch> patches;
+  Duration max_wait = Duration::max();  ///< The thief declines if other owners' tasks would delay these for longer.
+  NUDGE_FIELDS(patches, max_wait)
+};
+
+struct TaskResult {
+  LentTaskId id = 0;
+  bool is_cancelled = false;  ///< Or declined. The task has not run.
+  std::optional<std::string> error;
+  Duration cpu_time{};
+  Hash128 effects_hash;
+  TaskEffects effects;
+  NUDGE_FIELDS(id, is_cancelled, error, cpu_time, effects_hash, effects)
+};
+
+/// Within an epoch, a thief returns one result for each lent task. A result stays valid in later epochs.
+struct ReturnMessage {
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 3, Lane::kHalo, MessageScope::kAlways};
+  std::vector<TaskResult> results;
+  NUDGE_FIELDS(results)
+};
+
+/// The owner has the results of the tasks from `begin_id` up to but excluding `end_id`. It follows the loan in its
+/// lane.
+struct CancelMessage {
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 4, Lane::kMigration};
+  LentTaskId begin_id = 0;
+  LentTaskId end_id = 0;
+  NUDGE_FIELDS(begin_id, end_id)
+};
+
+}  // namespace nudge

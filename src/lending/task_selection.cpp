@@ -1,0 +1,61 @@
+#include "lending/task_selection.h"
+
+#include <algorithm>
+
+#include "graph/task_transfer.h"
+
+namespace nudge {
+namespace {
+
+/// A task is taken if this share of it fits, so that loans are on average neither too large nor too small.
+constexpr double kMinFittingShare = 0.7;
+
+/// Returns a heap of the activations with queued tasks, by their work per cost of transfer.
+std::vector<std::pair<double, std::size_t>> rank_activations(const ActivationTable& table, const LoanCosts& costs,
+                                                             const LoanLimits& limits) {
+  std::vector<std::pair<double, std::size_t>> heap;
+  for (const Activation* live : table.get_live()) {
+    const Activation& activation = *live;
+    if (activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0) continue;
+    double seconds = 0;
+    double size_bytes = 0;
+    for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
+      if (activation.tasks[task].queue_entry == 0) continue;
+      seconds += activation.tasks[task].estimated_seconds;
+      size_bytes = get_task_bytes(activation, task) * static_cast<double>(activation.cost.stage_tasks.size());
+    }
+    if (seconds == 0 || get_stage_key(activation) >= limits.end_stage) continue;
+    heap.emplace_back(seconds / costs.estimate_transfer_seconds(size_bytes), activation.table_index);
+  }
+  std::ranges::make_heap(heap);
+  return heap;
+}
+
+}  // namespace
+
+std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCosts& costs, LoanLimits limits) {
+  std::vector<TaskGroup> groups;
+  for (auto heap = rank_activations(table, costs, limits); !heap.empty() && limits.seconds > 0; heap.pop_back()) {
+    std::ranges::pop_heap(heap);
+    TaskGroup group{table.get_live()[heap.back().second]};
+    const auto& states = group.activation->tasks;
+    // Halo tasks are declared first, and stay if only a part of the patch fits.
+    for (auto task = static_cast<TaskIndex>(states.size()); task-- > 0;) {
+      const bool is_first = groups.empty() && group.tasks.empty();
+      const double free_seconds = std::max(limits.seconds - group.seconds, is_first ? limits.first_task_seconds : 0);
+      if (states[task].queue_entry == 0 || kMinFittingShare * states[task].estimated_seconds > free_seconds) continue;
+      group.tasks.push_back(task);
+      group.seconds += states[task].estimated_seconds;
+    }
+    if (group.tasks.empty()) continue;
+    group.size_bytes = count_transfer_bytes(group.activation->execution, group.tasks);
+    if (group.size_bytes > limits.size_bytes) continue;
+    if (limits.requires_profit && !costs.is_profitable(group.seconds, static_cast<double>(group.size_bytes))) continue;
+    limits.seconds -= group.seconds;
+    limits.size_bytes -= group.size_bytes;
+    groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+}  // namespace nudge

@@ -1,0 +1,38 @@
+// Chooses the ready tasks that a loan takes.
+#pragma once
+
+#include <vector>
+
+#include "engine/activation_table.h"
+#include "engine/ready_queue.h"
+#include "lending/loan_costs.h"
+
+namespace nudge {
+
+/// Ready tasks of one activation.
+struct TaskGroup {
+  Activation* activation = nullptr;
+  std::vector<TaskIndex> tasks;
+  double seconds = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+struct LoanLimits {
+  double seconds = 0;
+  double first_task_seconds = 0;  ///< Replaces `seconds` for the first task, if it is larger.
+  std::uint64_t size_bytes = 0;
+  StageKey end_stage = kMaxStageKey;  ///< Only tasks of earlier stages are taken.
+  bool requires_profit = true;
+};
+
+/// The task's share of the bytes that lending its whole stage would transfer.
+[[nodiscard]] inline double get_task_bytes(const Activation& activation, TaskIndex task) {
+  const PatchCost& cost = activation.cost;
+  return cost.history[cost.stage_tasks[activation.tasks[task].compute_index].history_index].transfer_bytes;
+}
+
+/// Returns queued tasks within `limits`, those with the most work per byte first.
+[[nodiscard]] std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCosts& costs,
+                                                  LoanLimits limits);
+
+}  // namespace nudge
