@@ -103,6 +103,15 @@ def test_a_plain_resume_stays_strict_and_the_source_is_no_output(source, tmp_pat
                                           expected_code=1).stderr
 
 
+def test_a_program_on_the_core_api_continues(tmp_path, data_directory):
+    arguments = [REPOSITORY / "examples/particles/particles.toml", "--scale", 1]
+    run_program("particles", "run", *arguments, "--nodes", 3, "--steps", 3, "--data-dir", tmp_path / "source")
+    output = run_program("particles", "run", *arguments, "--nodes", 4, "--steps", 6, "--data-dir", data_directory,
+                         "--from", tmp_path / "source").stdout
+    assert output == run_program("particles", "reference", *arguments, "--steps", 6).stdout
+    assert nudge.Client(data_directory, program=NUDGE).read_series()["step"].tolist() == [1, 2, 3, 4, 5, 6]
+
+
 def test_each_node_continues_from_its_own_former_directory(source, tmp_path, processes):
     addresses = [processes.reserve_address() for _ in range(5)]
     nodes = [processes.start_process(BINARY_DIRECTORY / PROGRAM, "node", "--listen", address, "--join",

@@ -69,7 +69,7 @@ void SourceRun::read_commits(Step first_step, const CommitConsumer& consume_comm
 }
 
 std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
-  const auto step = std::make_shared<const OfflineStep>(stored_.open_step(origin_.step, range));
+  const auto step = std::make_shared<const OfflineStep>(stored_.open_step(commit_, range));
   std::vector<ListedRecord> records = step->list_records();
   std::erase_if(records, [&](const ListedRecord& record) {
     return record.summary.patch < range.first || record.summary.patch > range.last;

@@ -152,8 +152,8 @@ OfflineReader& StoredCluster::open_combined_reader() {
   return open_reader(combined_reader_, disks);
 }
 
-OfflineStep StoredCluster::open_step(Step step, const PatchRange& range) {
-  return open_combined_reader().open_step(step, range);
+OfflineStep StoredCluster::open_step(const CommitRecord& commit, const PatchRange& range) {
+  return open_combined_reader().open_step(commit, range);
 }
 
 bool StoredCluster::is_one_node() const {

@@ -45,7 +45,7 @@ class StoredCluster {
   /// Throws Error if retention dropped the committed `step`.
   void check_is_saved(Step step) const;
   /// See OfflineReader::open_step.
-  [[nodiscard]] OfflineStep open_step(Step step, const PatchRange& range);
+  [[nodiscard]] OfflineStep open_step(const CommitRecord& commit, const PatchRange& range);
   /// True if the directories are those of a single node, which may hold only a part of each step.
   [[nodiscard]] bool is_one_node() const;
   /// Throws Error if the step is lost, or retention dropped it.

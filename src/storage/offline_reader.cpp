@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <thread>
 
 #include "base/parallel.h"
@@ -68,12 +69,31 @@ class OfflineReader::Source {
   explicit Source(Disk& disk) : disk_(disk), archived_steps_(list_archived_steps(disk)) {
     for (const FileInfo& file : disk.list_files()) {
       if (!is_segment_name(file.name) || file.name.find('/') != std::string::npos) continue;
-      std::optional<SegmentIndex> index = scan_segment(disk, file);
-      if (!index) continue;
-      for (const BatchLocation& batch : index->get_batches()) batches_.push_back({segments_.size(), batch});
-      segments_.push_back(std::move(*index));
+      unindexed_files_.push_back(file);
     }
-    std::ranges::stable_sort(batches_, {}, &IndexedBatch::get_step);
+  }
+
+  /// Returns false if all were indexed already.
+  bool index_all_segments() {
+    return index_segments([](const FileInfo&) { return true; });
+  }
+
+  /// Indexes the last segment of each writer that begins before `step`, and those that begin with it. That takes one
+  /// read of each other segment, and rarely misses a record.
+  void index_likely_segments(Step step) {
+    std::set<std::string> names;
+    std::map<NodeId, std::pair<Step, std::string>> predecessors;
+    for (const FileInfo& file : unindexed_files_) {
+      const auto header = decode_batch_header({read_or_return_empty(disk_, file.name, 0, kBatchHeaderBytes)});
+      if (!header || header->location.step == step) {
+        names.insert(file.name);
+      } else if (header->location.step < step) {
+        auto& predecessor = predecessors[header->segment.writer];
+        predecessor = std::max(predecessor, {header->location.step, file.name});
+      }
+    }
+    for (const auto& [writer, predecessor] : predecessors) names.insert(predecessor.second);
+    index_segments([&](const FileInfo& file) { return names.contains(file.name); });
   }
 
   /// The catalog adds the corrupt copies that it finds to take_corruption_count().
@@ -120,6 +140,18 @@ class OfflineReader::Source {
     [[nodiscard]] Step get_step() const { return location.step; }
   };
 
+  bool index_segments(const std::function<bool(const FileInfo&)>& is_selected) {
+    for (const FileInfo& file : unindexed_files_) {
+      std::optional<SegmentIndex> index = is_selected(file) ? scan_segment(disk_, file) : std::nullopt;
+      if (!index) continue;
+      for (const BatchLocation& batch : index->get_batches()) batches_.push_back({segments_.size(), batch});
+      segments_.push_back(std::move(*index));
+    }
+    if (std::erase_if(unindexed_files_, is_selected) == 0) return false;
+    std::ranges::stable_sort(batches_, {}, &IndexedBatch::get_step);
+    return true;
+  }
+
   [[nodiscard]] bool is_segment_intact(const SegmentIndex& segment) const {
     return covers_extent(segment.get_intact_extents(), {0, segment.get_batches().back().get_end_offset()}) &&
            std::ranges::all_of(segment.get_batches(),
@@ -128,6 +160,7 @@ class OfflineReader::Source {
 
   Disk& disk_;
   std::vector<Step> archived_steps_;
+  std::vector<FileInfo> unindexed_files_;
   std::vector<SegmentIndex> segments_;
   std::map<std::size_t, bool> is_intact_by_segment_;
   std::vector<IndexedBatch> batches_;  ///< By step.
@@ -140,7 +173,16 @@ OfflineReader::OfflineReader(const std::vector<Disk*>& disks) {
 
 OfflineReader::~OfflineReader() = default;
 
-OfflineStep OfflineReader::open_step(Step step, const PatchRange& range) {
+bool OfflineReader::index_all_segments() { return std::ranges::count_if(sources_, &Source::index_all_segments) > 0; }
+
+OfflineStep OfflineReader::open_step(const CommitRecord& commit, const PatchRange& range) {
+  for (const auto& source : sources_) source->index_likely_segments(commit.step);
+  OfflineStep step = load_step(commit.step, range);
+  if (matches_commit(step.list_records(), commit) || !index_all_segments()) return step;
+  return load_step(commit.step, range);
+}
+
+OfflineStep OfflineReader::load_step(Step step, const PatchRange& range) {
   std::vector<CatalogPointer> catalogs;
   catalogs.reserve(sources_.size());
   for (const auto& source : sources_) catalogs.push_back(source->load_catalog(step, range));
@@ -149,14 +191,18 @@ OfflineStep OfflineReader::open_step(Step step, const PatchRange& range) {
 
 void OfflineReader::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                               const RecordSelection& selection) {
-  const OfflineStep step = open_step(commit.step, kAllPatches);
+  OfflineStep step = open_step(commit, kAllPatches);
   const std::vector<ListedRecord> listing = step.list_records();
   check_listing(listing, commit);
 
   std::vector<PatchId> corrupt_patches;
   for (const ListedRecord& listed : listing) {
     if (!selection.includes_patch(listed.summary.patch)) continue;
-    const std::optional<PatchRecord> record = step.read_record(listed.summary, selection.blocks);
+    std::optional<PatchRecord> record = step.read_record(listed.summary, selection.blocks);
+    if (!record && index_all_segments()) {
+      step = load_step(commit.step, kAllPatches);
+      record = step.read_record(listed.summary, selection.blocks);
+    }
     if (!record) corrupt_patches.push_back(listed.summary.patch);
     if (corrupt_patches.empty()) consume_record(*record);
   }
@@ -164,6 +210,7 @@ void OfflineReader::read_step(const CommitRecord& commit, const std::function<vo
 }
 
 StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
+  index_all_segments();
   std::vector<CatalogPointer> catalogs(sources_.size());
   std::vector<std::vector<Hash128>> intact_hashes(sources_.size());
   const std::size_t thread_count = commit.size_bytes < kMinParallelBytes ? 1 : std::thread::hardware_concurrency();
@@ -197,6 +244,7 @@ StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
 }
 
 std::uint32_t OfflineReader::count_listed_copies(const CommitRecord& commit) {
+  index_all_segments();
   std::vector<CatalogPointer> catalogs;
   absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.
   for (const auto& source : sources_) {
@@ -211,6 +259,7 @@ std::uint32_t OfflineReader::count_listed_copies(const CommitRecord& commit) {
 }
 
 std::vector<RecordSummary> OfflineReader::list_intact_records(std::size_t disk_index, Step step) {
+  index_all_segments();
   const CatalogPointer catalog = sources_.at(disk_index)->load_catalog(step);
   std::vector<RecordSummary> summaries;
   for (const ListedRecord& listed : catalog->list_records()) {

@@ -42,7 +42,7 @@ void check_listing(const std::vector<ListedRecord>& records, const CommitRecord&
 /// missed: read a running cluster with ClusterReader. Ask Retention first whether a step is saved.
 class OfflineReader {
  public:
-  /// Indexes the segment files. Throws Error if they have a newer format.
+  /// Lists the segment files. The methods throw Error if those have a newer format.
   explicit OfflineReader(const std::vector<Disk*>& disks);
   ~OfflineReader();
 
@@ -51,7 +51,7 @@ class OfflineReader {
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                  const RecordSelection& selection = {});
   /// Skips the parts of an archive that have no patch of `range`.
-  [[nodiscard]] OfflineStep open_step(Step step, const PatchRange& range);
+  [[nodiscard]] OfflineStep open_step(const CommitRecord& commit, const PatchRange& range);
   /// Reads every copy of the step.
   [[nodiscard]] StepVerification verify_step(const CommitRecord& commit);
   /// As StepVerification::min_copies, from the checksummed listings alone, without reading any chunk.
@@ -61,6 +61,11 @@ class OfflineReader {
 
  private:
   class Source;
+
+  /// Returns false if all were indexed already.
+  bool index_all_segments();
+  [[nodiscard]] OfflineStep load_step(Step step, const PatchRange& range);
+
   std::vector<std::unique_ptr<Source>> sources_;
 };
 
