@@ -38,6 +38,7 @@ void LoanTable::on_view(const View& view) {
     }
     for (TaskRecord& record : loan.records) {
       if (record.activation != nullptr) requeue_task(loan, record);
+      if (record.is_on_thief) count_backup(loan, record);
     }
   }
 }
@@ -168,8 +169,12 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
   --loan.missing_result_count;
   if (!result.is_cancelled) return use_result(loan, record, result);
   if (record.activation != nullptr && !record.is_on_owner) return requeue_task(loan, record);
-  // A backup counts as work only if it has replaced the thief's execution.
-  if (record.first_hash) engine_.count_tasks({record.identity.kernel, 1, record.cpu_time});
+  count_backup(loan, record);
+}
+
+void LoanTable::count_backup(const Loan& loan, const TaskRecord& record) {
+  if (record.first_hash && loan.state != Loan::State::kAudit)
+    engine_.count_tasks({record.identity.kernel, 1, record.cpu_time});
 }
 
 void LoanTable::close_completed_loans() {

@@ -71,6 +71,8 @@ class LoanTable {
   /// `source` is zero for this node's own result.
   void add_result(NodeId source, TaskResult& result);
   void requeue_task(Loan& loan, TaskRecord& record);
+  /// The thief will not run the task. Only then does a backup count as work.
+  void count_backup(const Loan& loan, const TaskRecord& record);
   void use_result(Loan& loan, TaskRecord& record, TaskResult& result);
   /// Forgets the loans that have all results, and cancels those whose tasks are all applied.
   void close_completed_loans();
