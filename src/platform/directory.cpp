@@ -176,6 +176,17 @@ void DirectoryWriter::remove_file(const std::string& name) {
   if (std::filesystem::remove(directory_ / name)) sync_path((directory_ / name).parent_path());
 }
 
+void DirectoryWriter::write_scratch_file(const std::string& name, const BufferChain& data) {
+  scratch_names_.insert(name);
+  const FileHandle file = create_file(directory_, name, access_);
+  std::uint64_t offset = 0;
+  for (const Buffer& piece : data) write_bytes(file, std::exchange(offset, offset + piece.size()), piece.get_bytes());
+}
+
+void DirectoryWriter::delete_scratch_files() {
+  for (const std::string& name : std::exchange(scratch_names_, {})) ::unlink((directory_ / name).c_str());
+}
+
 void DirectoryWriter::recycle_file(const std::string& name) {
   const bool is_spare = spare_files_.add_file(directory_ / name);
   remove_file(name);

@@ -81,6 +81,10 @@ class DirectoryWriter {
   void sync_file(const std::string& name);
   void replace_file(const std::string& name, const BufferChain& data);
   void remove_file(const std::string& name);
+  /// Through the page cache, and without a sync.
+  void write_scratch_file(const std::string& name, const BufferChain& data);
+  /// Does not throw.
+  void delete_scratch_files();
   /// See Disk::recycle.
   void recycle_file(const std::string& name);
   /// The size of the spare files, and of the unwritten ends of reused files.
@@ -111,6 +115,7 @@ class DirectoryWriter {
   FileAccess access_;
   std::map<std::string, OpenFile> files_;
   std::set<std::string> written_names_;  ///< Also those of closed files.
+  std::set<std::string> scratch_names_;
   std::uint64_t use_count_ = 0;
   SpareFiles spare_files_;
   Buffer staging_;

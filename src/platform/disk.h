@@ -15,6 +15,9 @@ namespace nudge {
 /// How long the shared file system of the archive may leave a call unanswered.
 inline constexpr std::chrono::seconds kArchiveTimeout{60};
 
+/// Ends the names of the files that no later process needs.
+inline constexpr const char* kScratchExtension = ".nudge-scratch";
+
 struct FileInfo {
   std::string name;
   std::uint64_t size_bytes = 0;
@@ -55,6 +58,12 @@ class Disk {
   /// inside the call.
   virtual void write_verified(const std::string& name, std::uint64_t offset, BufferChain data, WriteVerifier verifier,
                               WriteCallback callback);
+  /// Overwrites the start of a file whose name has kScratchExtension. It need not be synced, and is ordered with a read
+  /// only through the callback. `create_data` may run on another thread, without the node lock.
+  virtual void write_scratch(const std::string& name, const std::function<BufferChain()>& create_data,
+                             WriteCallback callback) {
+    write(name, 0, create_data(), std::move(callback));
+  }
   /// Replaces the whole file atomically and durably.
   virtual void replace(const std::string& name, BufferChain data, WriteCallback callback) = 0;
   /// Durable on success. A missing file is no error.

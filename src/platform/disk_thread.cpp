@@ -72,6 +72,7 @@ void DiskThread::run_rounds() {
     if (writer_.count_spare_bytes() > 0 && !wait_for_operation(SpareFiles::kLifetime)) writer_.release_spare_space();
   }
   writer_.release_spare_space();
+  writer_.delete_scratch_files();
   const std::lock_guard guard(mutex_);
   has_ended_ = true;
   state_changed_.notify_all();
@@ -134,6 +135,8 @@ void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& 
       return writer_.replace_file(operation.name, data);
     case Kind::kRemove:
       return writer_.remove_file(operation.name);
+    case Kind::kWriteScratch:
+      return writer_.write_scratch_file(operation.name, operation.create_data());
     case Kind::kRecycle:
       return writer_.recycle_file(operation.name);
   }

@@ -13,7 +13,7 @@
 namespace nudge {
 
 struct DiskOperation {
-  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove, kRecycle };
+  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove, kRecycle, kWriteScratch };
 
   Kind kind;
   std::string name;
@@ -23,6 +23,7 @@ struct DiskOperation {
   Disk::WriteCallback on_written;
   Disk::ReadCallback on_read;
   WriteVerifier verifier;
+  std::function<BufferChain()> create_data;
   std::error_code error;
   Buffer result;
 };

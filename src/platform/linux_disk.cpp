@@ -69,11 +69,13 @@ class LinuxDisk : public ReadOnlyDisk {
         loop_(loop),
         lock_(std::move(lock)),
         file_system_info_(lock_ ? identify_file_system(directory) : FileSystemInfo{}),
-        thread_(DiskThread::start_thread(loop, get_directory(), lock_ ? FileAccess::kPrivate : FileAccess::kShared)) {}
+        thread_(DiskThread::start_thread(loop, get_directory(), lock_ ? FileAccess::kPrivate : FileAccess::kShared)),
+        scratch_thread_(lock_ ? DiskThread::start_thread(loop, get_directory(), FileAccess::kPrivate) : thread_) {}
 
   ~LinuxDisk() override {
     thread_->submit_operations(std::move(unsubmitted_));
     thread_->stop_thread(lock_ ? std::nullopt : std::optional(kArchiveStopTimeout));
+    scratch_thread_->stop_thread(std::nullopt);
   }
 
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override {
@@ -93,6 +95,12 @@ class LinuxDisk : public ReadOnlyDisk {
                        {},
                        std::move(verifier)});
   }
+  void write_scratch(const std::string& name, const std::function<BufferChain()>& create_data,
+                     WriteCallback callback) override {
+    last_thread_ = scratch_thread_.get();
+    scratch_thread_->submit_operations(
+        {{.kind = Kind::kWriteScratch, .name = name, .on_written = std::move(callback), .create_data = create_data}});
+  }
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
     enqueue_operation({Kind::kReplace, name, 0, get_size_bytes(data), std::move(data), std::move(callback)});
   }
@@ -103,7 +111,7 @@ class LinuxDisk : public ReadOnlyDisk {
     enqueue_operation({Kind::kRecycle, name, 0, 0, {}, std::move(callback)});
   }
   [[nodiscard]] double get_write_seconds_per_byte() const override { return thread_->get_write_seconds_per_byte(); }
-  [[nodiscard]] std::uint64_t get_free_bytes() const override { return thread_->get_free_bytes(); }
+  [[nodiscard]] std::uint64_t get_free_bytes() const override { return last_thread_->get_free_bytes(); }
   [[nodiscard]] FileSystemInfo get_file_system_info() const override { return file_system_info_; }
 
  private:
@@ -112,6 +120,7 @@ class LinuxDisk : public ReadOnlyDisk {
   /// The operations of one callback reach the thread together, so that they share a round.
   void enqueue_operation(DiskOperation operation) {
     if (unsubmitted_.empty()) loop_.post([this] { thread_->submit_operations(std::exchange(unsubmitted_, {})); });
+    last_thread_ = thread_.get();
     unsubmitted_.push_back(std::move(operation));
   }
 
@@ -119,7 +128,9 @@ class LinuxDisk : public ReadOnlyDisk {
   std::optional<FileHandle> lock_;
   FileSystemInfo file_system_info_;
   std::shared_ptr<DiskThread> thread_;
-  std::vector<DiskOperation> unsubmitted_;  ///< Under the node lock.
+  std::shared_ptr<DiskThread> scratch_thread_;  ///< Never waits for a sync.
+  DiskThread* last_thread_ = thread_.get();     ///< Of the last operation.
+  std::vector<DiskOperation> unsubmitted_;      ///< Under the node lock.
 };
 
 class ArchiveDisk final : public LinuxDisk {
@@ -160,7 +171,7 @@ FileHandle lock_data_directory(const fs::path& directory) {
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (!entry.is_regular_file()) continue;
-    entry.path().extension() == SpareFiles::kExtension ? void(fs::remove(entry)) : sync_existing_file(entry);
+    entry.path().extension() == kScratchExtension ? void(fs::remove(entry)) : sync_existing_file(entry);
   }
   check_system_call(::fsync(FileHandle(directory, O_RDONLY | O_DIRECTORY).get_descriptor()));
   return lock;

@@ -113,6 +113,20 @@ TEST(DirectoryWriter, ReuseLeavesAHardLinkedSnapshotUnchanged) {
   EXPECT_EQ(read_file_range(directory.get_path() / "snapshot", 0, 4096), create_pattern(4096, 1));
 }
 
+TEST(LinuxDisk, ScratchFilesLastOnlyAsLongAsTheirProcess) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "former.nudge-scratch") << "text";
+  EventLoop loop;
+  auto disk = open_data_directory(loop, directory.get_path());
+  EXPECT_TRUE(disk->list_files().empty());
+  const auto create_data = [] { return BufferChain{create_pattern(10, 1), create_pattern(5000, 2)}; };
+  disk->write_scratch("own.nudge-scratch", create_data, [&](std::error_code) { loop.stop(); });
+  loop.run();
+  EXPECT_EQ(disk->read_blocking("own.nudge-scratch", 0, 1 << 20), flatten_chain(create_data()));
+  disk.reset();
+  EXPECT_TRUE(fs::is_empty(directory.get_path()));
+}
+
 TEST(LinuxDisk, DataDirectoryIsPrivateAndLocked) {
   const TemporaryDirectory directory;
   const fs::path path = directory.get_path() / "node";

@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "platform/disk.h"
+
 namespace nudge {
 
 bool SpareFiles::add_file(const std::filesystem::path& path) {
   struct stat status {};
   if (::lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink > 1) return false;
-  const std::filesystem::path spare_path = std::filesystem::path(path).concat(kExtension);
+  const std::filesystem::path spare_path = std::filesystem::path(path).concat(kScratchExtension);
   if (std::rename(path.c_str(), spare_path.c_str()) != 0) return false;
   files_.push_back({spare_path, static_cast<std::uint64_t>(status.st_size), std::chrono::steady_clock::now()});
   return true;

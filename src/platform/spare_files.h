@@ -11,7 +11,6 @@ namespace nudge {
 /// Overwriting allocated blocks needs no allocation, journal commit or discard. For one thread.
 class SpareFiles {
  public:
-  static constexpr std::string_view kExtension = ".nudge-spare";
   /// A disk that creates files more rarely is not the bottleneck.
   static constexpr Duration kLifetime = std::chrono::seconds(3);
 

@@ -1,0 +1,90 @@
+// What a node has sent in its uncommitted steps, in memory or on its disk. See journal/bounded-memory.md.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "routing/route_batch.h"
+
+namespace nudge {
+
+inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 32 << 20;
+
+struct SentState {
+  ActivationId id;
+  BufferChain encoded_state;
+  NodeId recipient;
+  NUDGE_FIELDS(id, encoded_state, recipient)
+};
+
+struct SentTraffic {
+  std::vector<SentState> states;
+  std::vector<PatchMessage> messages;
+  NUDGE_FIELDS(states, messages)
+};
+
+/// Collects the traffic in *parts*, and spills each further part to a scratch file while the parts in memory exceed
+/// their limit. The files are soft state: a node that loses one restarts, and its work is run again.
+class RetainedTraffic {
+ public:
+  struct Callbacks {
+    std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
+    std::function<void()> on_congestion_end;
+  };
+  struct SpilledPart {
+    Step first_step;
+    std::uint64_t serial = 0;
+    friend auto operator<=>(const SpilledPart&, const SpilledPart&) = default;
+  };
+
+  /// The limit is `base_resident_bytes` plus the size of the node's patches.
+  RetainedTraffic(const Platform& platform, std::uint64_t base_resident_bytes, Callbacks callbacks);
+
+  void add_message(const PatchMessage& message);
+  void add_state(const SentState& state);
+  /// A part that has a later step too is kept whole.
+  void drop_steps_through(Step step);
+
+  [[nodiscard]] std::vector<std::shared_ptr<const SentTraffic>> list_resident_parts();
+  /// The others, by first step.
+  [[nodiscard]] std::vector<SpilledPart> list_spilled_parts() const;
+  /// Passes no traffic if the part has been dropped. The callback never runs inside the call.
+  void read_spilled_part(std::uint64_t serial, const std::function<void(const SentTraffic&)>& callback);
+
+  /// True while the disk is behind, but makes progress. The node should then produce no more traffic.
+  [[nodiscard]] bool is_congested() const;
+
+ private:
+  struct Part {
+    Step first_step{std::numeric_limits<std::uint64_t>::max()};
+    Step last_step;
+    std::uint64_t size_bytes = 0;                                            ///< In memory.
+    std::shared_ptr<SentTraffic> traffic = std::make_shared<SentTraffic>();  ///< Null once it is spilled.
+    std::size_t file_index = 0;                                              ///< Likewise valid.
+  };
+
+  void extend_open_part(Step step, std::uint64_t size_bytes);
+  void close_open_part();
+  void spill_part(std::uint64_t serial);
+  void finish_spill(std::uint64_t serial, std::size_t file_index, std::error_code error);
+  [[nodiscard]] std::optional<std::size_t> acquire_file();
+  void warn_of_unspilled_part(const std::string& cause);
+
+  const Platform& platform_;
+  std::uint64_t base_resident_bytes_;
+  Callbacks callbacks_;
+  Part open_part_;
+  std::map<std::uint64_t, Part> parts_;  ///< By serial. Their traffic no longer changes.
+  std::uint64_t last_serial_ = 0;
+  std::uint64_t resident_bytes_ = 0;
+  std::size_t unfinished_write_count_ = 0;
+  std::size_t file_count_ = 0;
+  std::vector<std::size_t> unused_file_indices_;
+  std::uint64_t initial_free_bytes_ = 0;  ///< Of the disk, before the first file.
+  bool has_warned_ = false;
+  Timer stall_timer_;
+};
+
+}  // namespace nudge
