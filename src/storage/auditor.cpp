@@ -166,6 +166,7 @@ void Auditor::start_round() {
 SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& scope) const {
   SegmentCopy copy{segment.get_id(), segment.get_intact_extents(),
                    segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount};
+  if (segment.get_id().is_checkpoint()) return copy;
   for (const BatchLocation& batch : segment.get_batches()) {
     if (batch.step > scope.last_step || scope.retention.is_dropped(batch.step) ||
         !covers_extent(copy.intact_extents, {batch.offset, batch.get_end_offset()})) {

@@ -21,9 +21,12 @@ bool is_report_complete(const StepReport& total) {
   return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reductions;
 }
 
-Step find_next_commit_step(Step step, const RunSettings& settings) {
-  const Step multiple{(step.value / settings.commit_interval + 1) * settings.commit_interval};
-  return step < settings.final_step ? std::min(multiple, settings.final_step) : multiple;
+/// `commit` then covers all steps since the previous commit.
+void prepend_checkpoint(const CommitRecord& checkpoint, CommitRecord& commit) {
+  NUDGE_CHECK(checkpoint.step == commit.previous_step);
+  commit.previous_step = checkpoint.previous_step;
+  commit.reductions.insert(commit.reductions.begin(), checkpoint.reductions.begin(), checkpoint.reductions.end());
+  commit.work += checkpoint.work;
 }
 
 }  // namespace
@@ -45,16 +48,17 @@ void CommitReporter::on_view() {
   aggregates_.clear();
   validator_.on_view();
   forward_timer_.cancel();
-  proposed_step_ = context_.committed_step;
+  proposed_step_ = context_.durable_step;
+  proposed_checkpoint_ = logged_checkpoint_;
   on_commit();
   for (auto& [step, local] : local_steps_) local.is_reported = false;
 }
 
 void CommitReporter::on_commit() {
-  local_steps_.erase(local_steps_.begin(), local_steps_.upper_bound(context_.committed_step));
-  aggregates_.erase(aggregates_.begin(), aggregates_.upper_bound(context_.committed_step));
+  local_steps_.erase(local_steps_.begin(), local_steps_.upper_bound(context_.durable_step));
+  aggregates_.erase(aggregates_.begin(), aggregates_.upper_bound(context_.durable_step));
   validator_.on_commit();
-  report_violation();
+  if (context_.is_root()) propose_complete_steps();
 }
 
 void CommitReporter::count_record(const PatchRecord& record) {
@@ -66,7 +70,7 @@ void CommitReporter::count_record(const PatchRecord& record) {
 
 void CommitReporter::finish_step(Step step, const FinishedWork& work,
                                  std::optional<std::vector<ReductionResult>> reductions) {
-  if (step <= context_.committed_step) return;
+  if (step <= context_.durable_step) return;
   LocalStep& last = local_steps_[step];
   last.report.work += {work.applied, work.token_balance};
   validator_.add_local_summaries(step, work.summaries);
@@ -96,7 +100,7 @@ void CommitReporter::report_synced_steps(
 
 void CommitReporter::add_report(NodeId source, StepReport report) {
   const Step step = report.step;
-  if (step <= context_.committed_step) return;
+  if (step <= context_.durable_step) return;
   Aggregate& aggregate = aggregates_[step];
   if (source != context_.messenger.get_self()) validator_.set_child_report(step, source, report.work.summaries);
   aggregate.reports[source] = std::move(report);
@@ -117,25 +121,38 @@ void CommitReporter::forward_report(Step step, Aggregate& aggregate) {
 
 void CommitReporter::propose_complete_steps() {
   report_violation();
-  while (true) {
-    const auto next = aggregates_.find(find_next_commit_step(proposed_step_, context_.control.get_settings()));
+  while (proposed_step_ < context_.control.get_settings().final_step) {
+    const auto next = aggregates_.find(context_.stored_steps.find_next(proposed_step_));
     if (next == aggregates_.end() || !validator_.is_valid(next->first)) return;
     StepReport total = merge_reports(next->first, next->second.reports);
     if (!is_report_complete(total)) return;
-    on_proposal_(total);
-    context_.control.propose_commit(context_.view->get_epoch(), {.step = total.step,
-                                                                 .previous_step = proposed_step_,
-                                                                 .digest = total.tally.digest,
-                                                                 .patch_count = total.tally.record_count,
-                                                                 .size_bytes = total.tally.size_bytes,
-                                                                 .reductions = std::move(*total.reductions),
-                                                                 .work = total.work.applied});
+    const bool is_checkpoint = context_.stored_steps.is_checkpoint(total.step);
+    // Members read the checkpoint when they begin an epoch, and must all get the same one for their census.
+    if (is_checkpoint && context_.control.get_status().state != RunState::kRunning) return;
+    CommitRecord commit{.step = total.step,
+                        .previous_step = proposed_step_,
+                        .digest = total.tally.digest,
+                        .patch_count = total.tally.record_count,
+                        .size_bytes = total.tally.size_bytes,
+                        .reductions = std::move(*total.reductions),
+                        .work = total.work.applied};
+    if (proposed_step_ != Step{} && proposed_step_ == proposed_checkpoint_.step)
+      prepend_checkpoint(proposed_checkpoint_, commit);
+    if (is_checkpoint) {
+      // A variable is not ordered with other requests.
+      if (proposed_step_ != context_.durable_step) return;
+      context_.control.set_variable(kCheckpointVariable, format_checkpoint(commit), context_.view->get_epoch());
+      proposed_checkpoint_ = std::move(commit);
+    } else {
+      on_proposal_(total);
+      context_.control.propose_commit(context_.view->get_epoch(), std::move(commit));
+    }
     proposed_step_ = total.step;
   }
 }
 
 void CommitReporter::report_violation() {
-  const Step next_step = find_next_commit_step(context_.committed_step, context_.control.get_settings());
+  const Step next_step = context_.stored_steps.find_next(context_.durable_step);
   if (const auto violation = validator_.take_violation(next_step)) context_.control.report_failure(*violation);
 }
 

@@ -27,7 +27,11 @@ class CommitReporter {
   CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal);
 
   void on_view();
+  /// Also after a checkpoint.
   void on_commit();
+  void on_checkpoint(const CommitRecord& checkpoint) { logged_checkpoint_ = checkpoint; }
+  /// On the root.
+  void propose_complete_steps();
 
   void count_record(const PatchRecord& record);
   /// See Storage::finish_step.
@@ -48,7 +52,6 @@ class CommitReporter {
 
   void add_report(NodeId source, StepReport report);
   void forward_report(Step step, Aggregate& aggregate);
-  void propose_complete_steps();
   /// Fails the run if the next commit is invalid. So the commits before it are kept.
   void report_violation();
 
@@ -58,6 +61,8 @@ class CommitReporter {
   std::map<Step, LocalStep> local_steps_;
   std::map<Step, Aggregate> aggregates_;
   Step proposed_step_;
+  CommitRecord logged_checkpoint_;
+  CommitRecord proposed_checkpoint_;
   Timer forward_timer_;
 };
 

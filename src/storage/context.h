@@ -16,6 +16,8 @@ struct StorageContext {
   ViewPointer view;               ///< Null before the first view.
   TreePosition tree;
   Step committed_step;
+  Step durable_step;  ///< Of the last commit or checkpoint. Recovery starts there.
+  StoredSteps stored_steps;
   Retention retention;
 
   [[nodiscard]] bool is_root() const { return view && !tree.parent; }

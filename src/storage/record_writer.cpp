@@ -78,7 +78,8 @@ void RecordWriter::handle_writable_disk() {
 
 void RecordWriter::on_commit() {
   selector_.on_commit();
-  groups_.erase(groups_.begin(), groups_.upper_bound(context_.committed_step));
+  groups_.erase(groups_.begin(), groups_.upper_bound(context_.durable_step));
+  checkpoint_segments_.erase(checkpoint_segments_.begin(), checkpoint_segments_.upper_bound(context_.durable_step));
   held_bytes_ = 0;
   for (const auto& [step, group] : groups_) held_bytes_ += group.data_bytes;
   for (const SegmentPointer& segment : {periodic_segment_, rolling_segment_}) {
@@ -90,7 +91,7 @@ void RecordWriter::on_commit() {
     if (is_releasable || !context_.retention.is_saved(segment->get_last_step())) close_segment(segment);
   }
   std::erase_if(segments_, [&](const auto& entry) {
-    return entry.second->get_last_step() < context_.committed_step && entry.second != periodic_segment_ &&
+    return entry.second->get_last_step() < context_.durable_step && entry.second != periodic_segment_ &&
            entry.second != rolling_segment_;
   });
 }
@@ -182,13 +183,15 @@ void RecordWriter::append_flushed_groups() {
 
 RecordWriter::SegmentPointer RecordWriter::open_segment(Step step) {
   const bool is_periodic = context_.retention.is_periodic(step) && context_.control.get_settings().keep_every > 1;
-  SegmentPointer& segment = is_periodic ? periodic_segment_ : rolling_segment_;
-  if (segment) return segment;
+  const bool is_checkpoint = context_.stored_steps.is_checkpoint(step);
+  SegmentPointer& commit_segment = is_periodic ? periodic_segment_ : rolling_segment_;
+  SegmentPointer& segment = is_checkpoint ? checkpoint_segments_[step] : commit_segment;
+  if (segment && !segment->is_abandoned()) return segment;
   const std::optional<ReplicaNodes> replicas = selector_.select_replicas();
   if (!replicas) return nullptr;
-  const SegmentId id{context_.messenger.get_self(), ++last_sequence_};
+  const SegmentId id{context_.messenger.get_self(), ++last_sequence_ | (is_checkpoint ? kCheckpointSequenceBit : 0)};
   segment = std::make_shared<ReplicatedSegment>(context_, id, *replicas);
-  segments_.emplace(id.sequence, segment);
+  segments_.emplace(last_sequence_, segment);
   return segment;
 }
 
@@ -268,7 +271,7 @@ void RecordWriter::fetch_missing_chunks(RecordGroup& group, const ChunkMap& miss
 }
 
 void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
-  const auto found = segments_.find(reply.segment.sequence);
+  const auto found = segments_.find(reply.segment.sequence & ~kCheckpointSequenceBit);
   if (found == segments_.end() || found->second->is_abandoned() ||
       reply.segment.writer != context_.messenger.get_self()) {
     return;

@@ -80,6 +80,7 @@ class RecordWriter {
   /// The steps that --keep-every selects get their own segments, so that no segment ever needs compaction.
   SegmentPointer periodic_segment_;
   SegmentPointer rolling_segment_;
+  std::map<Step, SegmentPointer> checkpoint_segments_;  ///< Each is deleted as soon as a later step is durable.
   std::size_t prune_rule_count_ = 0;
   std::uint64_t last_sequence_ = 0;
   /// Retention may have deleted the newest segment with a chunk, so the next fetch asks for every segment with it.

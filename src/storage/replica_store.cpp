@@ -231,6 +231,11 @@ bool ReplicaStore::has_unfinished_append(const SegmentId& id) const {
 }
 
 bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
+  if (segment.get_id().is_checkpoint()) {
+    const Step step = segment.get_batches().front().step;
+    return !has_unfinished_append(segment.get_id()) &&
+           (step < context_.durable_step || step == context_.committed_step);
+  }
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
          !repair_deadlines_.contains(segment.get_id()) &&
          std::ranges::all_of(segment.get_batches(),

@@ -22,9 +22,14 @@ inline constexpr std::uint64_t kBatchAlignmentBytes = 4096;
 /// A batch ends once it has this much chunk data. A larger record continues in the next batch.
 inline constexpr std::uint64_t kBatchTargetBytes = 2 << 20;
 
+/// The top two bits of the sequence number of a segment that holds one checkpoint.
+inline constexpr std::uint64_t kCheckpointSequenceBit = std::uint64_t{1} << 62U;
+
 struct SegmentId {
   NodeId writer;
   std::uint64_t sequence = 0;
+
+  [[nodiscard]] bool is_checkpoint() const { return sequence / kCheckpointSequenceBit == 1; }
   friend auto operator<=>(const SegmentId&, const SegmentId&) = default;
   NUDGE_FIELDS(writer, sequence)
 };

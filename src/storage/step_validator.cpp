@@ -23,7 +23,7 @@ struct StepValidator::LookupReply {
 StepValidator::StepValidator(StorageContext& context, std::function<void()> on_progress)
     : context_(context), on_progress_(std::move(on_progress)) {
   context.messenger.subscribe<LookupRequest>([this](NodeId, LookupRequest request) {
-    if (request.commit_step > context_.committed_step) start_lookup(request.commit_step, std::move(request.references));
+    if (request.commit_step > context_.durable_step) start_lookup(request.commit_step, std::move(request.references));
   });
   context.messenger.subscribe<LookupReply>([this](NodeId, const LookupReply& reply) { receive_reply(reply); });
 }
@@ -31,8 +31,8 @@ StepValidator::StepValidator(StorageContext& context, std::function<void()> on_p
 void StepValidator::on_view() { validations_.clear(); }
 
 void StepValidator::on_commit() {
-  local_summaries_.erase(local_summaries_.begin(), local_summaries_.upper_bound(context_.committed_step));
-  validations_.erase(validations_.begin(), validations_.upper_bound(context_.committed_step));
+  local_summaries_.erase(local_summaries_.begin(), local_summaries_.upper_bound(context_.durable_step));
+  validations_.erase(validations_.begin(), validations_.upper_bound(context_.durable_step));
 }
 
 void StepValidator::add_local_summaries(Step commit_step, const StepSummaries& summaries) {

@@ -32,9 +32,10 @@ std::unique_ptr<Disk> add_archive_timeout(const Platform& platform) {
 class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
-              StorageCallbacks callbacks)
+              StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval)
       : context_{platform, messenger, control, counters, add_archive_timeout(platform)},
-        callbacks_(std::move(callbacks)) {}
+        callbacks_(std::move(callbacks)),
+        max_checkpoint_interval_(max_checkpoint_interval) {}
 
   void on_view(const ViewPointer& view) override {
     // A resumed run may be complete at once, before the root's first kRepairProgressVariable has arrived.
@@ -44,6 +45,8 @@ class NodeStorage final : public Storage {
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     context_.committed_step = std::max(context_.committed_step, view->get_base_step());
+    context_.durable_step = std::max(context_.durable_step, context_.committed_step);
+    context_.stored_steps = {context_.control.get_settings(), max_checkpoint_interval_};
     pruner_.on_view();
     update_retention();
     writer_.on_view();
@@ -60,11 +63,10 @@ class NodeStorage final : public Storage {
 
   void on_commit(const CommitRecord& commit) override {
     context_.committed_step = std::max(context_.committed_step, commit.step);
+    context_.durable_step = context_.committed_step;
     if (!context_.view) return;
     update_retention();
-    writer_.on_commit();
-    if (is_congested_) progress_timer_.start_unless_pending({});
-    reporter_.on_commit();
+    release_durable_steps();
     source_.on_commit();
     auditor_.on_commit();
     rotator_.on_commit();
@@ -72,11 +74,20 @@ class NodeStorage final : public Storage {
     forecaster_.on_commit(commit);
   }
 
+  void on_checkpoint(const CommitRecord& checkpoint) override {
+    context_.durable_step = checkpoint.step;
+    reporter_.on_checkpoint(checkpoint);
+    if (context_.view) release_durable_steps();
+  }
+
+  [[nodiscard]] StoredSteps get_stored_steps() const override { return context_.stored_steps; }
+
   void on_status_change() override {
     if (!context_.view) return;
     update_retention();
     store_.delete_dropped_segments();
     archiver_.start_next_job();
+    if (context_.is_root()) reporter_.propose_complete_steps();
     if (exit_callback_) exit_timer_.start({});
   }
 
@@ -115,6 +126,14 @@ class NodeStorage final : public Storage {
   }
 
  private:
+  void release_durable_steps() {
+    writer_.on_commit();
+    if (is_congested_) progress_timer_.start_unless_pending({});
+    reporter_.on_commit();
+    if (context_.stored_steps.get_interval() < context_.control.get_settings().commit_interval)
+      store_.delete_dropped_segments();
+  }
+
   void flush_records(Step step) {
     writer_.flush_records(step);
     progress_timer_.start_unless_pending({});
@@ -170,6 +189,7 @@ class NodeStorage final : public Storage {
 
   StorageContext context_;
   StorageCallbacks callbacks_;
+  std::uint64_t max_checkpoint_interval_;
   ReplicaStore store_{context_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); }};
   RecordServer server_{context_, store_};
   RecordSource source_{context_, store_, server_};
@@ -199,8 +219,10 @@ class NodeStorage final : public Storage {
 }  // namespace
 
 std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger, ControlPlane& control,
-                                        NodeCounters& counters, StorageCallbacks callbacks) {
-  return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(callbacks));
+                                        NodeCounters& counters, StorageCallbacks callbacks,
+                                        std::uint64_t max_checkpoint_interval) {
+  return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(callbacks),
+                                       max_checkpoint_interval);
 }
 
 }  // namespace nudge

@@ -11,6 +11,7 @@
 #include "base/patch_record.h"
 #include "base/step_summary.h"
 #include "membership/control_plane.h"
+#include "storage/checkpoint.h"
 
 namespace nudge {
 
@@ -68,7 +69,11 @@ class Storage {
 
   virtual void on_view(const ViewPointer& view) = 0;
   virtual void on_commit(const CommitRecord& commit) = 0;
+  /// A logged checkpoint takes the place of a commit in the contracts below, but not for retention or the archive.
+  virtual void on_checkpoint(const CommitRecord& checkpoint) = 0;
   virtual void on_status_change() = 0;
+  /// Valid from the first view, and constant within an epoch.
+  [[nodiscard]] virtual StoredSteps get_stored_steps() const = 0;
 
   /// Takes a record that this incarnation computed, once. Storage replicates and reports it, again in every new
   /// epoch, until its step commits.
@@ -100,8 +105,8 @@ class Storage {
 };
 
 /// Indexes this node's segment files.
-[[nodiscard]] std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger,
-                                                      ControlPlane& control, NodeCounters& counters,
-                                                      StorageCallbacks callbacks);
+[[nodiscard]] std::unique_ptr<Storage> create_storage(
+    const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
+    StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval = kDefaultMaxCheckpointInterval);
 
 }  // namespace nudge
