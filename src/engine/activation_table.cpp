@@ -84,6 +84,12 @@ void ActivationTable::finish_in_step(Activation& activation) {
   activation.contributions.clear();
 }
 
+std::uint64_t ActivationTable::count_live_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const Activation* live : live_) size_bytes += live->size_bytes;
+  return size_bytes;
+}
+
 const ActivationSummary* ActivationTable::find_admitted(ActivationId id) const {
   const auto progress = step_progress_.find(id.step);
   if (progress == step_progress_.end()) return nullptr;

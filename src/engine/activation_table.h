@@ -55,6 +55,7 @@ class ActivationTable {
   }
   /// In an order that depends only on the sequence of calls.
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
+  [[nodiscard]] std::uint64_t count_live_bytes() const;
   /// Null unless the activation is live or has finished here.
   [[nodiscard]] const ActivationSummary* find_admitted(ActivationId id) const;
   /// The first step after `id.step` in which the patch is admitted.

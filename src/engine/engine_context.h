@@ -19,6 +19,7 @@ struct EngineContext {
   Storage& storage;
   NodeCounters& counters;
   TraceRecorder& trace;
+  std::uint64_t resident_traffic_bytes = 0;  ///< See RetainedTraffic.
 };
 
 }  // namespace nudge

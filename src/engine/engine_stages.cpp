@@ -119,6 +119,10 @@ void Engine::send_message(PatchMessage message, bool is_deferrable) {
 void Engine::add_contribution(Activation& activation, Contribution contribution) {
   reducer_.add_contribution(contribution, activation.token);
   table_.count_contribution(contribution.key);
+  // In a new epoch, the reducer spreads the known results instead.
+  std::erase_if(activation.contributions, [this](const Contribution& earlier) {
+    return earlier.lifetime == Lifetime::kStep && reducer_.find_result(earlier.key) != nullptr;
+  });
   activation.contributions.push_back(std::move(contribution));
   schedule_deferred_calls();
 }
@@ -194,7 +198,9 @@ void Engine::queue_advance(Activation& activation) {
 
 bool Engine::deliver_message(PatchMessage& message) {
   Activation* activation = table_.find_live(message.destination);
-  if (activation == nullptr) return shards_.deliver_message(message);
+  // A new epoch repeats the messages to finished activations, which drop them.
+  if (activation == nullptr)
+    return shards_.deliver_message(message) || table_.find_admitted(message.destination) != nullptr;
   try {
     if (activation->phase != Activation::Phase::kInStage ||
         !activation->execution.deliver_message(message, ready_tasks_)) {

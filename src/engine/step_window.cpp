@@ -11,12 +11,15 @@ constexpr std::uint64_t kExtraWindowSteps = 6;
 
 }  // namespace
 
-void StepWindow::on_view() { settings_ = context_.control.get_settings(); }
+void StepWindow::on_view() {
+  settings_ = context_.control.get_settings();
+  stored_steps_ = context_.storage.get_stored_steps();
+}
 
 Step StepWindow::get_storage_limit() const {
   const Step next_commit_step = get_commit_step(committed_step_ + 1);
   if (context_.storage.is_congested()) return next_commit_step;
-  return next_commit_step + settings_.commit_interval + kExtraWindowSteps;
+  return next_commit_step + stored_steps_.get_interval() + kExtraWindowSteps;
 }
 
 std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction() const {
@@ -74,13 +77,10 @@ Step StepWindow::report_finished_steps() {
 
 Step StepWindow::get_previous_commit_step(Step step) const {
   // A resumed run may have started between two multiples of the interval.
-  return std::max(committed_step_, step - 1 - (step.value - 1) % settings_.commit_interval);
+  return std::max(committed_step_, stored_steps_.find_previous(step));
 }
 
-Step StepWindow::get_commit_step(Step step) const {
-  const std::uint64_t interval = settings_.commit_interval;
-  return std::min(Step{(step.value + interval - 1) / interval * interval}, settings_.final_step);
-}
+Step StepWindow::get_commit_step(Step step) const { return stored_steps_.find_next(step - 1); }
 
 std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(const StepProgress& progress) const {
   if (!progress.has_finished_activation) return std::nullopt;

@@ -11,6 +11,7 @@ namespace nudge {
 
 inline constexpr Step kMaxStep{std::numeric_limits<std::uint64_t>::max()};
 
+/// The engine treats a checkpoint as a commit.
 class StepWindow {
  public:
   StepWindow(const EngineContext& context, ActivationTable& table, const Reducer& reducer)
@@ -24,9 +25,7 @@ class StepWindow {
 
   [[nodiscard]] Step get_committed_step() const { return committed_step_; }
   [[nodiscard]] Step get_final_step() const { return settings_.final_step; }
-  [[nodiscard]] bool is_stored(Step step) const {
-    return is_commit_step(step, settings_.commit_interval, settings_.final_step);
-  }
+  [[nodiscard]] bool is_stored(Step step) const { return stored_steps_.contains(step); }
   /// The first stored step at or after `step`.
   [[nodiscard]] Step get_commit_step(Step step) const;
   /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
@@ -53,6 +52,7 @@ class StepWindow {
   ActivationTable& table_;
   const Reducer& reducer_;
   RunSettings settings_;
+  StoredSteps stored_steps_;
   Step committed_step_;
   Step gate_step_;
   Step failed_step_ = kMaxStep;

@@ -4,6 +4,7 @@
 
 #include "balancing/balancer.h"
 #include "lending/loan_scheduler.h"
+#include "node/checkpoint_tracker.h"
 #include "node/invocation_settings.h"
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
@@ -13,8 +14,12 @@
 namespace nudge {
 namespace {
 
-ControlOptions add_callbacks(ControlOptions options, Disk* archive) {
-  options.begin_invocation = std::bind_front(resolve_invocation_settings, options.settings_request);
+ControlOptions add_callbacks(ControlOptions options, Disk* archive, const CheckpointTracker& checkpoints) {
+  options.begin_invocation = [&checkpoints, request = options.settings_request](const RunSettings& former_settings,
+                                                                                ReplicatedState& state) {
+    resolve_invocation_settings(request, former_settings, state);
+    checkpoints.begin_invocation(former_settings, state);
+  };
   if (archive == nullptr) return options;
   options.open_archive = [archive] {
     std::optional<ArchivedRun> run = find_archived_run(*archive);
@@ -32,14 +37,21 @@ class Node::Components final : public ControlObserver {
       : platform(node_platform),
         adopt_settings(options.adopt_settings),
         messenger(platform.clock, platform.network, platform.process),
-        control(create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive))),
+        checkpoints(platform.process,
+                    [this](const CommitRecord& checkpoint) {
+                      storage->on_checkpoint(checkpoint);
+                      release_steps(checkpoint);
+                    }),
+        control(
+            create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive, checkpoints))),
         storage(create_storage(
             platform, messenger, *control, counters,
             {.on_congestion_change = [this] { engine.open_window(); },
              .on_modified_record = [this](ActivationId id,
-                                          std::optional<BlockId> block) { engine.fail_modified_record(id, block); }})),
+                                          std::optional<BlockId> block) { engine.fail_modified_record(id, block); }},
+            options.max_checkpoint_interval)),
         trace(application),
-        context{platform, messenger, application, *control, *storage, counters, trace},
+        context{platform, messenger, application, *control, *storage, counters, trace, options.resident_traffic_bytes},
         engine(context, options.base_light_task_time),
         dispatcher(context, engine),
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
@@ -59,6 +71,7 @@ class Node::Components final : public ControlObserver {
         adopt_settings(read_stored_settings(control->get_settings(), control->get_variables()))) {
       return platform.process.restart();
     }
+    if (!checkpoints.apply_variables(control->get_variables())) return;
     view = new_view;
     messenger.begin_epoch(view->get_epoch(), [this] {
       storage->on_view(view);
@@ -73,21 +86,29 @@ class Node::Components final : public ControlObserver {
   }
 
   void on_commit(const CommitRecord& commit) override {
+    if (!checkpoints.apply_commit(commit.step)) return;
     storage->on_commit(commit);
-    engine.on_commit(commit);
-    lender.on_commit(commit.step);
-    census.on_commit(commit);
-    deadlock_detector.on_commit();
+    release_steps(commit);
     trace.on_commit(commit.step);
     for (NodeObserver* observer : observers) observer->on_commit(commit);
+    if (view) std::ignore = checkpoints.apply_variables(control->get_variables());
   }
 
   void on_status_change() override {
+    if (view && !checkpoints.apply_variables(control->get_variables())) return;
     const RunState state = control->get_status().state;
     dispatcher.set_halted(state == RunState::kFinished || state == RunState::kFailed);
     dispatcher.set_paused(state == RunState::kPaused || state == RunState::kRecovering);
     storage->on_status_change();
     for (NodeObserver* observer : observers) observer->on_status_change();
+  }
+
+  /// For a commit or a checkpoint.
+  void release_steps(const CommitRecord& commit) {
+    engine.on_commit(commit);
+    lender.on_commit(commit.step);
+    census.on_commit(commit);
+    deadlock_detector.on_commit();
   }
 
   void finish_recovery() {
@@ -100,6 +121,7 @@ class Node::Components final : public ControlObserver {
   std::function<bool(const SettingMap&)> adopt_settings;
   NodeCounters counters;
   Messenger messenger;
+  CheckpointTracker checkpoints;
   std::unique_ptr<ControlPlane> control;
   std::unique_ptr<Storage> storage;
   TraceRecorder trace;

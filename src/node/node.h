@@ -12,6 +12,7 @@
 #include "membership/control_plane.h"
 #include "nudge/core.h"
 #include "platform/platform.h"
+#include "routing/retained_traffic.h"
 #include "storage/storage.h"
 
 namespace nudge {
@@ -23,6 +24,8 @@ struct NodeOptions {
   std::string policy = kDefaultPolicyName;
   /// Tasks up to this time run in shards even on a small patch, since the ready queue costs a few microseconds each.
   Duration base_light_task_time = std::chrono::microseconds(20);
+  std::uint64_t resident_traffic_bytes = kDefaultResidentTrafficBytes;    ///< See RetainedTraffic.
+  std::uint64_t max_checkpoint_interval = kDefaultMaxCheckpointInterval;  ///< In steps. Equal on all nodes.
   double audit_fraction = 0;  ///< Share of tasks that another node runs again, to find nondeterministic kernels.
   std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();  ///< See BalancerContext.
   /// Off only to reproduce a starved boundary in the simulator. See journal/simulated-comparison.md.

@@ -79,8 +79,9 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
 void Census::on_view(const ViewPointer& view) {
   const NodeId self = context_.messenger.get_self();
   view_ = view;
+  base_step_ = std::max(view->get_base_step(), last_commit_.step);
   tree_ = find_tree_position(*view, self);
-  loader_.on_view();
+  loader_.on_view(base_step_ > view->get_base_step());
   report_ = {};
   own_activations_.clear();
   missing_report_count_ = tree_.children.size() + 1;
@@ -88,7 +89,7 @@ void Census::on_view(const ViewPointer& view) {
   has_paused_run_ = false;
 
   const Router& router = engine_.get_router();
-  const Step step = view->get_base_step() + 1;
+  const Step step = base_step_ + 1;
   CensusReport report{router.get_table(), router.get_newest_step()};
   for (const ActivationSummary& sent : router.list_sent_states(step)) report.entries.push_back({sent, self});
   for (const ActivationSummary& held : engine_.get_table().list_admitted(step)) {
@@ -108,20 +109,19 @@ void Census::on_commit(const CommitRecord& commit) {
 }
 
 void Census::report_records(CensusReport report) {
-  const Step base_step = view_->get_base_step();
   const Step final_step = engine_.get_window().get_final_step();
   first_final_step_ = first_final_step_.value_or(final_step);
-  if (base_step == Step{} || base_step >= final_step) return add_report(std::move(report));
+  if (base_step_ == Step{} || base_step_ >= final_step) return add_report(std::move(report));
 
   // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
   const RecordFilter filter{first_final_step_ == final_step,
                             find_archive_range(context_.application, tree_.rank, view_->get_size())};
   loader_.list_records(
-      base_step, filter, [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
+      base_step_, filter, [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
         if (view != view_) return;
         const Member& self = view->get_members()[tree_.rank];
         for (const RecordSummary& record : records) {
-          const ActivationId id{record.patch, view->get_base_step() + 1};
+          const ActivationId id{record.patch, base_step_ + 1};
           const std::uint64_t rank = record.copy_index + (self.is_draining ? kDrainingRankOffset : 0);
           report.entries.push_back({{id, record.token, record.hash}, self.id, Evidence::kRecord, rank});
         }
@@ -136,12 +136,12 @@ void Census::add_report(CensusReport report) {
   std::ranges::move(report.entries, std::back_inserter(report_.entries));
   if (--missing_report_count_ > 0) return;
   if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(report_, {}));
-  order_wave_.start_wave(
-      recover_tiles(context_.application, *view_, std::exchange(report_, {}), callbacks_.create_initial_map),
-      [this](const CensusTally& tally) {
-        tally_ = tally;
-        check_tally();
-      });
+  order_wave_.start_wave(recover_tiles(context_.application, *view_, base_step_, std::exchange(report_, {}),
+                                       callbacks_.create_initial_map),
+                         [this](const CensusTally& tally) {
+                           tally_ = tally;
+                           check_tally();
+                         });
 }
 
 CensusResult Census::select_child_result(const CensusResult& result, NodeId child) const {
@@ -152,7 +152,7 @@ CensusResult Census::select_child_result(const CensusResult& result, NodeId chil
 }
 
 std::vector<CensusEntry> Census::list_own_entries(const CensusResult& result) const {
-  if (view_->get_base_step() != Step{}) {
+  if (base_step_ != Step{}) {
     return result.entries.contains(tree_.rank) ? result.entries.at(tree_.rank) : std::vector<CensusEntry>();
   }
   const Application& application = context_.application;
@@ -189,23 +189,22 @@ void Census::count_order() {
 }
 
 bool Census::needs_tally_check() const {
-  const Step base_step = view_->get_base_step();
-  return last_commit_.step <= base_step && base_step < engine_.get_window().get_final_step();
+  return last_commit_.step <= base_step_ && base_step_ < engine_.get_window().get_final_step();
 }
 
 void Census::check_tally() {
   NUDGE_CHECK(!tree_.parent && missing_order_count_ == 0);
-  const Step base_step = view_->get_base_step();
   const bool needs_check = needs_tally_check();
   if (needs_check && tally_.token_sum != kTotalToken) {
-    if (base_step == Step{}) return engine_.fail_run(explain_missing_initial_patches(context_.application));
+    if (base_step_ == Step{}) return engine_.fail_run(explain_missing_initial_patches(context_.application));
+    if (base_step_ > view_->get_base_step()) return abandon_checkpoint(context_);
     has_paused_run_ = true;
     return listing_wave_.start_wave({}, std::bind_front(&Census::report_missing_patches, this));
   }
-  NUDGE_CHECK(!needs_check || last_commit_.step == base_step);
+  NUDGE_CHECK(!needs_check || last_commit_.step == base_step_);
   if (needs_check && tally_.input_digest != last_commit_.digest) {
     return engine_.fail_run(fmt::format(
-        "two executions of step {} disagree: its stored records do not have the committed digest", base_step));
+        "two executions of step {} disagree: its stored records do not have the committed digest", base_step_));
   }
   if (std::exchange(has_paused_run_, false)) context_.control.report_pause(view_->get_epoch(), kPauseSource, {});
   context_.control.report_recovered(view_->get_epoch());
@@ -214,7 +213,7 @@ void Census::check_tally() {
 
 void Census::report_missing_patches(const CensusListing& listing) {
   if (!has_paused_run_) return;
-  if (const std::optional<RunOrigin> origin = loader_.find_origin(view_->get_base_step())) {
+  if (const std::optional<RunOrigin> origin = loader_.find_origin(base_step_)) {
     return context_.control.report_pause(
         view_->get_epoch(), kPauseSource,
         fmt::format(
@@ -232,7 +231,7 @@ void Census::report_missing_patches(const CensusListing& listing) {
       fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The others are, "
                   "or descend from, the initial patches with the ids {}. The run continues when a node with their "
                   "records joins.",
-                  tally_.patch_count, last_commit_.patch_count, view_->get_base_step(), view_->get_size(),
+                  tally_.patch_count, last_commit_.patch_count, base_step_, view_->get_size(),
                   format_gaps(find_patch_gaps(inputs, 0, application.get_initial_patch_count()), application)));
 }
 

@@ -53,7 +53,8 @@ class Census {
   Engine& engine_;
   Callbacks callbacks_;
   RerunLoader loader_;
-  CommitRecord last_commit_;
+  CommitRecord last_commit_;              ///< Or checkpoint.
+  Step base_step_;                        ///< Of the last commit or checkpoint before this epoch.
   std::optional<Step> first_final_step_;  ///< Of this node's first view.
 
   ViewPointer view_;

@@ -11,6 +11,10 @@ constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
 
+void abandon_checkpoint(const EngineContext& context) {
+  context.control.set_variable(kCheckpointVariable, "", context.messenger.get_epoch());
+}
+
 RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
                          OriginSource* origin_source)
     : context_(context),
@@ -31,7 +35,8 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
   });
 }
 
-void RerunLoader::on_view() {
+void RerunLoader::on_view(bool starts_from_checkpoint) {
+  starts_from_checkpoint_ = starts_from_checkpoint;
   queued_loads_.clear();
   unreadable_loads_.clear();
   running_count_ = 0;
@@ -78,6 +83,7 @@ void RerunLoader::read_record(const Load& load) {
     if (!is_current(load)) return;
     NUDGE_CHECK(!record || (record->patch == id.patch && record->step + 1 == id.step));
     if (record) return submit_creation(load, [record = std::move(*record)] { return PatchState(record); });
+    if (starts_from_checkpoint_ && id.step > engine_.get_window().get_committed_step()) abandon_checkpoint(context_);
     if (!has_paused_run_) {
       set_pause_reason(
           fmt::format("no reachable copy of patch {} of step {} is intact. The run continues when a node "

@@ -10,12 +10,15 @@
 
 namespace nudge {
 
+/// For a checkpoint of which a record has no copy left. All members restart, and continue from the last commit.
+void abandon_checkpoint(const EngineContext& context);
+
 class RerunLoader {
  public:
   RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source);
 
   /// Abandons the previous epoch's orders.
-  void on_view();
+  void on_view(bool starts_from_checkpoint);
   /// The run's origin, if the records of `step` are in the source of --from.
   [[nodiscard]] std::optional<RunOrigin> find_origin(Step step) const;
   /// As Storage::list_records, and also for the origin.
@@ -49,6 +52,7 @@ class RerunLoader {
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;
   std::size_t running_count_ = 0;
+  bool starts_from_checkpoint_ = false;
   bool has_paused_run_ = false;
   Timer start_timer_;
   Timer retry_timer_;

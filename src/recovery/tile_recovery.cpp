@@ -70,19 +70,19 @@ void replace_lost_owners(const Application& application, const View& view, const
 
 }  // namespace
 
-CensusResult recover_tiles(const Application& application, const View& view, CensusReport report,
+CensusResult recover_tiles(const Application& application, const View& view, Step base_step, CensusReport report,
                            const std::function<TileMap()>& create_initial_map) {
   std::ranges::sort(report.entries, {}, [](const CensusEntry& entry) {
     return std::tuple(entry.summary.id.patch, entry.evidence, entry.rank, entry.holder);
   });
-  const Step first_step = view.get_base_step() + 1;
+  const Step first_step = base_step + 1;
   CensusResult result{std::move(report.table), report.newest_step != Step{}};
   TileTable& table = result.table;
   if (table.maps.empty()) {
     std::optional<TileMap> map = find_stored_map(view, report.entries);
     table.maps.emplace(first_step, map ? std::move(*map) : create_initial_map());
   }
-  table.drop_steps_through(view.get_base_step());
+  table.drop_steps_through(base_step);
   table.epoch = view.get_epoch();
   // Until they get this table, the members start no step after newest_step.
   table.last_step = std::max({first_step, report.newest_step + 1, table.maps.rbegin()->first});

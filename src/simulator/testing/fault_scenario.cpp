@@ -67,6 +67,17 @@ NodeOptions draw_node_options(SeededRandom& random, std::uint64_t step_count) {
   return node;
 }
 
+/// A third of the seeds have checkpoints between distant commits, and a third spill nearly all retained messages.
+void draw_memory_limits(std::uint64_t seed, NodeOptions& node) {
+  SeededRandom random(mix_bits(~seed));
+  if (random.draw_boolean(0.33)) node.resident_traffic_bytes = random.draw_element(std::array{1, 1 << 14});
+  if (!random.draw_boolean(0.33)) return;
+  const std::uint64_t factor = random.draw_integer(2, 4);
+  node.control.settings.commit_interval *= factor;
+  node.control.settings.keep_every *= factor;
+  node.max_checkpoint_interval = random.draw_integer(1, factor - 1);
+}
+
 /// The defaults for half of the seeds. The ranges keep a pause within the limit of PauseChecker.
 Timeouts draw_timeouts(std::uint64_t seed) {
   SeededRandom random(mix_bits(seed));
@@ -100,6 +111,7 @@ FaultScenario generate_fault_scenario(std::uint64_t seed) {
   cluster.nodes_per_failure_domain = random.draw_element(std::array{1, 1, 2, 1000});
   cluster.node = draw_node_options(random, scenario.workload.steps.count);
   cluster.node.control.timeouts = draw_timeouts(seed);
+  draw_memory_limits(seed, cluster.node);
   scenario.simulation.max_start_delay = random.draw_element(std::array{0ms, 10ms, 2000ms});
   scenario.simulation.faults.fault_count = random.draw_integer(1, random.draw_boolean(0.3) ? 30 : 8);
   if (random.draw_boolean(0.5)) {
