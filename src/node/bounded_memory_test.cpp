@@ -1,0 +1,116 @@
+// Checkpoints and spilled messages on simulated clusters.
+#include <gtest/gtest.h>
+
+#include "graph/testing/ring_application.h"
+#include "simulator/simulation_run.h"
+#include "storage/segment_format.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// 60 steps with commits at 40 and 60, under all checkers.
+class DistantCommitRun {
+ public:
+  explicit DistantCommitRun(const SimulationOptions& options)
+      : application_({.seed = options.cluster.simulator.seed, .pair_count = 20, .step_count = 60}),
+        expected_(compute_expected_run(application_, {60}, 40)),
+        run_(application_, options) {
+    run_.add_checkers(expected_);
+    run_.start();
+  }
+
+  static SimulationOptions create_options(std::uint64_t seed) {
+    SimulationOptions options;
+    options.cluster.simulator.seed = seed;
+    options.cluster.node_count = 7;
+    options.cluster.node.control.settings = {.final_step = {60}, .commit_interval = 40};
+    options.cluster.node.max_checkpoint_interval = 6;
+    return options;
+  }
+
+  Simulator& get_simulator() { return run_.get_cluster().get_simulator(); }
+
+  bool wait_for_checkpoint(Step step) {
+    const auto has_checkpoint = [&] {
+      Node* node = SimulatedCluster::find_node(get_simulator().get_machine(0));
+      return node != nullptr &&
+             parse_checkpoint(node->get_control().get_variables()).value_or(CommitRecord{}).step >= step;
+    };
+    return get_simulator().run_until(has_checkpoint, 60s);
+  }
+
+  /// Returns how many files it has deleted.
+  std::size_t delete_files(std::string_view extension) {
+    std::size_t file_count = 0;
+    for (Machine* machine : run_.get_cluster().list_running_machines()) {
+      file_count +=
+          std::erase_if(machine->get_volume().files, [&](const auto& file) { return file.first.ends_with(extension); });
+    }
+    return file_count;
+  }
+
+  /// Returns true if machine 0 finishes the run without a restart.
+  bool finish_without_last_machine() {
+    const auto get_first_id = [&] { return get_simulator().get_machine(0).get_platform().process.get_node_id(); };
+    const NodeId former_id = get_first_id();
+    get_simulator().get_machine(6).kill();
+    finish_run();
+    return get_first_id() == former_id;
+  }
+
+  void finish_run() {
+    EXPECT_NO_THROW(run_.run_until_finished());
+    EXPECT_EQ(run_.get_cluster().get_acknowledged_step(), Step{60});
+  }
+
+ private:
+  RingApplication application_;
+  ExpectedRun expected_;
+  SimulationRun run_;
+};
+
+TEST(StoredSteps, CheckpointsDivideEachCommitIntervalEvenly) {
+  const StoredSteps steps({.final_step = {25}, .commit_interval = 11}, 5);
+  std::vector<std::uint64_t> stored_steps;
+  for (Step step; step < Step{25}; step = steps.find_next(step)) {
+    EXPECT_EQ(steps.find_previous(steps.find_next(step)), step);
+    EXPECT_EQ(steps.is_checkpoint(step), step.value % 11 != 0);
+    stored_steps.push_back(steps.find_next(step).value);
+  }
+  EXPECT_EQ(stored_steps, (std::vector<std::uint64_t>{4, 8, 11, 15, 19, 22, 25}));
+}
+
+TEST(Checkpoint, SurvivorsContinueAndNoCheckpointOutlastsTheCommit) {
+  DistantCommitRun run(DistantCommitRun::create_options(1));
+  ASSERT_TRUE(run.wait_for_checkpoint({12}));
+  EXPECT_TRUE(run.finish_without_last_machine());
+  run.get_simulator().run_for(1s);
+  for (const auto& [name, file] : run.get_simulator().get_machine(0).get_volume().files) {
+    if (!is_segment_name(name)) continue;
+    EXPECT_EQ(decode_batch_header({file.read(0, kBatchHeaderBytes)}).value().location.step.value % 20, 0);
+  }
+}
+
+TEST(Checkpoint, RunFallsBackToTheLastCommitIfAllCopiesAreLost) {
+  DistantCommitRun run(DistantCommitRun::create_options(2));
+  ASSERT_TRUE(run.wait_for_checkpoint({12}));
+  ASSERT_GT(run.delete_files(".segment"), 0);
+  EXPECT_FALSE(run.finish_without_last_machine());
+}
+
+TEST(BoundedMemory, MatchesTheReferenceUnderFaults) {
+  for (std::uint64_t seed = 0; seed < 18; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    SimulationOptions options = DistantCommitRun::create_options(seed);
+    if (seed % 2 == 0) options.cluster.node.policy = "shuffle";
+    if (seed % 3 != 0) options.cluster.node.resident_traffic_bytes = 4096;
+    if (seed % 3 == 1) options.cluster.node.max_checkpoint_interval = 40;
+    options.faults.fault_count = 4;
+    DistantCommitRun(options).finish_run();
+  }
+}
+
+}  // namespace
+}  // namespace nudge
