@@ -10,6 +10,10 @@
 
 namespace nudge {
 
+struct Buffer::WrapperHeader : Header {
+  std::function<void()> on_release;
+};
+
 Buffer Buffer::allocate(std::size_t size_bytes, std::size_t alignment) {
   Buffer buffer;
   if (size_bytes == 0) return buffer;
@@ -30,6 +34,14 @@ Buffer Buffer::copy_from(ConstBytes bytes) {
   return buffer;
 }
 
+Buffer Buffer::wrap(MutableBytes bytes, std::function<void()> on_release) {
+  Buffer buffer;
+  buffer.header_ = new WrapperHeader{{}, std::move(on_release)};
+  buffer.data_ = bytes.data();
+  buffer.size_ = bytes.size();
+  return buffer;
+}
+
 Buffer Buffer::slice(std::size_t offset, std::size_t size_bytes) const {
   NUDGE_CHECK(offset <= size_ && size_bytes <= size_ - offset);
   Buffer result = *this;
@@ -39,9 +51,10 @@ Buffer Buffer::slice(std::size_t offset, std::size_t size_bytes) const {
 }
 
 void Buffer::release() noexcept {
-  if (!is_shared() || header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1) {
-    BufferCache::release_memory(header_, header_->allocation_bytes);
-  }
+  if (is_shared() && header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) > 1) return;
+  if (header_->allocation_bytes > 0) return BufferCache::release_memory(header_, header_->allocation_bytes);
+  const std::unique_ptr<WrapperHeader> wrapper(static_cast<WrapperHeader*>(header_));
+  wrapper->on_release();
 }
 
 bool operator==(const Buffer& left, const Buffer& right) {

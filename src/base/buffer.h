@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -38,6 +39,8 @@ class Buffer {
   /// Uninitialized bytes. `alignment` is a power of two.
   [[nodiscard]] static Buffer allocate(std::size_t size_bytes, std::size_t alignment = kDefaultAlignment);
   [[nodiscard]] static Buffer copy_from(ConstBytes bytes);
+  /// Refers to bytes that the caller keeps valid until `on_release` runs, on the thread that drops the last reference.
+  [[nodiscard]] static Buffer wrap(MutableBytes bytes, std::function<void()> on_release);
 
   [[nodiscard]] const std::byte* data() const { return data_; }
   [[nodiscard]] std::size_t size() const { return size_; }
@@ -57,8 +60,9 @@ class Buffer {
  private:
   struct alignas(16) Header {
     std::atomic<std::size_t> reference_count{1};
-    std::size_t allocation_bytes = 0;
+    std::size_t allocation_bytes = 0;  ///< Zero in a WrapperHeader.
   };
+  struct WrapperHeader;
   void release() noexcept;
 
   Header* header_ = nullptr;

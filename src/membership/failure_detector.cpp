@@ -9,7 +9,6 @@ namespace {
 
 /// The longest run of silent predecessors that one node reports.
 constexpr std::size_t kMaxWatchDistance = 8;
-constexpr std::uint64_t kKeepAliveTickCount = 16;
 /// Per tick: a half-life of about 8 s.
 constexpr double kDelayDecay = 0.96;
 
@@ -62,7 +61,7 @@ void FailureDetector::update_failover_peers(const ReplicatedState& state) {
       if (server.id > self && state.find_member(server.id) != nullptr) peers.push_back(server.id);
     }
   }
-  if (std::exchange(failover_peers_, peers) != peers) messenger_.send_to_all(peers, Heartbeat{});
+  if (std::exchange(failover_peers_, peers) != peers) messenger_.set_persistent_peers(Protocol::kMembership, peers);
 }
 
 void FailureDetector::handle_tick() {
@@ -73,7 +72,6 @@ void FailureDetector::handle_tick() {
   observe_delay(own_delay);
   for (auto& [id, peer] : peers_) peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
   messenger_.send_to_all(watchers_, Heartbeat{});
-  if (++tick_count_ % kKeepAliveTickCount == 0) messenger_.send_to_all(failover_peers_, Heartbeat{});
   silent_peers_.clear();
   if (!members_) return;
   find_silent_predecessors();

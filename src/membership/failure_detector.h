@@ -53,7 +53,6 @@ class FailureDetector {
   /// On a voter: the other voters and the heads of the tree. Their links are kept open for a failover.
   std::vector<NodeId> failover_peers_;
   std::vector<NodeId> silent_peers_;
-  std::uint64_t tick_count_ = 0;
   std::map<NodeId, Symptom> link_failures_;
   TimePoint tick_time_;
   Duration peak_delay_{};

@@ -15,6 +15,15 @@ constexpr Duration kFinalFlushInterval = std::chrono::milliseconds(250);
 /// Two of three copies cross a link, which has two ends.
 constexpr double kLinkBytesPerStoredByte = 4.0 / 3;
 
+Duration get_flush_interval(const Platform& platform) {
+  return std::min(kFlushSpacingFactor * platform.network.get_link_estimate().message_cpu_time, kMaxFlushInterval);
+}
+
+/// How long a report waits to share the write of a reduction or a commit report, which take the same tree.
+Duration get_report_delay(const Platform& platform, bool has_run_ended) {
+  return has_run_ended ? Duration::zero() : get_flush_interval(platform) / 2;
+}
+
 }  // namespace
 
 /// To the parent. It is added wherever it arrives, so an epoch change loses nothing.
@@ -126,9 +135,7 @@ void Telemetry::sample_and_flush_usage() {
   flush_timer_.start(has_run_ended_ ? kFinalFlushInterval : kSampleInterval);
   if (has_run_ended_) return flush_usage(false);
   sample_usage();
-  const Duration message_time = sources_.platform.network.get_link_estimate().get_full_message_cpu_time();
-  if (++unsent_sample_count_ * kSampleInterval < std::min(kFlushSpacingFactor * message_time, kMaxFlushInterval))
-    return;
+  if (++unsent_sample_count_ * kSampleInterval < get_flush_interval(sources_.platform)) return;
   unsent_sample_count_ = 0;
   flush_usage(false);
 }
@@ -160,7 +167,9 @@ void Telemetry::record_reading() {
 
 void Telemetry::flush_usage(bool is_last) {
   const ResourceUsage usage = std::exchange(unsent_usage_, {});
-  if (position_.parent) return sources_.messenger.send(*position_.parent, UsageDelta{usage, is_last});
+  if (position_.parent)
+    return sources_.messenger.send_within(*position_.parent, UsageDelta{usage, is_last},
+                                          get_report_delay(sources_.platform, has_run_ended_));
   epoch_totals_.usage += usage;
   receive_epoch_usage({epoch_totals_.usage, is_last});
 }
@@ -180,7 +189,9 @@ void Telemetry::receive_delta(NodeId source, const UsageDelta& message) {
 
 void Telemetry::receive_epoch_usage(const EpochUsage& message) {
   epoch_totals_.usage = message.usage;
-  sources_.messenger.send_to_all(position_.children, message);
+  for (const NodeId child : position_.children)
+    sources_.messenger.send_within(child, message,
+                                   get_report_delay(sources_.platform, has_run_ended_ || message.is_final));
   if (message.is_final) final_timer_.start(Duration::zero());
 }
 

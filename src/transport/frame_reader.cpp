@@ -9,17 +9,12 @@
 namespace nudge {
 namespace {
 
-constexpr std::size_t kPageBytes = 4096;
-constexpr std::size_t kMinAlignedMessageBytes = 64 << 10;
-
-/// A large bulk message ends on a page boundary, so that a last field of whole pages can go to O_DIRECT as it is.
 Buffer allocate_message(const SegmentHeader& segment) {
   const std::size_t size_bytes = segment.message_bytes;
-  if (static_cast<Lane>(segment.lane_index) != Lane::kBulk || size_bytes < kMinAlignedMessageBytes) {
-    return Buffer::allocate(size_bytes);
-  }
-  const std::size_t padding_bytes = -size_bytes % kPageBytes;
-  return Buffer::allocate(padding_bytes + size_bytes, kPageBytes).slice(padding_bytes, size_bytes);
+  const std::size_t alignment = get_end_alignment(static_cast<Lane>(segment.lane_index), size_bytes);
+  if (alignment == 1) return Buffer::allocate(size_bytes);
+  const std::size_t padding_bytes = -size_bytes % alignment;
+  return Buffer::allocate(padding_bytes + size_bytes, alignment).slice(padding_bytes, size_bytes);
 }
 
 }  // namespace
@@ -79,6 +74,11 @@ void FrameReader::expect_segment(const SegmentHeader& segment) {
   if (segment.lane_index >= kLaneCount) throw_error("a segment has the unknown lane index {}", segment.lane_index);
   if (segment.message_bytes > kMaxMessageBytes) {
     throw_error("a message has {} bytes, and the limit is {}", segment.message_bytes, kMaxMessageBytes);
+  }
+  if (segment.is_shared != 0) {
+    return unverified_messages_.push_back({static_cast<Lane>(segment.lane_index),
+                                           segment.type,
+                                           {arena_.get_message(segment.segment_bytes, segment.message_bytes)}});
   }
   if (destinations_.get_remaining_bytes() + segment.segment_bytes > kMaxFrameDataBytes) {
     throw_error("a frame has more data than the limit of {} bytes", kMaxFrameDataBytes);

@@ -7,6 +7,7 @@
 #include "transport/authenticator.h"
 #include "transport/frame.h"
 #include "transport/iovec_queue.h"
+#include "transport/shared_arena.h"
 
 namespace nudge {
 
@@ -18,6 +19,8 @@ class FrameReader {
   FrameReader(const FrameReader&) = delete;
   FrameReader& operator=(const FrameReader&) = delete;
 
+  /// On a local link, before the input that came with `descriptor`, which it closes.
+  void attach_arena(int descriptor) { arena_.attach_arena(descriptor); }
   /// Where the next input bytes belong. Never empty.
   [[nodiscard]] const IovecQueue& get_destinations() const { return destinations_; }
   /// The first `size_bytes` bytes of the destinations have been written.
@@ -44,6 +47,7 @@ class FrameReader {
   void finish_frame();
 
   Authenticator authenticator_;
+  ArenaReader arena_;
   Stage stage_ = Stage::kSegmentCount;
   IovecQueue destinations_;
   std::uint32_t segment_count_ = 0;

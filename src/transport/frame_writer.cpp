@@ -21,7 +21,7 @@ void FrameWriter::enqueue_message(WireMessage message) {
   queues_[static_cast<std::size_t>(message.lane)].messages.push_back(std::move(message));
 }
 
-std::size_t FrameWriter::build_frame(Authenticator& authenticator) {
+std::size_t FrameWriter::build_frame(Authenticator& authenticator, ArenaWriter* arena) {
   NUDGE_CHECK(output_.get_remaining_bytes() == 0);
   segments_.clear();
   data_ranges_.clear();
@@ -30,7 +30,11 @@ std::size_t FrameWriter::build_frame(Authenticator& authenticator) {
     const bool is_mixed = &queue >= &get_queue(Lane::kMigration) && !segments_.empty();
     const std::size_t limit_bytes = is_mixed ? kMaxMixedFrameDataBytes : kMaxFrameDataBytes;
     while (!queue.messages.empty() && data_bytes < limit_bytes && segments_.size() < kMaxSegmentCount) {
-      data_bytes += add_segment(queue, limit_bytes - data_bytes);
+      const bool can_share = arena != nullptr && queue.remaining_bytes == 0;
+      // A message is shared only whole, so one that must not delay this frame waits for the next.
+      if (can_share && is_mixed && data_bytes + get_size_bytes(queue.messages.front().payload) > limit_bytes) break;
+      const std::size_t shared_bytes = can_share ? add_shared_segment(queue, *arena) : 0;
+      data_bytes += shared_bytes > 0 ? shared_bytes : add_segment(queue, limit_bytes - data_bytes);
     }
   }
 
@@ -56,6 +60,17 @@ void FrameWriter::consume_output(std::size_t size_bytes) {
   if (output_.get_remaining_bytes() == 0) finished_payloads_.clear();
 }
 
+std::size_t FrameWriter::add_shared_segment(LaneQueue& queue, ArenaWriter& arena) {
+  const WireMessage& message = queue.messages.front();
+  const std::size_t size_bytes = get_size_bytes(message.payload);
+  const auto offset = arena.store_message(message.payload, get_end_alignment(message.lane, size_bytes));
+  if (!offset) return 0;
+  segments_.push_back(
+      {size_bytes, static_cast<std::uint32_t>(*offset), message.type, static_cast<std::uint8_t>(message.lane), 1});
+  queue.messages.pop_front();
+  return size_bytes;
+}
+
 std::size_t FrameWriter::add_segment(LaneQueue& queue, std::size_t max_bytes) {
   WireMessage& message = queue.messages.front();
   if (queue.remaining_bytes == 0) {
@@ -64,7 +79,7 @@ std::size_t FrameWriter::add_segment(LaneQueue& queue, std::size_t max_bytes) {
   }
   const std::size_t segment_bytes = std::min(max_bytes, queue.remaining_bytes);
   segments_.push_back({queue.message_bytes, static_cast<std::uint32_t>(segment_bytes), message.type,
-                       static_cast<std::uint16_t>(message.lane)});
+                       static_cast<std::uint8_t>(message.lane)});
 
   for (std::size_t missing_bytes = segment_bytes; missing_bytes > 0;) {
     const ConstBytes piece = message.payload[queue.piece_index].get_bytes().subspan(queue.piece_offset);

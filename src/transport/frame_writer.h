@@ -1,4 +1,4 @@
-// Turns the queued messages of one connection into frames, without copying their payloads.
+// Turns the queued messages of one connection into frames.
 #pragma once
 
 #include <algorithm>
@@ -9,6 +9,7 @@
 #include "transport/authenticator.h"
 #include "transport/frame.h"
 #include "transport/iovec_queue.h"
+#include "transport/shared_arena.h"
 
 namespace nudge {
 
@@ -24,8 +25,8 @@ class FrameWriter {
   }
 
   /// Builds the next frame, highest lane first, and returns its payload bytes. Without messages the frame has no
-  /// segments. The previous frame must have been consumed.
-  std::size_t build_frame(Authenticator& authenticator);
+  /// segments. The previous frame must have been consumed. The messages that `arena` accepts are copied into it.
+  std::size_t build_frame(Authenticator& authenticator, ArenaWriter* arena = nullptr);
   /// The unsent part of the frame.
   [[nodiscard]] const IovecQueue& get_output() const { return output_; }
   void consume_output(std::size_t size_bytes);
@@ -41,6 +42,8 @@ class FrameWriter {
   };
 
   [[nodiscard]] const LaneQueue& get_queue(Lane lane) const { return queues_[static_cast<std::size_t>(lane)]; }
+  /// Returns zero unless `arena` accepts the first message.
+  std::size_t add_shared_segment(LaneQueue& queue, ArenaWriter& arena);
   std::size_t add_segment(LaneQueue& queue, std::size_t max_bytes);
 
   std::array<LaneQueue, kLaneCount> queues_;

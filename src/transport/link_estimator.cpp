@@ -18,7 +18,7 @@ constexpr double kWindowDecay = 0.998;
 /// The prior cost of a message over the time of its write.
 constexpr double kPriorCostRatio = 3;
 /// Standard deviations of the priors: of a cost relative to its mean, and of a lost fraction of the time.
-constexpr double kPriorCostDeviation = 2;
+constexpr double kPriorCostDeviation = 0.7;
 constexpr double kPriorFractionDeviation = 0.3;
 constexpr int kFitIterationCount = 32;
 

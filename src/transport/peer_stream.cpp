@@ -8,6 +8,8 @@ namespace {
 /// Longer than a typical step, in which the peer sends something anyway.
 constexpr Duration kMaxAcknowledgementDelay = std::chrono::seconds(5);
 constexpr std::uint64_t kMaxUnacknowledgedBytes = std::uint64_t{1} << 20U;
+/// Past kMaxUnacknowledgedBytes. Long enough for a replica to confirm its write, which carries the acknowledgement.
+constexpr Duration kBulkAcknowledgementDelay = std::chrono::milliseconds(200);
 
 std::size_t get_lane_index(const PeerStream::RetainedMessage& retained) {
   return static_cast<std::size_t>(retained.lane);
@@ -66,6 +68,8 @@ std::optional<PeerStream::Message> PeerStream::receive_message(const StreamHeade
                                                                TimePoint now) {
   unacknowledged_bytes_ += get_size_bytes(message.payload);
   if (!acknowledgement_deadline_) acknowledgement_deadline_ = now + kMaxAcknowledgementDelay;
+  if (unacknowledged_bytes_ >= kMaxUnacknowledgedBytes)
+    acknowledgement_deadline_ = std::min(*acknowledgement_deadline_, now + kBulkAcknowledgementDelay);
   std::uint64_t& expected_sequence = expected_sequences_[header.lane_index];
   expected_sequence = std::max(expected_sequence, header.first_retained_sequence);
   if (header.sequence == expected_sequence) {
@@ -88,8 +92,7 @@ std::optional<PeerStream::Message> PeerStream::take_next_message(std::size_t lan
 }
 
 bool PeerStream::is_acknowledgement_due(TimePoint now) const {
-  return unacknowledged_bytes_ >= kMaxUnacknowledgedBytes ||
-         now >= acknowledgement_deadline_.value_or(TimePoint::max());
+  return now >= acknowledgement_deadline_.value_or(TimePoint::max());
 }
 
 }  // namespace nudge

@@ -72,6 +72,10 @@ void TcpConnection::check_timeouts(TimePoint now) {
     return fail_link(LinkFailure::kTimeout,
                      fmt::format("no handshake within {} s", to_seconds(context_.limits.handshake_timeout)));
   }
+  if (now >= page_release_time_) {
+    arena_.release_unused_pages();
+    page_release_time_ = now + context_.limits.idle_timeout / 4;
+  }
   // TCP_USER_TIMEOUT would also end a connection whose peer is alive but does not read.
   update_silence(now);
   if (!is_unanswered_ || now - silence_start_time_.value_or(now) < context_.limits.silence_timeout) return;
@@ -225,13 +229,16 @@ bool TcpConnection::read_socket() {
   absl::InlinedVector<iovec, 32> ranges(destinations.get_ranges().begin(), destinations.get_ranges().end());
   ranges.push_back({context_.read_buffer.data(), is_large ? kShortReadAheadBytes : context_.read_buffer.size()});
   msghdr header{.msg_iov = ranges.data(), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
-  const ssize_t result = recvmsg(socket_.native_handle(), &header, MSG_DONTWAIT);
+  DescriptorMessage control;
+  if (is_private_) control.prepare_receive(header);
+  const ssize_t result = recvmsg(socket_.native_handle(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (result < 0 && errno == EAGAIN) return true;
   if (result <= 0) {
     fail_with_error(result == 0 ? asio::error::eof : std::error_code(errno, asio::system_category()));
     return false;
   }
   const auto size_bytes = static_cast<std::size_t>(result);
+  if (const auto descriptor = DescriptorMessage::find_descriptor(header)) reader_->attach_arena(*descriptor);
   context_.estimator.record_read(size_bytes);
   reader_->commit_input(std::min(size_bytes, direct_bytes));
   if (size_bytes > direct_bytes) reader_->copy_input(std::span(context_.read_buffer).first(size_bytes - direct_bytes));
@@ -278,17 +285,21 @@ void TcpConnection::write_socket() {
   const TimePoint start_time = get_monotonic_time();
   const std::size_t allowed_bytes = burst_limiter_.get_allowed_bytes(start_time);
   if (allowed_bytes == 0) return;
-  const bool is_new_frame = get_unsent_bytes() == 0;
-  if (is_new_frame) {
+  std::size_t shared_bytes = 0;
+  if (get_unsent_bytes() == 0) {
     if (!writer_.has_messages()) ++sent_close_frame_count_;
-    framed_bytes_.store(get_framed_bytes() + writer_.build_frame(*write_authenticator_), std::memory_order_relaxed);
+    const std::size_t data_bytes =
+        writer_.build_frame(*write_authenticator_, is_private_ && !getenv("NOSHM") ? &arena_ : nullptr);
+    framed_bytes_.store(get_framed_bytes() + data_bytes, std::memory_order_relaxed);
+    shared_bytes = data_bytes - std::min(data_bytes, get_unsent_bytes());
   }
   const IovecQueue& output = writer_.get_output();
   std::span<const iovec> ranges = output.get_ranges();
   absl::InlinedVector<iovec, 32> limited_ranges;
   if (allowed_bytes < output.get_remaining_bytes()) ranges = limited_ranges = output.copy_first_ranges(allowed_bytes);
-  const msghdr header{.msg_iov = const_cast<iovec*>(ranges.data()),
-                      .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
+  msghdr header{.msg_iov = const_cast<iovec*>(ranges.data()), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
+  DescriptorMessage control;
+  if (const auto descriptor = arena_.get_descriptor()) control.prepare_send(header, *descriptor);
   const ssize_t result = sendmsg(socket_.native_handle(), &header, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (result < 0) {
     if (errno == EAGAIN) return;
@@ -300,8 +311,9 @@ void TcpConnection::write_socket() {
   const auto size_bytes = static_cast<std::size_t>(result);
   activity_time_ = get_monotonic_time();
   if (!std::exchange(has_data_in_flight_, true)) progress_time_ = activity_time_;
+  arena_.close_descriptor();
   writer_.consume_output(size_bytes);
-  context_.estimator.record_write(size_bytes, activity_time_ - start_time);
+  context_.estimator.record_write(size_bytes + shared_bytes, activity_time_ - start_time);
   if (!burst_limiter_.is_active())
     context_.estimator.update_backlog(backlog_, size_bytes, has_output(), activity_time_);
   burst_limiter_.record_write(size_bytes, start_time);

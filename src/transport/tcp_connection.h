@@ -116,6 +116,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   SessionSecrets secrets_{};
 
   FrameWriter writer_;
+  ArenaWriter arena_;  ///< Used on a private socket.
+  TimePoint page_release_time_;
   std::optional<Authenticator> write_authenticator_;
   std::optional<FrameReader> reader_;
   BurstLimiter burst_limiter_;

@@ -4,12 +4,14 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <filesystem>
+#include <fstream>
 #include <future>
 #include <numeric>
 #include <random>
 
 #include "transport/handshake.h"
 #include "transport/listener.h"
+#include "transport/shared_arena.h"
 #include "transport/testing/test_endpoint.h"
 
 namespace nudge {
@@ -135,6 +137,26 @@ TEST(TcpNetwork, UnixLinksKeepOrderAndFallBackToTcp) {
     asio::io_context io_context;
     EXPECT_EQ(connect_unix_socket(io_context, pair.second.network->get_listen_address()).has_value(),
               second_options.uses_unix_sockets);
+  }
+}
+
+TEST(TcpNetwork, UnixLinkDeliversBeyondItsSharedMemoryAndMessagesOutliveTheSender) {
+  TestEndpoint receiver(create_unix_options(1));
+  auto sender = std::make_unique<TestEndpoint>(create_unix_options(2));
+  sender->add_peer(receiver);
+  constexpr std::size_t kMessageCount = 20;
+  const auto create_message = [](std::size_t index) { return create_payload(kArenaBytes / 16 + 8 * index); };
+  for (std::size_t index = 0; index < kMessageCount; ++index)
+    sender->send(receiver.id, Lane::kBulk, 0, create_message(index));
+  ASSERT_TRUE(receiver.wait_for_messages(kMessageCount));
+  sender.reset();
+  ASSERT_TRUE(receiver.wait_for_failure());
+  std::ifstream maps("/proc/self/maps");
+  EXPECT_THAT(std::string(std::istreambuf_iterator<char>(maps), {}), HasSubstr("memfd:nudge-link"));
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    const Buffer& payload = receiver.messages[index].payload;
+    EXPECT_TRUE(payload == create_message(index)) << index;
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(payload.data() + payload.size()) % 4096, 0);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <asio/local/stream_protocol.hpp>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/hash.h"
@@ -48,6 +49,28 @@ bool is_private_socket(StreamSocket& socket) {
   socklen_t size_bytes = sizeof(credentials);
   return getsockopt(socket.native_handle(), SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes) == 0 &&
          credentials.uid == geteuid();
+}
+
+void DescriptorMessage::prepare_send(msghdr& header, int descriptor) {
+  prepare_receive(header);
+  cmsghdr* message = CMSG_FIRSTHDR(&header);
+  message->cmsg_len = header.msg_controllen;
+  message->cmsg_level = SOL_SOCKET;
+  message->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(message), &descriptor, sizeof(descriptor));
+}
+
+void DescriptorMessage::prepare_receive(msghdr& header) {
+  header.msg_control = bytes_.data();
+  header.msg_controllen = CMSG_LEN(sizeof(int));
+}
+
+std::optional<int> DescriptorMessage::find_descriptor(const msghdr& header) {
+  const cmsghdr* message = CMSG_FIRSTHDR(&header);
+  if (message == nullptr || message->cmsg_level != SOL_SOCKET || message->cmsg_type != SCM_RIGHTS) return std::nullopt;
+  int descriptor = 0;
+  std::memcpy(&descriptor, CMSG_DATA(message), sizeof(descriptor));
+  return descriptor;
 }
 
 }  // namespace nudge
