@@ -42,7 +42,7 @@ struct SimulateOptions {
   std::vector<std::tuple<std::string, std::size_t, double>> outage_rates;
   double start_skew_s = 0;
   bool checks_promises = false;
-  double speed_ratio = 1;
+  std::optional<double> speed_ratio;
   double link_delay_ms = 0;
   std::optional<double> link_megabytes_per_second;
   std::size_t added_node_count = 0;
@@ -160,14 +160,15 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
 SimulationOptions build_simulation_options(const SimulateOptions& options, const Workload& workload) {
   SimulationOptions simulation{.added_node_count = options.added_node_count,
                                .added_node_step = {options.added_node_step}};
+  const HardwareProfile profile = get_hardware_profile(options.network, options.run.node_count);
   simulation.cluster = {
       .simulator = {.seed = options.seed,
-                    .profile = get_hardware_profile(options.network, options.run.node_count),
+                    .profile = profile,
                     .log_level = options.is_verbose ? LogLevel::kDebug : LogLevel::kWarning,
                     .thread_count = choose_thread_count(options)},
       .node_count = options.run.node_count,
       .machine = {.worker_count = options.run.worker_count, .has_archive = !options.run.archive_directory.empty()},
-      .speed_ratio = options.speed_ratio,
+      .speed_ratio = options.speed_ratio.value_or(profile.speed_ratio),
       .link_delay = from_seconds(options.link_delay_ms / 1000),
       .discards_chunk_data = are_machines_isolated(options) && options.run.node_count >= kMinDiscardingNodeCount,
       .node = build_node_options(options.run, workload, build_node_identity(*workload.application, workload.scale))};
@@ -199,6 +200,9 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
 
   const RunTotals totals = run.collect_totals();
   const double bound = compute_lost_fraction_bound(totals, simulation.cluster.simulator.profile);
+  const double roofline_s = compute_roofline_step_seconds(totals, simulation.cluster.simulator.profile);
+  fmt::print(stderr, "simulated: {:.1f} ms per step (roofline {:.1f} ms)\n",
+             1000 * to_seconds(totals.wall_time) / static_cast<double>(totals.step_count), 1000 * roofline_s);
   fmt::print(stderr, "simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
              totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
   outputs.write_files(totals);
@@ -207,6 +211,7 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   report["peak_rss_bytes_max"] = nullptr;  // The nodes share one heap.
   report["is_simulated"] = true;
   report["lost_fraction_lower_bound"] = bound;
+  report["roofline_step_s"] = roofline_s;
   report["simulated_events"] = run.get_cluster().get_simulator().get_event_count();
   report["traffic"] = build_traffic_report(run.get_cluster().list_traffic(), totals.step_count, totals.wall_time);
   report["commits"] = series.build_report();

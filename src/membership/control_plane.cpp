@@ -228,8 +228,8 @@ class ReplicatedControlPlane final : public ControlPlane {
       variables_ = state.variables;
       join_client_.follow_state();
       replica_.retire_if_removed(state);
-      detector_.update_peers(state);
       if (state.has_epoch_in_generation() && state.members != members_) follow_members(state.members);
+      detector_.update_peers(state);
       shutdown_.follow_state();
       // Until this is on the disk, the disk counts as empty toward the founding of another run.
       if (!stored_.state && state.epoch != Epoch{} && !std::exchange(has_saved_run_, true))

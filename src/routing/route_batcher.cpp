@@ -12,8 +12,8 @@ constexpr int kFlushDelayFactor = 50;
 
 }  // namespace
 
-RouteBatcher::RouteBatcher(const Platform& platform, BatchRelay& relay)
-    : platform_(platform), relay_(relay), flush_timer_(platform.clock, [this] { flush_due(); }) {}
+RouteBatcher::RouteBatcher(const Platform& platform, Messenger& messenger)
+    : platform_(platform), messenger_(messenger), flush_timer_(platform.clock, [this] { flush_due(); }) {}
 
 void RouteBatcher::add_message(NodeId peer, PatchMessage message, bool is_deferrable) {
   get_batch(peer, is_deferrable).messages.push_back(std::move(message));
@@ -41,7 +41,7 @@ void RouteBatcher::flush_all() {
 void RouteBatcher::flush_due() {
   if (has_new_stage_) return flush_all();
   if (!urgent_since_) return;
-  const Duration cpu_time = platform_.network.get_link_estimate().get_full_message_cpu_time() * std::ssize(batches_);
+  const Duration cpu_time = platform_.network.get_link_estimate().message_cpu_time * std::ssize(batches_);
   const Duration delay = *urgent_since_ + kFlushDelayFactor * cpu_time - platform_.clock.get_time();
   if (delay > Duration::zero()) return flush_timer_.start_unless_pending(delay);
   flush_batches(false);
@@ -59,7 +59,7 @@ void RouteBatcher::flush_batches(bool includes_deferrable) {
     if (entry.second.is_deferrable && !includes_deferrable) return false;
     // A batch to this node would be routed again without end.
     NUDGE_CHECK(entry.first != NodeId{} && entry.first != platform_.process.get_node_id());
-    relay_.send_batch(entry.first, entry.second.batch);
+    messenger_.send(entry.first, entry.second.batch);
     return true;
   });
   urgent_since_.reset();

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "routing/batch_relay.h"
+#include "routing/route_batch.h"
 
 namespace nudge {
 
@@ -18,7 +18,7 @@ struct StagePosition {
 /// need it, or until sending it costs a negligible share of the time that it has waited.
 class RouteBatcher {
  public:
-  RouteBatcher(const Platform& platform, BatchRelay& relay);
+  RouteBatcher(const Platform& platform, Messenger& messenger);
 
   void add_message(NodeId peer, PatchMessage message, bool is_deferrable);
   void add_state(NodeId peer, RoutedState state);
@@ -43,7 +43,7 @@ class RouteBatcher {
   void flush_batches(bool includes_deferrable);
 
   const Platform& platform_;
-  BatchRelay& relay_;
+  Messenger& messenger_;
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
   bool has_new_stage_ = false;

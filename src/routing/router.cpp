@@ -14,8 +14,7 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
     : application_(application),
       self_(messenger.get_self()),
       callbacks_(std::move(callbacks)),
-      relay_(platform, messenger),
-      batcher_(platform, relay_) {
+      batcher_(platform, messenger) {
   messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
 }
 
@@ -32,7 +31,6 @@ void Router::on_view(const ViewPointer& view) {
       });
     }
   }
-  relay_.on_view(view);
   batcher_.clear();
 }
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <vector>
 
+#include "collective/view.h"
 #include "routing/route_batcher.h"
 #include "routing/tile_table.h"
 
@@ -93,7 +94,6 @@ class Router {
   const Application& application_;
   NodeId self_;
   Callbacks callbacks_;
-  BatchRelay relay_;
   RouteBatcher batcher_;
   ViewPointer view_;
   TileTable table_;

@@ -1,5 +1,7 @@
 #include "simulator/hardware_profile.h"
 
+#include <cmath>
+
 #include "base/check.h"
 
 namespace nudge {
@@ -24,7 +26,7 @@ HardwareProfile get_medium_profile() {
 HardwareProfile get_slow_profile(std::size_t machine_count) {
   HardwareProfile profile = get_medium_profile();
   profile.packet_cpu_time = 350us;
-  profile.link_cpu_seconds_per_byte = 4.3e-9;
+  profile.link_cpu_seconds_per_byte = 5e-9;
   profile.measurable_link_cpu_fraction = 0.3;
   profile.cold_link_loss_probability = 0.004;
   profile.late_packet_probability = 0.05;
@@ -34,14 +36,25 @@ HardwareProfile get_slow_profile(std::size_t machine_count) {
     profile.late_packet_probability = 0.1;
     profile.max_packet_delay = 30ms;
   }
-  profile.speed_variation = 0.12;
+  profile.speed_variation = 0.05;
+  profile.speed_ratio = 1.35;
+  profile.task_slowdown = 1.09;
+  profile.stalls.count_per_second = 17;
   profile.sync_cpu_time = 800us;
   profile.disk_cpu_seconds_per_byte = 1.2e-9;
-  profile.background_cpu_fraction = 0.05;
+  profile.background_cpu_fraction = 0.015;
   return profile;
 }
 
 }  // namespace
+
+double HardwareProfile::compute_available_fraction() const {
+  const double min_s = to_seconds(stalls.min_duration);
+  const double exponent = stalls.tail_exponent - 1;
+  const double mean_stall_s =
+      min_s * (1 + (1 - std::pow(min_s / to_seconds(stalls.max_duration), exponent)) / exponent);
+  return (1 - background_cpu_fraction) / (1 + stalls.count_per_second * mean_stall_s);
+}
 
 HardwareProfile get_hardware_profile(const std::string& name, std::size_t machine_count) {
   if (name == "fast") return {};

@@ -21,6 +21,14 @@ struct TunnelProfile {
   Duration idle_timeout = std::chrono::seconds(30);
 };
 
+/// The hypervisor stops a whole machine at random times. A stall's duration is a bounded Pareto variable.
+struct StallProfile {
+  double count_per_second = 0;
+  Duration min_duration = std::chrono::microseconds(1100);
+  Duration max_duration = std::chrono::milliseconds(24);
+  double tail_exponent = 1.2;
+};
+
 /// The defaults are the `fast` profile: processes on one host. CPU times are those of a machine of speed 1, and include
 /// what is not charged separately: wake-ups, cold caches, hashing and the handlers. See
 /// journal/simulator-calibration.md.
@@ -51,12 +59,18 @@ struct HardwareProfile {
   /// Every reading of the clock is later than the one before, as on real hardware, also within one callback.
   bool is_clock_strictly_increasing = false;
   double background_cpu_fraction = 0;  ///< Of each core, taken by other programs.
+  StallProfile stalls;
+  double task_slowdown = 1;    ///< A task's CPU time over the time that it charges, which excludes its real arithmetic.
+  double speed_ratio = 1;      ///< The default of `simulate --speed-ratio`.
   double speed_variation = 0;  ///< Twice a second, a machine's CPU times change by a random share of up to this much.
   Duration callback_cpu_time = Duration(500);
   Duration job_cpu_time = std::chrono::microseconds(2);         ///< The runtime's overhead per job.
   Duration default_task_time = std::chrono::microseconds(100);  ///< Of a measured job that charges no time.
   /// A worker runs consecutive unmeasured jobs in one event for up to this long. Zero gives more interleavings.
   Duration job_batch_time = std::chrono::microseconds(12);
+
+  /// The share of a core that the background load and the stalls leave.
+  [[nodiscard]] double compute_available_fraction() const;
 };
 
 /// `name` is "fast", "medium" or "slow" (1-core virtual machines). Throws Error otherwise.

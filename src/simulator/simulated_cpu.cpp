@@ -12,6 +12,7 @@ namespace {
 // Linux gives a worker of lower priority a small share of a core even while the event loop is saturated.
 constexpr int kMaxJobSlowdown = 64;
 constexpr Duration kMaxStarvationTime = std::chrono::milliseconds(500);
+constexpr Duration kMaxDelay = Duration::max() / 4;
 constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -37,8 +38,29 @@ double SimulatedCpu::get_slowdown() const {
   return slowdown_ * (1 + profile_.speed_variation * (2 * fraction - 1));
 }
 
+Duration SimulatedCpu::draw_stall_interval() {
+  if (profile_.stalls.count_per_second == 0) return kMaxDelay;
+  return from_seconds(-std::log(1 - stall_random_.draw_fraction()) / profile_.stalls.count_per_second);
+}
+
+void SimulatedCpu::apply_stalls() {
+  const StallProfile& stalls = profile_.stalls;
+  while (next_stall_time_ <= timeline_.get_time()) {
+    const double factor = std::pow(1 - stall_random_.draw_fraction(), -1 / stalls.tail_exponent);
+    const Duration duration =
+        from_seconds(std::min(to_seconds(stalls.min_duration) * factor, to_seconds(stalls.max_duration)));
+    loop_busy_until_ = std::max(loop_busy_until_, next_stall_time_) + duration;
+    for (Worker& worker : workers_) {
+      if (!worker.is_awake) continue;
+      worker.busy_until += duration;
+      worker.latest_end_time += duration;
+    }
+    lost_time_ += duration * static_cast<std::int64_t>(awake_count_);
+    next_stall_time_ += duration + draw_stall_interval();
+  }
+}
+
 TimerId SimulatedCpu::start_timer(Duration delay, std::function<void()> callback) {
-  constexpr Duration kMaxDelay = Duration::max() / 4;
   last_timer_id_ = last_timer_id_ + 1;
   if (is_halted_) return last_timer_id_;
   const TimePoint deadline = get_time() + std::clamp(delay, Duration::zero(), kMaxDelay);
@@ -87,6 +109,7 @@ void SimulatedCpu::schedule_turn() {
 
 void SimulatedCpu::run_turn() {
   if (pause_time_ || is_halted_) return;
+  apply_stalls();
   if (loop_busy_until_ > timeline_.get_time()) return schedule_turn();
   const HeapAccount::Scope heap_scope(&heap_account_);
   is_executing_ = true;
@@ -141,6 +164,7 @@ void SimulatedCpu::run_worker(std::size_t worker_index) {
     worker.is_suspended = true;
     return;
   }
+  apply_stalls();
   if (worker.busy_until <= timeline_.get_time()) {
     worker.busy_until = timeline_.get_time();
     const HeapAccount::Scope heap_scope(&heap_account_);
@@ -177,8 +201,9 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
       const SimulatedTimeScope body;
       job->run();
       const bool is_charged = body.get_charged_time() > Duration::zero();
-      const Duration body_time = scale_duration(
-          is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(), get_slowdown());
+      const Duration body_time =
+          scale_duration(is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(),
+                         profile_.task_slowdown * get_slowdown());
       const Duration measured_time = is_measured ? body_time : Duration::zero();
       *worker.job_cpu_time += measured_time;
       duration += body_time + scale_duration(profile_.job_cpu_time, get_slowdown());

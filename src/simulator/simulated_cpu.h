@@ -13,6 +13,7 @@
 #include "simulator/event_queue.h"
 #include "simulator/hardware_profile.h"
 #include "simulator/heap_account.h"
+#include "simulator/random.h"
 
 namespace nudge {
 
@@ -69,6 +70,9 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   };
 
   [[nodiscard]] double get_slowdown() const;
+  [[nodiscard]] Duration draw_stall_interval();
+  /// Delays the event loop and the awake workers by the stalls that have begun. Precedes whatever they execute.
+  void apply_stalls();
   void schedule_timer(TimerId id, TimePoint deadline);
   void fire_timer(TimerId id);
   void schedule_turn();
@@ -83,6 +87,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   HeapAccount& heap_account_ = HeapAccount::create_account();
   double slowdown_;
   Duration clock_offset_;
+  SeededRandom stall_random_{static_cast<std::uint64_t>(clock_offset_.count())};
+  Duration next_stall_time_ = timeline_.get_time() + draw_stall_interval();
   mutable TimePoint last_reading_;
   Duration cpu_time_{};
   Duration awake_time_offset_{};  ///< The times at which workers fell asleep, less those at which they woke.

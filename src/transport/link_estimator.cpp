@@ -18,7 +18,8 @@ constexpr double kWindowDecay = 0.998;
 /// The prior cost of a message over the time of its write.
 constexpr double kPriorCostRatio = 3;
 /// Standard deviations of the priors: of a cost relative to its mean, and of a lost fraction of the time.
-constexpr double kPriorCostDeviation = 0.7;
+constexpr double kPriorMessageDeviation = 2;
+constexpr double kPriorByteDeviation = 0.7;
 constexpr double kPriorFractionDeviation = 0.3;
 constexpr int kFitIterationCount = 32;
 
@@ -101,10 +102,10 @@ LinkEstimator::Vector LinkEstimator::fit_costs() const {
       costs[variable] = std::max(costs[variable] - gradient / (moments_[variable][variable] + weight), minimum);
     };
     const double byte_prior = costs[kMessages] / kBytesPerMessageCost;
-    update_cost(kBytes, byte_prior, kPriorCostDeviation * byte_prior, write_seconds_per_byte_);
+    update_cost(kBytes, byte_prior, kPriorByteDeviation * byte_prior, write_seconds_per_byte_);
     update_cost(kAwakeSeconds, 0, kPriorFractionDeviation, 0);
     const double message_prior = kPriorCostRatio * write_seconds_;
-    update_cost(kMessages, message_prior, kPriorCostDeviation * message_prior, write_seconds_);
+    update_cost(kMessages, message_prior, kPriorMessageDeviation * message_prior, write_seconds_);
   }
   return costs;
 }

@@ -288,8 +288,7 @@ void TcpConnection::write_socket() {
   std::size_t shared_bytes = 0;
   if (get_unsent_bytes() == 0) {
     if (!writer_.has_messages()) ++sent_close_frame_count_;
-    const std::size_t data_bytes =
-        writer_.build_frame(*write_authenticator_, is_private_ && !getenv("NOSHM") ? &arena_ : nullptr);
+    const std::size_t data_bytes = writer_.build_frame(*write_authenticator_, is_private_ ? &arena_ : nullptr);
     framed_bytes_.store(get_framed_bytes() + data_bytes, std::memory_order_relaxed);
     shared_bytes = data_bytes - std::min(data_bytes, get_unsent_bytes());
   }

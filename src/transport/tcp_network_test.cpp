@@ -141,8 +141,10 @@ TEST(TcpNetwork, UnixLinksKeepOrderAndFallBackToTcp) {
 }
 
 TEST(TcpNetwork, UnixLinkDeliversBeyondItsSharedMemoryAndMessagesOutliveTheSender) {
-  TestEndpoint receiver(create_unix_options(1));
-  auto sender = std::make_unique<TestEndpoint>(create_unix_options(2));
+  std::array options{create_options(1), create_options(2)};
+  for (TcpNetworkOptions& entry : options) entry.uses_unix_sockets = true;
+  TestEndpoint receiver(options[0]);
+  auto sender = std::make_unique<TestEndpoint>(options[1]);
   sender->add_peer(receiver);
   constexpr std::size_t kMessageCount = 20;
   const auto create_message = [](std::size_t index) { return create_payload(kArenaBytes / 16 + 8 * index); };
