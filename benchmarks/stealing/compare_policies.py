@@ -69,7 +69,7 @@ def main() -> None:
     parser.add_argument("--workloads", default="campaign,drift,steal_storm,interior_backlog,uniform,heavy_patch")
     parser.add_argument("--nodes", default="24")
     parser.add_argument("--networks", default="fast,medium")
-    parser.add_argument("--policies", default="brokered")
+    parser.add_argument("--policies", default="tiles")
     parser.add_argument("--jobs", type=int, default=4)
     arguments, extra_options = parser.parse_known_args()
     settings = (arguments.workloads, arguments.nodes, arguments.networks, arguments.policies)

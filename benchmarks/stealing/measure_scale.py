@@ -56,10 +56,9 @@ def list_cases(experiment: str) -> Iterator[Case]:
             for network in ("fast", "medium"):
                 yield Case(workload, step_count, f"--network {network}")
     elif experiment == "storm":
-        for policy in ("targeted", "brokered"):
-            yield Case("steal_storm", 2, f"--policy {policy}")
+        yield Case("steal_storm", 2)
     elif experiment == "bounce":
-        for policy in ("none", "brokered"):
+        for policy in ("none", "tiles"):
             yield Case("heavy_patch", 60, f"--policy {policy}")
     elif experiment == "backlog":
         for options in ("--no-task-priorities", ""):

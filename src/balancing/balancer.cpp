@@ -50,6 +50,7 @@ void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
   settings_ = settings;
   tree_ = find_tree_position(*view, context_.messenger.get_self());
   planner_.reset();
+  measured_step_ = {};
   round_ = 0;
   request_.reset();
   layouts_.clear();
@@ -116,17 +117,39 @@ void Balancer::survey_own_patches() {
       survey_patches({context_.application, *request_, context_.table.get_last_map(), layouts, self, view_->get_size(),
                       settings_.commit_interval, [&](NodeId peer) { return network.is_connected(peer); }},
                      samples, new_share * sampler.get_finished_task_seconds());
+  survey.spawn_steps = sampler.get_spawn_steps();
   const std::vector<Member>& members = view_->get_members();
   NodeLoad& load = survey.nodes.at(self);
   load.cost = CostFunction(network.get_link_estimate(), members[0].worker_count);
   load.time_factor = slowness_ * members[0].worker_count / members[tree_.rank].worker_count;
+  if (!samples.empty()) load.measured_overhead_seconds = measure_overhead_seconds();
   load.memory_budget_bytes = static_cast<double>(context_.memory_budget_bytes);
+  if (load.size_bytes > load.memory_budget_bytes && !std::exchange(has_logged_memory_warning_, true)) {
+    context_.platform.process.log(
+        LogLevel::kWarning,
+        fmt::format(
+            "this node's patches take {:.0f} MiB, more than --memory-budget-mib {}. Add nodes or raise the budget.",
+            load.size_bytes / (1 << 20), context_.memory_budget_bytes >> 20U));
+  }
   survey_.merge_survey(std::move(survey));
 
   const Duration simulated_time = kSimulatedSampleCpuTime * samples.size() * (layouts.size() + 1);
   context_.counters.steal_cpu_time +=
       charge_simulated_time(simulated_time) ? simulated_time : context_.platform.clock.get_time() - start_time;
   forward_survey();
+}
+
+double Balancer::measure_overhead_seconds() {
+  const Step step = context_.sampler.get_step();
+  if (step == measured_step_) return 0;
+  const IdleTimes& idle = context_.counters.idle_times;
+  const Duration accounted_time = context_.counters.task_cpu_time + idle.halo_wait + idle.reduction_wait +
+                                  idle.no_work + idle.storage + idle.recovery;
+  const Duration overhead = context_.platform.clock.get_time().time_since_epoch() -
+                            accounted_time / static_cast<std::int64_t>(context_.platform.executor.get_worker_count());
+  const double seconds = to_seconds(overhead - std::exchange(measured_overhead_, overhead));
+  const Step previous_step = std::exchange(measured_step_, step);
+  return previous_step == Step{} ? 0 : seconds / static_cast<double>(step.value - previous_step.value);
 }
 
 void Balancer::forward_survey() {
@@ -137,7 +160,7 @@ void Balancer::forward_survey() {
   }
   if (survey_.token_sum != kTotalToken) return skip_timer_.start(kMissingTokenTimeout);
   const Step step = context_.sampler.get_step();
-  Plan plan = planner_->create_plan(step, std::move(survey_), context_.table.get_last_map());
+  Plan plan = planner_->create_plan(step, std::move(survey_), context_.table);
   const Step survey_step = plan.step_count == 0 ? step : context_.table.last_step + plan.step_count;
   send_decision(std::move(plan), survey_step);
 }

@@ -52,6 +52,7 @@ class Balancer {
   void send_decision(Plan plan, Step survey_step);
   void apply_decision(const Decision& decision);
   void survey_own_patches();
+  [[nodiscard]] double measure_overhead_seconds();
   void forward_survey();
   void skip_survey();
   void count_messages(std::size_t message_count);
@@ -62,6 +63,9 @@ class Balancer {
   TreePosition tree_;
   std::unique_ptr<Planner> planner_;  ///< On the root.
   double slowness_ = 1;
+  Step measured_step_;
+  Duration measured_overhead_{};  ///< Per worker, from an arbitrary origin until `measured_step_`.
+  bool has_logged_memory_warning_ = false;
 
   std::uint64_t round_ = 0;
   std::optional<SurveyRequest> request_;  ///< While the round is open.

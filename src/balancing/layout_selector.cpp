@@ -14,6 +14,8 @@ constexpr std::size_t kMaxLatticeCount = 3;
 constexpr double kMemoryStepCount = 100;
 /// The estimates are not exact, so a layout must also have saved this many steps.
 constexpr double kMinSavedStepCount = 0.5;
+/// Of the threshold, so that a single outlier does not change the layout.
+constexpr double kMaxObservationShare = 0.75;
 /// From the step that shows a change of the load to the first step with new ranges.
 constexpr double kReactionStepCount = 2;
 /// A node has about this many halo peers per dimension under any of the layouts.
@@ -46,7 +48,7 @@ LayoutSelector::LayoutSelector(const Application& application, const std::vector
 }
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
-  const auto& [survey, nodes, step_count, step_seconds, unlendable_share] = observation;
+  const auto& [survey, nodes, step_count, step_seconds, unlendable_share, min_imbalance] = observation;
   if (survey.layouts.size() != layouts_.size() || survey.task_seconds <= 0) return std::nullopt;
   const auto node_count = static_cast<double>(nodes.size());
   const double regular_peer_count = node_count * kPeersPerDimension * count_dimensions(application_.get_tile_grid());
@@ -67,13 +69,16 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
     const double mean_seconds = sum_values(seconds) / total_speed;
     if (layouts_[index].is_compact()) max_seconds = mean_seconds * estimate_compact_imbalance(seconds, step_count);
     if (layouts_[index].is_compact() ? map.is_compact() : layouts_[index] == map) continue;
+    max_seconds = std::max(max_seconds, min_imbalance * mean_seconds);
 
     const double saving_seconds =
         step_seconds - message_seconds - estimate_step_seconds(mean_seconds, max_seconds, unlendable_share);
-    const double decay = std::exp(-step_count / kMemoryStepCount);
-    saved_seconds_[index] = decay * saved_seconds_[index] + (1 - decay) * kMemoryStepCount * saving_seconds;
-    const double price_seconds = survey.layouts[index].price_seconds / node_count + kMinSavedStepCount * step_seconds;
-    const double gain_seconds = saved_seconds_[index] - threshold_factor_ * price_seconds;
+    const double decay = std::exp(-std::min(step_count / kMemoryStepCount, 0.5));
+    const double threshold_seconds =
+        threshold_factor_ * (survey.layouts[index].price_seconds / node_count + kMinSavedStepCount * step_seconds);
+    saved_seconds_[index] =
+        decay * saved_seconds_[index] + std::min(step_count * saving_seconds, kMaxObservationShare * threshold_seconds);
+    const double gain_seconds = saved_seconds_[index] - threshold_seconds;
     if (gain_seconds <= best_gain_seconds || saving_seconds <= 0) continue;
     best_gain_seconds = gain_seconds;
     best_index = index;
@@ -101,6 +106,7 @@ TileMap LayoutSelector::create_balanced_ranges(const Observation& observation) c
   constexpr std::uint64_t kPartsPerRange = 16;
   MoveProblem problem{observation.nodes};
   const std::vector<double> seconds = list_node_seconds(observation.survey.layouts.front(), problem.nodes);
+  for (MoveProblem::Node& node : problem.nodes) node.seconds = 0;
   const std::uint64_t part_count = kPartsPerRange * seconds.size();
   for (std::uint64_t part = 0; part < part_count; ++part) {
     const PatchId first = application_.get_initial_patch_id(application_.get_initial_patch_count() * part / part_count);

@@ -24,6 +24,7 @@ class LayoutSelector {
     /// Per step under the current map, with the price of its moves.
     double step_seconds = 0;
     double unlendable_share = 1;
+    double min_imbalance = 1;  ///< The busiest node's load over the mean that noise causes under any layout.
   };
 
   LayoutSelector(const Application& application, const std::vector<NodeId>& owners);

@@ -30,6 +30,11 @@ void LoadSampler::add_activation(const PatchLoad& load, std::vector<PatchSample>
   std::ranges::move(successors, std::back_inserter(samples_));
 }
 
+void LoadSampler::record_spawn(Step step) {
+  spawn_steps_.insert(step);
+  if (spawn_steps_.size() > 2) spawn_steps_.erase(spawn_steps_.begin());
+}
+
 void LoadSampler::update_progress(Step oldest_live_step) {
   oldest_live_step_ = oldest_live_step;
   if (is_finished() && on_finished_) on_finished_();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct PatchSample {
   std::uint64_t halo_bytes = 0;  ///< Sent per step.
   std::uint64_t message_count = 0;
   std::vector<PatchId> neighbors;
+  /// Its own neighbors are not known yet, so it has its parent's. About half of its halos go to its siblings instead.
+  bool is_spawned = false;
 };
 
 class LoadSampler {
@@ -45,11 +48,14 @@ class LoadSampler {
 
   /// Adds an activation of get_step, which ended with `load`.
   void add_activation(const PatchLoad& load, std::vector<PatchSample> successors);
+  void record_spawn(Step step);
   void update_progress(Step oldest_live_step);
 
   /// True if no activation up to get_step is live. More may still arrive from other nodes.
   [[nodiscard]] bool is_finished() const { return oldest_live_step_ > step_; }
   [[nodiscard]] std::span<const PatchSample> get_samples() const { return samples_; }
+  /// The last two steps that ended with a spawn on this node.
+  [[nodiscard]] const std::set<Step>& get_spawn_steps() const { return spawn_steps_; }
   /// Of the activations, as opposed to their successors.
   [[nodiscard]] double get_finished_task_seconds() const { return finished_task_seconds_; }
 
@@ -57,6 +63,7 @@ class LoadSampler {
   std::function<void()> on_finished_;
   Step step_;
   Step oldest_live_step_;
+  std::set<Step> spawn_steps_;
   std::vector<PatchSample> samples_;
   double finished_task_seconds_ = 0;
 };

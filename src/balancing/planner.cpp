@@ -16,8 +16,8 @@ class BarrierPlanner final : public Planner {
 
   Plan create_first_plan(const TileMap& /*map*/) override { return {.request = {.counts_patches = true}}; }
 
-  Plan create_plan(Step /*step*/, Survey survey, const TileMap& map) override {
-    Plan plan = create_first_plan(map);
+  Plan create_plan(Step /*step*/, Survey survey, const TileTable& table) override {
+    Plan plan = create_first_plan(table.get_last_map());
     if (partitioned_checksum_ == survey.id_checksum) return plan;
     if (survey.tiles.empty()) {
       plan.request.max_tile_seconds = 0;
@@ -46,8 +46,8 @@ class ShufflePlanner final : public Planner {
             .overlap_step_count = draw_index(3) == 0 ? 1U : 0U};
   }
 
-  Plan create_plan(Step /*step*/, Survey survey, const TileMap& map) override {
-    Plan plan = create_first_plan(map);
+  Plan create_plan(Step /*step*/, Survey survey, const TileTable& table) override {
+    Plan plan = create_first_plan(table.get_last_map());
     if (draw_index(4) == 0) {
       plan.map.emplace(choose_lattice(context_.application.get_tile_grid(), owners_.size(), 1 + draw_index(2)),
                        owners_);
@@ -57,7 +57,7 @@ class ShufflePlanner final : public Planner {
     assignments.reserve(survey.tiles.size());
     for (const TileLoad& tile : survey.tiles)
       assignments.push_back({tile.patches, owners_[draw_index(owners_.size())]});
-    plan.map = map;
+    plan.map = table.get_last_map();
     plan.map->assign_ranges(assignments);
     return plan;
   }
@@ -73,7 +73,9 @@ class ShufflePlanner final : public Planner {
 
 }  // namespace
 
-std::vector<std::string> list_policy_names() { return {kDefaultPolicyName, "none", "barrier", "shuffle"}; }
+std::vector<std::string> list_policy_names() {
+  return {kDefaultPolicyName, "none", "barrier", "shuffle", "lattice", "compact"};
+}
 
 void validate_policy_name(const std::string& name) {
   const std::vector<std::string> names = list_policy_names();
@@ -85,7 +87,7 @@ void validate_policy_name(const std::string& name) {
 std::unique_ptr<Planner> create_planner(const std::string& policy_name, const PlannerContext& context) {
   if (policy_name == "barrier") return std::make_unique<BarrierPlanner>(context);
   if (policy_name == "shuffle") return std::make_unique<ShufflePlanner>(context);
-  return policy_name == kDefaultPolicyName ? create_tile_planner(context) : nullptr;
+  return policy_name == "none" ? nullptr : create_tile_planner(context, policy_name == kDefaultPolicyName);
 }
 
 TileMap create_initial_map(const std::string& policy_name, const Application& application, const View& view) {
@@ -93,7 +95,7 @@ TileMap create_initial_map(const std::string& policy_name, const Application& ap
   const TilePosition grid = application.get_tile_grid();
   // In three dimensions the halos of a patch weigh about as much as the patch, and a row says nothing of neighbors. So
   // there a lattice must first be measured to pay. See journal/tile-placement.md.
-  if (policy_name != kDefaultPolicyName || count_dimensions(grid) != 2) {
+  if (policy_name != "lattice" && (policy_name != kDefaultPolicyName || count_dimensions(grid) != 2)) {
     return TileMap::create_compact(application, owners);
   }
   return {choose_lattice(grid, owners.size(), 1), owners};

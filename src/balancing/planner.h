@@ -9,6 +9,7 @@
 #include "balancing/survey.h"
 #include "collective/view.h"
 #include "platform/platform.h"
+#include "routing/tile_table.h"
 
 namespace nudge {
 
@@ -31,8 +32,8 @@ class Planner {
 
   /// Its `step_count` is ignored.
   [[nodiscard]] virtual Plan create_first_plan(const TileMap& map) = 0;
-  /// `survey` is complete, and `map` is the newest.
-  [[nodiscard]] virtual Plan create_plan(Step step, Survey survey, const TileMap& map) = 0;
+  /// `survey` is complete.
+  [[nodiscard]] virtual Plan create_plan(Step step, Survey survey, const TileTable& table) = 0;
 };
 
 struct PlannerContext {
@@ -53,6 +54,6 @@ void validate_policy_name(const std::string& name);
 /// The members that are not draining, in rank order, or all if there is none.
 [[nodiscard]] std::vector<NodeId> list_owners(const View& view);
 
-[[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context);
+[[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context, bool selects_layout);
 
 }  // namespace nudge

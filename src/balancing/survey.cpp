@@ -8,6 +8,11 @@ namespace {
 
 /// Encoding, retaining and decoding a patch message, beyond the cost of its bytes.
 constexpr double kRemotePatchMessageSeconds = 1e-6;
+/// The runtime's own time, which no task shows: per patch message, and per byte of the halos and of the patch. The rest
+/// of a larger patch is taken to be a payload that is not copied.
+constexpr double kPatchMessageSeconds = 1e-6;
+constexpr double kCopySecondsPerByte = 0.5e-9;
+constexpr std::uint64_t kMaxCopiedBytes = 1 << 20;
 /// A node shares its surplus with about 12 partners, so it keeps this part even if loans are free.
 constexpr double kMinUnlendableShare = 1.0 / 13;
 /// Bound the tiles of one node's survey. Between them, the root gets about kTargetTileCount.
@@ -16,22 +21,35 @@ constexpr std::uint64_t kTargetTileCount = 1 << 15;
 /// Patches whose sizes differ by this factor share no tile, so that a large payload does not tie down its neighbors.
 constexpr std::uint64_t kMaxSizeRatio = 8;
 
-/// The work of `sample` if `owner` has it under `map`. Calls `on_peer(node)` for each neighbor on another node.
+std::uint64_t estimate_changed_bytes(const PatchLoad& load, std::uint64_t size_bytes) {
+  return std::min(size_bytes, load.changed_bytes > 0 ? load.changed_bytes : kMaxCopiedBytes);
+}
+
+/// The share of the halos of `sample` that leave `owner` under `map`. Calls `on_peer(node)` for each remote neighbor.
 template <typename PeerVisitor>
-NodeWork estimate_patch_work(const SurveyContext& context, const PatchSample& sample, const TileMap& map, NodeId owner,
-                             PeerVisitor on_peer) {
+double compute_remote_share(const SurveyContext& context, const PatchSample& sample, const TileMap& map, NodeId owner,
+                            PeerVisitor on_peer) {
   double remote_share = 0;
   for (const PatchId neighbor : sample.neighbors) {
     const NodeId peer = map.find_owner(context.application, neighbor);
     if (peer == owner) continue;
-    remote_share += 1 / static_cast<double>(sample.neighbors.size());
+    remote_share += (sample.is_spawned ? 0.5 : 1) / static_cast<double>(sample.neighbors.size());
     on_peer(peer);
   }
-  return {
-      .task_seconds = sample.load.task_seconds +
-                      remote_share * static_cast<double>(sample.message_count) * kRemotePatchMessageSeconds,
-      .transferred_bytes = 2 * remote_share * static_cast<double>(sample.halo_bytes),
-      .stored_bytes = static_cast<double>(sample.load.changed_bytes) / static_cast<double>(context.commit_interval)};
+  return remote_share;
+}
+
+double estimate_patch_seconds(const SurveyContext& context, const PatchSample& sample, double remote_share) {
+  const auto message_count = static_cast<double>(sample.message_count);
+  const double overhead_seconds =
+      kPatchMessageSeconds * (message_count + 1) + kRemotePatchMessageSeconds * remote_share * message_count +
+      kCopySecondsPerByte * static_cast<double>(sample.halo_bytes + std::min(sample.size_bytes, kMaxCopiedBytes));
+  return context.request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds}) +
+         context.request.estimate_overhead_seconds(
+             {.task_seconds = overhead_seconds,
+              .transferred_bytes = 2 * remote_share * static_cast<double>(sample.halo_bytes),
+              .stored_bytes = static_cast<double>(estimate_changed_bytes(sample.load, sample.size_bytes)) /
+                              static_cast<double>(context.commit_interval)});
 }
 
 double count_exchanges(const PatchSample& sample) {
@@ -53,8 +71,8 @@ LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSa
   LayoutLoad layout;
   for (const PatchSample& sample : samples) {
     const NodeId owner = map.find_owner(context.application, sample.id);
-    layout.seconds[owner] +=
-        static_cast<float>(cost.estimate_seconds(estimate_patch_work(context, sample, map, owner, [](NodeId) {})));
+    const double remote_share = compute_remote_share(context, sample, map, owner, [](NodeId) {});
+    layout.seconds[owner] += static_cast<float>(estimate_patch_seconds(context, sample, remote_share));
     if (owner != context.self) layout.price_seconds += 2 * estimate_move_seconds(cost, sample.load, sample.size_bytes);
   }
   for (const auto& [owner, seconds] : layout.seconds) {
@@ -62,6 +80,7 @@ LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSa
     layout.price_seconds +=
         cost.estimate_seconds({.message_count = 2, .new_link_count = context.is_connected(owner) ? 0.0 : 1.0});
   }
+  layout.price_seconds *= context.request.overhead_factor;
   return layout;
 }
 
@@ -93,8 +112,10 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
       tile.patches = {sample->id, sample->id};
     tile.seconds += static_cast<float>(seconds);
     tile.price_seconds +=
-        static_cast<float>(estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes));
+        static_cast<float>(context.request.overhead_factor *
+                           estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes));
     tile.size_bytes += static_cast<float>(sample->size_bytes);
+    tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context, *sample, 1) - seconds);
     previous = sample;
   }
   // A new cut needs all tiles of a compact map. Of a lattice's, the largest suffice.
@@ -114,6 +135,7 @@ void Survey::merge_survey(Survey other) {
   unlendable_seconds += other.unlendable_seconds;
   peer_count += other.peer_count;
   message_seconds += other.message_seconds;
+  spawn_steps.merge(other.spawn_steps);
   for (const auto& [id, load] : other.nodes) {
     const auto [known, is_new] = nodes.emplace(id, load);
     if (is_new) continue;
@@ -138,8 +160,7 @@ std::vector<TileMap> list_layouts(const Application& application, const std::vec
 }
 
 double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes) {
-  const std::uint64_t stored_bytes =
-      load.last_record_bytes == 0 ? 0 : size_bytes - std::min(size_bytes, load.changed_bytes);
+  const std::uint64_t stored_bytes = size_bytes - estimate_changed_bytes(load, size_bytes);
   // Half of the cost of the copies falls on other nodes.
   return cost.estimate_seconds(
       {.transferred_bytes = static_cast<double>(size_bytes), .stored_bytes = static_cast<double>(stored_bytes) / 2});
@@ -156,9 +177,9 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
     const auto count_peer = [&](NodeId peer) {
       exchange_counts[peer] = std::max(exchange_counts[peer], count_exchanges(sample));
     };
-    patches.push_back({&sample, request.counts_patches ? 1
-                                                       : request.cost.estimate_seconds(estimate_patch_work(
-                                                             context, sample, context.map, context.self, count_peer))});
+    const double remote_share = compute_remote_share(context, sample, context.map, context.self, count_peer);
+    const double seconds = estimate_patch_seconds(context, sample, remote_share);
+    patches.push_back({&sample, request.counts_patches ? 1 : seconds});
     survey.token_sum += sample.token;
     survey.id_checksum += mix_bits(sample.id.value);
     survey.task_seconds += request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
@@ -167,12 +188,10 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
   }
   survey.peer_count = static_cast<double>(exchange_counts.size());
   for (const auto& [peer, count] : exchange_counts) {
-    survey.message_seconds += request.cost.estimate_seconds({.message_count = 2 * count});
+    survey.message_seconds += request.estimate_overhead_seconds({.message_count = 2 * count});
   }
-  for (PricedSample& patch : patches) {
-    patch.seconds += survey.message_seconds / static_cast<double>(patches.size());
-    node.seconds += patch.seconds;
-  }
+  node.seconds = survey.message_seconds;
+  for (const PricedSample& patch : patches) node.seconds += patch.seconds;
   node.finished_seconds = request.cost.estimate_seconds({.task_seconds = finished_task_seconds});
   if (survey.task_seconds > 0) node.finished_seconds *= node.seconds / survey.task_seconds;
   if (request.max_tile_seconds) survey.tiles = group_into_tiles(context, std::move(patches), node.seconds);

@@ -1,6 +1,7 @@
 // What the nodes tell the tree root about their loads.
 #pragma once
 
+#include <cereal/types/set.hpp>
 #include <map>
 #include <optional>
 #include <span>
@@ -15,22 +16,30 @@ namespace nudge {
 struct SurveyRequest {
   /// Of a typical node. All times of a survey are those that this node would take.
   CostFunction cost;
+  /// The measured ratio of the time that workers lose outside tasks to its estimate by `cost`.
+  double overhead_factor = 1;
   /// If set, the survey lists the tiles, and splits those that take longer.
   std::optional<double> max_tile_seconds;
   bool counts_patches = false;  ///< Every patch counts as one second.
   /// If there are any, the survey also estimates the loads under these lattices and under TileMap::create_compact.
   std::vector<Lattice> lattices;
-  NUDGE_FIELDS(cost, max_tile_seconds, counts_patches, lattices)
+
+  /// For `overhead` that includes no task of the application.
+  [[nodiscard]] double estimate_overhead_seconds(const NodeWork& overhead) const {
+    return overhead_factor * cost.estimate_seconds(overhead);
+  }
+  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, counts_patches, lattices)
 };
 
 /// A range of patches that can move as a whole.
 struct TileLoad {
   PatchRange patches;
   NodeId owner;
-  float seconds = 0;        ///< Per step, with its share of the owner's halos, messages and copies.
+  float seconds = 0;        ///< Per step, with its halos and copies.
   float price_seconds = 0;  ///< What a move takes at each end.
   float size_bytes = 0;
-  NUDGE_FIELDS(patches, owner, seconds, price_seconds, size_bytes)
+  float local_halo_seconds = 0;  ///< What its halos within the node would take per step if they were remote.
+  NUDGE_FIELDS(patches, owner, seconds, price_seconds, size_bytes, local_halo_seconds)
 };
 
 struct NodeLoad {
@@ -40,7 +49,9 @@ struct NodeLoad {
   CostFunction cost;       ///< By the node's own link estimate.
   double time_factor = 1;  ///< The node's elapsed time for a second of the survey.
   double memory_budget_bytes = 0;
-  NUDGE_FIELDS(seconds, finished_seconds, size_bytes, cost, time_factor, memory_budget_bytes)
+  /// Per step and worker since the previous survey: the elapsed time that was neither idle nor in tasks.
+  double measured_overhead_seconds = 0;
+  NUDGE_FIELDS(seconds, finished_seconds, size_bytes, cost, time_factor, memory_budget_bytes, measured_overhead_seconds)
 };
 
 /// The loads under another TileMap, without the fixed costs of messages.
@@ -60,13 +71,14 @@ struct Survey {
   double unlendable_seconds = 0;
   double peer_count = 0;
   double message_seconds = 0;
+  std::set<Step> spawn_steps;  ///< See LoadSampler.
   std::map<NodeId, NodeLoad> nodes;
   std::vector<TileLoad> tiles;
   std::vector<LayoutLoad> layouts;  ///< In the order of list_layouts.
 
   void merge_survey(Survey other);
-  NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, peer_count, message_seconds, nodes, tiles,
-               layouts)
+  NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, peer_count, message_seconds, spawn_steps,
+               nodes, tiles, layouts)
 };
 
 /// The compact map and then those of `lattices`, or nothing if there are no lattices.

@@ -1,7 +1,10 @@
 #include "balancing/tile_moves.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/check.h"
@@ -9,10 +12,16 @@
 namespace nudge {
 namespace {
 
+/// The sum of the tiles of a node may differ from its load by this factor.
+constexpr double kRoundingFactor = 1.001;
+
+void sort_by_id(std::vector<TileLoad>& tiles) {
+  std::ranges::stable_sort(tiles, {}, [](const TileLoad& tile) { return tile.patches.first; });
+}
+
 /// A node while tiles are assigned.
 struct NodeBalance : MoveProblem::Node {
   double price_seconds = 0;
-  bool is_involved = false;
 
   [[nodiscard]] double get_elapsed_seconds(double added_seconds = 0) const {
     return (seconds + added_seconds) * time_factor;
@@ -23,10 +32,6 @@ struct NodeBalance : MoveProblem::Node {
   void add_tile(const TileLoad& tile, double sign = 1) {
     seconds += sign * tile.seconds;
     size_bytes += sign * tile.size_bytes;
-  }
-  void add_price(double added_seconds) {
-    price_seconds += added_seconds;
-    is_involved = true;
   }
 };
 
@@ -39,6 +44,7 @@ class NodeBalances {
       nodes.push_back({node});
       total_speed += 1 / node.time_factor;
     }
+    initial_range_ = find_elapsed_range();
   }
 
   /// Null for a node that may own no tiles.
@@ -53,10 +59,14 @@ class NodeBalances {
     plan.map.replace_owners(
         [this](NodeId id) { return indices_.contains(id) ? id : nodes[id.value % nodes.size()].id; });
     for (const NodeBalance& node : nodes) {
-      plan.max_seconds = std::max(plan.max_seconds, node.get_elapsed_seconds());
+      plan.node_seconds.push_back(node.seconds);
+      plan.total_price_seconds += node.price_seconds;
       plan.price_seconds = std::max(plan.price_seconds, node.price_seconds);
-      if (node.is_involved) plan.involved_nodes.push_back(node.id);
     }
+    const auto [min_seconds, max_seconds] = find_elapsed_range();
+    plan.gain_seconds = initial_range_.max - max_seconds;
+    if (initial_range_.min == 0 && max_seconds <= kRoundingFactor * initial_range_.max)
+      plan.gain_seconds = std::max(plan.gain_seconds, min_seconds);
     return plan;
   }
 
@@ -64,14 +74,19 @@ class NodeBalances {
   double total_speed = 0;
 
  private:
+  [[nodiscard]] std::ranges::minmax_result<double> find_elapsed_range() const {
+    return std::ranges::minmax(
+        std::views::transform(nodes, [](const NodeBalance& node) { return node.get_elapsed_seconds(); }));
+  }
+
   std::map<NodeId, std::size_t> indices_;
+  std::ranges::minmax_result<double> initial_range_{};
 };
 
 /// Pairs each node that has a surplus with the least busy nodes, one after another.
 class TileMover {
  public:
   explicit TileMover(MoveProblem problem) : problem_(std::move(problem)), balances_(problem_) {
-    std::ranges::stable_sort(problem_.tiles, std::greater(), &TileLoad::seconds);
     double total_seconds = 0;
     for (const TileLoad& tile : problem_.tiles) {
       tiles_by_owner_[tile.owner].push_back(&tile);
@@ -107,6 +122,7 @@ class TileMover {
     new_destination.seconds += problem_.new_peers_seconds;
     const double step_count = std::max(source.imbalanced_step_count, destination.imbalanced_step_count);
     double price_seconds = problem_.new_peers_price_seconds;
+    double halo_seconds = 0;
     for (const TileLoad* tile : tiles) {
       // Each end comes closer to the mean, and the destination does not become the busier one.
       const bool is_chosen = new_source.get_elapsed_seconds(-tile->seconds / 2) > mean_seconds_ &&
@@ -118,15 +134,22 @@ class TileMover {
       new_source.add_tile(*tile, -1);
       new_destination.add_tile(*tile);
       price_seconds += tile->price_seconds;
+      halo_seconds += tile->local_halo_seconds;
     }
     const double budget_seconds =
         std::max(source.lost_seconds - source.price_seconds, destination.lost_seconds - destination.price_seconds);
     if (chosen.empty() || price_seconds > budget_seconds) return false;
+    // Of the halos of consecutive tiles, those at their surface become remote, about half of them toward the source.
+    halo_seconds *= std::pow(static_cast<double>(chosen.size()), -1.0 / problem_.dimension_count) / 2;
+    new_source.seconds += halo_seconds;
+    if (std::max(new_source.get_elapsed_seconds(), new_destination.get_elapsed_seconds(halo_seconds)) >=
+        source.get_elapsed_seconds())
+      return false;
     for (const TileLoad* tile : chosen) assign_tile(*tile, destination);
-    change_node(destination, [&] { destination.seconds += problem_.new_peers_seconds; });
+    change_node(destination, [&] { destination.seconds += problem_.new_peers_seconds + halo_seconds; });
     change_node(source, [&] { source = new_source; });
-    source.add_price(price_seconds);
-    destination.add_price(price_seconds);
+    source.price_seconds += price_seconds;
+    destination.price_seconds += price_seconds;
     tiles = std::move(remaining);
     return true;
   }
@@ -151,23 +174,111 @@ class TileMover {
   std::vector<TileAssignment> assignments_;
 };
 
+/// How much of a node's tiles lies in one of as many ranges of equal load as there are nodes.
+struct RangeOverlap {
+  std::size_t node_index = 0;
+  std::size_t range_index = 0;
+  double seconds = 0;
+  std::size_t first_tile_index = 0;
+};
+
+/// The tiles are in id order. Returns the largest overlap first.
+std::vector<RangeOverlap> list_overlaps(const MoveProblem& problem) {
+  NodeBalances balances(problem);
+  const std::size_t node_count = problem.nodes.size();
+  double range_seconds = 0;
+  for (const TileLoad& tile : problem.tiles) range_seconds += tile.seconds / static_cast<double>(node_count);
+  std::map<std::pair<std::size_t, std::size_t>, RangeOverlap> overlaps;
+  double preceding_seconds = 0;
+  for (std::size_t index = 0; index < problem.tiles.size(); preceding_seconds += problem.tiles[index++].seconds) {
+    const NodeBalance* owner = balances.find_node(problem.tiles[index].owner);
+    if (owner == nullptr || range_seconds <= 0) continue;
+    const auto node_index = static_cast<std::size_t>(owner - balances.nodes.data());
+    const std::size_t range_index =
+        std::min(static_cast<std::size_t>(preceding_seconds / range_seconds), node_count - 1);
+    const auto overlap =
+        overlaps.try_emplace({node_index, range_index}, RangeOverlap{node_index, range_index, 0, index}).first;
+    overlap->second.seconds += problem.tiles[index].seconds;
+  }
+  const auto values = std::views::values(overlaps);
+  std::vector sorted(values.begin(), values.end());
+  std::ranges::stable_sort(sorted, std::greater(), &RangeOverlap::seconds);
+  return sorted;
+}
+
+/// The node indices in the present order of their tiles. It suits small shifts, and nodes of different speeds.
+std::vector<std::size_t> order_by_position(const std::vector<RangeOverlap>& overlaps, std::size_t node_count) {
+  std::vector<std::size_t> positions(node_count);
+  for (const RangeOverlap& overlap : std::views::reverse(overlaps))
+    positions[overlap.node_index] = overlap.first_tile_index;
+  std::vector<std::size_t> order(node_count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return positions[index]; });
+  return order;
+}
+
+/// Gives each range to the node that has most of it. The nodes that are left over jump to where the load has grown, so
+/// those in between need not pass whole ranges on.
+std::vector<std::size_t> order_by_overlap(const std::vector<RangeOverlap>& overlaps, std::size_t node_count) {
+  std::vector<std::size_t> order(node_count, node_count);
+  std::vector<bool> has_range(node_count);
+  for (const RangeOverlap& overlap : overlaps) {
+    if (has_range[overlap.node_index] || order[overlap.range_index] != node_count) continue;
+    has_range[overlap.node_index] = true;
+    order[overlap.range_index] = overlap.node_index;
+  }
+  auto free_range = order.begin();
+  for (const std::size_t node_index : order_by_position(overlaps, node_count)) {
+    if (has_range[node_index]) continue;
+    free_range = std::find(free_range, order.end(), node_count);
+    *free_range = node_index;
+  }
+  return order;
+}
+
 }  // namespace
+
+MovePlan cut_nearest_ranges(MoveProblem problem) {
+  sort_by_id(problem.tiles);
+  const std::vector<RangeOverlap> overlaps = list_overlaps(problem);
+  const std::vector<MoveProblem::Node> nodes = problem.nodes;
+  const auto cut_in_order = [&](const std::vector<std::size_t>& order) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) problem.nodes[index] = nodes[order[index]];
+    MovePlan plan = cut_ranges(problem);
+    const std::vector<double> seconds = plan.node_seconds;
+    for (std::size_t index = 0; index < nodes.size(); ++index) plan.node_seconds[order[index]] = seconds[index];
+    return plan;
+  };
+  return std::ranges::min(cut_in_order(order_by_position(overlaps, nodes.size())),
+                          cut_in_order(order_by_overlap(overlaps, nodes.size())), {}, &MovePlan::total_price_seconds);
+}
 
 MovePlan cut_ranges(MoveProblem problem) {
   NodeBalances balances(problem);
   std::vector<NodeBalance>& nodes = balances.nodes;
   const double step_count = std::ranges::max(nodes, {}, &NodeBalance::imbalanced_step_count).imbalanced_step_count;
-  for (NodeBalance& node : nodes) node.seconds = node.size_bytes = 0;
-  std::ranges::stable_sort(problem.tiles, {}, [](const TileLoad& tile) { return tile.patches.first; });
+  // What remains without the tiles is the fixed cost of messages, which is about equal for all ranges.
+  double fixed_seconds = 0;
+  for (const NodeBalance& node : nodes) fixed_seconds += node.seconds;
+  for (const TileLoad& tile : problem.tiles) fixed_seconds -= tile.seconds;
+  fixed_seconds = std::max(fixed_seconds, 0.0);
+  for (NodeBalance& node : nodes) {
+    node.seconds = fixed_seconds / static_cast<double>(nodes.size());
+    node.size_bytes = 0;
+  }
+  sort_by_id(problem.tiles);
 
-  double total_seconds = 0;
+  double total_seconds = fixed_seconds;
   std::vector<TileAssignment> pinned;
+  const auto pin_tile = [&](const TileLoad& tile, NodeBalance& owner) {
+    owner.add_tile(tile);
+    pinned.push_back({tile.patches, owner.id});
+  };
   std::erase_if(problem.tiles, [&](const TileLoad& tile) {
     total_seconds += tile.seconds;
     NodeBalance* owner = balances.find_node(tile.owner);
     if (owner == nullptr || step_count == kUnlimited || tile.price_seconds <= step_count * tile.seconds) return false;
-    owner->add_tile(tile);
-    pinned.push_back({tile.patches, tile.owner});
+    pin_tile(tile, *owner);
     return true;
   });
 
@@ -176,23 +287,30 @@ MovePlan cut_ranges(MoveProblem problem) {
   auto node = nodes.begin();
   double deficit_seconds = mean_seconds / node->time_factor - node->seconds;  // Of the nodes up to this one.
   for (const TileLoad& tile : problem.tiles) {
-    while (node + 1 != nodes.end() &&
-           (deficit_seconds < tile.seconds / 2 ||
-            (node->size_bytes > 0 && tile.owner != node->id && !node->has_memory_for(tile)))) {
+    while (node + 1 != nodes.end() && deficit_seconds < tile.seconds / 2) {
       ++node;
       deficit_seconds += mean_seconds / node->time_factor - node->seconds;
       assignments.push_back({{tile.patches.first, kAllPatches.last}, node->id});
     }
     deficit_seconds -= tile.seconds;
+    NodeBalance* owner = balances.find_node(tile.owner);
+    if (owner != nullptr && !node->has_memory_for(tile)) {
+      pin_tile(tile, *owner);
+      continue;
+    }
     node->add_tile(tile);
-    if (tile.owner == node->id) continue;
-    node->add_price(tile.price_seconds);
-    if (NodeBalance* owner = balances.find_node(tile.owner)) owner->add_price(tile.price_seconds);
+    if (owner == &*node) continue;
+    node->price_seconds += tile.price_seconds;
+    if (owner != nullptr) owner->price_seconds += tile.price_seconds;
   }
   assignments.insert(assignments.end(), pinned.begin(), pinned.end());
   return balances.create_plan(TileMap(nodes.front().id), assignments);
 }
 
-MovePlan move_tiles(MoveProblem problem, const TileMap& map) { return TileMover(std::move(problem)).plan_moves(map); }
+MovePlan move_tiles(MoveProblem problem, const TileMap& map) {
+  sort_by_id(problem.tiles);
+  if (!map.is_compact()) std::ranges::stable_sort(problem.tiles, std::greater(), &TileLoad::seconds);
+  return TileMover(std::move(problem)).plan_moves(map);
+}
 
 }  // namespace nudge

@@ -29,20 +29,27 @@ struct MoveProblem {
   /// The first tile that a node takes from another one brings new halo peers, which cost this once and per step.
   double new_peers_price_seconds = 0;
   double new_peers_seconds = 0;
+  int dimension_count = 1;
 };
 
 struct MovePlan {
   TileMap map;
-  double max_seconds = 0;    ///< The elapsed time of a step on the busiest node afterwards.
+  std::vector<double> node_seconds;  ///< Afterwards, in the order of the problem's nodes.
+  /// By how much the busiest node's elapsed time falls, or that of an empty node rises while the former does not.
+  double gain_seconds = 0;
   double price_seconds = 0;  ///< Of the node for which the moves take longest.
-  std::vector<NodeId> involved_nodes;
+  double total_price_seconds = 0;
 };
 
-/// Gives each node one range of ids with an equal elapsed time. `tiles` are all tiles. One that is too large to move
-/// stays, as a range of its own.
+/// Gives each node, in their order, one range of ids with an equal elapsed time. `tiles` are all tiles. One that is too
+/// large to move stays, as a range of its own.
 [[nodiscard]] MovePlan cut_ranges(MoveProblem problem);
 
-/// Moves single tiles of `map` from the busiest nodes to the least busy ones.
+/// As cut_ranges, but orders the nodes so that few tiles move.
+[[nodiscard]] MovePlan cut_nearest_ranges(MoveProblem problem);
+
+/// Moves tiles of `map` from the busiest nodes to the least busy ones: the largest of a lattice, or else consecutive
+/// ones.
 [[nodiscard]] MovePlan move_tiles(MoveProblem problem, const TileMap& map);
 
 }  // namespace nudge

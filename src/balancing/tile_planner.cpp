@@ -1,168 +1,234 @@
 // The default policy. docs/stealing.md explains it.
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "balancing/layout_selector.h"
 #include "balancing/planner.h"
+#include "balancing/survey_schedule.h"
 #include "collective/tree.h"
 
 namespace nudge {
 namespace {
 
-/// A load within this share of the mean counts as balanced.
-constexpr double kLoadTolerance = 0.03;
-/// Surveys that lead to no move take this share of the root's time.
-constexpr double kSurveyTimeShare = 0.005;
+/// A load counts as balanced within this multiple of the median error of the predicted loads, about three standard
+/// deviations. The bounds are shares of the mean load.
+constexpr double kToleratedErrorCount = 4;
+constexpr double kMinLoadTolerance = 0.03;
+constexpr double kMaxLoadTolerance = 0.5;
+/// Beyond this multiple of the estimate, lost time has causes that no placement changes.
+constexpr double kMaxOverheadFactor = 3;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
 constexpr double kMaxLatticeTileShare = 1.0 / 4;
 constexpr double kMaxCompactTileShare = 1.0 / 128;
-/// The gain of moves is averaged over this many steps.
-constexpr double kGainMemoryStepCount = 8;
+
+template <typename Value, typename Projection = std::identity>
+Value find_median(std::vector<Value> values, Projection projection = {}) {
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median, {}, projection);
+  return *median;
+}
 
 class TilePlanner final : public Planner {
  public:
-  explicit TilePlanner(const PlannerContext& context)
-      : context_(context), layout_selector_(context.application, list_owners(*context.view)) {
+  TilePlanner(const PlannerContext& context, bool selects_layout)
+      : context_(context),
+        selects_layout_(selects_layout),
+        layout_selector_(context.application, list_owners(*context.view)) {
     for (const NodeId owner : list_owners(*context.view)) nodes_.push_back({.id = owner, .imbalanced_step_count = 0});
   }
 
   Plan create_first_plan(const TileMap& map) override {
     cost_ = CostFunction(context_.platform.network.get_link_estimate(), context_.view->get_members()[0].worker_count);
-    return {.request = {.cost = cost_, .lattices = layout_selector_.get_lattices()},
-            .overlap_step_count = map.is_compact() ? 0U : 1U};
+    return {
+        .request = {.cost = cost_, .overhead_factor = overhead_factor_, .lattices = layout_selector_.get_lattices()},
+        .overlap_step_count = map.is_compact() ? 0U : 1U};
   }
 
-  Plan create_plan(Step step, Survey survey, const TileMap& map) override {
-    std::optional<TileMap> new_map;
-    if (step != surveyed_step_) {
-      observe_loads(step, survey);
-      new_map = layout_selector_.add_observation(
-          {survey, nodes_, step_count_, estimate_finished_step_seconds(survey), unlendable_share_}, map);
-      price_seconds_ = 0;
+  Plan create_plan(Step step, Survey survey, const TileTable& table) override {
+    const TileMap& map = table.get_last_map();
+    Plan plan;
+    if (std::exchange(surveyed_step_, step) != step) {
+      schedule_.add_survey(step, survey.spawn_steps);
+      observe_loads(survey);
+      plan.map = select_layout(survey, map);
     }
-    if (new_map) {
-      for (MoveProblem::Node& node : nodes_) node.lost_seconds = node.imbalanced_step_count = 0;
-    } else if (should_try_moves()) {
-      if (survey.tiles.empty()) return {.request = {cost_, get_max_tile_seconds(map)}, .step_count = 0};
-      new_map = plan_moves(std::move(survey), map);
+    if (!plan.map &&
+        (is_move_required_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(), retry_lost_seconds_))) {
+      if (survey.tiles.empty())
+        return {.request = {cost_, overhead_factor_, get_max_tile_seconds(map)}, .step_count = 0};
+      plan.map = plan_moves(survey, map);
     }
-    return schedule_survey(std::move(new_map), map);
+    if (survey.task_seconds > 0 && max_seconds_ > 0)
+      schedule_.add_gain(unlendable_share_ * std::max(max_seconds_ - get_max_seconds(), 0.0));
+    context_.platform.process.log(
+        LogLevel::kDebug,
+        fmt::format("survey of step {}: mean load {:.3g} s, maximum {:.3g} s, after moves {:.3g} s, tolerance {:.2f}",
+                    step, mean_seconds_, max_seconds_, get_max_seconds(), get_tolerance()));
+
+    cost_ = find_median_cost(survey);
+    overhead_factor_ = next_overhead_factor_;
+    const auto next = schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds());
+    plan.step_count = next.step_count;
+    plan.overlap_step_count = next.overlap_step_count;
+    plan.request = {.cost = cost_, .overhead_factor = overhead_factor_, .lattices = layout_selector_.get_lattices()};
+    if (next.overlap_step_count == 0) plan.request.max_tile_seconds = get_max_tile_seconds(plan.map ? *plan.map : map);
+    return plan;
   }
 
  private:
-  void observe_loads(Step step, const Survey& survey) {
-    step_count_ = surveyed_step_ == Step{} ? 1 : static_cast<double>(step.value - surveyed_step_.value);
-    surveyed_step_ = step;
-    observed_step_count_ += step_count_;
-    recent_gain_seconds_ *= std::exp(-step_count_ / kGainMemoryStepCount);
-    unlendable_share_ = survey.task_seconds > 0 ? survey.unlendable_seconds / survey.task_seconds : 1;
-
-    double total_seconds = 0;
-    std::size_t loaded_node_count = 0;
+  [[nodiscard]] static CostFunction find_median_cost(const Survey& survey) {
     std::vector<CostFunction> costs;
-    for (const auto& [id, load] : survey.nodes) {
-      total_seconds += load.seconds;
-      loaded_node_count += load.seconds > 0 || load.size_bytes > 0 ? 1 : 0;
-      costs.push_back(load.cost);
-    }
-    const auto median = costs.begin() + std::ssize(costs) / 2;
-    std::ranges::nth_element(costs, median, {}, [](const CostFunction& cost) {
+    costs.reserve(survey.nodes.size());
+    for (const auto& [id, load] : survey.nodes) costs.push_back(load.cost);
+    return find_median(std::move(costs), [](const CostFunction& cost) {
       return cost.estimate_seconds({.message_count = 1}) * cost.estimate_seconds({.transferred_bytes = 1});
     });
-    next_cost_ = *median;
+  }
 
+  void observe_loads(const Survey& survey) {
+    unlendable_share_ = survey.task_seconds > 0 ? survey.unlendable_seconds / survey.task_seconds : 1;
+    update_prediction_error(survey);
+    double total_seconds = 0;
+    std::size_t loaded_node_count = 0;
+    double max_excess_bytes = 0;  // A budget that is exceeded already must not prevent all moves.
+    for (const auto& [id, load] : survey.nodes) {
+      total_seconds += load.seconds;
+      if (load.size_bytes > load.memory_budget_bytes) max_excess_bytes = std::max(max_excess_bytes, load.size_bytes);
+      loaded_node_count += load.seconds > 0 ? 1 : 0;
+    }
     double total_speed = 0;
     for (MoveProblem::Node& node : nodes_) {
       const NodeLoad& load = survey.nodes.at(node.id);
-      node = {node.id,
-              load.seconds,
-              load.time_factor,
-              load.size_bytes,
-              load.memory_budget_bytes,
-              node.lost_seconds,
-              node.imbalanced_step_count};
+      node.seconds = load.seconds;
+      node.time_factor = load.time_factor;
+      node.size_bytes = load.size_bytes;
+      node.memory_budget_bytes = std::max(load.memory_budget_bytes, max_excess_bytes);
       total_speed += 1 / node.time_factor;
-      loaded_node_count -= load.seconds > 0 || load.size_bytes > 0 ? 1 : 0;
+      loaded_node_count -= load.seconds > 0 ? 1 : 0;
     }
-    has_draining_load_ = loaded_node_count > 0;
+    // A draining node has patches. Or the mesh grows before any task has run, so the cost of waiting is unknown.
+    is_move_required_ = loaded_node_count > 0 ||
+                        (survey.task_seconds == 0 && schedule_.predict_mesh_lifetime() > 0 && !has_measured_tasks_);
+    has_measured_tasks_ |= survey.task_seconds > 0;
     mean_seconds_ = total_seconds / total_speed;
-    max_seconds_ = 0;
+    max_seconds_ = get_max_seconds();
+    calibrate_overhead(survey, total_seconds);
+    double compact_seconds = survey.message_seconds;
+    for (const auto& [id, seconds] : survey.layouts.at(0).seconds) compact_seconds += seconds;
+    fragmentation_seconds_ = std::max(total_seconds - compact_seconds, 0.0) / total_speed;
+
+    const double step_count = std::max(schedule_.get_step_count(), schedule_.predict_mesh_lifetime());
     for (MoveProblem::Node& node : nodes_) {
-      max_seconds_ = std::max(max_seconds_, node.seconds * node.time_factor);
-      const double excess_seconds =
-          std::abs(node.seconds * node.time_factor - mean_seconds_) - kLoadTolerance * mean_seconds_;
-      node.lost_seconds = excess_seconds > 0 ? node.lost_seconds + step_count_ * unlendable_share_ * excess_seconds : 0;
-      node.imbalanced_step_count = excess_seconds > 0 ? node.imbalanced_step_count + step_count_ : 0;
+      const double deviation_seconds = std::abs(node.seconds * node.time_factor - mean_seconds_);
+      const bool is_balanced = deviation_seconds <= get_tolerance() * mean_seconds_;
+      node.lost_seconds = is_balanced ? 0 : node.lost_seconds + step_count * unlendable_share_ * deviation_seconds;
+      node.imbalanced_step_count = is_balanced ? 0 : node.imbalanced_step_count + step_count;
     }
   }
 
-  /// What the surveyed step's imbalance and the moves before it would cost on the next step's mesh.
-  [[nodiscard]] double estimate_finished_step_seconds(const Survey& survey) const {
-    double total_seconds = 0;
-    double total_speed = 0;
-    double max_seconds = 0;
+  void calibrate_overhead(const Survey& survey, double total_seconds) {
+    double measured_seconds = 0;
+    for (const auto& [id, load] : survey.nodes) measured_seconds += load.measured_overhead_seconds / load.time_factor;
+    if (measured_seconds <= 0 || survey.task_seconds == 0) return;
+    const double factor = overhead_factor_ * measured_seconds / (total_seconds - survey.task_seconds);
+    next_overhead_factor_ = std::midpoint(overhead_factor_, std::clamp(factor, 1.0, kMaxOverheadFactor));
+  }
+
+  /// Compares the loads of the surveyed step with those that the previous survey and its moves let expect.
+  void update_prediction_error(const Survey& survey) {
+    std::vector<double> ratios;
     for (const MoveProblem::Node& node : nodes_) {
       const double seconds = survey.nodes.at(node.id).finished_seconds;
-      total_seconds += seconds;
-      total_speed += 1 / node.time_factor;
-      max_seconds = std::max(max_seconds, seconds * node.time_factor);
+      if (node.seconds > 0 && seconds > 0) ratios.push_back(seconds / node.seconds);
     }
-    // No move could have prevented the imbalance of an epoch's first survey.
-    const double imbalance =
-        observed_step_count_ > 1 && total_seconds > 0 ? max_seconds * total_speed / total_seconds : 1;
-    return estimate_step_seconds(mean_seconds_, imbalance * mean_seconds_, unlendable_share_) +
-           price_seconds_ / step_count_;
+    unpredicted_seconds_ = 0;
+    if (ratios.empty() || !has_measured_tasks_) return;
+    const double median_ratio = find_median(ratios);
+    for (const MoveProblem::Node& node : nodes_) {
+      const double seconds = survey.nodes.at(node.id).finished_seconds - median_ratio * node.seconds;
+      unpredicted_seconds_ = std::max(unpredicted_seconds_, seconds * node.time_factor);
+    }
+    for (double& ratio : ratios) ratio = std::abs(ratio / median_ratio - 1);
+    const double error = find_median(std::move(ratios));
+    prediction_error_ = std::lerp(prediction_error_.value_or(error), error, 0.5);
   }
 
-  [[nodiscard]] double get_max_lost_seconds() const {
-    return std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).lost_seconds;
+  [[nodiscard]] std::optional<TileMap> select_layout(const Survey& survey, const TileMap& map) {
+    // New ranges remove any imbalance that they can foresee, at a price.
+    const double min_imbalance = 1 + get_tolerance();
+    const double max_seconds =
+        std::max(map.is_compact() ? mean_seconds_ + unpredicted_seconds_ : max_seconds_, min_imbalance * mean_seconds_);
+    const double step_seconds = estimate_step_seconds(mean_seconds_, max_seconds, unlendable_share_) +
+                                std::exchange(price_seconds_, 0) / schedule_.get_step_count();
+    std::optional<TileMap> new_map = layout_selector_.add_observation(
+        {survey, nodes_, schedule_.get_step_count(), step_seconds, unlendable_share_, min_imbalance}, map);
+    if (!new_map || !selects_layout_) return std::nullopt;
+    for (MoveProblem::Node& node : nodes_) node.seconds = node.lost_seconds = node.imbalanced_step_count = 0;
+    max_seconds_ = 0;
+    schedule_.forget_gains();
+    context_.platform.process.log(LogLevel::kInfo,
+                                  fmt::format("after step {}, the placement changes to {}", surveyed_step_,
+                                              new_map->is_compact() ? "one range of patches per node"
+                                                                    : fmt::format("a lattice with block side {}",
+                                                                                  new_map->get_lattice().block_side)));
+    return new_map;
   }
 
-  [[nodiscard]] bool should_try_moves() const {
-    return has_draining_load_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(), retry_lost_seconds_);
-  }
-
-  [[nodiscard]] std::optional<TileMap> plan_moves(Survey survey, const TileMap& map) {
+  [[nodiscard]] std::optional<TileMap> plan_moves(Survey& survey, const TileMap& map) {
     // A tile has two neighbors per dimension, whose owners may be peers already.
     const auto node_count = static_cast<double>(nodes_.size());
-    const double new_peer_count = 2 * count_dimensions(context_.application.get_tile_grid()) *
-                                  std::max(1 - (survey.peer_count / node_count + 1) / node_count, 0.0);
+    const int dimension_count = std::max(count_dimensions(context_.application.get_tile_grid()), 1);
+    const double new_peer_count =
+        2 * dimension_count * std::max(1 - (survey.peer_count / node_count + 1) / node_count, 0.0);
     MoveProblem problem{nodes_, std::move(survey.tiles), cost_.estimate_seconds({.new_link_count = new_peer_count}),
-                        new_peer_count * survey.message_seconds / std::max(survey.peer_count, 1.0)};
-    MovePlan moves = map.is_compact() ? cut_ranges(std::move(problem)) : move_tiles(std::move(problem), map);
-    const double gain_seconds = max_seconds_ - moves.max_seconds;
-    const bool is_profitable = !map.is_compact() || (gain_seconds > kLoadTolerance * mean_seconds_ / 2 &&
-                                                     moves.price_seconds <= get_max_lost_seconds());
-    if (!has_draining_load_ && (moves.involved_nodes.empty() || !is_profitable)) {
+                        new_peer_count * survey.message_seconds / std::max(survey.peer_count, 1.0), dimension_count};
+    if (is_move_required_ && !has_measured_tasks_) {
+      for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
+    }
+    MovePlan moves = move_tiles(problem, map);
+    double profit_seconds = estimate_profit_seconds(moves, 0);
+    if (map.is_compact()) {
+      // New ranges may shift most patches to the next node, but they also remove the halos that earlier moves have
+      // added.
+      MovePlan new_ranges = cut_nearest_ranges(std::move(problem));
+      const double seconds = estimate_profit_seconds(new_ranges, fragmentation_seconds_);
+      if (is_move_required_ || seconds > profit_seconds) moves = std::move(new_ranges);
+      profit_seconds = std::max(profit_seconds, seconds);
+    }
+    if (!is_move_required_ && profit_seconds <= 0) {
       retry_lost_seconds_ = std::min(2 * get_max_lost_seconds(), mean_seconds_ / 2);
       return std::nullopt;
     }
     retry_lost_seconds_ = 0;
-    price_seconds_ = moves.price_seconds;
-    recent_gain_seconds_ += unlendable_share_ * std::max(gain_seconds, 0.0) / kGainMemoryStepCount;
-    std::ranges::sort(moves.involved_nodes);
-    for (MoveProblem::Node& node : nodes_) {
-      if (std::ranges::binary_search(moves.involved_nodes, node.id)) node.lost_seconds = node.imbalanced_step_count = 0;
+    price_seconds_ = is_move_required_ ? 0 : moves.price_seconds;
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      MoveProblem::Node& node = nodes_[index];
+      if (std::exchange(node.seconds, moves.node_seconds[index]) == moves.node_seconds[index]) continue;
+      node.lost_seconds = node.imbalanced_step_count = 0;
     }
     return std::move(moves.map);
   }
 
-  /// The more the recent moves have gained, the sooner the next survey comes, and the sooner its moves take effect.
-  [[nodiscard]] Plan schedule_survey(std::optional<TileMap> new_map, const TileMap& map) {
-    cost_ = next_cost_;
-    Plan plan{std::move(new_map), {.cost = cost_, .lattices = layout_selector_.get_lattices()}};
-    const double survey_seconds = estimate_survey_seconds();
-    if (recent_gain_seconds_ > survey_seconds) {
-      plan.request.max_tile_seconds = get_max_tile_seconds(plan.map ? *plan.map : map);
-      return plan;
-    }
-    const double seconds_per_step = kSurveyTimeShare * mean_seconds_ + recent_gain_seconds_ / 2;
-    const auto interval = static_cast<std::uint64_t>(survey_seconds < observed_step_count_ * seconds_per_step
-                                                         ? survey_seconds / seconds_per_step
-                                                         : observed_step_count_);
-    plan.overlap_step_count = std::max<std::uint64_t>(interval / 8, 1);
-    plan.step_count = std::max(interval, plan.overlap_step_count + 1) - plan.overlap_step_count;
-    return plan;
+  /// What `moves` would have saved since the imbalance began, less their price. Gains within the noise do not count.
+  [[nodiscard]] double estimate_profit_seconds(const MovePlan& moves, double saved_halo_seconds) const {
+    const double step_count = std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).imbalanced_step_count;
+    const double gain_seconds = unlendable_share_ * (moves.gain_seconds - get_tolerance() * mean_seconds_ / 2);
+    return step_count * (gain_seconds + saved_halo_seconds) - moves.price_seconds;
+  }
+
+  [[nodiscard]] double get_tolerance() const {
+    return std::clamp(kToleratedErrorCount * prediction_error_.value_or(1), kMinLoadTolerance, kMaxLoadTolerance);
+  }
+
+  [[nodiscard]] double get_max_seconds() const {
+    double seconds = 0;
+    for (const MoveProblem::Node& node : nodes_) seconds = std::max(seconds, node.seconds * node.time_factor);
+    return seconds;
+  }
+
+  [[nodiscard]] double get_max_lost_seconds() const {
+    return std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).lost_seconds;
   }
 
   /// On the root, which exchanges two messages with each child.
@@ -178,26 +244,30 @@ class TilePlanner final : public Planner {
   }
 
   PlannerContext context_;
+  bool selects_layout_;
   LayoutSelector layout_selector_;
-  std::vector<MoveProblem::Node> nodes_;
-  CostFunction cost_;       ///< Of the current survey.
-  CostFunction next_cost_;  ///< The median of the nodes' own.
+  SurveySchedule schedule_;
+  std::vector<MoveProblem::Node> nodes_;  ///< After the moves that followed the last survey.
+  CostFunction cost_;                     ///< Of the current survey.
+  double overhead_factor_ = 1;            ///< Likewise.
+  double next_overhead_factor_ = 1;
   Step surveyed_step_;
-  double step_count_ = 0;  ///< Between the last two surveyed steps.
-  double observed_step_count_ = 0;
   double mean_seconds_ = 0;
-  double max_seconds_ = 0;
+  double max_seconds_ = 0;            ///< Before the moves.
+  double fragmentation_seconds_ = 0;  ///< The part of the mean that one range per node would save.
   double unlendable_share_ = 1;
-  bool has_draining_load_ = false;
-  double price_seconds_ = 0;        ///< Of the moves after the last survey.
-  double recent_gain_seconds_ = 0;  ///< Per step, from moving tiles one step sooner.
-  double retry_lost_seconds_ = 0;   ///< After no move was found, the loss at which to search again.
+  std::optional<double> prediction_error_;
+  double unpredicted_seconds_ = 0;  ///< By how much a node's load exceeded its prediction, at most.
+  bool has_measured_tasks_ = false;
+  bool is_move_required_ = false;
+  double price_seconds_ = 0;       ///< Of the moves after the last survey.
+  double retry_lost_seconds_ = 0;  ///< After no move was found, the loss at which to search again.
 };
 
 }  // namespace
 
-std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context) {
-  return std::make_unique<TilePlanner>(context);
+std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context, bool selects_layout) {
+  return std::make_unique<TilePlanner>(context, selects_layout);
 }
 
 }  // namespace nudge

@@ -23,6 +23,8 @@ void Engine::set_tile_table(TileTable table) {
 
 void Engine::admit_activation(ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
+  // A patch that has never had neighbors was just spawned.
+  if (!is_recovering_ && state.neighbors_step == Step{}) sampler_.record_spawn(state.id.step - 1);
   if (state.id.step <= window_.get_committed_step()) return;
   schedule_deferred_calls();
   if (router_.is_remote(state.id)) return send_to_owner(state);
@@ -79,14 +81,15 @@ bool Engine::is_repeated(const ActivationState& state) {
 }
 
 void Engine::sample_successors(const Activation& activation, const StepEnd& end) {
+  if (!end.spawned.empty()) sampler_.record_spawn(activation.id.step);
+  if (activation.id.step != sampler_.get_step()) return;
   std::vector<PatchSample> samples;
-  const auto add_sample = [&](const PatchState& patch, std::uint64_t halo_bytes) {
-    samples.push_back({patch.get_id(), patch.get_token(), activation.load, patch.get_size_bytes(), halo_bytes,
-                       activation.sent_message_count, activation.neighbors});
+  const auto add_sample = [&](const PatchState& patch, bool is_spawned) {
+    samples.push_back({patch.get_id(), patch.get_token(), activation.load, patch.get_size_bytes(),
+                       activation.work.halo_bytes, activation.sent_message_count, activation.neighbors, is_spawned});
   };
-  // The neighbors of a spawned patch are not known yet. About half of them are its siblings.
-  for (const PatchState& child : end.spawned) add_sample(child, activation.work.halo_bytes / 2);
-  if (end.continues) add_sample(activation.execution.get_state(), activation.work.halo_bytes);
+  for (const PatchState& child : end.spawned) add_sample(child, true);
+  if (end.continues) add_sample(activation.execution.get_state(), false);
   sampler_.add_activation(activation.load, std::move(samples));
 }
 
