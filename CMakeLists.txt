@@ -22,9 +22,9 @@ foreach(source ${library_sources})
   cmake_path(GET source PARENT_PATH directory)
   cmake_path(GET directory FILENAME component)
   set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${component})
-  if(component STREQUAL solvers AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  if(component STREQUAL solvers)
     # At -O2, g++ vectorizes no loop whose length is unknown.
-    set_source_files_properties(${source} PROPERTIES COMPILE_OPTIONS -fvect-cost-model=dynamic)
+    set_source_files_properties(${source} PROPERTIES COMPILE_OPTIONS -ftree-vectorize)
   endif()
 endforeach()
 # <linux/tcp.h> conflicts with the <netinet/tcp.h> that Asio includes.
