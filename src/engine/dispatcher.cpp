@@ -97,7 +97,7 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
 
 void Dispatcher::notify_lender(std::size_t worker_index, const Job* job) {
   JobBatch& batch = *workers_[worker_index].batch;
-  if (is_halted_ || engine_.has_failed()) return;
+  if (is_halted_ || engine_.has_failed() || engine_.get_router().is_congested()) return;
   if (job == nullptr) return engine_.get_lender().on_dispatch(worker_index, 0);
   if (job != &batch || !batch.is_measured()) return;
   double seconds = 0;

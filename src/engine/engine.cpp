@@ -16,9 +16,11 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); },
                 .predict_load = [this] { return lender_->predict_load(); },
                 .on_loads = [this](const std::vector<PredictedLoad>& loads) { lender_->on_loads(loads); }}),
-      router_(context.platform, context.messenger, context.application,
+      router_(context.platform, context.messenger, context.application, context.resident_traffic_bytes,
               {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
-               .deliver_state = [this](const RoutedState& state) { receive_state(state); }}),
+               .deliver_state = [this](const RoutedState& state) { receive_state(state); },
+               .retention = {.count_state_bytes = [this] { return table_.count_live_bytes(); },
+                             .on_congestion_end = [this] { wake_worker(); }}}),
       window_(context, table_, reducer_),
       shards_(context.application, context.platform.executor.get_worker_count(),
               std::bind_front(&Reducer::find_result, &reducer_), [this] { wake_worker(); }),
@@ -54,6 +56,11 @@ void Engine::on_commit(const CommitRecord& commit) {
   table_.drop_steps_through(commit.step);
   open_window();
   report_step_failure_if_due();
+}
+
+void Engine::on_census_complete() {
+  is_recovering_ = false;
+  schedule_deferred_calls();
 }
 
 void Engine::open_window() {
@@ -155,7 +162,9 @@ void Engine::begin_step(ActivationState& state, Step step) {
 void Engine::run_deferred_calls() {
   while (std::exchange(has_deferred_calls_, false)) {
     reducer_.forward_partials();
-    sampler_.update_progress(window_.report_finished_steps());
+    const Step oldest_step = window_.report_finished_steps();
+    if (!is_recovering_) router_.set_oldest_step(oldest_step);
+    sampler_.update_progress(oldest_step);
   }
 }
 

@@ -31,7 +31,7 @@ class Engine {
   void on_commit(const CommitRecord& commit);
   /// Sends the waiting activations whose owners `table` names to them, and starts the own ones.
   void set_tile_table(TileTable table);
-  void on_census_complete() { is_recovering_ = false; }
+  void on_census_complete();
   /// Starts the activations that the window now allows.
   void open_window();
   /// Stops this node's computation, and the run.

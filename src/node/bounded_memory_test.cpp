@@ -41,6 +41,14 @@ class DistantCommitRun {
     return get_simulator().run_until(has_checkpoint, 60s);
   }
 
+  bool wait_for_computed_step(Step step) {
+    const auto is_computed = [&] {
+      Node* node = SimulatedCluster::find_node(get_simulator().get_machine(0));
+      return node != nullptr && node->get_counters().computed_step >= step;
+    };
+    return get_simulator().run_until(is_computed, 60s);
+  }
+
   /// Returns how many files it has deleted.
   std::size_t delete_files(std::string_view extension) {
     std::size_t file_count = 0;
@@ -98,6 +106,18 @@ TEST(Checkpoint, RunFallsBackToTheLastCommitIfAllCopiesAreLost) {
   ASSERT_TRUE(run.wait_for_checkpoint({12}));
   ASSERT_GT(run.delete_files(".segment"), 0);
   EXPECT_FALSE(run.finish_without_last_machine());
+}
+
+TEST(SpilledMessages, SurvivorRestartsOnlyIfItsFilesAreLost) {
+  for (const bool loses_files : {false, true}) {
+    SimulationOptions options = DistantCommitRun::create_options(3);
+    options.cluster.node.resident_traffic_bytes = 4096;
+    options.cluster.node.max_checkpoint_interval = 40;
+    DistantCommitRun run(options);
+    ASSERT_TRUE(run.wait_for_computed_step({30}));
+    EXPECT_TRUE(!loses_files || run.delete_files(kScratchExtension) > 0);
+    EXPECT_EQ(run.finish_without_last_machine(), !loses_files);
+  }
 }
 
 TEST(BoundedMemory, MatchesTheReferenceUnderFaults) {

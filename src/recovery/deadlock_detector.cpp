@@ -95,7 +95,8 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
 }
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
-  Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.is_recovering(),
+  Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.is_recovering() ||
+                               engine_.get_router().is_waiting_for_disk(),
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};
   for (const Protocol protocol :

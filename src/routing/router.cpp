@@ -10,19 +10,27 @@ constexpr std::uint64_t kOwnerCacheLifetimeSteps = 64;
 
 }  // namespace
 
-Router::Router(const Platform& platform, Messenger& messenger, const Application& application, Callbacks callbacks)
+Router::Router(const Platform& platform, Messenger& messenger, const Application& application,
+               std::uint64_t resident_traffic_bytes, Callbacks callbacks)
     : application_(application),
       self_(messenger.get_self()),
       callbacks_(std::move(callbacks)),
-      batcher_(platform, messenger) {
+      batcher_(platform, messenger),
+      retained_(platform, resident_traffic_bytes, callbacks_.retention),
+      replayer_(messenger, retained_, [this](const SentTraffic& traffic) {
+        std::set<NodeId> recipients = resend_traffic(traffic);
+        flush_all();
+        return recipients;
+      }) {
   messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
 }
 
 void Router::on_view(const ViewPointer& view) {
   NUDGE_CHECK(view_ == nullptr || view->get_epoch() > view_->get_epoch());
   view_ = view;
+  replayer_.on_view();
   known_step_ = std::min(known_step_, newest_step_);
-  interrupted_step_ = std::max(batcher_.get_newest_stage().step, view->get_base_step() + 1);
+  interrupted_step_ = std::max(batcher_.get_newest_stage().step, committed_step_ + 1);
   // The other nodes send theirs again.
   for (auto& [step, traffic] : traffic_) {
     for (auto& [patch, messages] : traffic.early_messages) {
@@ -38,6 +46,7 @@ void Router::on_commit(Step step) {
   NUDGE_CHECK(step >= committed_step_);
   committed_step_ = step;
   traffic_.erase(traffic_.begin(), traffic_.upper_bound(step));
+  retained_.drop_steps_through(step);
   table_.drop_steps_through(step);
 }
 
@@ -48,7 +57,8 @@ void Router::set_table(TileTable table) {
   known_step_ = table_.last_step;
   if (!is_first_of_epoch) return;
   cached_owners_.clear();
-  resend_retained_traffic();
+  replayer_.start_replay();
+  for (const auto& traffic : retained_.list_resident_parts()) resend_traffic(*traffic);
 }
 
 NodeId Router::find_owner(ActivationId id) const {
@@ -66,7 +76,7 @@ bool Router::send_message(PatchMessage message, bool is_deferrable) {
     receive_message(std::move(message));
     return false;
   }
-  traffic_[message.destination.step].sent_messages.push_back(message);
+  retained_.add_message(message);
   if (has_table()) batcher_.add_message(owner, std::move(message), is_deferrable);
   return true;
 }
@@ -74,9 +84,10 @@ bool Router::send_message(PatchMessage message, bool is_deferrable) {
 void Router::send_state(const ActivationSummary& summary, BufferChain encoded_state) {
   NUDGE_CHECK(is_remote(summary.id) && summary.id.step > committed_step_);
   newest_step_ = std::max(newest_step_, summary.id.step);
-  SentState sent{summary, {std::move(encoded_state)}, find_owner(summary.id)};
-  if (has_table()) batcher_.add_state(sent.recipient, sent.state);
-  traffic_[summary.id.step].sent_states.push_back(std::move(sent));
+  const SentState sent{summary.id, std::move(encoded_state), find_owner(summary.id)};
+  if (has_table()) batcher_.add_state(sent.recipient, {sent.encoded_state});
+  retained_.add_state(sent);
+  traffic_[summary.id.step].sent_states.push_back(summary);
 }
 
 void Router::deliver_early_messages(PatchId patch, Step first_step, Step last_step) {
@@ -99,11 +110,8 @@ Step Router::get_last_step_of_owners(Step step) const {
 }
 
 std::vector<ActivationSummary> Router::list_sent_states(Step step) const {
-  std::vector<ActivationSummary> summaries;
-  if (const auto traffic = traffic_.find(step); traffic != traffic_.end()) {
-    for (const SentState& sent : traffic->second.sent_states) summaries.push_back(sent.summary);
-  }
-  return summaries;
+  const auto traffic = traffic_.find(step);
+  return traffic == traffic_.end() ? std::vector<ActivationSummary>() : traffic->second.sent_states;
 }
 
 void Router::flush() { is_idle_ ? batcher_.flush_all() : batcher_.flush_due(); }
@@ -119,20 +127,22 @@ void Router::receive_message(PatchMessage message) {
   traffic_[step].early_messages[patch].push_back(std::move(message));
 }
 
-void Router::resend_retained_traffic() {
+std::set<NodeId> Router::resend_traffic(const SentTraffic& traffic) {
+  std::set<NodeId> recipients;
   RouteBatch own_batch;  // For the tiles that this node has taken over.
-  for (auto& [step, traffic] : traffic_) {
-    for (SentState& sent : traffic.sent_states) {
-      if (!view_->find_rank(sent.recipient)) sent.state.last_repeated_step = interrupted_step_;
-      sent.recipient = find_owner(sent.summary.id);
-      sent.recipient == self_ ? own_batch.states.push_back(sent.state) : batcher_.add_state(sent.recipient, sent.state);
-    }
-    for (const PatchMessage& message : traffic.sent_messages) {
-      const NodeId owner = find_owner(message.destination);
-      owner == self_ ? own_batch.messages.push_back(message) : batcher_.add_message(owner, message, false);
-    }
+  for (const SentState& sent : traffic.states) {
+    if (sent.id.step <= committed_step_) continue;
+    const RoutedState state{sent.encoded_state, view_->find_rank(sent.recipient) ? Step{} : interrupted_step_};
+    const NodeId owner = *recipients.insert(find_owner(sent.id)).first;
+    owner == self_ ? own_batch.states.push_back(state) : batcher_.add_state(owner, state);
+  }
+  for (const PatchMessage& message : traffic.messages) {
+    if (message.destination.step <= committed_step_) continue;
+    const NodeId owner = *recipients.insert(find_owner(message.destination)).first;
+    owner == self_ ? own_batch.messages.push_back(message) : batcher_.add_message(owner, message, false);
   }
   receive_batch(std::move(own_batch));
+  return recipients;
 }
 
 }  // namespace nudge

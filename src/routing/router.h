@@ -10,6 +10,7 @@
 
 #include "collective/view.h"
 #include "routing/route_batcher.h"
+#include "routing/spill_replayer.h"
 #include "routing/tile_table.h"
 
 namespace nudge {
@@ -27,13 +28,15 @@ struct ActivationSummary {
 class Router {
  public:
   struct Callbacks {
-    /// Returns false, without taking the message, unless its destination is an unfinished activation on this node.
+    /// Returns false, without taking the message, unless its destination is a live or finished activation on this node.
     std::function<bool(PatchMessage&)> deliver_message;
     /// The same state may be delivered more than once.
     std::function<void(const RoutedState&)> deliver_state;
+    RetainedTraffic::Callbacks retention;
   };
 
-  Router(const Platform& platform, Messenger& messenger, const Application& application, Callbacks callbacks);
+  Router(const Platform& platform, Messenger& messenger, const Application& application,
+         std::uint64_t resident_traffic_bytes, Callbacks callbacks);
 
   /// Until set_table, nothing is sent, and the owners of the steps after get_newest_step are unknown.
   void on_view(const ViewPointer& view);
@@ -71,30 +74,32 @@ class Router {
   void begin_stage(StagePosition stage) { batcher_.begin_stage(stage); }
   /// The last step that had begun here when the epoch began. A lost node is taken to have come as far.
   [[nodiscard]] Step get_interrupted_step() const { return interrupted_step_; }
+  /// See SpillReplayer.
+  void set_oldest_step(Step step) { replayer_.set_oldest_step(step); }
+  /// See RetainedTraffic.
+  [[nodiscard]] bool is_congested() const { return retained_.is_congested(); }
+  [[nodiscard]] bool is_waiting_for_disk() const { return is_congested() || replayer_.is_reading(); }
   /// Call after a series of the calls above.
   void flush();
   void flush_all() { batcher_.flush_all(); }
 
  private:
-  struct SentState {
-    ActivationSummary summary;
-    RoutedState state;
-    NodeId recipient;
-  };
   struct StepTraffic {
-    std::vector<PatchMessage> sent_messages;
-    std::vector<SentState> sent_states;
+    std::vector<ActivationSummary> sent_states;
     absl::flat_hash_map<PatchId, std::vector<PatchMessage>> early_messages;  ///< By destination.
   };
 
   [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
   void receive_batch(RouteBatch batch);
-  void resend_retained_traffic();
+  /// Returns the recipients.
+  std::set<NodeId> resend_traffic(const SentTraffic& traffic);
 
   const Application& application_;
   NodeId self_;
   Callbacks callbacks_;
   RouteBatcher batcher_;
+  RetainedTraffic retained_;
+  SpillReplayer replayer_;
   ViewPointer view_;
   TileTable table_;
   /// By patch and the first step of the map, because the application may compute tile positions slowly.
