@@ -123,6 +123,8 @@ class RuleBreakingApplication final : public Application {
           .writes_disjoint(kScratch)
           .allocate_scratch(kScratch, 8);
     }
+    if (has_mistake("unfilled_block")) builder.add_task(kFill).creates(kScratch, 8);
+    if (has_mistake("late_creation")) builder.add_task(kFill).creates(kTable, 8);
     if (has_mistake("nondeterministic_stage")) builder.reads(kTable, {0, count_calls()});
   }
 

@@ -19,6 +19,7 @@ FINISH = "finish_stage of patch 20 in step 3, stage 1"
 ERRORS = {
     "declaration_without_task": [BUILD, "precedes the first add_task"],
     "large_block_id": [BUILD, "not below kMaxBlockCount"],
+    "late_creation": [BUILD, "task 2 creates block 1, which the earlier task 1 accesses"],
     "range_outside_block": [TASK, "exceeds the 8 bytes of block 0"],
     **{f"undeclared_{access}": [TASK, "undeclared access"]
        for access in ["write", "resize", "send", "receive", "await", "contribute"]},
@@ -55,6 +56,7 @@ ERRORS = {
 }
 CHECK_ERRORS = {
     "nondeterministic_task": f"{TASK} is nondeterministic",
+    "unfilled_block": "task fill(0) of patch 20 in step 3, stage 1 is nondeterministic",
     "nondeterministic_stage": f"{BUILD} is nondeterministic",
     "nondeterministic_outcome": f"{FINISH} is nondeterministic",
     "initializer_cache": "initialize_patch of patch 1 is nondeterministic: it gives other bytes",

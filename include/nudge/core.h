@@ -20,7 +20,7 @@
 
 namespace nudge {
 
-/// Index of a byte block within its patch, below kMaxBlockCount. Blocks are aligned to 16 bytes.
+/// Index of a byte block within its patch, below kMaxBlockCount. Blocks are aligned to 64 bytes.
 using BlockId = std::uint32_t;
 inline constexpr BlockId kMaxBlockCount = 256;
 
@@ -81,6 +81,9 @@ class StageBuilder {
   virtual StageBuilder& writes(BlockId block, ByteRange range = {}) = 0;
   /// As writes, but may run in parallel with other writes_disjoint tasks, which must touch other bytes.
   virtual StageBuilder& writes_disjoint(BlockId block, ByteRange range = {}) = 0;
+  /// As writes with allocate_scratch, but the bytes are uninitialized: the task must fill them completely. No earlier
+  /// task of the stage may access `block`.
+  virtual StageBuilder& creates(BlockId block, std::uint64_t size_bytes) = 0;
   /// Waits for a message of this step. Several tasks of one stage may receive the same message.
   virtual StageBuilder& receives(PatchId source, MessageTag tag) = 0;
   virtual StageBuilder& sends(PatchId destination, MessageTag tag) = 0;

@@ -16,7 +16,7 @@ const InputBackup& InputBackup::create_for_task(const PatchExecution& execution,
   backup.is_complete_ = true;
   const StageGraph& graph = execution.get_graph();
   for (const StageGraph::Access& access : graph.get_accesses(task)) {
-    if (access.mode == AccessMode::kRead) continue;
+    if (access.mode == AccessMode::kRead || graph.is_created_by(access.block, task)) continue;
     if (access.mode == AccessMode::kWriteDisjoint) {
       // Other tasks may be writing the block. A scratch block that they share is their output.
       backup.is_complete_ &=

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace nudge {
 namespace {
@@ -50,11 +51,16 @@ void InputGuard::add_input(InputName name, ConstBytes bytes) const {
     snapshot_.copies.insert(snapshot_.copies.end(), slice.begin(), slice.end());
   };
   if (bytes.empty()) return;
-  if (is_exhaustive_ || bytes.size() <= kMaxWholeInputBytes) return add_slice(bytes);
-  const std::size_t stride_bytes = bytes.size() / kSliceCount;
-  const std::size_t max_first_offset = bytes.size() - (kSliceCount - 1) * stride_bytes - kSliceBytes;
+  const bool is_message = name.kind == InputName::Kind::kMessage;
+  if (is_exhaustive_ || bytes.size() <= (is_message ? kSliceBytes : kMaxWholeInputBytes)) return add_slice(bytes);
+  const std::size_t slice_count = is_message ? 1 : kSliceCount;
+  const std::size_t stride_bytes = bytes.size() / slice_count;
+  const std::size_t max_first_offset = bytes.size() - (slice_count - 1) * stride_bytes - kSliceBytes;
   const std::size_t first_offset = mix_bits(sample_seed_) % (max_first_offset + 1);
-  for (std::size_t index = 0; index < kSliceCount; ++index) {
+  for (std::size_t index = 1; index < slice_count; ++index) {
+    prefetch_bytes(bytes.subspan(first_offset + index * stride_bytes, kSliceBytes));
+  }
+  for (std::size_t index = 0; index < slice_count; ++index) {
     add_slice(bytes.subspan(first_offset + index * stride_bytes, kSliceBytes));
   }
 }

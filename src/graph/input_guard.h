@@ -18,7 +18,8 @@ struct InputName {
 /// Copies inputs before a task and compares them afterwards. A thread has one guard at a time.
 class InputGuard {
  public:
-  /// Of a larger input, only evenly spaced slices are compared, unless the guard is exhaustive.
+  /// Of a larger input, only evenly spaced slices are compared, unless the guard is exhaustive. Of a message, which no
+  /// record shares, only one slice is.
   static constexpr std::size_t kMaxWholeInputBytes = 8 << 10;
 
   /// `sample_seed` selects the slices.

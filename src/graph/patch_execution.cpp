@@ -133,6 +133,9 @@ void PatchExecution::prepare_task(TaskIndex task) {
     if (is_allocated.load(std::memory_order_acquire) != 0) continue;
     const std::lock_guard guard(scratch_mutex_);
     if (is_allocated.load(std::memory_order_relaxed) != 0) continue;
+    // resize_block keeps the bytes that the block has.
+    if (scratch.creator != StageGraph::kNoIndex)
+      state_.exchange_block_data(scratch.block, Buffer::allocate(scratch.size_bytes));
     state_.resize_block(scratch.block, scratch.size_bytes, Lifetime::kStep);
     is_allocated.store(1, std::memory_order_release);
   }

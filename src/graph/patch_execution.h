@@ -132,7 +132,7 @@ class PatchExecution {
   bool has_stage_ = false;
   SmallVector<std::uint8_t, 16> is_task_done_;
   SmallVector<std::uint8_t, 16> is_scratch_allocated_;
-  SmallVector<Input, 4> messages_;    ///< By index in StageGraph::get_receives.
+  SmallVector<Input, 6> messages_;    ///< By index in StageGraph::get_receives.
   SmallVector<Input, 4> reductions_;  ///< By index in StageGraph::get_awaits.
   StepDeclarations declarations_;
   std::uint64_t verified_bytes_ = 0;  ///< By verify_large_inputs in this step.

@@ -13,6 +13,10 @@ RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs&
       accesses_(execution.graph_.get_accesses(task)),
       stage_(execution.get_stage_info()),
       poison_(poison) {
+  for (const StageGraph::Scratch& scratch : execution.graph_.get_scratch_blocks()) {
+    if (poison && scratch.creator == task)
+      std::ranges::fill(execution.state_.get_prepared_bytes(scratch.block, {}), *poison);
+  }
   prefetch_bytes(stage_.descriptor);
   for (std::uint32_t index = task_.awaits.begin; index < task_.awaits.end; ++index) {
     prefetch_bytes(execution.reductions_[index].payload.get_bytes());

@@ -1,5 +1,7 @@
 #include "graph/stage_graph.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace nudge {
@@ -58,6 +60,22 @@ StageBuilder& StageGraph::contributes(std::uint64_t round, ReductionOperator op,
 
 void StageGraph::allocate_scratch(BlockId block, std::uint64_t size_bytes) {
   scratch_blocks_.push_back({block, size_bytes});
+}
+
+StageBuilder& StageGraph::creates(BlockId block, std::uint64_t size_bytes) {
+  const TaskIndex task = get_last_task();
+  const auto first_access = std::ranges::find(accesses_, block, &Access::block);
+  if (first_access != accesses_.end() && first_access->task != task) {
+    throw_error("task {} creates block {}, which the earlier task {} accesses. Use another block", task, block,
+                first_access->task);
+  }
+  scratch_blocks_.push_back({block, size_bytes, task});
+  return writes(block, {});
+}
+
+bool StageGraph::is_created_by(BlockId block, TaskIndex task) const {
+  return std::ranges::any_of(scratch_blocks_,
+                             [=](const Scratch& scratch) { return scratch.block == block && scratch.creator == task; });
 }
 
 TaskIndex StageGraph::get_last_task() const {

@@ -44,6 +44,7 @@ class StageGraph final : public StageBuilder {
   struct Scratch {
     BlockId block;
     std::uint64_t size_bytes;
+    TaskIndex creator = kNoIndex;  ///< Fills the block, which then needs no zeros.
   };
 
   void clear();
@@ -56,6 +57,7 @@ class StageGraph final : public StageBuilder {
   StageBuilder& writes_disjoint(BlockId block, ByteRange range) override {
     return add_access(block, range, AccessMode::kWriteDisjoint);
   }
+  StageBuilder& creates(BlockId block, std::uint64_t size_bytes) override;
   StageBuilder& receives(PatchId source, MessageTag tag) override;
   StageBuilder& sends(PatchId destination, MessageTag tag) override { return add_send(destination, tag, false); }
   StageBuilder& sends_to_merge_target(PatchId merge_target, MessageTag tag) override {
@@ -78,6 +80,7 @@ class StageGraph final : public StageBuilder {
   [[nodiscard]] std::span<const Await> get_awaits() const { return awaits_; }
   [[nodiscard]] std::span<const ContributionSpec> get_contributions() const { return contributions_; }
   [[nodiscard]] std::span<const Scratch> get_scratch_blocks() const { return scratch_blocks_; }
+  [[nodiscard]] bool is_created_by(BlockId block, TaskIndex task) const;
   void prefetch_receives() const { prefetch_object(receives_); }
 
   /// Calls `visit(successor)` once for each edge that predecessor_count counts.

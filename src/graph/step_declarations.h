@@ -21,10 +21,19 @@ class StepDeclarations {
   /// The tag comes first: it tends to increase with the stage, so that insertions are near the end.
   using MessageName = std::pair<MessageTag, PatchId>;
 
-  // These three are sorted.
-  SmallVector<MessageName, 4> sends_;
-  SmallVector<MessageName, 4> receives_;
-  SmallVector<ContributionSpec, 2> rounds_;
+  /// Sorted only when a later stage needs a lookup, so a step with one exchange never sorts.
+  struct MessageSet {
+    /// Returns the first of `ports` that an earlier call added, or null.
+    const StageGraph::Port* add_ports(std::span<const StageGraph::Port> ports);
+
+    SmallVector<MessageName, 6> names;
+    std::uint64_t sorted_count = 0;
+    NUDGE_FIELDS(names, sorted_count)
+  };
+
+  MessageSet sends_;
+  MessageSet receives_;
+  SmallVector<ContributionSpec, 2> rounds_;  ///< Sorted.
   std::vector<MergeEdge> merge_edges_;
 };
 

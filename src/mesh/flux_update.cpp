@@ -124,6 +124,8 @@ class FluxUpdate final : public KernelOperation {
  private:
   using Fluxes = std::array<OutputView, 3>;
 
+  [[nodiscard]] bool fills_outputs() const override { return true; }
+
   void declare_boundary_accesses(const PatchStage& stage, StageBuilder& builder) const override {
     if (!needs_flux_correction(stage)) return;
     const std::size_t face_value_count = fluxes_[0].count_values(get_layer(fluxes_[0].owned_box, 0, 0));

@@ -181,7 +181,7 @@ void KernelOperation::declare_tasks(const PatchStage& stage, StageBuilder& build
   for (int task_index = 1; task_index <= interior_task_count; ++task_index) {
     declare_compute_task(stage, builder, task_index);
   }
-  for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
+  for (std::size_t slot = 0; slot < accesses.written_fields.size() && !creates_outputs(); ++slot) {
     builder.allocate_scratch(program.get_output_block(slot),
                              program.fields[accesses.written_fields[slot].index].get_size_bytes());
   }
@@ -196,7 +196,9 @@ void KernelOperation::declare_compute_task(const PatchStage& stage, StageBuilder
   builder.add_task(compute_task_, task_index, task_kind);
   for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
-    builder.writes_disjoint(stage.program.get_output_block(slot));
+    const BlockId block = stage.program.get_output_block(slot);
+    const FieldSpec& field = stage.program.fields[accesses.written_fields[slot].index];
+    creates_outputs() ? builder.creates(block, field.get_size_bytes()) : builder.writes_disjoint(block);
   }
   if (const std::uint64_t size_bytes = stage.descriptor.header.payload_size_bytes; size_bytes > 0) {
     if (accesses.reads_payload) builder.reads(kPayloadBlock);

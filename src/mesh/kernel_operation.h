@@ -27,7 +27,10 @@ class KernelOperation : public Operation {
   virtual void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const = 0;
   /// Declares what update_region accesses beyond its region in the boundary task.
   virtual void declare_boundary_accesses(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
+  /// True if update_region assigns every value of its outputs, which then need no zeros.
+  [[nodiscard]] virtual bool fills_outputs() const { return false; }
 
+  [[nodiscard]] bool creates_outputs() const { return interior_task_count == 0 && fills_outputs(); }
   void split_patch(const Program& program);
   [[nodiscard]] const Operation* find_overlapped_agreement(const PatchStage& stage) const;
   void declare_compute_task(const PatchStage& stage, StageBuilder& builder, int task_index) const;
