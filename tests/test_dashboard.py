@@ -6,6 +6,8 @@ import json
 import os
 import re
 import shutil
+import signal
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -15,6 +17,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.common.utils import is_connectable
 from selenium.webdriver.support.select import Select
 
@@ -87,6 +90,7 @@ def test_live_page_follows_a_pause_and_shows_names_as_text(
     cluster.kill_nodes(2)
     wait_until(lambda: get_text(browser, "state") == "paused" and get_text(browser, "reason"), "the page shows a pause")
     assert get_summary(browser, "Fewest copies") == "unknown"
+    assert (get_summary(browser, "Steps per hour"), get_summary(browser, "Expected end")) == ("0", "unknown")
     wait_until(lambda: float(re.search(r"recovery ([\d.]+)%", get_text(browser, "cause-legend"))[1]) > 5,
                "the pause counts as recovery")
     browser.find_element(By.ID, "save").click()
@@ -95,6 +99,93 @@ def test_live_page_follows_a_pause_and_shows_names_as_text(
     assert MARKUP_NAME in get_text(browser, "worst-nodes")
     assert not browser.find_elements(By.TAG_NAME, "img")
     assert not browser.find_element(By.ID, "save").is_displayed()
+
+
+def read_table(browser: webdriver.Chrome, element_id: str) -> list[list[str]]:
+    return browser.execute_script(
+        "return [...document.getElementById(arguments[0]).rows].map(row => [...row.cells].map(cell => cell.textContent))",
+        element_id)
+
+
+def open_snapshot(browser: webdriver.Chrome, directory: Path) -> None:
+    run_nudge("dashboard", "--data-dir", directory, "--output", directory.parent / "snapshot.html")
+    browser.get((directory.parent / "snapshot.html").as_uri())
+
+
+def check_causes_add_up(browser: webdriver.Chrome) -> dict[str, float]:
+    rows = read_table(browser, "causes")[1:]
+    assert all(meaning and action for _, _, meaning, action in rows)
+    percentages = {cause: float(share[:-1]) for cause, share, *_ in rows}
+    assert sum(percentages.values()) == pytest.approx(float(get_summary(browser, "Lost time")[:-1]), abs=0.6)
+    return percentages
+
+
+def test_lost_nodes_are_named_and_counted_by_a_page_that_opens_later(start_cluster: Callable[..., LocalCluster],
+                                                                     browser: webdriver.Chrome) -> None:
+    cluster = start_cluster(5, "--keep-last", 2)
+    cluster.run.wait_for_lines(30)
+    cluster.kill_nodes(0, 3)
+    status = cluster.wait_for_status(state="running", node_count=3, min_copies=3)
+    # The two are then absent for more than half of the time.
+    wait_until(lambda: cluster.get_status()["report"]["wall_s"] > 2 * status["report"]["wall_s"] + 3, "time has passed")
+    open_snapshot(browser, cluster.directory)
+    assert (get_text(browser, "state"), get_summary(browser, "Nodes")) == ("degraded", "3 of 5")
+    assert "Lost nodes: n00, n03" in get_text(browser, "reason")
+    assert "copies share a host" in get_text(browser, "warnings")
+    assert re.fullmatch(r"Snapshot of \d+ \w+ \d{4}, .*", get_text(browser, "date"))
+    assert re.search(r"\d{4}", get_summary(browser, "Expected end"))
+    assert 20 <= check_causes_add_up(browser)["absent"] <= 40
+
+    cluster.restart_node(0)
+    cluster.restart_node(3)
+    cluster.wait_for_status(state="running", node_count=5)
+    run_nudge("drain", "n01", "--data-dir", cluster.directory)
+    cluster.stop_run()
+    open_snapshot(browser, cluster.directory)
+    assert (get_text(browser, "state"), get_summary(browser, "Nodes")) == ("stopped", "4")
+    assert re.search(r"drained n01.*joined.*lost", get_text(browser, "events"), re.DOTALL)
+    assert re.search(r"\d{4}", get_summary(browser, "Ended"))
+    check_causes_add_up(browser)
+
+
+def test_a_frozen_node_keeps_its_history_and_its_gap(start_cluster: Callable[..., LocalCluster],
+                                                     browser: webdriver.Chrome) -> None:
+    cluster = start_cluster(4, "--keep-last", 2)
+    cluster.run.wait_for_lines(1)
+    time.sleep(3)
+    cluster.signal_node(1, signal.SIGSTOP)
+    cluster.wait_for_status(state="running", node_count=3)
+    time.sleep(5)
+    cluster.signal_node(1, signal.SIGCONT)
+    cluster.wait_for_status(state="running", node_count=4)
+    cluster.run.wait_for_more_lines()
+    cluster.stop_run()
+    open_snapshot(browser, cluster.directory)
+    assert re.search(r"\d\d:\d\d:\d\d.*, at [\d.]+ s: lost n01", get_text(browser, "events"))
+    header, *rows = read_table(browser, "worst-nodes")
+    assert [row[0] for row in rows if row[header.index("absent")] != "0.0%"] == ["n01"]
+
+    heat_map = browser.find_element(By.ID, "heat-map")
+    heat_map.send_keys(Keys.DOWN)
+    assert re.search(r"^n01$.*^absent 0.0%", get_text(browser, "tooltip"), re.MULTILINE | re.DOTALL)
+    wait_until(lambda: heat_map.send_keys(Keys.RIGHT) or "absent 100.0%" in get_text(browser, "tooltip"),
+               "the selected cell is in the gap")
+
+
+def test_old_figures_are_refreshed_or_marked(processes: ProcessGroup, browser: webdriver.Chrome,
+                                             data_directory: Path) -> None:
+    command = ["run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", data_directory, "--steps"]
+    run_nudge(*command, 5)
+    url = start_dashboard(processes, data_directory)
+    run_nudge(*command, 12)
+    browser.get(url)
+    wait_until(lambda: get_summary(browser, "Committed step") == "12", "the page shows the second invocation")
+    server = processes.processes[-1].process
+    server.send_signal(signal.SIGSTOP)
+    wait_until(lambda: get_text(browser, "date").startswith("Old figures"), "the figures are marked as old")
+    assert get_text(browser, "state") == "unreachable"
+    server.send_signal(signal.SIGCONT)
+    wait_until(lambda: get_text(browser, "date").startswith("Updated"), "the figures are current again")
 
 
 def test_report_of_run_agrees_with_the_json_report(browser: webdriver.Chrome, data_directory: Path,
@@ -117,7 +208,7 @@ def test_simulated_report_groups_nodes_and_zooms(browser: webdriver.Chrome, tmp_
     browser.get((tmp_path / "page.html").as_uri())
     assert get_text(browser, "simulated") == "simulated"
     causes = dict(re.findall(r"([a-z ]+) ([\d.]+)%", get_text(browser, "cause-legend")))
-    assert list(causes) == ["halo wait", "reduction wait", "no work", "storage", "recovery", "overhead"]
+    assert list(causes) == ["halo wait", "reduction wait", "no work", "storage", "recovery", "absent", "overhead"]
     lost_fraction = json.loads((tmp_path / "report.json").read_text())["lost_fraction"]
     assert sum(map(float, causes.values())) == pytest.approx(100 * lost_fraction, abs=1)
     assert browser.execute_script(COUNT_COLORS_SCRIPT) > 10

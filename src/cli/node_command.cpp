@@ -153,7 +153,8 @@ std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome
 }
 
 HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity,
-                            const std::string& secret, ProcessState& state) {
+                            const std::string& secret, ProcessState& state,
+                            const std::shared_ptr<TimelineRecorder>& timeline) {
   NodeSource source(config.run.source, workload, identity.run);
   std::jthread shutdown_deadline;  // It outlives the disks.
   Host host({.listen_address = config.listen_address,
@@ -188,6 +189,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   options.control.is_new_run = config.is_new_run;
   Node node(platform, *workload.application, options);
   Telemetry telemetry(platform, node);
+  telemetry.set_timeline(timeline);
   ClientService service(platform, node, telemetry, options.control.run_identity, encode_shared_options(config.run));
   NodeSupervisor supervisor(config, state, host, node, telemetry, service);
   FaultMonitor fault_monitor(config, workload, state, host, node);
@@ -286,9 +288,10 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   std::filesystem::remove(config.data_directory / kTimelineFileName);
   // Hashed once: a later incarnation still computes with what this process has loaded.
   const NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
+  const auto timeline = std::make_shared<TimelineRecorder>();
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
-    outcome = run_incarnation(config, workload, identity, secret, state);
+    outcome = run_incarnation(config, workload, identity, secret, state, timeline);
     config.is_new_run = false;
   }
   // `run`, whose nodes use Unix sockets, archives from all of their directories at once.

@@ -1,6 +1,4 @@
 // `status`: the state of a running or stopped cluster.
-#include <set>
-
 #include "cli/commands.h"
 #include "cli/run_identity.h"
 #include "cli/setting_options.h"
@@ -23,21 +21,6 @@ void bind_options(CLI::App& command, StatusOptions& options) {
   add_cluster_options(command, options.location);
   command.add_flag("--json", options.is_json, "Print one JSON object");
   command.add_flag("--configuration", options.prints_configuration, "Print only the configuration, as JSON");
-}
-
-std::vector<std::string> list_warnings(const ClusterStatus& status, const StatusReply& reply) {
-  std::vector<std::string> warnings;
-  std::set<std::string> domains;
-  for (const NodeDescription& node : status.nodes) domains.insert(node.failure_domain);
-  if (!domains.empty() && domains.size() < 3) {
-    warnings.push_back(
-        fmt::format("copies share a host: the {} nodes are in {} failure domain(s), and independent copies need 3",
-                    status.nodes.size(), domains.size()));
-  }
-  warnings.insert(warnings.end(), reply.copy_warnings.begin(), reply.copy_warnings.end());
-  warnings.insert(warnings.end(), reply.archive_warnings.begin(), reply.archive_warnings.end());
-  warnings.insert(warnings.end(), reply.task_warnings.begin(), reply.task_warnings.end());
-  return warnings;
 }
 
 void print_json(const ClusterStatus& status, const StatusReply& reply) {

@@ -1,6 +1,7 @@
 #include "client/operations.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/history_gap.h"
 #include "consensus/replicated_state.h"
@@ -191,6 +192,21 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
       throw_error("cannot reach the cluster for step {}: {}", next_step, cluster.describe_unreachability());
     }
   }
+}
+
+std::vector<std::string> list_warnings(const ClusterStatus& status, const StatusReply& reply) {
+  std::vector<std::string> warnings;
+  std::set<std::string> domains;
+  for (const NodeDescription& node : status.nodes) domains.insert(node.failure_domain);
+  if (!domains.empty() && domains.size() < 3) {
+    warnings.push_back(
+        fmt::format("copies share a host: the {} nodes are in {} failure domain(s), and independent copies need 3",
+                    status.nodes.size(), domains.size()));
+  }
+  warnings.insert(warnings.end(), reply.copy_warnings.begin(), reply.copy_warnings.end());
+  warnings.insert(warnings.end(), reply.archive_warnings.begin(), reply.archive_warnings.end());
+  warnings.insert(warnings.end(), reply.task_warnings.begin(), reply.task_warnings.end());
+  return warnings;
 }
 
 void throw_if_failed(const RunStatus& status) {

@@ -24,4 +24,7 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
                          const std::function<void(const PollResult&)>& on_poll);
 void throw_if_failed(const RunStatus& status);
 
+/// The warnings of `status` and the dashboard. `status` is describe_cluster(reply).
+[[nodiscard]] std::vector<std::string> list_warnings(const ClusterStatus& status, const StatusReply& reply);
+
 }  // namespace nudge

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "client/operations.h"
+#include "observability/lost_time.h"
 #include "observability/page_template.h"
 
 namespace nudge {
@@ -17,13 +18,24 @@ using namespace std::chrono_literals;
 constexpr Duration kRecentWindow = 60s;
 constexpr Duration kMinColumnWidth = 1s;
 constexpr std::int64_t kMaxColumnCount = 100;
-/// The wait causes, then overhead.
-constexpr std::size_t kCauseCount = kWaitCauses<Duration>.size() + 1;
+/// The wait causes, then absence and overhead.
+constexpr std::size_t kAbsenceCause = kWaitCauses<Duration>.size();
+constexpr std::size_t kCauseCount = kAbsenceCause + 2;
 /// A heat map cell has one byte per cause: kCellOffset + kCellScale times its share of the worker time. Overhead can be
 /// negative, because a task is counted when it ends. The page clamps it after averaging, which avoids a bias.
 constexpr double kCellScale = 200;
 constexpr double kCellOffset = 50;
-constexpr char kAbsentCell = '\xff';
+constexpr char kUnknownCell = '\xff';
+constexpr std::array kEventNames{"joined", "lost", "drained"};
+
+/// One row of the heat map.
+struct NodeRow {
+  NodeTimeline timeline;
+  std::vector<std::pair<Duration, Duration>> outages;  ///< From each loss to the next join.
+};
+
+/// The number of members from each time on.
+using MemberCounts = std::map<Duration, double>;
 
 /// What some nodes did during an interval.
 struct IntervalUsage {
@@ -44,12 +56,6 @@ struct IntervalUsage {
   [[nodiscard]] double compute_fraction(std::size_t cause) const {
     return worker_time_s > 0 ? std::clamp(lost_times_s[cause] / worker_time_s, -kCellOffset / kCellScale, 1.0) : 0;
   }
-  [[nodiscard]] Json list_fractions() const {
-    Json fractions = Json::array();
-    for (std::size_t cause = 0; cause < kCauseCount; ++cause)
-      fractions.push_back(std::max(0.0, compute_fraction(cause)));
-    return fractions;
-  }
 };
 
 /// The part `share` of what happened between two consecutive readings.
@@ -63,6 +69,8 @@ IntervalUsage compute_usage(const CounterReading& earlier, const CounterReading&
     usage.lost_times_s[cause] = share * to_seconds(later.idle_times.*field - earlier.idle_times.*field);
     usage.lost_times_s.back() -= usage.lost_times_s[cause];
   }
+  usage.lost_times_s[kAbsenceCause] = share * worker_count * to_seconds(later.absent_time - earlier.absent_time);
+  usage.lost_times_s.back() -= usage.lost_times_s[kAbsenceCause];
   return usage;
 }
 
@@ -84,82 +92,186 @@ IntervalUsage measure_interval(const NodeTimeline& timeline, Duration begin, Dur
   return usage;
 }
 
+double measure_overlap_s(Duration begin, Duration end, Duration other_begin, Duration other_end) {
+  begin = std::max(begin, other_begin);
+  end = std::min(end, other_end);
+  return begin < end ? to_seconds(end - begin) : 0;
+}
+
+/// Adds the outages that the node's own readings do not cover.
+IntervalUsage measure_row(const NodeRow& row, Duration begin, Duration end) {
+  IntervalUsage usage = measure_interval(row.timeline, begin, end);
+  const std::vector<CounterReading>& readings = row.timeline.readings;
+  for (const auto& [loss_time, join_time] : row.outages) {
+    double time_s = measure_overlap_s(begin, end, loss_time, join_time);
+    if (!readings.empty()) {
+      time_s -= measure_overlap_s(std::max(begin, loss_time), std::min(end, join_time), readings.front().time,
+                                  readings.back().time);
+    }
+    usage.worker_time_s += time_s * row.timeline.worker_count;
+    usage.lost_times_s[kAbsenceCause] += time_s * row.timeline.worker_count;
+  }
+  return usage;
+}
+
+/// The cluster's fractions. The rows with data stand for all members, as dead nodes have taken their readings with
+/// them.
+Json list_cluster_fractions(const IntervalUsage& usage, const MemberCounts& counts, Duration begin, Duration end) {
+  double member_time_s = 0;
+  double max_count = 0;
+  for (auto entry = counts.begin(); entry != counts.end(); ++entry) {
+    const auto next = std::next(entry);
+    member_time_s +=
+        entry->second * measure_overlap_s(begin, end, entry->first, next == counts.end() ? end : next->first);
+    max_count = std::max(max_count, entry->second);
+  }
+  const double presence = max_count > 0 ? member_time_s / max_count / to_seconds(end - begin) : 1;
+  const double present_time_s = usage.worker_time_s - usage.lost_times_s[kAbsenceCause];
+  Json fractions = Json::array();
+  for (const double time_s : usage.lost_times_s) {
+    fractions.push_back(present_time_s > 0 ? presence * std::clamp(time_s / present_time_s, 0.0, 1.0) : 0);
+  }
+  fractions[kAbsenceCause] = std::max(0.0, 1 - presence);
+  return fractions;
+}
+
 /// `origin` is the start of the whole timeline.
-Json build_window(const std::vector<const NodeTimeline*>& timelines, Duration origin, Duration begin, Duration end) {
+Json build_window(const std::vector<NodeRow>& rows, const MemberCounts& counts, Duration origin, Duration begin,
+                  Duration end) {
   const std::int64_t column_count = std::clamp<std::int64_t>((end - begin) / kMinColumnWidth, 1, kMaxColumnCount);
   const Duration width = (end - begin) / column_count;
   std::vector<IntervalUsage> columns(column_count);
   std::string cells;
-  for (const NodeTimeline* timeline : timelines) {
+  for (const NodeRow& row : rows) {
     for (std::int64_t index = 0; index < column_count; ++index) {
-      const IntervalUsage usage = measure_interval(*timeline, begin + index * width, begin + (index + 1) * width);
+      const IntervalUsage usage = measure_row(row, begin + index * width, begin + (index + 1) * width);
       columns[index] += usage;
       for (std::size_t cause = 0; cause < kCauseCount; ++cause) {
         const auto level = static_cast<char>(std::lround(kCellOffset + kCellScale * usage.compute_fraction(cause)));
-        cells.push_back(usage.worker_time_s > 0 ? level : kAbsentCell);
+        cells.push_back(usage.worker_time_s > 0 ? level : kUnknownCell);
       }
     }
   }
   IntervalUsage total;
   Json column_list = Json::array();
-  for (const IntervalUsage& column : columns) {
+  for (std::int64_t index = 0; index < column_count; ++index) {
+    const IntervalUsage& column = columns[index];
     total += column;
-    column_list.push_back({{"lost_fractions", column.list_fractions()},
-                           {"migrations_per_s", column.migration_count / to_seconds(width)},
-                           {"computed_step", column.computed_step.value},
-                           {"committed_step", column.committed_step.value}});
+    column_list.push_back(
+        {{"lost_fractions", list_cluster_fractions(column, counts, begin + index * width, begin + (index + 1) * width)},
+         {"migrations_per_s", column.migration_count / to_seconds(width)},
+         {"computed_step", total.computed_step.value},
+         {"committed_step", total.committed_step.value}});
   }
   return {{"begin_s", to_seconds(begin - origin)},
           {"end_s", to_seconds(end - origin)},
-          {"lost_fractions", total.list_fractions()},
+          {"lost_fractions", list_cluster_fractions(total, counts, begin, end)},
           {"columns", std::move(column_list)},
           {"cells", absl::Base64Escape(cells)}};
 }
 
+Duration get_start_time(const DashboardSnapshot& snapshot) {
+  return snapshot.end_time - snapshot.cluster.totals.members.elapsed_time;
+}
+
+MemberCounts count_members(const DashboardSnapshot& snapshot) {
+  const MemberHistory& members = snapshot.cluster.totals.members;
+  MemberCounts counts;
+  auto count = static_cast<double>(members.node_count);
+  for (auto event = members.events.rbegin(); event != members.events.rend(); ++event) {
+    counts.emplace(get_start_time(snapshot) + event->time, count);
+    count += event->kind == MemberEvent::Kind::kJoined ? -1 : 1;
+  }
+  counts.emplace(Duration::min(), count);
+  return counts;
+}
+
 /// The whole timeline, then its last minute if it is longer.
-Json build_windows(const std::vector<const NodeTimeline*>& timelines) {
+Json build_windows(const DashboardSnapshot& snapshot, const std::vector<NodeRow>& rows) {
   Duration begin = Duration::max();
   Duration end = Duration::min();
-  for (const NodeTimeline* timeline : timelines) {
-    if (timeline->readings.empty()) continue;
-    begin = std::min(begin, timeline->readings.front().time);
-    end = std::max(end, timeline->readings.back().time);
+  for (const NodeRow& row : rows) {
+    if (row.timeline.readings.size() < 2) continue;
+    begin = std::min(begin, row.timeline.readings.front().time);
+    end = std::max(end, row.timeline.readings.back().time);
   }
+  if (snapshot.cluster.totals.members.elapsed_time > Duration::zero()) begin = get_start_time(snapshot);
   Json windows = Json::array();
   if (begin >= end) return windows;
-  windows.push_back(build_window(timelines, begin, begin, end));
-  if (end - begin > kRecentWindow) windows.push_back(build_window(timelines, begin, end - kRecentWindow, end));
+  const MemberCounts counts = count_members(snapshot);
+  windows.push_back(build_window(rows, counts, begin, begin, end));
+  if (end - begin > kRecentWindow) windows.push_back(build_window(rows, counts, begin, end - kRecentWindow, end));
   return windows;
+}
+
+/// In the order of their names, with a row for each lost node.
+std::vector<NodeRow> list_node_rows(const DashboardSnapshot& snapshot) {
+  std::map<std::pair<std::size_t, std::string>, NodeRow> rows_by_name;
+  for (const NodeTimeline& timeline : snapshot.timelines)
+    rows_by_name[{timeline.name.size(), timeline.name}] = {timeline};
+  for (const MemberEvent& event : snapshot.cluster.totals.members.events) {
+    NodeRow& row = rows_by_name[{event.name.size(), event.name}];
+    row.timeline.name = event.name;
+    const Duration time = get_start_time(snapshot) + event.time;
+    if (!row.outages.empty()) row.outages.back().second = std::min(row.outages.back().second, time);
+    if (event.kind == MemberEvent::Kind::kLost) row.outages.emplace_back(time, Duration::max());
+  }
+  std::vector<NodeRow> rows;
+  rows.reserve(rows_by_name.size());
+  for (auto& [name, row] : rows_by_name) rows.push_back(std::move(row));
+  return rows;
+}
+
+std::string describe_run_state(const DashboardSnapshot& snapshot) {
+  const StatusReply& cluster = snapshot.cluster;
+  const RunState state = cluster.status.state;
+  if (state == RunState::kFinished && cluster.status.committed_step < cluster.final_step) return "stopped";
+  const bool is_degraded = cluster.totals.members.missing_count > 0 || !snapshot.silent_names.empty() ||
+                           cluster.min_copies.value_or(kReplicaCount) < kReplicaCount;
+  return state == RunState::kRunning && is_degraded ? "degraded" : std::string(format_state(state));
+}
+
+double to_unix_seconds(std::chrono::system_clock::time_point date) {
+  return std::chrono::duration<double>(date.time_since_epoch()).count();
 }
 
 }  // namespace
 
 Json build_dashboard_data(const DashboardSnapshot& snapshot) {
-  std::vector<const NodeTimeline*> timelines;
-  timelines.reserve(snapshot.timelines.size());
-  for (const NodeTimeline& timeline : snapshot.timelines) timelines.push_back(&timeline);
-  std::ranges::sort(timelines, {}, [](const NodeTimeline* timeline) {
-    return std::pair(timeline->name.size(), std::string_view(timeline->name));
-  });
+  const std::vector<NodeRow> rows = list_node_rows(snapshot);
   const StatusReply& cluster = snapshot.cluster;
+  const MemberHistory& members = cluster.totals.members;
   Step computed_step = cluster.status.committed_step;
   Json names = Json::array();
-  for (const NodeTimeline* timeline : timelines) {
-    names.push_back(timeline->name);
-    if (!timeline->readings.empty()) computed_step = std::max(computed_step, timeline->readings.back().computed_step);
+  for (const auto& [timeline, outages] : rows) {
+    names.push_back(timeline.name);
+    if (!timeline.readings.empty()) computed_step = std::max(computed_step, timeline.readings.back().computed_step);
   }
-  return {{"state", format_state(cluster.status.state)},
+  Json events = Json::array();
+  for (const auto& [time, kind, name] : members.events) {
+    events.push_back({{"time_s", to_seconds(time)}, {"kind", kEventNames.at(static_cast<int>(kind))}, {"name", name}});
+  }
+  return {{"state", describe_run_state(snapshot)},
           {"reason", cluster.status.reason},
           {"waiting_tasks", cluster.waiting_tasks},
+          {"warnings", list_warnings(describe_cluster(cluster), cluster)},
           {"is_simulated", snapshot.is_simulated},
+          {"snapshot_date_s", snapshot.is_simulated ? Json() : Json(to_unix_seconds(std::chrono::system_clock::now()))},
+          {"end_date_s", snapshot.end_date ? Json(to_unix_seconds(*snapshot.end_date)) : Json()},
+          {"elapsed_s", to_seconds(members.elapsed_time)},
           {"committed_step", cluster.status.committed_step.value},
           {"computed_step", computed_step.value},
           {"final_step", cluster.final_step.value},
-          {"member_count", cluster.member_count},
+          {"node_count", members.node_count - std::min(members.node_count, snapshot.silent_names.size())},
+          {"expected_node_count", members.node_count + members.missing_count},
+          {"missing_names", members.list_missing_names()},
+          {"silent_names", snapshot.silent_names},
+          {"events", std::move(events)},
           {"min_copies", cluster.min_copies ? Json(*cluster.min_copies) : Json()},
           {"report", build_report(cluster.totals)},
+          {"lost_time", divide_lost_time(cluster.totals)},
           {"node_names", std::move(names)},
-          {"windows", build_windows(timelines)}};
+          {"windows", build_windows(snapshot, rows)}};
 }
 
 std::string format_dashboard_json(const Json& data) {

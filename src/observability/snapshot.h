@@ -14,6 +14,10 @@ struct DashboardSnapshot {
   StatusReply cluster;
   std::vector<NodeTimeline> timelines;  ///< Their times are on one clock.
   bool is_simulated = false;
+  Duration end_time{};  ///< Of cluster.totals, on the clock of the timelines.
+  /// The calendar time of end_time. Unknown if the nodes were killed.
+  std::optional<std::chrono::system_clock::time_point> end_date;
+  std::vector<std::string> silent_names;  ///< Of the members that do not answer.
 };
 
 /// The data of the page: the status, and the timelines resampled to common columns.

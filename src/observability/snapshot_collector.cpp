@@ -14,19 +14,39 @@ constexpr Duration kSilentNodeLifetime = 1h;
 
 DashboardSnapshot SnapshotCollector::collect_snapshot() {
   if (cluster_.is_stopped()) {
-    if (!stopped_snapshot_) stopped_snapshot_ = read_stopped_snapshot();
+    const StoredRun run = StoredCluster(directories_).get_run();
+    const std::pair position(run.position, run.committed_step);
+    if (!stopped_snapshot_ || stopped_position_ != position) stopped_snapshot_ = read_stopped_snapshot();
+    stopped_position_ = position;
+    live_snapshot_.reset();
+    timelines_.clear();
     return *stopped_snapshot_;
   }
-  if (std::exchange(stopped_snapshot_, std::nullopt)) timelines_.clear();
-  DashboardSnapshot snapshot{.cluster = cluster_.get_status()};
+  stopped_snapshot_.reset();
+  DashboardSnapshot snapshot{.cluster = cluster_.get_status(),
+                             .end_time = std::chrono::steady_clock::now().time_since_epoch(),
+                             .end_date = std::chrono::system_clock::now()};
   // The count is from before the pause, and includes the copies of unreachable nodes.
   if (snapshot.cluster.status.state == RunState::kPaused) snapshot.cluster.min_copies.reset();
-  if (!snapshot.cluster.members.empty()) update_timelines(snapshot.cluster.members);
+  if (snapshot.cluster.members.empty()) return add_last_live_data(snapshot.cluster);
+  if (live_snapshot_ && live_snapshot_->cluster.totals.first_epoch != snapshot.cluster.totals.first_epoch)
+    timelines_.clear();
+  snapshot.silent_names = update_timelines(snapshot.cluster.members);
   snapshot.timelines = list_timelines();
+  return live_snapshot_.emplace(std::move(snapshot));
+}
+
+DashboardSnapshot SnapshotCollector::add_last_live_data(StatusReply status) const {
+  DashboardSnapshot snapshot = live_snapshot_.value_or(DashboardSnapshot{});
+  status.totals = std::move(snapshot.cluster.totals);
+  snapshot.silent_names.clear();
+  for (const Member& member : snapshot.cluster.members) snapshot.silent_names.push_back(member.name);
+  snapshot.cluster = std::move(status);
   return snapshot;
 }
 
-void SnapshotCollector::update_timelines(const std::vector<Member>& members) {
+std::vector<std::string> SnapshotCollector::update_timelines(const std::vector<Member>& members) {
+  std::vector<std::string> silent_names;
   const Duration now = std::chrono::steady_clock::now().time_since_epoch();
   std::erase_if(timelines_, [&](const auto& entry) {
     return entry.second.readings.empty() || now - entry.second.readings.back().time > kSilentNodeLifetime;
@@ -39,7 +59,9 @@ void SnapshotCollector::update_timelines(const std::vector<Member>& members) {
       timeline.shift_times(now);
     }
     timeline.name = members[rank].name;
+    if (!replies[rank] && !members[rank].is_draining) silent_names.push_back(timeline.name);
   }
+  return silent_names;
 }
 
 DashboardSnapshot SnapshotCollector::read_stopped_snapshot() {
@@ -47,12 +69,12 @@ DashboardSnapshot SnapshotCollector::read_stopped_snapshot() {
   RunTotals& totals = snapshot.cluster.totals;
   for (SavedTimeline& saved : read_timeline_files(directories_)) {
     snapshot.timelines.push_back(std::move(saved.timeline));
-    if (saved.totals.step_count > totals.step_count) totals = std::move(saved.totals);
+    if (snapshot.end_date && saved.totals.step_count <= totals.step_count) continue;
+    totals = std::move(saved.totals);
+    snapshot.end_date = saved.write_time;
   }
-  snapshot.cluster.member_count = snapshot.timelines.size();
   // Killed nodes leave no file.
-  if (snapshot.timelines.empty()) snapshot.timelines = list_timelines();
-  return snapshot;
+  return snapshot.timelines.empty() ? add_last_live_data(snapshot.cluster) : snapshot;
 }
 
 std::vector<NodeTimeline> SnapshotCollector::list_timelines() const {

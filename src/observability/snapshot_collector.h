@@ -19,15 +19,20 @@ class SnapshotCollector {
   [[nodiscard]] DashboardSnapshot collect_snapshot();
 
  private:
-  void update_timelines(const std::vector<Member>& members);
+  /// Returns the names of the members that do not answer.
+  std::vector<std::string> update_timelines(const std::vector<Member>& members);
+  /// For a `status` that no member has sent.
+  [[nodiscard]] DashboardSnapshot add_last_live_data(StatusReply status) const;
   [[nodiscard]] DashboardSnapshot read_stopped_snapshot();
   [[nodiscard]] std::vector<NodeTimeline> list_timelines() const;
 
   std::vector<std::filesystem::path> directories_;
   Cluster cluster_;
-  std::map<std::string, NodeTimeline> timelines_;  ///< By name, on this process's monotonic clock.
-  /// Kept, because counting the copies of a stopped cluster reads a whole step.
+  std::map<std::string, NodeTimeline> timelines_;   ///< By name, on this process's monotonic clock.
+  std::optional<DashboardSnapshot> live_snapshot_;  ///< The last one that nodes have answered.
+  /// Kept until the directories change, because counting the copies of a stopped cluster lists every step.
   std::optional<DashboardSnapshot> stopped_snapshot_;
+  std::pair<LogPosition, Step> stopped_position_;
 };
 
 }  // namespace nudge

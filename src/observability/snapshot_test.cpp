@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr std::size_t kCauseCount = 6;
+constexpr std::size_t kCauseCount = 7;
 
 /// Two workers that compute 50% of the time and wait 30% for halos, from `first_second` to `last_second`.
 NodeTimeline record_timeline(const std::string& name, std::int64_t first_second, std::int64_t last_second) {
@@ -59,9 +59,36 @@ TEST(DashboardTest, KeepsThirtyDaysInBoundedMemoryWithoutLosingTime) {
 TEST(DashboardTest, MarksTheTimeBeforeANodeJoinedAsAbsent) {
   const Json data = build_dashboard_data({.timelines = {record_timeline("n10", 3, 4), record_timeline("n9", 0, 4)}});
   EXPECT_EQ(data["node_names"], Json::array({"n9", "n10"}));
-  const std::string present{110, 50, 50, 50, 50, 90};
+  const std::string present{110, 50, 50, 50, 50, 50, 90};
   EXPECT_EQ(decode_cells(data["windows"][0]),
             present + present + present + present + std::string(3 * kCauseCount, '\xff') + present);
+}
+
+TEST(DashboardTest, KeepsAFreezeAndARestartAfterTheReadingsAreThinned) {
+  TimelineRecorder recorder;
+  for (std::int64_t second = 0; second <= 10'000; ++second) {
+    if (second > 100 && second < 110) continue;
+    if (second == 201) recorder.begin_incarnation();
+    recorder.add_reading({.time = second * 1s, .task_cpu_time = (second > 200 ? second - 201 : second) * 1s});
+  }
+  EXPECT_EQ(recorder.list_readings().back().absent_time, 11s);
+  EXPECT_EQ(recorder.list_readings().back().task_cpu_time, 10'000s - 11s);
+}
+
+TEST(DashboardTest, DividesTheLostTimeByASampleOfThePresentWorkers) {
+  // 2 of 4 workers leave after 50 of 100 s. The counters cover half of the 300 s of the present ones.
+  RunTotals totals{.wall_time = 100s, .worker_count = 4, .step_count = 1, .work = {.task_cpu_time = 160s}};
+  totals.members = {.elapsed_time = 100s, .worker_time_s = 300};
+  totals.usage = {.counters = {.task_cpu_time = 90s, .idle_times = {.halo_wait = 30s}},
+                  .process_cpu_time = 110s,
+                  .replication_cpu_time = 4s,
+                  .sampled_worker_time = 150s};
+  const Json fractions = build_dashboard_data({.cluster = {.totals = totals}})["lost_time"];
+  std::map<std::string, double> expected{{"absent", 0.25},      {"halo", 0.15},    {"repeated_tasks", 0.05},
+                                         {"replication", 0.02}, {"runtime", 0.08}, {"off_cpu", 0.05}};
+  ASSERT_EQ(fractions.size(), 11);
+  for (const auto& [cause, fraction] : fractions.items())
+    EXPECT_NEAR(fraction.get<double>(), expected[cause], 1e-9) << cause;
 }
 
 TEST(DashboardTest, HasNoWindowWithoutTwoReadings) {

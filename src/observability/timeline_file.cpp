@@ -27,8 +27,15 @@ SavedTimeline decode_version_1(const BufferChain& payload) {
   TotalCounters& counters = usage.counters;
   auto& idle = counters.idle_times;
   Decoder decoder(payload);
-  decoder(saved.timeline, totals.first_epoch, totals.startup_time, totals.wall_time, totals.node_count,
-          totals.worker_count, totals.step_count);
+  std::uint64_t reading_count = 0;
+  decoder(saved.timeline.name, saved.timeline.worker_count, reading_count);
+  while (saved.timeline.readings.size() < reading_count) {
+    CounterReading& reading = saved.timeline.readings.emplace_back();
+    decoder(reading.time, reading.task_cpu_time, reading.idle_times, reading.migrations, reading.computed_step,
+            reading.committed_step);
+  }
+  decoder(totals.first_epoch, totals.startup_time, totals.wall_time, totals.node_count, totals.worker_count,
+          totals.step_count);
   decode_and_convert<std::uint64_t>(decoder, totals.committed_bytes, totals.work.task_count);
   decode_and_convert<Duration>(decoder, totals.work.task_cpu_time);
   decode_and_convert<std::uint64_t>(decoder, totals.work.halo_bytes, totals.work.remote_halo_bytes);
@@ -47,6 +54,8 @@ SavedTimeline decode_version_1(const BufferChain& payload) {
   decode_and_convert<Duration>(decoder, usage.process_cpu_time, usage.replication_cpu_time, usage.steal_cpu_time_max);
   decoder(usage.peak_rss_bytes_max, usage.peer_count_max);
   decoder.require_end();
+  totals.members = {.node_count = totals.node_count, .worker_count = totals.worker_count};
+  totals.members.add_time(totals.wall_time, false);
   return saved;
 }
 
@@ -86,7 +95,8 @@ std::vector<SavedTimeline> read_timeline_files(const std::vector<std::filesystem
     try {
       std::ifstream file(path, std::ios::binary);
       timelines.push_back(decode_timeline_file({std::istreambuf_iterator(file), {}}));
-    } catch (const Error& error) {
+      timelines.back().write_time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path));
+    } catch (const std::runtime_error& error) {
       fmt::print(stderr, "warning: skipping {}: {}\n", path.string(), error.what());
     }
   }

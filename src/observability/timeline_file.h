@@ -16,6 +16,7 @@ inline constexpr const char* kTimelineFileName = "timeline";
 struct SavedTimeline {
   NodeTimeline timeline;
   RunTotals totals;
+  std::chrono::system_clock::time_point write_time;  ///< Of the file.
   NUDGE_FIELDS(timeline, totals)
 };
 

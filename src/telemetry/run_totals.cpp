@@ -60,6 +60,7 @@ ResourceUsage& ResourceUsage::operator+=(const ResourceUsage& other) {
   combine_counters(counters, other.counters, std::plus());
   counters.computed_step = std::max(counters.computed_step, other.counters.computed_step);
   process_cpu_time += other.process_cpu_time;
+  sampled_worker_time += other.sampled_worker_time;
   replication_cpu_time += other.replication_cpu_time;
   steal_cpu_time_max = std::max(steal_cpu_time_max, other.steal_cpu_time_max);
   peak_rss_bytes_max = std::max(peak_rss_bytes_max, other.peak_rss_bytes_max);

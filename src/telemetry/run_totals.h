@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/counters.h"
+#include "telemetry/member_history.h"
 
 namespace nudge {
 
@@ -39,9 +40,11 @@ struct ResourceUsage {
   Duration steal_cpu_time_max{};     ///< Of one node since it joined, divided by its worker count.
   std::uint64_t peak_rss_bytes_max = 0;
   std::uint64_t peer_count_max = 0;
+  TotalTime sampled_worker_time{};  ///< That the fields above cover.
 
   ResourceUsage& operator+=(const ResourceUsage& other);
-  NUDGE_FIELDS(counters, process_cpu_time, replication_cpu_time, steal_cpu_time_max, peak_rss_bytes_max, peer_count_max)
+  NUDGE_FIELDS(counters, process_cpu_time, replication_cpu_time, steal_cpu_time_max, peak_rss_bytes_max, peer_count_max,
+               sampled_worker_time)
 };
 
 /// What the counters of one node gained between the readings `earlier` and `later`.
@@ -68,13 +71,14 @@ struct RunTotals {
   std::map<Duration, std::uint64_t> commit_gap_counts;  ///< Gaps are rounded to 3 significant digits.
   std::vector<HaloSample> halo_samples;                 ///< In step order.
   ResourceUsage usage;
+  MemberHistory members;  ///< From the start of the invocation, so it is not added.
 
   void add_commit(std::uint64_t committed_step_count, std::uint64_t size_bytes, const AppliedWork& commit_work);
   void add_commit_gap(Duration gap);
   /// `later` is the period that follows this one.
   RunTotals& operator+=(const RunTotals& later);
   NUDGE_FIELDS(first_epoch, startup_time, wall_time, node_count, worker_count, step_count, committed_bytes, work,
-               commit_gap_counts, halo_samples, usage)
+               commit_gap_counts, halo_samples, usage, members)
 };
 
 }  // namespace nudge

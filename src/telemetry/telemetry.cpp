@@ -66,7 +66,9 @@ Telemetry::Telemetry(TelemetrySources sources)
 RunTotals Telemetry::get_totals() const {
   RunTotals totals = earlier_totals_;
   totals += epoch_totals_;
+  totals.members = members_;
   if (view_ && !has_run_ended_) {
+    totals.members.add_time(sources_.platform.clock.get_time() - members_time_, is_paused_);
     const Duration open_gap = sources_.platform.clock.get_time() - accounted_time_;
     totals.wall_time += std::max(open_gap - kSampleInterval, Duration::zero());
   }
@@ -76,28 +78,36 @@ RunTotals Telemetry::get_totals() const {
 NodeTimeline Telemetry::get_timeline() const {
   if (!view_) return {};
   const Member& self = view_->get_members()[position_.rank];
-  NodeTimeline timeline{self.name, self.worker_count, timeline_.list_readings()};
+  NodeTimeline timeline{self.name, self.worker_count, timeline_->list_readings()};
   timeline.shift_times(-sources_.platform.clock.get_time().time_since_epoch());
   return timeline;
+}
+
+void Telemetry::advance_members() {
+  const TimePoint now = sources_.platform.clock.get_time();
+  if (view_ && !has_run_ended_) members_.add_time(now - members_time_, is_paused_);
+  members_time_ = now;
 }
 
 void Telemetry::on_view(const ViewPointer& view) {
   if (has_run_ended_) return;
   const TimePoint now = sources_.platform.clock.get_time();
+  advance_members();
   const ViewPointer previous_view = std::exchange(view_, view);
+  members_.add_view(previous_view.get(), *view);
+  earlier_totals_.members = members_;
   position_ = find_tree_position(*view, sources_.messenger.get_self());
   unfinished_children_ = {position_.children.begin(), position_.children.end()};
   earlier_totals_ += epoch_totals_;
-  epoch_totals_ = {.first_epoch = view->get_epoch(), .startup_time = now - start_time_};
-  for (const Member& member : view->get_members()) {
-    if (member.is_draining) continue;
-    ++epoch_totals_.node_count;
-    epoch_totals_.worker_count += member.worker_count;
-  }
+  epoch_totals_ = {.first_epoch = view->get_epoch(),
+                   .startup_time = now - start_time_,
+                   .node_count = members_.node_count,
+                   .worker_count = members_.worker_count};
 
   committed_step_ = view->get_base_step();
   if (!previous_view) {
-    accounted_time_ = now;
+    accounted_time_ = sample_time_ = now;
+    timeline_->begin_incarnation();
     sampled_counters_ = sources_.get_counters();
     sampled_cpu_time_ = sources_.platform.process.get_cpu_time();
     record_reading();
@@ -122,6 +132,8 @@ void Telemetry::on_commit(const CommitRecord& commit) {
 
 void Telemetry::on_status_change() {
   const RunState state = sources_.get_status().state;
+  advance_members();
+  is_paused_ = state == RunState::kPaused;
   if (has_run_ended_ || (state != RunState::kFinished && state != RunState::kFailed)) return;
   has_run_ended_ = true;
   final_timer_.start(view_ ? kFinalTimeout : Duration::zero());
@@ -153,6 +165,14 @@ void Telemetry::sample_usage() {
        .steal_cpu_time_max = counters.steal_cpu_time / static_cast<Duration::rep>(platform.executor.get_worker_count()),
        .peak_rss_bytes_max = platform.process.get_peak_rss_bytes(),
        .peer_count_max = platform.network.get_peer_count()};
+  const TimePoint now = platform.clock.get_time();
+  const Duration interval = now - std::exchange(sample_time_, now);
+  unsent_usage_.sampled_worker_time += interval * platform.executor.get_worker_count();
+  // A frozen node did not wait: the other nodes count it as absent.
+  if (interval > TimelineRecorder::kMaxInterval) {
+    unsent_usage_.counters.idle_times = {};
+    unsent_usage_.sampled_worker_time = unsent_usage_.process_cpu_time;
+  }
   sampled_counters_ = counters;
   sampled_cpu_time_ = cpu_time;
   record_reading();
@@ -160,9 +180,9 @@ void Telemetry::sample_usage() {
 
 void Telemetry::record_reading() {
   const NodeCounters& counters = sampled_counters_;
-  timeline_.add_reading({sources_.platform.clock.get_time().time_since_epoch(), counters.task_cpu_time,
-                         counters.idle_times, counters.migrations, std::max(counters.computed_step, committed_step_),
-                         committed_step_});
+  timeline_->add_reading({sources_.platform.clock.get_time().time_since_epoch(), counters.task_cpu_time,
+                          counters.idle_times, counters.migrations, std::max(counters.computed_step, committed_step_),
+                          committed_step_});
 }
 
 void Telemetry::flush_usage(bool is_last) {
@@ -202,6 +222,8 @@ void Telemetry::receive_earlier_totals(NodeId source, EarlierTotals message) {
   std::erase(neighbors, source);
   sources_.messenger.send_to_all(neighbors, message);
   earlier_totals_ = std::move(message.totals);
+  members_ = earlier_totals_.members;
+  members_time_ = sources_.platform.clock.get_time();
   if (epoch_totals_.step_count == 0) accounted_time_ = sources_.platform.clock.get_time() - message.unaccounted_time;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -35,6 +36,8 @@ class Telemetry final : public NodeObserver {
   [[nodiscard]] RunTotals get_totals() const;
   /// This node's counters, once a second. The times are relative to now. Empty before the first view.
   [[nodiscard]] NodeTimeline get_timeline() const;
+  /// Before the first view. Continues the timeline of this process's earlier incarnations.
+  void set_timeline(std::shared_ptr<TimelineRecorder> timeline) { timeline_ = std::move(timeline); }
   /// True once the run has ended, and all nodes have reported or the wait for them has timed out.
   [[nodiscard]] bool is_final() const { return is_final_; }
   /// `callback` runs once, when is_final becomes true.
@@ -49,6 +52,7 @@ class Telemetry final : public NodeObserver {
   struct EpochUsage;
   struct EarlierTotals;
 
+  void advance_members();
   void sample_and_flush_usage();
   void sample_usage();
   void record_reading();
@@ -70,12 +74,17 @@ class Telemetry final : public NodeObserver {
   TimePoint accounted_time_;  ///< Where the totals' wall_time ends.
   Timer batch_timer_;         ///< Pending while commits belong to one acknowledgement.
 
+  MemberHistory members_;
+  TimePoint members_time_;  ///< Where members_ ends.
+  bool is_paused_ = false;
+
   NodeCounters sampled_counters_;
   Duration sampled_cpu_time_{};
   ResourceUsage unsent_usage_;
   int unsent_sample_count_ = 0;
   Timer flush_timer_;
-  TimelineRecorder timeline_;
+  TimePoint sample_time_;
+  std::shared_ptr<TimelineRecorder> timeline_ = std::make_shared<TimelineRecorder>();
   Step committed_step_;
 
   bool has_run_ended_ = false;

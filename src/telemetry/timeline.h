@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ struct CounterReading {
   std::uint64_t migrations = 0;
   Step computed_step;
   Step committed_step;
-  NUDGE_FIELDS(time, task_cpu_time, idle_times, migrations, computed_step, committed_step)
+  Duration absent_time{};  ///< During which the node was frozen or no member.
+  NUDGE_FIELDS(time, task_cpu_time, idle_times, migrations, computed_step, committed_step, absent_time)
 };
 
 struct NodeTimeline {
@@ -34,12 +36,19 @@ class TimelineRecorder {
  public:
   static constexpr std::size_t kRecentCount = 62;
   static constexpr std::size_t kMaxHistoryCount = 200;
+  /// A longer interval between readings means that the process was frozen. It counts as absent_time.
+  static constexpr Duration kMaxInterval = std::chrono::seconds(3);
 
-  void add_reading(const CounterReading& reading);
+  void add_reading(const CounterReading& counters);
+  /// The counters start anew with the next reading, and the time up to it counts as absent_time.
+  void begin_incarnation() { last_counters_.reset(); }
   /// Oldest first.
   [[nodiscard]] std::vector<CounterReading> list_readings() const;
 
  private:
+  [[nodiscard]] CounterReading accumulate_counters(const CounterReading& counters);
+
+  std::optional<CounterReading> last_counters_;
   std::deque<CounterReading> recent_;
   std::vector<CounterReading> history_;  ///< Every history_stride_-th reading.
   std::uint64_t history_stride_ = 1;

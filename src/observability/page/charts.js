@@ -1,5 +1,5 @@
 // Canvas charts over the columns of one window. They share their margins, so their time axes line up.
-const LEFT_MARGIN = 110;
+const getLeftMargin = () => innerWidth < 600 ? 60 : 110;
 const RIGHT_MARGIN = 24;
 const TOP_MARGIN = 8;
 const BOTTOM_MARGIN = 22;
@@ -11,6 +11,7 @@ const CAUSES = [
   {label: "no work", color: "#e69f00"},
   {label: "storage", color: "#009e73"},
   {label: "recovery", color: "#cc79a7"},
+  {label: "absent", color: "#d55e00"},
   {label: "overhead", color: "#6b7280"},
 ];
 const STEP_SERIES = [
@@ -48,15 +49,17 @@ function createPlot(id, period, height) {
   canvas.height = totalHeight * devicePixelRatio;
   const context = canvas.getContext("2d");
   context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
-  context.translate(LEFT_MARGIN, TOP_MARGIN);
+  const leftMargin = getLeftMargin();
+  context.translate(leftMargin, TOP_MARGIN);
   context.font = "11px system-ui, sans-serif";
   context.textBaseline = "middle";
   context.textAlign = "center";
   context.fillStyle = "#566070";
-  const width = canvas.clientWidth - LEFT_MARGIN - RIGHT_MARGIN;
+  const width = canvas.clientWidth - leftMargin - RIGHT_MARGIN;
   const span = period.end_s - period.begin_s;
   const [unitSize] = chooseTimeUnit(span);
-  const tickInterval = unitSize * roundUp(Math.max(0.1, span / unitSize / (width / 90)));
+  const tickCount = Math.min(12, width / (context.measureText(formatTime(period.end_s, period)).width + 12));
+  const tickInterval = unitSize * roundUp(Math.max(0.1, span / unitSize / tickCount));
   for (let time = Math.ceil(period.begin_s / tickInterval) * tickInterval; time <= period.end_s; time += tickInterval) {
     const x = width * (time - period.begin_s) / span;
     context.fillRect(x, height, 1, 4);
@@ -72,26 +75,30 @@ function createPlot(id, period, height) {
     drawLabel(text, y) {
       context.fillStyle = "#566070";
       context.textAlign = "right";
-      context.fillText(text.length > 17 ? `…${text.slice(-16)}` : text, -6, y, LEFT_MARGIN - 8);
+      let label = text;
+      for (let start = 1; context.measureText(label).width > leftMargin - 8; ++start) label = `…${text.slice(start)}`;
+      context.fillText(/^[\d,]+$/.test(text) ? text : label, -6, y, leftMargin - 8);
     },
   };
 }
 
-/** Shows the lines of `describePoint(column, y)` under the pointer. */
+/** Shows the lines of `describePoint(column, y)` under the pointer. Returns a function that shows them at x, y. */
 function attachTooltip(plot, describePoint) {
   const tooltip = getElement("tooltip");
   const {period} = plot;
-  plot.canvas.onmouseleave = () => { tooltip.hidden = true; };
-  plot.canvas.onmousemove = event => {
-    const [x, y] = [event.offsetX - LEFT_MARGIN, event.offsetY - TOP_MARGIN];
+  const showTooltip = (x, y) => {
     tooltip.hidden = x < 0 || x >= plot.width || y < 0 || y >= plot.height;
     if (tooltip.hidden) return;
     const column = Math.floor(period.columns.length * x / plot.width);
     const time = period.begin_s + (period.end_s - period.begin_s) * (column + 0.5) / period.columns.length;
     tooltip.textContent = [`at ${formatTime(time, period)}`, ...describePoint(column, y)].join("\n");
-    tooltip.style.left = `${Math.min(event.clientX + 14, innerWidth - tooltip.offsetWidth - 20)}px`;
-    tooltip.style.top = `${Math.min(event.clientY + 14, innerHeight - tooltip.offsetHeight - 4)}px`;
+    const {left, top} = plot.canvas.getBoundingClientRect();
+    tooltip.style.left = `${Math.min(left + getLeftMargin() + x + 14, innerWidth - tooltip.offsetWidth - 20)}px`;
+    tooltip.style.top = `${Math.min(top + TOP_MARGIN + y + 14, innerHeight - tooltip.offsetHeight - 4)}px`;
   };
+  plot.canvas.onmouseleave = () => { tooltip.hidden = true; };
+  plot.canvas.onmousemove = event => showTooltip(event.offsetX - getLeftMargin(), event.offsetY - TOP_MARGIN);
+  return showTooltip;
 }
 
 /** Draws the grid, and returns the function from a value to its y. */

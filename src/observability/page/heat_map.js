@@ -1,12 +1,14 @@
 // The node-by-time heat map. When nodes outnumber its rows, a row stands for several, and a click zooms in.
 const CELL_SCALE = 200;
 const CELL_OFFSET = 50;
-const ABSENT_CELL = 255;
+const UNKNOWN_CELL = 255;
 const MAX_MAP_HEIGHT = 400;
 const MAX_ROW_COUNT = 100;
 const MAX_ROW_HEIGHT = 22;
 const LABEL_HEIGHT = 14;
 const HEAT_COLORS = [[253, 249, 235], [253, 204, 120], [240, 120, 60], [190, 35, 55], [70, 10, 50]];
+
+const selectedCell = {row: 0, column: 0};
 
 /** `level` is clamped to 0 to 1. */
 function getHeatColor(level) {
@@ -29,7 +31,7 @@ function decodeNodes(names, period) {
   return names.map((name, node) => {
     const cells = period.columns.map((_, column) => {
       const offset = (node * period.columns.length + column) * CAUSES.length;
-      if (bytes.charCodeAt(offset) === ABSENT_CELL) return null;
+      if (bytes.charCodeAt(offset) === UNKNOWN_CELL) return null;
       return CAUSES.map((_, cause) => (bytes.charCodeAt(offset + cause) - CELL_OFFSET) / CELL_SCALE);
     });
     return {name, cells, mean: averageCells(cells)};
@@ -57,6 +59,37 @@ function drawColorScale(values) {
   return limit;
 }
 
+/** While the map has the focus, the arrow keys move selectedCell, and Enter calls `zoomAt(y)`. */
+function attachKeyboard(plot, rowCount, showTooltip, zoomAt) {
+  const {canvas} = plot;
+  const cursor = getElement("cursor");
+  const columnCount = plot.period.columns.length;
+  const [width, height] = [plot.width / columnCount, plot.height / rowCount];
+  const moveSelection = (rows, columns) => {
+    const row = selectedCell.row = Math.max(0, Math.min(selectedCell.row + rows, rowCount - 1));
+    const column = selectedCell.column = Math.max(0, Math.min(selectedCell.column + columns, columnCount - 1));
+    cursor.hidden = false;
+    Object.assign(cursor.style, {
+      left: `${canvas.getBoundingClientRect().left + scrollX + getLeftMargin() + column * width}px`,
+      top: `${canvas.getBoundingClientRect().top + scrollY + TOP_MARGIN + row * height}px`,
+      width: `${width}px`,
+      height: `${height}px`,
+    });
+    showTooltip((column + 0.5) * width, (row + 0.5) * height);
+  };
+  const moves = {ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1], PageUp: [-10, 0],
+                 PageDown: [10, 0], Home: [0, -columnCount], End: [0, columnCount]};
+  canvas.onkeydown = event => {
+    if (event.key === "Enter") zoomAt((selectedCell.row + 0.5) * height);
+    if (!moves[event.key]) return;
+    event.preventDefault();
+    moveSelection(...moves[event.key]);
+  };
+  canvas.onfocus = () => { if (canvas.matches(":focus-visible")) moveSelection(0, 0); };
+  canvas.onblur = () => { cursor.hidden = getElement("tooltip").hidden = true; };
+  canvas.onfocus();
+}
+
 /** `getValue(cell)` is the fraction shown. `zoomTo(index)` gets the index in `nodes` of a clicked group. */
 function drawHeatMap(period, nodes, getValue, zoomTo) {
   const groupSize = Math.ceil(nodes.length / MAX_ROW_COUNT);
@@ -79,13 +112,13 @@ function drawHeatMap(period, nodes, getValue, zoomTo) {
     if (row % Math.ceil(LABEL_HEIGHT / rowHeight) === 0) plot.drawLabel(group[0].name, (row + 0.5) * rowHeight);
   });
 
-  attachTooltip(plot, (column, y) => {
+  const showTooltip = attachTooltip(plot, (column, y) => {
     const {group, cells} = rows[Math.floor(y / rowHeight)];
     const title = groupSize === 1 ? group[0].name : `${group[0].name} to ${group.at(-1).name} (click to zoom)`;
     return [title, ...(cells[column] ? describeCauses(cells[column]) : ["no data"])];
   });
   plot.canvas.style.cursor = groupSize > 1 ? "zoom-in" : "";
-  plot.canvas.onclick = event => {
-    if (groupSize > 1) zoomTo(Math.floor(groupSize * (event.offsetY - TOP_MARGIN) / rowHeight));
-  };
+  const zoomAt = y => { if (groupSize > 1) zoomTo(Math.floor(groupSize * y / rowHeight)); };
+  plot.canvas.onclick = event => zoomAt(event.offsetY - TOP_MARGIN);
+  attachKeyboard(plot, rows.length, showTooltip, zoomAt);
 }

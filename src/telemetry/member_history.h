@@ -1,0 +1,40 @@
+// When the nodes of an invocation joined and left, and how much worker time they offered.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "collective/view.h"
+
+namespace nudge {
+
+struct MemberEvent {
+  enum class Kind : std::uint8_t { kJoined, kLost, kDrained };
+
+  Duration time{};  ///< Since the start of the invocation.
+  Kind kind = Kind::kJoined;
+  std::string name;
+  NUDGE_FIELDS(time, kind, name)
+};
+
+/// A draining node counts as having left.
+struct MemberHistory {
+  static constexpr std::size_t kMaxEventCount = 256;
+
+  Duration elapsed_time{};
+  std::uint64_t node_count = 0;
+  std::uint64_t worker_count = 0;
+  std::uint64_t missing_count = 0;  ///< Lost nodes that no other has replaced.
+  double worker_time_s = 0;
+  double paused_worker_time_s = 0;  ///< The part of worker_time_s during which the run was paused.
+  std::vector<MemberEvent> events;  ///< The newest, oldest first.
+
+  void add_time(Duration time, bool is_paused);
+  /// `previous_view` is null for this node's first view.
+  void add_view(const View* previous_view, const View& view);
+  /// Of the nodes in missing_count, as far as `events` has them.
+  [[nodiscard]] std::vector<std::string> list_missing_names() const;
+  NUDGE_FIELDS(elapsed_time, node_count, worker_count, missing_count, worker_time_s, paused_worker_time_s, events)
+};
+
+}  // namespace nudge
