@@ -119,6 +119,43 @@ Rerouting then hid most link faults from the campaign. In 600 seeds, none evicte
 repeat for a fault's whole duration, 11 did, and `CampaignCoverageTest` keeps it so. A third of the seeds now also have a fault after
 the last commit. One of those, in the first 4,000 seeds, found a removal of a voter that could never commit.
 
+## `slow`, fourth model: the suite
+
+On 200 machines release 0.1 was 2.3 times slower than `barrier` on `burst`, and the simulator did not show it: it handed the
+policy exact link costs, while real nodes [estimated them badly](link-costs.md). Its noise was also fitted, not measured.
+
+A loop that recorded its own gaps for 10 s on each of 27 machines lost 3.3 to 6.0% of its time. Gaps per second:
+
+| longer than | 1 ms | 2 ms | 4 ms | 8 ms | 16 ms | 32 ms |
+|---|---|---|---|---|---|---|
+| count | 10 | 6 | 2.2 | 0.8 | 0.4 | 0.015 |
+
+That is close to a Pareto law with exponent 1.2, cut at 24 ms. The model uses 17 stalls a second, because 200 busy machines lose
+7 to 8%. The loop's speed differed by 1.4 between the machines, but on one machine by only about 3% over time, so the 12%
+variation of the second model had stood in for the stalls. A stream of 3 MB messages cost 7.5 ns per byte and end; the model's byte
+went from 4.3 to 5 ns, plus 1.3 ns for its packets.
+
+To compare, the source of 0.1 was given this model, and its own estimator was fed with the simulated writes. Milliseconds per step
+on 200 nodes, one seed. The first attempt had tasks 5 to 11% too short, since a simulated task pays only its busy loop and not
+its stencil. `task_slowdown` is fitted to that; nothing was fitted to the step times.
+
+| workload | real | first attempt | with `task_slowdown` | error | `barrier`: real | first attempt |
+|---|---|---|---|---|---|---|
+| `campaign` | 1,362 | 1,273 | 1,370 | +1% | 2,039 | 2,065 |
+| `burst` | 4,358 | 3,441 | 3,675 | -16% | 1,888 | 1,853 |
+| `drift` | 613 | 535 | 562 | -8% | 1,484 | 1,361 |
+| `steal_storm` | 476 | 393 | 425 | -11% | | 2,672 |
+| `uniform` | 270 | 286 | 311 | +15% | 233 | 219 |
+| `turbulence_3d` | 1,627 | 1,439 | 1,526 | -6% | 1,863 | 1,692 |
+| `solver` | 1,654 | 1,740 | 1,846 | +12% | 1,991 | 1,678 |
+| `short_steps` | 178 | 182 | 188 | +5% | 262 | 259 |
+
+The real `barrier` runs were on another cluster, with other step counts. The three real runs of `burst` span 4,163 to 5,317.
+@RANK@
+
+`light_kernel` cannot be simulated at this size with 0.1, which retains every halo until the commit: the process passed 90 GB.
+@LIGHT@
+
 ## Fitting `slow` to another run
 
 Simulate the run's own command for 12 steps, compare the reports in this order, and change `hardware_profile.{h,cpp}`.
@@ -127,7 +164,8 @@ Simulate the run's own command for 12 steps, compare the reports in this order, 
 |---|---|
 | machines named in `trying to relay` warnings, and the time of the first | `--outage dead-paths,MACHINES,START,1000`; `few-paths` if a machine names most of its peers |
 | spread of the start times | `--start-skew` |
-| `overhead_fraction` of `barrier`, which sends few messages | `background_cpu_fraction` |
+| `overhead_fraction` of `barrier`, which sends few messages | `stalls` and `background_cpu_fraction` |
+| `task_cpu_s` | `task_slowdown` |
 | `overhead_fraction` of the default policy | `packet_cpu_time` |
 | `idle_fraction` of `barrier` | `--speed-ratio` |
 | time to the first commit | `TunnelProfile::tail_exponent` |

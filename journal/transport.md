@@ -101,8 +101,7 @@ and the promise audit still covers TCP. CPU time outside tasks on 24 pinned node
 The socket itself gains only about 0.3 points, less than the stack's share suggested: the wake-ups and both copies remain.
 Most of the gain is the tags. None of it applies between machines.
 
-Not built: passing batches through shared memory would also save 4 copies, about 0.9% of `uniform`, but needs reference
-counts that survive the death of either process. One tag for both partners would save a quarter of the authentication on
+[Shared memory](shared-memory.md) came later. Not built: one tag for both partners would save a quarter of the authentication on
 TCP, and needs a second key schedule.
 
 ## Wake-ups of the sender
