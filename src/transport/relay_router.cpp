@@ -52,6 +52,8 @@ void RelayRouter::expire_routes() {
 
 std::optional<NodeId> RelayRouter::choose_next_hop(const RelayHeader& header) {
   std::vector<NodeId> candidates = get_neighbors_();
+  // The node that answers a probe may not have noticed yet that the direct link is broken.
+  if (header.path.size() == 1) std::erase(candidates, header.destination);
   if (std::ranges::binary_search(candidates, header.destination)) return header.destination;
   std::erase_if(candidates, [&](NodeId id) { return std::ranges::count(header.path, id) > 0; });
   if (candidates.empty() || header.path.size() >= kMaxHopCount) return std::nullopt;
