@@ -73,6 +73,17 @@ void apply_xor_runs(MutableBytes target, ConstBytes runs) {
   }
 }
 
+/// The scratch blocks that a copy can allocate anew. A task without predecessors may run first, so it cannot depend on
+/// what others have written to them.
+std::bitset<kMaxBlockCount> find_omitted_blocks(const PatchExecution& execution, std::span<const TaskIndex> tasks) {
+  const StageGraph& graph = execution.get_graph();
+  const bool has_predecessors =
+      std::ranges::any_of(tasks, [&](TaskIndex task) { return graph.get_tasks()[task].predecessor_count > 0; });
+  std::bitset<kMaxBlockCount> is_omitted;
+  for (const StageGraph::Scratch& scratch : graph.get_scratch_blocks()) is_omitted[scratch.block] = !has_predecessors;
+  return is_omitted;
+}
+
 }  // namespace
 
 BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
@@ -84,8 +95,12 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
   BufferChain encoded;
   {
     PatchExecution copy = *this;
+    const std::bitset<kMaxBlockCount> is_omitted = find_omitted_blocks(*this, tasks);
+    for (std::size_t index = 0; index < is_scratch_allocated_.size(); ++index) {
+      if (is_omitted[graph_.get_scratch_blocks()[index].block]) copy.is_scratch_allocated_[index] = 0;
+    }
     for (BlockId block = 0; block < state_.get_block_count(); ++block) {
-      if (!is_accessed[block]) copy.state_.clear_block(block);
+      if (!is_accessed[block] || is_omitted[block]) copy.state_.clear_block(block);
     }
     for (std::size_t index = 0; index < messages_.size(); ++index) {
       if (std::ranges::count(tasks, graph_.get_receives()[index].task) == 0) copy.messages_[index].payload = {};
@@ -159,14 +174,14 @@ void apply_block_effects(PatchExecution& execution, TaskIndex task, const TaskEf
 
 std::uint64_t count_transfer_bytes(const PatchExecution& execution, std::span<const TaskIndex> tasks) {
   const StageGraph& graph = execution.get_graph();
-  std::bitset<kMaxBlockCount> is_sent;
+  std::bitset<kMaxBlockCount> is_counted = find_omitted_blocks(execution, tasks);
   std::bitset<kMaxBlockCount> is_written;
   std::uint64_t size_bytes = execution.count_input_bytes();
   for (const TaskIndex task : tasks) {
     for (const StageGraph::Access& access : graph.get_accesses(task)) {
       const std::uint64_t block_bytes = execution.get_state().read_block(access.block).size();
-      if (!is_sent[access.block]) size_bytes += block_bytes;
-      is_sent[access.block] = true;
+      if (!is_counted[access.block]) size_bytes += block_bytes;
+      is_counted[access.block] = true;
       if (access.mode == AccessMode::kRead || is_written[access.block]) continue;
       size_bytes += std::min(block_bytes, access.range.size);
       is_written[access.block] = true;

@@ -144,16 +144,17 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
   const float seconds = cost.stage_seconds * estimate_cost_change(cost);
   // Non-negative floats order as their bits do. The low bits of a key keep the tasks of one patch together.
   const std::uint32_t cost_key = std::bit_cast<std::uint32_t>(seconds) << 1U;
-  if (seconds >= cheap_seconds_per_byte_ * task.transfer_bytes * static_cast<float>(cost.stage_tasks.size())) {
-    return make_order(task.sample_count > 0 ? OrderClass::kLendable : OrderClass::kUnknown,
-                      (~cost_key & 0xffff0000U) | random_key >> 16U);
-  }
-  if (!cost.is_measured && task_index == cost.probe_index) {
+  const bool is_cheap =
+      seconds < cheap_seconds_per_byte_ * task.transfer_bytes * static_cast<float>(cost.stage_tasks.size());
+  const bool may_increase = is_cheap || seconds < longest_task_seconds_;
+  if (may_increase && !cost.is_measured && task_index == cost.probe_index) {
     // An increase must be found early. Within a factor of 4 the order is random, so that the first measurements sample
     // the whole node.
     return make_order(OrderClass::kProbe, (cost_key & 0xfe000000U) | random_key >> 7U);
   }
-  return make_order(OrderClass::kCheap, (cost_key & 0xffff0000U) | random_key >> 16U);
+  if (is_cheap) return make_order(OrderClass::kCheap, (cost_key & 0xffff0000U) | random_key >> 16U);
+  return make_order(task.sample_count > 0 ? OrderClass::kLendable : OrderClass::kUnknown,
+                    (~cost_key & 0xffff0000U) | random_key >> 16U);
 }
 
 float CostModel::estimate_stage_task_seconds(const PatchCost& cost, std::size_t task_index) const {

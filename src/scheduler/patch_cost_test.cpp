@@ -78,12 +78,12 @@ TEST_F(CostModelTest, AveragesNoiseAndFollowsAJump) {
 TEST_F(CostModelTest, RunsProbesThenCheapPatchesThenTheLongestPatch) {
   model.set_cheap_seconds_per_byte(1e-5F);
   std::array<PatchCost, 4> costs;
-  run_step(costs[0], {2, 1});
-  run_step(costs[1], {4, 5});
+  run_step(costs[0], {1, 0});
+  run_step(costs[1], {2, 3});
   run_step(costs[2], {20, 20});
   run_step(costs[3], {8, 3});
   std::vector<std::uint32_t> orders;
-  for (const auto& [patch_index, task_index] : {std::pair(0, 1), {1, 0}, {0, 0}, {1, 1}, {2, 0}, {3, 1}}) {
+  for (const auto& [patch_index, task_index] : {std::pair(0, 1), {1, 0}, {3, 1}, {0, 0}, {1, 1}, {2, 0}, {3, 0}}) {
     orders.push_back(model.get_task_order(kPatch, costs.at(patch_index), task_index));
   }
   EXPECT_EQ(std::ranges::adjacent_find(orders, std::greater_equal()), orders.end());
