@@ -37,7 +37,8 @@ double LoadMeter::estimate_running_seconds(TimePoint now) const {
   double seconds = 0;
   for (const RunningWork& work : workers_) {
     // A task that has overrun its estimate is expected to overrun by as much again.
-    if (work.estimated_seconds > 0) seconds += std::abs(work.estimated_seconds - to_seconds(now - work.start_time));
+    if (work.estimated_seconds == 0) continue;
+    seconds += std::abs(work.estimated_seconds - to_seconds(now - work.start_time) / get_slowdown());
   }
   return seconds;
 }

@@ -192,7 +192,7 @@ void LoanScheduler::lend_planned_tasks() {
 void LoanScheduler::lend_random_tasks() {
   const double seconds = engine_.get_queue().get_ready_seconds();
   Partner& thief = partners_[context_.platform.process.generate_random() % partners_.size()];
-  lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = seconds, .requires_profit = false});
+  lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false});
 }
 
 void LoanScheduler::serve_requests(TimePoint now) {
@@ -218,9 +218,10 @@ void LoanScheduler::serve_requests(TimePoint now) {
     if (max_seconds < costs_.get_min_loan_seconds()) return;
     const double seconds = std::clamp(kEfficientLoanInMessages * costs_.get_message_seconds(),
                                       compute_share(std::max(thief_count, kMinThiefCount)), max_seconds);
-    if (lend_tasks(*thief,
-                   {.seconds = seconds, .first_task_seconds = max_seconds, .end_stage = thief->received_request}) ==
-        0) {
+    // A single task of any length finishes sooner on the thief if it would wait here for longer than a reply takes.
+    if (lend_tasks(*thief, {.seconds = seconds,
+                            .first_task_seconds = surplus_seconds / worker_count_,
+                            .end_stage = thief->received_request}) == 0) {
       next_serve_time_ =
           now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
       return;

@@ -42,10 +42,12 @@ std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCost
     // Halo tasks are declared first, and stay if only a part of the patch fits.
     for (auto task = static_cast<TaskIndex>(states.size()); task-- > 0;) {
       const bool is_first = groups.empty() && group.tasks.empty();
-      const double free_seconds = std::max(limits.seconds - group.seconds, is_first ? limits.first_task_seconds : 0);
-      if (states[task].queue_entry == 0 || kMinFittingShare * states[task].estimated_seconds > free_seconds) continue;
+      const double seconds = states[task].estimated_seconds;
+      const bool fits = kMinFittingShare * seconds <= limits.seconds - group.seconds ||
+                        (is_first && seconds <= limits.first_task_seconds);
+      if (states[task].queue_entry == 0 || !fits) continue;
       group.tasks.push_back(task);
-      group.seconds += states[task].estimated_seconds;
+      group.seconds += seconds;
     }
     if (group.tasks.empty()) continue;
     group.size_bytes = count_transfer_bytes(group.activation->execution, group.tasks);

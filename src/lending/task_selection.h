@@ -19,7 +19,7 @@ struct TaskGroup {
 
 struct LoanLimits {
   double seconds = 0;
-  double first_task_seconds = 0;  ///< Replaces `seconds` for the first task, if it is larger.
+  double first_task_seconds = 0;  ///< The first task may be this long, even if that exceeds `seconds`.
   std::uint64_t size_bytes = 0;
   StageKey end_stage = kMaxStageKey;  ///< Only tasks of earlier stages are taken.
   bool requires_profit = true;
