@@ -118,20 +118,6 @@ void Borrower::on_view(const View& view) {
   }
 }
 
-bool Borrower::decline_loan(NodeId owner, const LoanMessage& message) {
-  double wait_seconds = 0;
-  for (const auto& [priority, queued] : queue_) {
-    if (queued.patch->owner != owner) wait_seconds += queued.get_awaited_seconds() / static_cast<double>(jobs_.size());
-  }
-  if (wait_seconds <= std::max(to_seconds(message.max_wait), costs_.get_reply_seconds())) return false;
-  ReturnMessage& reply = unsent_results_[owner].message;
-  for (const LentPatch& patch : message.patches) {
-    for (const LentTask& task : patch.tasks) reply.results.push_back({.id = task.id, .is_cancelled = true});
-  }
-  send_results(owner);
-  return true;
-}
-
 void Borrower::add_tasks(NodeId owner, LentPatch patch) {
   const auto copy = std::make_shared<PatchCopy>(PatchCopy{owner, std::move(patch.encoded_execution)});
   if (patch.poison) copy->poison = std::byte{*patch.poison};

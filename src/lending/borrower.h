@@ -27,8 +27,6 @@ class Borrower {
 
   /// Drops the tasks and results of owners that have left.
   void on_view(const View& view);
-  /// Returns the tasks at once, and true, if they would have to wait for longer than `message.max_wait`.
-  [[nodiscard]] bool decline_loan(NodeId owner, const LoanMessage& message);
   void add_tasks(NodeId owner, LentPatch patch);
   void add_own_tasks(LentPatch patch) { add_tasks({}, std::move(patch)); }
 

@@ -7,8 +7,9 @@ namespace {
 
 /// Sending requests takes at most this share of a node's time, and so on average does receiving them.
 constexpr double kMaxRequestShare = 0.01;
-/// A victim divides its surplus as if at least this many partners had asked, because more requests usually follow.
-constexpr double kMinThiefCount = 2;
+/// A victim divides its surplus as if at least this many partners had asked, because more requests usually follow, and
+/// other victims serve the same thief.
+constexpr double kMinThiefCount = 5;
 /// A loan of this many message costs is large enough that dividing it further, or delaying it, gains nothing.
 constexpr double kEfficientLoanInMessages = 30;
 /// What a search for lendable tasks costs, and the share of the time that searches without a result may take.
@@ -171,7 +172,6 @@ void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
     std::rotate(partners_.begin(), partner, partner + 1);
     next_request_time_ = {};
   }
-  if (borrower_.decline_loan(owner, message)) return;
   for (LentPatch& patch : message.patches) borrower_.add_tasks(owner, std::move(patch));
   context_.platform.executor.wake_worker();
 }
@@ -239,11 +239,7 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
   double seconds = 0;
   for (const TaskGroup& group : groups) seconds += group.seconds;
   if (groups.empty() || (limits.requires_profit && seconds < costs_.get_min_loan_seconds())) return 0;
-  // Several victims may serve one thief's requests at once, and borrowed tasks cannot be lent on.
-  const bool is_requested = limits.end_stage == thief.received_request;
-  const Duration max_wait =
-      is_requested ? from_seconds((estimate_queued_seconds() - seconds) / worker_count_ / 4) : Duration::max();
-  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count, max_wait);
+  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count);
   thief.sent_request = thief.received_request = 0;
   return seconds;
 }

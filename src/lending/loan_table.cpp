@@ -36,25 +36,21 @@ void LoanTable::on_view(const View& view) {
       loans_.emplace(id, std::move(loan));
       continue;
     }
-    for (TaskRecord& record : loan.records) {
-      if (record.activation != nullptr) requeue_task(loan, record);
+    for (const TaskRecord& record : loan.records) {
+      if (record.activation != nullptr && record.activation->serial == record.serial) {
+        engine_.requeue_lent_task(*record.activation, record.task.index);
+      }
       if (record.is_on_thief) count_backup(loan, record);
     }
   }
 }
 
-void LoanTable::requeue_task(Loan& loan, TaskRecord& record) {
-  Activation& activation = *std::exchange(record.activation, nullptr);
-  --loan.unapplied_count;
-  if (activation.serial == record.serial) engine_.requeue_lent_task(activation, record.task.index);
-}
-
-void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, Duration max_wait) {
+void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown) {
   const TimePoint now = context_.platform.clock.get_time();
   TimePoint due_time = now + from_seconds(costs_.get_reply_seconds());
   while (!groups.empty()) {
     Loan& loan = loans_[next_id_] = {.thief = thief, .start_time = now};
-    LoanMessage message{.max_wait = max_wait};
+    LoanMessage message;
     double transfer_seconds = 0;
     for (; !groups.empty() && transfer_seconds <= kMaxTransferInMessages * costs_.get_message_seconds();
          groups = groups.subspan(1)) {
@@ -106,10 +102,8 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
   if (loans_.empty()) return std::nullopt;
   const TimePoint now = context_.platform.clock.get_time();
   const TaskPriority end_priority = next_priority.value_or(kLowestPriority);
-  Loan* latest_loan = nullptr;
-  TaskRecord* record = nullptr;
   for (auto& [id, loan] : loans_) {
-    if (loan.first_priority >= end_priority) continue;
+    if (loan.first_priority >= end_priority || now < loan.due_time) continue;
     // Other work gives way only to a loan that has taken twice its time.
     if (next_priority && now < loan.due_time + (loan.due_time - loan.start_time)) continue;
     const std::optional<std::size_t> index = find_backup_index(loan, end_priority);
@@ -118,15 +112,13 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
       continue;
     }
     // A backup that is running when the results arrive delays their successors.
-    if (std::chrono::abs(now - loan.due_time) < from_seconds(loan.records[*index].task.estimated_seconds)) continue;
-    if (latest_loan != nullptr && latest_loan->due_time > loan.due_time) continue;
-    latest_loan = &loan;
-    record = &loan.records[*index];
+    TaskRecord& record = loan.records[*index];
+    if (now < loan.due_time + from_seconds(record.task.estimated_seconds)) continue;
+    record.is_on_owner = true;
+    ++loan.missing_result_count;
+    return LentPatch{record.encoded_execution, {record.task}};
   }
-  if (record == nullptr) return std::nullopt;
-  record->is_on_owner = true;
-  ++latest_loan->missing_result_count;
-  return LentPatch{record->encoded_execution, {record->task}};
+  return std::nullopt;
 }
 
 std::optional<TimePoint> LoanTable::find_backup_time() const {
@@ -168,7 +160,6 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
 
   --loan.missing_result_count;
   if (!result.is_cancelled) return use_result(loan, record, result);
-  if (record.activation != nullptr && !record.is_on_owner) return requeue_task(loan, record);
   count_backup(loan, record);
 }
 

@@ -13,18 +13,18 @@
 namespace nudge {
 
 /// A lent task is in no queue of the engine. It returns there only when its record is closed, because the thief has
-/// declined it or left the view. So it either runs in place or has one result applied.
+/// left the view. So it either runs in place or has one result applied.
 class LoanTable {
  public:
   LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs);
 
   void on_view(const View& view);
   /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second.
-  void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, Duration max_wait);
+  void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown);
   /// Sends a copy of a ready task to `thief`, and returns another for this node to run. Their results are only
   /// compared. No task of the activation is running.
   [[nodiscard]] LentPatch start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority);
-  /// Returns a lent task that this node should run too. `next_priority` is that of its other work, if it has any.
+  /// Returns an overdue task that this node should run too. `next_priority` is that of its other work, if it has any.
   [[nodiscard]] std::optional<LentPatch> take_backup_task(std::optional<TaskPriority> next_priority);
   /// When take_backup_task will have a task for an idle worker. Nothing if no task is left.
   [[nodiscard]] std::optional<TimePoint> find_backup_time() const;
@@ -70,7 +70,6 @@ class LoanTable {
   [[nodiscard]] static std::optional<std::size_t> find_backup_index(const Loan& loan, TaskPriority end_priority);
   /// `source` is zero for this node's own result.
   void add_result(NodeId source, TaskResult& result);
-  void requeue_task(Loan& loan, TaskRecord& record);
   /// The thief will not run the task. Only then does a backup count as work.
   void count_backup(const Loan& loan, const TaskRecord& record);
   void use_result(Loan& loan, TaskRecord& record, TaskResult& result);

@@ -41,13 +41,12 @@ struct LentPatch {
 struct LoanMessage {
   static constexpr MessageTraits kTraits{Protocol::kStealing, 2, Lane::kMigration};
   std::vector<LentPatch> patches;
-  Duration max_wait = Duration::max();  ///< The thief declines if other owners' tasks would delay these for longer.
-  NUDGE_FIELDS(patches, max_wait)
+  NUDGE_FIELDS(patches)
 };
 
 struct TaskResult {
   LentTaskId id = 0;
-  bool is_cancelled = false;  ///< Or declined. The task has not run.
+  bool is_cancelled = false;  ///< The task has not run.
   std::optional<std::string> error;
   Duration cpu_time{};
   Hash128 effects_hash;
