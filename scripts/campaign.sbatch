@@ -23,9 +23,17 @@ mkdir -p "$archive_directory"
 [[ -s $secret_file ]] || (umask 077 && head --bytes 32 /dev/urandom | base64 >"$secret_file")
 first_step=$(get_archived_step) || first_step=0
 
+# Unless sbatch was given a task count, srun would start as many tasks as happen to fit the allocated hosts.
+step_options=(--cpus-per-task="${SLURM_CPUS_PER_TASK:-1}")
+if [[ -z ${SLURM_NTASKS:-} && -z ${SLURM_NTASKS_PER_NODE:-} ]]; then
+  min_cpu_count=$(tr , '\n' <<<"$SLURM_JOB_CPUS_PER_NODE" | sed 's/(.*//' | sort --numeric-sort | sed -n 1p)
+  step_options=(--ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpus-per-task="${SLURM_CPUS_PER_TASK:-$min_cpu_count}")
+fi
+
 # The run survives the death of a node or a task, so Slurm must not end the others.
+if [[ $(srun --help) == *--oom-kill-step* ]]; then step_options+=(--oom-kill-step=0); fi
 exit_code=0
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" "$program" node "$@" \
+srun --no-kill --kill-on-bad-exit=0 --wait=0 "${step_options[@]}" "$program" node "$@" \
   --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" || exit_code=$?
 
 # srun returns the worst exit code of its tasks, so one killed task hides the outcome. A job that advanced the archive

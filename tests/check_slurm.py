@@ -1,5 +1,6 @@
 """The job script under a real Slurm. `make test-packaging` runs this file."""
 
+import json
 import os
 import shutil
 import signal
@@ -11,17 +12,72 @@ import pytest
 
 from cluster_harness import (ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, ProcessGroup, compute_reference,
                              get_status, run_nudge, wait_until)
+from network_namespaces import IsolatedNetwork
 from slurm_cluster import SlurmCluster
+
+
+def serve_slurm(processes: ProcessGroup, network: IsolatedNetwork | None = None) -> Iterator[SlurmCluster]:
+    with tempfile.TemporaryDirectory(prefix="nudge-slurm-") as directory:
+        os.chmod(directory, 0o711)
+        cluster = SlurmCluster(processes, Path(directory), network)
+        yield cluster
+        cluster.cancel_jobs()
+        processes.close()
 
 
 @pytest.fixture
 def slurm(processes: ProcessGroup) -> Iterator[SlurmCluster]:
-    with tempfile.TemporaryDirectory(prefix="nudge-slurm-") as directory:
-        os.chmod(directory, 0o711)
-        cluster = SlurmCluster(processes, Path(directory))
-        yield cluster
-        cluster.cancel_jobs()
-        processes.close()
+    yield from serve_slurm(processes)
+
+
+@pytest.fixture
+def four_hosts(processes: ProcessGroup) -> Iterator[SlurmCluster]:
+    """Hosts of 4 CPUs whose names do not resolve. Each has a second address, 10.214.0.(index + 1)."""
+    if os.geteuid() != 0:
+        pytest.skip("slurmd in a network namespace needs root")
+    network = IsolatedNetwork(4, has_user_namespace=False)
+    for index, namespace in enumerate([*network.hosts, network.bridge]):
+        namespace.run_ip_commands("link set lo up",
+                                  f"address add 10.214.0.{index + 1}/24 dev {'eth0' if index < 4 else 'bridge0'}")
+    yield from serve_slurm(processes, network)
+    network.close()
+
+
+def start_campaign(slurm: SlurmCluster, directory: Path, program: Path, *options: str) -> list[dict]:
+    """Returns the nodes of `status` after the first commits."""
+    slurm.environment["NUDGE_SCRATCH"] = str(directory / "scratch")
+    job_id = slurm.run_command("sbatch", "--parsable", *options, "--time=60", f"--output={directory}/job.log",
+                               REPOSITORY / "scripts" / "campaign.sbatch", program, directory, SMALL_WORKLOAD,
+                               "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2, "--keep-every", 20)
+    wait_until(lambda: list((directory / "archive").glob("*.manifest")), "a step is archived")
+    location = ["--data-dir", directory / "scratch" / f"nudge-{job_id}-0"]
+    return json.loads(slurm.run_command(NUDGE, "status", *location, "--json"))["nodes"]
+
+
+@pytest.mark.parametrize("options", [["--cpus-per-task=2"], []])
+def test_exclusive_hosts_get_one_node_each(four_hosts: SlurmCluster, options: list[str], tmp_path: Path) -> None:
+    nodes = start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4", "--exclusive", *options)
+    assert [(node["failure_domain"], node["address"].partition(":")[0]) for node in nodes] == [
+        (f"h{index}", IsolatedNetwork.get_ip_address(index)) for index in range(4)]
+
+
+def test_tasks_use_the_advertised_network_and_their_own_cores(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1" = node ] || exec {NUDGE} "$@"\necho $$ > {tmp_path}/pid$SLURM_PROCID\n'
+                       f'exec {NUDGE} "$@" --pin --advertise 10.214.0.$((SLURM_NODEID + 1))\n')
+    wrapper.chmod(0o755)
+    nodes = start_campaign(four_hosts, tmp_path, wrapper, "--nodes=4", "--ntasks-per-node=2")
+    assert [node["address"].partition(":")[0] for node in nodes] == [f"10.214.0.{rank // 2 + 1}" for rank in range(8)]
+    first_cores, second_cores = (os.sched_getaffinity(int((tmp_path / f"pid{rank}").read_text())) for rank in (0, 1))
+    assert first_cores.isdisjoint(second_cores)
+
+
+def test_a_host_name_that_does_not_resolve_is_refused(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    (tmp_path / "secret").touch(mode=0o600)
+    (tmp_path / "secret").write_text("0123456789abcdef" * 2)
+    with pytest.raises(AssertionError, match="the name 'h0-ib' of the Slurm node h0 does not resolve"):
+        four_hosts.run_command("srun", "--nodes=4", NUDGE, "node", SMALL_WORKLOAD, "--advertise", "%h-ib",
+                               "--data-dir", tmp_path, "--secret-file", tmp_path / "secret")
 
 
 def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:

@@ -20,14 +20,18 @@ def require_namespaces() -> None:
 class Namespace:
     """A network namespace that lives until `close`, or until this process ends. It needs no privileges."""
 
-    def __init__(self, parent: "Namespace | None" = None) -> None:
-        prefix = [*parent.get_command_prefix(), "unshare"] if parent else ["unshare", "--user", "--map-root-user"]
+    def __init__(self, parent: "Namespace | None" = None, has_user_namespace: bool = True) -> None:
+        self.has_user_namespace = parent.has_user_namespace if parent else has_user_namespace
+        prefix = [*parent.get_command_prefix(), "unshare"] if parent else ["unshare"]
+        if self.has_user_namespace and not parent:
+            prefix += ["--user", "--map-root-user"]
         self.holder = subprocess.Popen([*prefix, "--net", "sh", "-c", "echo ready; exec cat"], stdin=subprocess.PIPE,
                                        stdout=subprocess.PIPE, text=True)
         assert self.holder.stdout and self.holder.stdout.readline() == "ready\n", "cannot create a network namespace"
 
     def get_command_prefix(self) -> list[str]:
-        return ["nsenter", "--target", str(self.holder.pid), "--user", "--net", "--preserve-credentials"]
+        user_options = ["--user", "--preserve-credentials"] if self.has_user_namespace else []
+        return ["nsenter", "--target", str(self.holder.pid), "--net", *user_options]
 
     def run_ip_commands(self, *commands: str) -> None:
         subprocess.run([*self.get_command_prefix(), "/bin/ip", "-batch", "-"], input="\n".join(commands) + "\n",
@@ -41,9 +45,9 @@ class Namespace:
 class IsolatedNetwork:
     """`host_count` hosts on a bridge. Clients run in the bridge's namespace. No route leads outside."""
 
-    def __init__(self, host_count: int) -> None:
+    def __init__(self, host_count: int, has_user_namespace: bool = True) -> None:
         require_namespaces()
-        self.bridge = Namespace()
+        self.bridge = Namespace(has_user_namespace=has_user_namespace)
         self.hosts = [Namespace(self.bridge) for _ in range(host_count)]
         self.blocked_directions: set[tuple[int, int]] = set()
         self.bridge.run_ip_commands("link add bridge0 up type bridge",

@@ -1,4 +1,4 @@
-"""A private single-host Slurm, with its own MUNGE key, that listens on loopback only."""
+"""A private Slurm with its own MUNGE key, on loopback or on the hosts of an isolated network."""
 
 import getpass
 import os
@@ -6,23 +6,23 @@ import subprocess
 from pathlib import Path
 
 from cluster_harness import TIMEOUT_S, ProcessGroup, wait_until
+from network_namespaces import IsolatedNetwork
 
 CONFIGURATION = """\
 ClusterName=test
-SlurmctldHost=localhost(127.0.0.1)
+SlurmctldHost=localhost({controller_address})
 SlurmctldPort={controller_port}
 SlurmdPort={daemon_port}
 # The nodes derive their ports from the job id, so concurrent tests need different ones.
 FirstJobId={controller_port}
-CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
 SlurmUser={user}
 SlurmdUser={user}
 AuthType=auth/munge
 AuthInfo=socket={directory}/munge.socket
 StateSaveLocation={directory}/state
-SlurmdSpoolDir={directory}/spool
+SlurmdSpoolDir={directory}/spool-%n
 SlurmctldPidFile={directory}/slurmctld.pid
-SlurmdPidFile={directory}/slurmd.pid
+SlurmdPidFile={directory}/slurmd-%n.pid
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 MpiDefault=none
@@ -32,21 +32,32 @@ SelectTypeParameters=CR_CPU
 SchedulerParameters=sched_interval=1,batch_sched_delay=0
 SlurmdParameters=config_overrides
 ReturnToService=2
-NodeName=localhost NodeAddr=127.0.0.1 CPUs=8
-PartitionName=test Nodes=localhost Default=YES State=UP
+{hosts}
+PartitionName=test Nodes=ALL Default=YES State=UP
 """
 
 
 class SlurmCluster:
-    def __init__(self, processes: ProcessGroup, directory: Path) -> None:
+    def __init__(self, processes: ProcessGroup, directory: Path, network: IsolatedNetwork | None = None) -> None:
         """`directory` has a short path, for the socket, and all users may traverse it, as munged requires."""
         controller_port, daemon_port = (processes.reserve_address().rpartition(":")[2] for _ in range(2))
+        self.command_prefix = network.bridge.get_command_prefix() if network else []
+        if network:
+            prefixes = {f"h{index}": host.get_command_prefix() for index, host in enumerate(network.hosts)}
+            hosts = [f"NodeName={name} NodeAddr={network.get_ip_address(index)} CPUs=4"
+                     for index, name in enumerate(prefixes)]
+        else:
+            prefixes = {"localhost": []}
+            hosts = ["CommunicationParameters=NoInAddrAny,NoCtldInAddrAny",
+                     "NodeName=localhost NodeAddr=127.0.0.1 CPUs=8"]
         configuration_path = directory / "slurm.conf"
         configuration_path.write_text(CONFIGURATION.format(
-            directory=directory, user=getpass.getuser(), controller_port=controller_port, daemon_port=daemon_port))
+            directory=directory, user=getpass.getuser(), controller_port=controller_port, daemon_port=daemon_port,
+            controller_address=network.get_ip_address(len(prefixes)) if network else "127.0.0.1",
+            hosts="\n".join(hosts)))
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("SLURM")}
         self.environment["SLURM_CONF"] = str(configuration_path)
-        for name in ("state", "spool"):
+        for name in ("state", *(f"spool-{name}" for name in prefixes)):
             (directory / name).mkdir()
 
         key_path = directory / "munge.key"
@@ -56,13 +67,15 @@ class SlurmCluster:
             "/usr/sbin/munged", "--foreground", f"--key-file={key_path}", f"--socket={directory}/munge.socket",
             f"--pid-file={directory}/munged.pid", f"--seed-file={directory}/munged.seed")
         munged.wait_for_output((directory / "munge.socket").exists, "munged listens")
-        processes.start_process("/usr/sbin/slurmctld", "-D", environment=self.environment)
-        slurmd = processes.start_process("/usr/sbin/slurmd", "-D", "-N", "localhost", environment=self.environment)
+        processes.start_process(*self.command_prefix, "/usr/sbin/slurmctld", "-D", environment=self.environment)
+        for name, prefix in prefixes.items():
+            slurmd = processes.start_process(*prefix, "/usr/sbin/slurmd", "-D", "-N", name,
+                                             environment=self.environment)
         slurmd.wait_for_output(lambda: self.run_command("sinfo", "--noheader", "--format=%T") == "idle",
                                "the Slurm node is idle")
 
     def run_command(self, *argv: object) -> str:
-        result = subprocess.run([str(argument) for argument in argv], env=self.environment, capture_output=True,
+        result = subprocess.run([*self.command_prefix, *map(str, argv)], env=self.environment, capture_output=True,
                                 text=True, timeout=TIMEOUT_S)
         assert result.returncode == 0, f"{argv} exited with {result.returncode}:\n{result.stderr}"
         return result.stdout.strip()

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <climits>
+#include <memory>
 #include <system_error>
 
 #include "base/check.h"
@@ -16,22 +17,27 @@ namespace nudge {
 
 namespace {
 
-/// Only an address of one of this machine's interfaces can be bound.
-bool is_local_host(const std::string& host) {
+std::unique_ptr<addrinfo, void (*)(addrinfo*)> resolve_host(const std::string& host) {
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
-  if (getaddrinfo(host.c_str(), "0", &hints, &results) != 0) return false;
+  return {getaddrinfo(host.c_str(), "0", &hints, &results) == 0 ? results : nullptr, freeaddrinfo};
+}
+
+/// Only an address of one of this machine's interfaces can be bound.
+bool is_local_host(const std::string& host) {
+  const auto results = resolve_host(host);
   bool is_local = false;
-  for (const addrinfo* result = results; result != nullptr && !is_local; result = result->ai_next) {
+  for (const addrinfo* result = results.get(); result != nullptr && !is_local; result = result->ai_next) {
     const int descriptor = socket(result->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
     is_local = bind(descriptor, result->ai_addr, result->ai_addrlen) == 0;
     close(descriptor);
   }
-  freeaddrinfo(results);
   return is_local;
 }
 
 }  // namespace
+
+bool can_resolve_host(const std::string& host) { return resolve_host(host) != nullptr; }
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};

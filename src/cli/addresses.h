@@ -8,6 +8,7 @@
 namespace nudge {
 
 [[nodiscard]] std::string get_host_name();
+[[nodiscard]] bool can_resolve_host(const std::string& host);
 /// Replaces a wildcard host by the host name.
 [[nodiscard]] Address get_reachable_address(const Address& listen_address);
 /// True if connecting to `address` reaches a listener on `listen_address`.

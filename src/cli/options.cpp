@@ -6,6 +6,7 @@
 
 #include "cli/setting_options.h"
 #include "graph/patch_state.h"
+#include "platform/memory_limit.h"
 
 namespace nudge {
 namespace {
@@ -27,9 +28,9 @@ void check_input_file(const WorkloadOptions& options) {
 
 }  // namespace
 
-void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count) {
+void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count, std::uint64_t allocated_mib) {
   if (options.memory_budget_mib > 0) return;
-  const auto memory_mib = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) >> 20U;
+  const std::uint64_t memory_mib = std::min(allocated_mib, get_memory_limit_bytes() >> 20U);
   // Retained records, snapshots and buffers come on top of the patches, so most memory is left to them.
   options.memory_budget_mib = std::max<std::uint64_t>(1, memory_mib / 3 / local_node_count);
 }

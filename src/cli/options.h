@@ -57,7 +57,8 @@ struct Workload {
                                      const ApplicationFactory& create_application);
 
 /// Without --memory-budget-mib, the `local_node_count` nodes of this host share a third of its memory.
-void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count);
+void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count,
+                                 std::uint64_t allocated_mib = std::numeric_limits<std::uint64_t>::max());
 
 /// The scale, the cost scale, the node count and the settings, for nodes that join without them.
 [[nodiscard]] Buffer encode_shared_options(RunOptions options);

@@ -4,7 +4,6 @@
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
-#include <cstring>
 
 namespace nudge {
 
@@ -16,7 +15,9 @@ struct StopSignalLatch::Implementation {
 };
 
 std::string describe_stop_signal(const std::string& node_name, int signal_number) {
-  return fmt::format("{} received SIG{}", node_name, sigabbrev_np(signal_number));
+  static_assert(kStopSignals.size() == 3);
+  const char* name = signal_number == SIGINT ? "SIGINT" : signal_number == SIGTERM ? "SIGTERM" : "SIGUSR1";
+  return fmt::format("{} received {}", node_name, name);
 }
 
 StopSignalLatch::StopSignalLatch() : implementation_(std::make_unique<Implementation>()) {

@@ -18,8 +18,9 @@ constexpr std::size_t kMaxLogFileBytes = std::size_t{16} << 20U;
 constexpr std::size_t kRotatedLogFileCount = 2;
 
 std::mt19937_64 create_random_generator() {
-  std::random_device device("getentropy");
-  std::seed_seq seeds{device(), device(), device(), device()};
+  std::array<std::uint32_t, 4> words{};
+  NUDGE_CHECK(getentropy(words.data(), sizeof(words)) == 0);
+  std::seed_seq seeds(words.begin(), words.end());
   return std::mt19937_64(seeds);
 }
 
