@@ -15,6 +15,10 @@
 #include <string>
 #include <thread>
 
+namespace nudge {
+bool is_running_task_copy();  // Internal: see src/lending/borrower.h.
+}  // namespace nudge
+
 namespace {
 
 constexpr nudge::Step kFailingStep{4};
@@ -86,6 +90,10 @@ class CountingApplication final : public nudge::Application {
   void run_task(nudge::TaskContext& task) const override {
     const std::uint64_t count = ++nudge::view_as<std::uint64_t>(task.write_block(0))[0];
     if (callback_ == "run_task" && count == kFailingStep.value) fail_if_selected();
+    if (callback_ == "any_task") fail_if_selected();
+    if (callback_ == "borrowed_task" && count >= kFailingStep.value && nudge::is_running_task_copy()) {
+      fail_if_selected();
+    }
   }
   void finish_stage(nudge::StageOutcome& outcome) const override {
     if (callback_ == "finish_stage" && outcome.get_stage().step == kFailingStep) fail_if_selected();

@@ -77,6 +77,15 @@ def test_failing_task_stops_the_run(failure: str, node_count: int, start_failing
     assert start_failing("none", *argv).wait_for_exit() == expected_lines
 
 
+@pytest.mark.parametrize("failure", ["exception", "abort"])
+def test_task_that_fails_on_a_thief_is_named(failure: str, start_failing: Starter, tmp_path: Path) -> None:
+    run = start_failing(failure, APPLICATION, "run", "--nodes", 5, "--policy", "shuffle", "--steps", 1000,
+                        "--data-dir", tmp_path / "data", callback="borrowed_task")
+    error = read_error(run)
+    assert CAUSES[failure] in error and re.search(r"task increment\(0\) of patch (\d+) in step \d+.*row \1", error)
+    assert CAUSES[failure] in read_error(replay_task(start_failing, run, failure, "any_task"))
+
+
 @pytest.mark.parametrize("callback, node_count", [("initialize_patch", 3), ("build_stage", 4), ("run_task", 6),
                                                   ("finish_stage", 3)])
 def test_exit_in_every_patch_stops_the_run(callback: str, node_count: int, start_failing: Starter,
