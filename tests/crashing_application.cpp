@@ -1,6 +1,7 @@
 // Applications that fail at step 4. The environment selects how and where:
 //   NUDGE_TEST_FAILURE   what fail_if_selected does.
 //   NUDGE_TEST_CALLBACK  a function of the core API, which fails in every patch. By default a mesh kernel fails in one.
+//                        "borrowed_task" fails only on a copy of a patch, and "any_task" in every step.
 //   NUDGE_TEST_MARKER    a path. Only the first execution fails, and creates it.
 #include <nudge/main.h>
 #include <nudge/mesh.h>
