@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 import tarfile
-from pathlib import Path
 
 import pytest
 
@@ -116,7 +115,8 @@ def test_each_node_continues_from_its_own_former_directory(source, tmp_path, pro
     addresses = [processes.reserve_address() for _ in range(5)]
     nodes = [processes.start_process(BINARY_DIRECTORY / PROGRAM, "node", "--listen", address, "--join",
                                      ",".join(addresses), "--secret-file", source / "cluster/secret", "--data-dir",
-                                     tmp_path / f"new/{index}", "--from", source / f"cluster/n{index:02}", "--steps", 16)
+                                     tmp_path / f"new/{index}", "--from", source / f"cluster/n{index:02}",
+                                     "--steps", 16)
              for index, address in enumerate(addresses)]
     for node in nodes:
         node.wait_for_exit()

@@ -103,7 +103,8 @@ def test_live_page_follows_a_pause_and_shows_names_as_text(
 
 def read_table(browser: webdriver.Chrome, element_id: str) -> list[list[str]]:
     return browser.execute_script(
-        "return [...document.getElementById(arguments[0]).rows].map(row => [...row.cells].map(cell => cell.textContent))",
+        "return [...document.getElementById(arguments[0]).rows]"
+        ".map(row => [...row.cells].map(cell => cell.textContent))",
         element_id)
 
 

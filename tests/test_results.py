@@ -30,7 +30,8 @@ def test_the_series_has_the_dropped_and_the_skipped_steps(run_directory, locatio
     assert list(series) == ["step", "total", "time", "marker", "mass"]
     assert series["step"].tolist() == series["marker"][:, 0].tolist() == (2 * series["time"]).tolist() == list(steps)
     # Step 20 regrids without a change.
-    assert series["mass"][-1] == pytest.approx(sum(patch.fields["density"].sum() for patch in client.read_mesh_patches(20)))
+    expected_mass = sum(patch.fields["density"].sum() for patch in client.read_mesh_patches(20))
+    assert series["mass"][-1] == pytest.approx(expected_mass)
     assert client.read_series("mass", first_step=21)["mass"].size == 0
     output = run_nudge("series", "--data-dir", run_directory / location, "--name", "time", "--from", 4, "--to", 5)
     assert output.stdout == "step,time\n4,2\n5,2.5\n"

@@ -31,7 +31,7 @@ class PatchState final : public PatchEditor {
 
   [[nodiscard]] const Token& get_token() const { return token_; }
   void set_token(const Token& token) { token_ = token; }
-  [[nodiscard]] ConstBytes get_descriptor() const { return descriptor_.get_bytes(); }
+  [[nodiscard]] ConstBytes get_descriptor() const override { return descriptor_.get_bytes(); }
   [[nodiscard]] std::uint64_t get_size_bytes() const;
   /// Bytes that the next record would not have to store again.
   [[nodiscard]] std::uint64_t count_stored_bytes() const;
