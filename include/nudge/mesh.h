@@ -37,6 +37,7 @@ namespace nudge::mesh {
 enum class Refinement : std::uint8_t { kCoarsen, kKeep, kRefine };
 
 using KernelFunction = std::function<void(Region&)>;
+using BoundaryKernel = std::function<void(WallRegion&)>;
 using RefinementCriterion = std::function<Refinement(const Region&)>;
 /// Returns the bytes that `step` rewrites in a payload of `size_bytes` > 0. May be empty.
 using PayloadWindow = std::function<ByteRange(Step step, std::uint64_t size_bytes)>;
@@ -110,6 +111,9 @@ class SimulationBase : public Application {
   /// Called for each patch that a regrid creates, after its fields have been prolonged or restricted. It may change
   /// them in place, for example to evaluate a metric or an equilibrium at the new resolution.
   void set_regrid_hook(KernelFunction hook);
+  /// `kernel` sets the ghost cells of `field` beyond the walls of `axis` whenever they are read. It may read all
+  /// scalars, and the current values of the fields `inputs`.
+  void set_boundary_kernel(Field field, int axis, const std::vector<Field>& inputs, BoundaryKernel kernel);
 
   KernelBuilder add_kernel(std::string name, KernelFunction kernel);
   /// Advances `state` by -dt div flux, and conserves its integral across levels. compute_flux(region, axis, flux) is a

@@ -42,6 +42,23 @@ class Control : public GlobalState {
   ~Control() = default;
 };
 
+/// The argument of a boundary kernel: the ghost cells of one field beyond one wall of one patch.
+class WallRegion : public GlobalState {
+ public:
+  [[nodiscard]] virtual const PatchGeometry& get_geometry() const = 0;
+  [[nodiscard]] virtual bool is_upper() const = 0;
+  [[nodiscard]] virtual Box get_ghost_box() const = 0;
+  /// The index at the same distance inside the wall as `ghost` is outside it.
+  [[nodiscard]] virtual Index get_mirror_index(const Index& ghost) const = 0;
+  /// The kernel's own field with its ghost cells, or one of its `inputs` without.
+  [[nodiscard]] virtual InputView read(Field field) const = 0;
+  /// The values in the ghost box, initially those of the field's `wall` function.
+  [[nodiscard]] virtual OutputView write_ghosts() = 0;
+
+ protected:
+  ~WallRegion() = default;
+};
+
 /// The cells of one patch that one task updates. An access that the kernel did not declare throws Error.
 class Region : public GlobalState {
  public:
@@ -88,9 +105,9 @@ class Region : public GlobalState {
   /// Calls function(Index) for the lower face along `axis` of each cell, and for the upper faces of the patch.
   template <typename Function>
   [[gnu::flatten]] void for_each_face(int axis, Function&& function) const {
-    const int patch_cells = get_geometry().patch_cells;
+    const int patch_cells = get_geometry().patch_shape.at(axis);
     for (Box box : get_boxes()) {
-      if (box.upper.at(axis) == patch_cells || computes_fluxes_) ++box.upper[axis];
+      if (box.upper[axis] == patch_cells || computes_fluxes_) ++box.upper[axis];
       if (!detail::kCanSpeculate || !is_speculative_) {
         run_loop<false>(box, axis, function);
       } else if (computes_fluxes_) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "nudge/core.h"
 #include "nudge/mesh_types.h"
@@ -13,6 +14,34 @@
 namespace nudge::mesh {
 
 enum class Boundary : std::uint8_t { kPeriodic, kWall };
+
+/// Values that have crossed a Connection into a patch, to be converted in place to that patch's frame.
+struct ConnectionValues {
+  Field field;
+  bool is_flux = false;   ///< Time-integrated fluxes of `field` through the connected face, instead of its ghost cells.
+  bool is_upper = false;  ///< The side of the receiving patch. True for the patches of Connection::from.
+  PatchGeometry geometry;  ///< Of the receiving patch.
+  Box box;
+  OutputView values;
+};
+
+/// Ghost cells beyond the upper side of a Connection get the values at `distance` further along `axis`, and those
+/// beyond its lower side the reverse. The axis must be periodic, unrefined and one patch long.
+struct TwistShift {
+  int axis = 2;
+  /// Gets a point on the upper face of Connection::from, at the domain's lower end of `axis`.
+  std::function<double(const Point&)> distance;
+};
+
+/// Joins the upper faces along `axis` of the root patches `from` to the lower faces of an equal box of root patches. A
+/// face that loses its neighbor to a connection, and is in no other, becomes a wall.
+struct Connection {
+  int axis = 0;
+  Box from;    ///< One patch thick along `axis`.
+  Index to{};  ///< The root patch that follows from.lower.
+  std::optional<TwistShift> twist_shift;
+  std::function<void(const ConnectionValues&)> transform;  ///< Optional. Runs after the twist_shift.
+};
 
 /// Entries for axis 2 are ignored in 2D.
 struct MeshOptions {
@@ -30,6 +59,9 @@ struct MeshOptions {
   /// How far, in cells of max_level, a feature can move in regrid_interval + 1 steps. The patches around one that is
   /// tagged kRefine then refine early enough that the feature does not leave its level.
   int refinement_buffer = 0;
+  Index patch_shape{};                                 ///< Cells per patch along each axis. Even, or 0 for patch_cells.
+  std::array<bool, 3> refined_axes{true, true, true};  ///< The axes along which a refinement halves a patch.
+  std::vector<Connection> connections;
 };
 
 /// How a coarse cell is divided into fine ghost cells or children. All three conserve the cell's average.

@@ -62,7 +62,7 @@ struct Scalar {
   std::uint32_t index = 0;
 };
 
-/// The values of a field on one patch. Cells are indexed from 0 to patch_cells - 1, and ghost cells lie outside that
+/// The values of a field on one patch. Cells are indexed from 0 to patch_shape - 1, and ghost cells lie outside that
 /// range. Face i is the lower face of cell i. A view is valid until the function that obtained it returns.
 template <typename Value>
 struct ArrayView {
@@ -132,13 +132,14 @@ using OutputView = ArrayView<double>;
 struct PatchGeometry {
   PatchId id;
   int dimension_count = 0;
-  int patch_cells = 0;
+  int patch_cells = 0;  ///< patch_shape[0].
   int level = 0;
   Index position{};   ///< In patches of this level, from the domain's lower corner.
   Point lower{};      ///< The coordinates of the patch's lower corner.
   Point cell_size{};  ///< 1 along axis 2 of a 2D mesh.
   Point domain_center{};
   Point center_offset{};  ///< From domain_center to the center of cell {0, 0, 0}, in cells.
+  Index patch_shape{};    ///< The cell count along each axis.
 
   [[nodiscard]] double get_cell_volume() const { return cell_size[0] * cell_size[1] * cell_size[2]; }
   /// Measured from the domain's center, so that mirrored cells have exactly opposite distances from it.

@@ -44,7 +44,11 @@ class MeshLayout:
         if version != str(DESCRIPTOR_VERSION):
             raise NudgeError(f"the run has mesh descriptors of version {version}, expected {DESCRIPTOR_VERSION}")
         self.root_patches = tuple(map(int, configuration["amr.root_patches"].split()))
-        self.patch_cells = int(configuration["amr.patch_cells"])
+        cell_counts = tuple(map(int, configuration["amr.patch_cells"].split()))
+        self.patch_cells = cell_counts[0]
+        self.patch_shape = cell_counts if len(cell_counts) > 1 else cell_counts * len(self.root_patches)
+        refined_flags = configuration.get("amr.refined_axes", "1 1 1").split()
+        self.refined_axes = tuple(flag == "1" for flag in refined_flags[:len(self.root_patches)])
         self.lower = tuple(map(float, configuration["amr.lower"].split()))
         self.upper = tuple(map(float, configuration["amr.upper"].split()))
         self._scalar_names = _find_names(configuration, "scalar")
@@ -56,14 +60,15 @@ class MeshLayout:
         level, *position, scalar_count = DESCRIPTOR_HEADER.unpack_from(patch.descriptor)
         position = position[:len(self.root_patches)]
         scalars = struct.unpack_from(f"<{scalar_count}d", patch.descriptor, DESCRIPTOR_HEADER.size)
-        cell_size = tuple((upper - lower) / (root_count * self.patch_cells << level)
-                          for lower, upper, root_count in zip(self.lower, self.upper, self.root_patches))
+        cell_size = tuple((upper - lower) / (root_count * cell_count << level * is_refined)
+                          for lower, upper, root_count, cell_count, is_refined
+                          in zip(self.lower, self.upper, self.root_patches, self.patch_shape, self.refined_axes))
         return MeshPatch(
             id=patch.id,
             level=level,
             position=tuple(position),
-            lower=tuple(lower + index * self.patch_cells * size
-                        for lower, index, size in zip(self.lower, position, cell_size)),
+            lower=tuple(lower + index * count * size
+                        for lower, index, count, size in zip(self.lower, position, self.patch_shape, cell_size)),
             cell_size=cell_size,
             fields={name: np.moveaxis(patch.blocks[1 + index].view("<f8").reshape(self._field_shapes[index], order="F"),
                                       -1, 0)
@@ -75,7 +80,7 @@ class MeshLayout:
     def _compute_shape(self, configuration: Mapping[str, str], index: int) -> tuple[int, ...]:
         """Returns the extents of field `index`, the fastest first."""
         face_axis = int(configuration[f"amr.field.{index}.face_axis"])
-        extents = (self.patch_cells + (axis == face_axis) for axis in range(len(self.root_patches)))
+        extents = (cell_count + (axis == face_axis) for axis, cell_count in enumerate(self.patch_shape))
         return (*extents, int(configuration[f"amr.field.{index}.component_count"]))
 
 

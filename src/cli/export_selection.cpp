@@ -58,7 +58,7 @@ RecordSelection select_mesh_records(const ExportTarget& target, const mesh::Conf
     mesh::PatchLocation location = topology.get_numbering().get_location(patch);
     if (target.is_plotfile()) {
       // Each coarser grid is restricted from all of its children.
-      while (location.level > 0) location = mesh::get_parent(location);
+      location = topology.get_ancestor(location, 0);
     } else if (location.level != target.level.value_or(location.level)) {
       return false;
     }

@@ -2,13 +2,25 @@
 
 #include <algorithm>
 
+#include "mesh/connection_transform.h"
 #include "mesh/halo.h"
 
 namespace nudge::mesh {
 namespace {
 
-bool is_finer_face(const Link& link) { return link.is_finer() && link.is_face(); }
-bool is_coarser_face(const Link& link) { return link.is_coarser() && link.is_face(); }
+enum class FluxRole : std::uint8_t { kNone, kSender, kReceiver };
+
+FluxRole get_flux_role(const PatchStage& stage, const Link& link) {
+  if (!link.is_face()) return FluxRole::kNone;
+  if (link.is_finer()) return FluxRole::kReceiver;
+  if (link.is_coarser()) return FluxRole::kSender;
+  if (stage.program.topology.find_transform(stage.get_location(), link) == nullptr) return FluxRole::kNone;
+  return link.direction[link.get_face_axis()] > 0 ? FluxRole::kSender : FluxRole::kReceiver;
+}
+
+bool has_flux_role(const PatchStage& stage, FluxRole role) {
+  return std::ranges::any_of(stage.get_links(), [&](const Link& link) { return get_flux_role(stage, link) == role; });
+}
 
 /// Takes the fluxes from face fields.
 class FieldFluxCorrection final : public FluxCorrection {
@@ -89,8 +101,7 @@ std::vector<FieldSpec> create_flux_specs(const Program& program, Field state) {
 }
 
 bool needs_flux_correction(const PatchStage& stage) {
-  return std::ranges::any_of(stage.get_links(), is_finer_face) ||
-         std::ranges::any_of(stage.get_links(), is_coarser_face);
+  return has_flux_role(stage, FluxRole::kReceiver) || has_flux_role(stage, FluxRole::kSender);
 }
 
 FluxCorrection::FluxCorrection(const Program& program, Field state)
@@ -102,7 +113,7 @@ void FluxCorrection::compile(Program& program) {
   send_task_ = program.add_task_type("send_fluxes", std::bind_front(&FluxCorrection::send_fluxes, this));
   apply_task_ = program.add_task_type("apply_fluxes", [this](const PatchStage& stage, TaskContext& task) {
     for (const Link& link : stage.get_links()) {
-      if (is_finer_face(link)) correct_face(stage, task, link);
+      if (get_flux_role(stage, link) == FluxRole::kReceiver) correct_face(stage, task, link);
     }
   });
 }
@@ -113,16 +124,18 @@ MessageChannel FluxCorrection::get_channel(const PatchStage& stage, int fine_sub
 }
 
 void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
-  if (std::ranges::any_of(stage.get_links(), is_coarser_face)) {
+  if (has_flux_role(stage, FluxRole::kSender)) {
     declare_flux_reads(builder.add_task(send_task_, 0, TaskKind::kCommunication));
     for (const Link& link : stage.get_links()) {
-      if (is_coarser_face(link)) builder.sends(link.id, get_channel(stage, 0).get_send_tag(link));
+      if (get_flux_role(stage, link) == FluxRole::kSender)
+        builder.sends(link.id, get_channel(stage, 0).get_send_tag(link));
     }
   }
-  if (std::ranges::none_of(stage.get_links(), is_finer_face)) return;
+  if (!has_flux_role(stage, FluxRole::kReceiver)) return;
   declare_flux_reads(builder.add_task(apply_task_, 0, TaskKind::kCommunication).writes(get_current_block(state_)));
   for (const Link& link : stage.get_links()) {
-    for (int substep = 0; is_finer_face(link) && substep < count_fine_substeps(); ++substep) {
+    for (int substep = 0; get_flux_role(stage, link) == FluxRole::kReceiver && substep < count_fine_substeps(link);
+         ++substep) {
       builder.receives(link.id, get_channel(stage, substep).get_receive_tag(link));
     }
   }
@@ -131,14 +144,14 @@ void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builde
 void FluxCorrection::send_fluxes(const PatchStage& stage, TaskContext& task) const {
   const Topology& topology = stage.program.topology;
   for (const Link& link : stage.get_links()) {
-    if (!is_coarser_face(link)) continue;
+    if (get_flux_role(stage, link) != FluxRole::kSender) continue;
     const int axis = link.get_face_axis();
     const FieldSpec& flux = fluxes_[axis];
     const Box faces = get_sent_box(topology, flux, link.get_reverse());
     const MutableBytes message =
         task.send(link.id, get_channel(stage, 0).get_send_tag(link), flux.count_values(faces) * sizeof(double));
-    restrict_values(flux, read_fluxes(task, flux, link.direction[axis] > 0),
-                    make_view(view_as<double>(message).data(), faces), faces);
+    (link.is_coarser() ? restrict_values : copy_values)(flux, read_fluxes(task, flux, link.direction[axis] > 0),
+                                                        make_view(view_as<double>(message).data(), faces), faces);
   }
 }
 
@@ -150,9 +163,17 @@ void FluxCorrection::correct_face(const PatchStage& stage, TaskContext& task, co
   const Box faces = get_ghost_box(stage.program.topology, fluxes_[axis], link);
   const InputView coarse_flux = read_fluxes(task, fluxes_[axis], is_upper);
   std::array<InputView, 2> fine_fluxes;
-  for (int substep = 0; substep < count_fine_substeps(); ++substep) {
+  for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
     const ConstBytes message = task.receive(link.id, get_channel(stage, substep).get_receive_tag(link));
     fine_fluxes[substep] = make_view(view_as<double>(message).data(), faces);
+    if (const Connection* connection = stage.program.topology.find_transform(stage.get_location(), link)) {
+      thread_local std::array<std::vector<double>, 2> buffers;
+      const OutputView copy = make_scratch_view(buffers[substep], fluxes_[axis], faces);
+      copy_values(fluxes_[axis], fine_fluxes[substep], copy, faces);
+      apply_transform(stage.program.topology, *connection, fluxes_[axis],
+                      {state_, true, is_upper, stage.get_geometry(), faces, copy});
+      fine_fluxes[substep] = make_input_view(copy);
+    }
   }
   const PatchGeometry geometry = stage.get_geometry();
   faces.for_each_index([&](const Index& face) {
@@ -161,7 +182,7 @@ void FluxCorrection::correct_face(const PatchStage& stage, TaskContext& task, co
     const double factor = -link.direction[axis] / (geometry.cell_size[axis] * weight);
     for (int component = 0; component < spec.component_count; ++component) {
       double excess = -*coarse_flux.get_address(face, component);
-      for (int substep = 0; substep < count_fine_substeps(); ++substep) {
+      for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
         excess += *fine_fluxes[substep].get_address(face, component);
       }
       *state.get_address(cell, component) += factor * excess;

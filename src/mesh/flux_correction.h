@@ -1,4 +1,5 @@
-// Replaces the flux through a coarse patch's face by the average of its finer neighbors' fluxes.
+// Replaces the flux through a coarse patch's face by the average of its finer neighbors' fluxes. At a connection
+// with a transform, patches of one level also compute different fluxes, and that of the upper face is used by both.
 #pragma once
 
 #include <array>
@@ -10,7 +11,7 @@ namespace nudge::mesh {
 
 /// The shapes of the fluxes of `state`, by axis.
 [[nodiscard]] std::vector<FieldSpec> create_flux_specs(const Program& program, Field state);
-/// False if the patch shares no face with another level.
+/// False if the patch shares no face with another level, and none over a connection with a transform.
 [[nodiscard]] bool needs_flux_correction(const PatchStage& stage);
 
 class FluxCorrection : public Operation {
@@ -28,7 +29,9 @@ class FluxCorrection : public Operation {
   [[nodiscard]] virtual InputView read_fluxes(const TaskContext& task, const FieldSpec& flux, bool is_upper) const = 0;
 
   [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int fine_substep) const;
-  [[nodiscard]] int count_fine_substeps() const { return scope.is_in_subcycle ? 2 : 1; }
+  [[nodiscard]] int count_fine_substeps(const Link& link) const {
+    return scope.is_in_subcycle && link.is_finer() ? 2 : 1;
+  }
   void send_fluxes(const PatchStage& stage, TaskContext& task) const;
   void correct_face(const PatchStage& stage, TaskContext& task, const Link& link) const;
 

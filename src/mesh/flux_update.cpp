@@ -67,12 +67,18 @@ NUDGE_VECTOR_LOOPS void apply_plane(const DivergencePlane plane, double* __restr
   }
 }
 
+/// The values of `flux` on the largest face of the patch.
+std::size_t count_boundary_values(const FieldSpec& flux) {
+  const Box cells{{}, shift_index(flux.owned_box.upper, *flux.face_axis, -1)};
+  return flux.count_values(cells) / std::ranges::min(std::span(cells.upper).first(flux.dimension_count));
+}
+
 /// Views the part of `values` that holds `flux` on one face of the patch.
 template <typename Value>
 ArrayView<Value> view_boundary_fluxes(std::span<Value> values, const FieldSpec& flux, bool is_upper) {
   const int axis = *flux.face_axis;
   const Box faces = get_layer(flux.owned_box, axis, is_upper ? flux.owned_box.upper[axis] - 1 : 0);
-  return make_view(&values[(2 * axis + (is_upper ? 1 : 0)) * flux.count_values(faces)], faces);
+  return make_view(&values[(2 * axis + (is_upper ? 1 : 0)) * count_boundary_values(flux)], faces);
 }
 
 class FluxUpdate final : public KernelOperation {
@@ -128,7 +134,7 @@ class FluxUpdate final : public KernelOperation {
 
   void declare_boundary_accesses(const PatchStage& stage, StageBuilder& builder) const override {
     if (!needs_flux_correction(stage)) return;
-    const std::size_t face_value_count = fluxes_[0].count_values(get_layer(fluxes_[0].owned_box, 0, 0));
+    const std::size_t face_value_count = count_boundary_values(fluxes_[0]);
     builder.writes(boundary_fluxes_)
         .allocate_scratch(boundary_fluxes_, 2 * fluxes_.size() * face_value_count * sizeof(double));
   }
@@ -251,7 +257,7 @@ KernelBuilder SimulationBase::add_flux_operations(std::string name, Field state,
                                                   FluxFunction compute_flux, const RungeKuttaOptions& stage) {
   auto& update = program_->add_operation<FluxUpdate>(*program_, std::move(name), state, std::move(dt),
                                                      std::move(compute_flux), stage);
-  if (program_->topology.get_options().max_level > 0) {
+  if (program_->topology.get_options().max_level > 0 || program_->topology.has_transforms()) {
     append_flux_correction(*program_, std::make_unique<FluxUpdateCorrection>(*program_, update));
   }
   return KernelBuilder(update);

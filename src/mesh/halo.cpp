@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "mesh/connection_transform.h"
 #include "mesh/prolongation.h"
+#include "mesh/walls.h"
 
 namespace nudge::mesh {
 namespace {
@@ -22,51 +24,18 @@ void repeat_last_ghost(const FieldSpec& field, const Link& link, const Box& cove
   }
 }
 
-void fill_wall(const PatchStage& stage, const FieldSpec& field, int axis, bool is_upper, const OutputView& padded) {
-  const Topology& topology = stage.program.topology;
-  const PatchGeometry geometry = stage.get_geometry();
-  const Box padded_box = field.get_padded_box();
-  Box ghosts = field.corner_ghosts ? padded_box : field.owned_box;
-  // The corners beyond the wall of a later axis are filled with that wall, from the values that this one sets.
-  for (int later_axis = axis + 1; later_axis < field.dimension_count; ++later_axis) {
-    if (topology.touches_wall(stage.get_location(), later_axis, false)) ghosts.lower[later_axis] = 0;
-    if (topology.touches_wall(stage.get_location(), later_axis, true)) {
-      ghosts.upper[later_axis] = field.owned_box.upper[later_axis];
-    }
-  }
-  ghosts.lower[axis] = is_upper ? field.owned_box.upper[axis] : padded_box.lower[axis];
-  ghosts.upper[axis] = is_upper ? padded_box.upper[axis] : 0;
-  const int index_sum = (is_upper ? 2 * geometry.patch_cells : 0) - (field.face_axis == axis ? 0 : 1);
-  ghosts.for_each_index([&](const Index& index) {
-    WallGhost ghost{axis, is_upper, 0, get_coordinates(field, geometry, index), geometry.cell_size};
-    const Index mirror = shift_index(index, axis, index_sum - 2 * index[axis]);
-    for (; ghost.component < field.component_count; ++ghost.component) {
-      ghost.mirror_value = padded(mirror, ghost.component);
-      padded(index, ghost.component) = field.wall(ghost);
-    }
-  });
-}
-
-void fill_walls(const PatchStage& stage, const FieldSpec& field, const OutputView& padded) {
-  for (int axis = 0; axis < field.dimension_count; ++axis) {
-    for (const bool is_upper : {false, true}) {
-      if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) {
-        fill_wall(stage, field, axis, is_upper, padded);
-      }
-    }
-  }
-}
-
 /// The owner's lower corner, in its own cells from that of the neighbor.
 Index get_origin_in_neighbor(const Topology& topology, const Link& link) {
-  const int half_patch = topology.get_options().patch_cells / 2;
-  return {-link.offset[0] * half_patch, -link.offset[1] * half_patch, -link.offset[2] * half_patch};
+  const Index lower = topology.get_neighbor_box(link).lower;
+  return {-lower[0], -lower[1], -lower[2]};
 }
 
 /// The faces of the patch at `coarse` beyond which its finer neighbor at `link` has values of its own.
 FaceFlags find_known_faces(const Topology& topology, const FieldSpec& field, const PatchLocation& coarse,
-                           const Link& link) {
+                           const Link& link, const Connection* transform) {
   FaceFlags is_known{};
+  // The values of the finer patch are in another frame.
+  if (transform != nullptr) return is_known;
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     for (const bool is_upper : {false, true}) {
       const bool is_shared_face = link.is_face() && link.direction[axis] == (is_upper ? 1 : -1);
@@ -119,8 +88,9 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
   };
   const auto prolong_into = [&](const OutputView& target) {
     for_each_halo([&](const CoarseHalo& halo, const auto& shift, const Box& ghosts) {
-      const PatchLocation coarse = get_neighbor_location(stage.get_location(), *halo.link);
-      const FaceFlags is_known = find_known_faces(topology, field, coarse, halo.link->get_reverse());
+      const PatchLocation coarse = topology.get_neighbor_location(stage.get_location(), *halo.link);
+      const FaceFlags is_known = find_known_faces(topology, field, coarse, halo.link->get_reverse(),
+                                                  topology.find_transform(stage.get_location(), *halo.link));
       prolong_values(field, {halo.values, {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
     });
   };
@@ -140,13 +110,13 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
 
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   if (!field.corner_ghosts && !link.is_face()) return {};
-  const int patch_cells = topology.get_options().patch_cells;
+  const Box neighbor = topology.get_neighbor_box(link);
   const auto get_margin = [&](int axis) {
     return link.direction[axis] != 0 || field.corner_ghosts ? field.exchange_width : 0;
   };
-  const auto get_lower = [&](int axis) { return std::max(link.offset[axis] * (patch_cells / 2), -get_margin(axis)); };
+  const auto get_lower = [&](int axis) { return std::max(neighbor.lower[axis], -get_margin(axis)); };
   const auto get_upper = [&](int axis) {
-    return std::min((link.offset[axis] + link.size) * (patch_cells / 2), patch_cells + get_margin(axis)) +
+    return std::min(neighbor.upper[axis], topology.get_cell_box().upper[axis] + get_margin(axis)) +
            (field.face_axis == axis ? 1 : 0);
   };
   const bool is_3d = field.dimension_count == 3;
@@ -204,8 +174,10 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
       const Box box = get_sent_box(program.topology, spec, reverse);
       if (box.is_empty()) continue;
       if (link.is_finer()) {
-        pack_coarse_values(spec, find_known_faces(program.topology, spec, stage_.get_location(), link), sources[index],
-                           make_view(values, box), box);
+        pack_coarse_values(spec,
+                           find_known_faces(program.topology, spec, stage_.get_location(), link,
+                                            program.topology.find_transform(stage_.get_location(), link)),
+                           sources[index], make_view(values, box), box);
       } else {
         (link.is_coarser() ? restrict_values : copy_values)(spec, sources[index], make_view(values, box), box);
       }
@@ -258,7 +230,8 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayL
     // After the halos, so that the patch keeps its own values on the faces that it shares.
     copy_values(field, views[field_index], padded, field.owned_box);
     if (!coarse_halos.empty()) prolong_ghosts(stage_, field, coarse_halos, padded);
-    if (field.wall) fill_walls(stage_, field, padded);
+    if (program.topology.has_transforms()) transform_ghosts(stage_, fields_[field_index], field, padded);
+    if (field.wall) fill_walls(stage_, task, fields_[field_index], padded);
     views[field_index] = make_input_view(padded);
   }
   return std::span(views).first(fields_.size());

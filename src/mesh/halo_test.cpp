@@ -134,6 +134,20 @@ TEST(Halo, ReproducesPolynomialsAcrossLevelsIn3D) {
   }
 }
 
+TEST(Halo, ReproducesPolynomialsWithUnrefinedAxes) {
+  for (int mask = 1; mask < 7; ++mask) {
+    for (const bool corner_ghosts : {false, true}) {
+      check_ghosts_under_random_regrids(3,
+                                        {.root_patches = {2, 3, 2},
+                                         .max_level = 1,
+                                         .boundaries = kWalls,
+                                         .patch_shape = {4, 6, 4},
+                                         .refined_axes = {(mask & 1) != 0, (mask & 2) != 0, (mask & 4) != 0}},
+                                        1, corner_ghosts, 7);
+    }
+  }
+}
+
 TEST(Halo, LayersBeyondAFinerNeighborRepeatItsLast) {
   Simulation<2> simulation({.root_patches = {2, 1}, .patch_cells = 4, .max_level = 1, .refine_initial_state = true});
   const Field field = simulation.add_field("x", {.halo_width = 4, .repeats_last_ghost = true});

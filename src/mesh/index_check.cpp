@@ -156,7 +156,11 @@ bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k) noexcep
 }
 
 void detail::throw_index_error(const AccessRule* rule, int i, int j, int k, int component) {
-  if (rule == nullptr) throw Error(fmt::format("component {} exceeds the component_count of its view", component));
+  if (rule == nullptr) {
+    throw Error(
+        fmt::format("index ({}, {}, {}) is outside its view, or component {} exceeds the component_count of its view",
+                    i, j, k, component));
+  }
   throw Error(rule->describe_violation({i, j, k}, component));
 }
 

@@ -33,7 +33,7 @@ std::string SimulationBase::describe_patch(PatchId patch, ConstBytes /*descripto
   std::vector<std::string> ranges;
   for (int axis = 0; axis < geometry.dimension_count; ++axis) {
     const double lower = geometry.lower[axis];
-    ranges.push_back(fmt::format("[{:g}, {:g}]", lower, lower + geometry.patch_cells * geometry.cell_size[axis]));
+    ranges.push_back(fmt::format("[{:g}, {:g}]", lower, lower + geometry.patch_shape[axis] * geometry.cell_size[axis]));
   }
   return fmt::format("level {}, position ({}), coordinates {}", geometry.level,
                      fmt::join(std::span(geometry.position).first(geometry.dimension_count), ", "),

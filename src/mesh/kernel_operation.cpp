@@ -143,7 +143,7 @@ void KernelOperation::split_patch(const Program& program) {
   const int boundary_width = compute_boundary_width(program);
   if (accesses.halo_fields.empty()) interior_task_count = 0;
   boundary_boxes_ = {topology.get_cell_box()};
-  if (interior_task_count == 0 || 2 * boundary_width >= topology.get_options().patch_cells) return;
+  if (interior_task_count == 0 || 2 * boundary_width >= topology.get_min_extent()) return;
   boundary_boxes_.clear();
   interior_box_ = topology.get_cell_box();
   for (int axis = topology.get_dimension_count() - 1; axis >= 0; --axis) {

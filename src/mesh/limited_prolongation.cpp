@@ -37,7 +37,7 @@ class CellDivider {
   CellDivider(const FieldSpec& field, const InputView& source, const FineSurroundings& surroundings)
       : field_(field), source_(source), surroundings_(surroundings) {
     for (int axis = 0; axis < field.dimension_count; ++axis) {
-      if (field.face_axis != axis) axes_[axis_count_++] = axis;
+      if (field.is_divided(axis)) axes_[axis_count_++] = axis;
     }
   }
 
@@ -71,7 +71,7 @@ class CellDivider {
   [[nodiscard]] std::array<double, 2> average_fine_layer(Index first_child, int component, int normal, bool is_upper,
                                                          int distance, int split_axis) const {
     const InputView& values = surroundings_.values;
-    if (field_.face_axis) first_child[*field_.face_axis] *= 2;
+    if (field_.face_axis) first_child[*field_.face_axis] <<= field_.level_shifts[*field_.face_axis];
     first_child[normal] += is_upper ? 2 + distance : -1 - distance;
     std::array<std::ptrdiff_t, 2> strides{};
     for (int slot = 0, count = 0; slot < axis_count_; ++slot) {
@@ -175,7 +175,7 @@ class CellDivider {
 
 Box coarsen_box(const FieldSpec& field, Box box) {
   for (int axis = 0; axis < field.dimension_count; ++axis) {
-    if (field.face_axis == axis) continue;
+    if (!field.is_divided(axis)) continue;
     box.lower[axis] /= 2;
     box.upper[axis] = (box.upper[axis] + 1) / 2;
   }

@@ -54,11 +54,12 @@ Index add_corner(Index position, unsigned corner, int bit) {
 
 }  // namespace
 
-PatchNumbering::PatchNumbering(int dimension_count, const Index& root_patches, int max_level)
+PatchNumbering::PatchNumbering(int dimension_count, const Index& root_patches, int max_level, const Index& level_shifts)
     : dimension_count_(dimension_count),
       root_patches_(root_patches),
       root_bit_count_(std::bit_width(static_cast<unsigned>(std::ranges::max(root_patches) - 1))),
-      max_level_(max_level) {
+      max_level_(max_level),
+      level_shifts_(level_shifts) {
   const int max_bit_count = (63 - kLevelBitCount) / dimension_count;
   if (root_bit_count_ + max_level > max_bit_count) {
     throw Error(fmt::format("root_patches {} with max_level {} exceeds 2^{} finest patches along an axis",
@@ -67,11 +68,13 @@ PatchNumbering::PatchNumbering(int dimension_count, const Index& root_patches, i
 }
 
 PatchId PatchNumbering::get_id(const PatchLocation& location) const {
+  Index position = location.position;
+  for (int axis = 0; axis < 3; ++axis) position[axis] <<= location.level * (1 - level_shifts_[axis]);
   CurveOrientation orientation(dimension_count_);
   std::uint64_t key = 0;
   for (int bit = root_bit_count_ + location.level - 1; bit >= 0; --bit) {
     unsigned corner = 0;
-    for (int axis = 0; axis < dimension_count_; ++axis) corner |= ((location.position[axis] >> bit) & 1U) << axis;
+    for (int axis = 0; axis < dimension_count_; ++axis) corner |= ((position[axis] >> bit) & 1U) << axis;
     const unsigned digit = orientation.find_digit(corner);
     key = key << dimension_count_ | digit;
     orientation.enter_subcube(digit);
@@ -88,6 +91,7 @@ PatchLocation PatchNumbering::get_location(PatchId id) const {
     location.position = add_corner(location.position, orientation.get_corner(digit), bit);
     orientation.enter_subcube(digit);
   }
+  for (int axis = 0; axis < 3; ++axis) location.position[axis] >>= location.level * (1 - level_shifts_[axis]);
   return location;
 }
 

@@ -19,10 +19,11 @@ struct PatchLocation {
 
 /// An id is the patch's Hilbert index in the smallest power-of-two cube that holds the domain, scaled to the finest
 /// level, followed by its level. So a patch's descendants directly follow it in id order. It needs no table.
+/// Along an axis whose entry of `level_shifts` is 0, a patch is numbered as the lowest of the cubes that it spans.
 class PatchNumbering {
  public:
   /// Throws Error if the ids do not fit 63 bits or the positions 30.
-  PatchNumbering(int dimension_count, const Index& root_patches, int max_level);
+  PatchNumbering(int dimension_count, const Index& root_patches, int max_level, const Index& level_shifts = {1, 1, 1});
 
   [[nodiscard]] PatchId get_id(const PatchLocation& location) const;
   [[nodiscard]] PatchLocation get_location(PatchId id) const;
@@ -38,6 +39,7 @@ class PatchNumbering {
   Index root_patches_;
   int root_bit_count_;
   int max_level_;
+  Index level_shifts_;
 };
 
 }  // namespace nudge::mesh

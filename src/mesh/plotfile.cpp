@@ -30,8 +30,34 @@ void check_fits_format(std::uint64_t value, std::string_view description) {
 void check_level_fits_format(const Topology& topology, int level) {
   const MeshOptions& options = topology.get_options();
   for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
-    check_fits_format((static_cast<std::uint64_t>(options.root_patches[axis]) << level) * options.patch_cells,
+    check_fits_format((static_cast<std::uint64_t>(options.root_patches[axis]) << level) * options.patch_shape[axis],
                       fmt::format("the cell count of level {} along axis {}", level, axis));
+  }
+}
+
+/// By axis, the base-2 logarithm of the number of plotfile cells in one cell of `level`.
+Index get_repeat_shifts(const Topology& topology, int level) {
+  Index shifts{};
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    if (!topology.get_options().refined_axes[axis]) shifts[axis] = level;
+  }
+  return shifts;
+}
+
+void write_repeated_cells(std::ofstream& file, std::span<const double> values, const Box& cells, const Index& shifts) {
+  const auto write_values = [&](std::span<const double> part) {
+    file.write(reinterpret_cast<const char*>(part.data()), static_cast<std::streamsize>(part.size_bytes()));
+  };
+  if (shifts == Index{}) return write_values(values);
+  check_fits_format(cells.count_indices() << (shifts[0] + shifts[1] + shifts[2]), "the cell count of a grid");
+  std::vector<double> row(cells.upper[0] << shifts[0]);
+  const Box rows{{}, {1, cells.upper[1] << shifts[1], cells.upper[2] << shifts[2]}};
+  for (std::size_t offset = 0; offset < values.size(); offset += cells.count_indices()) {
+    rows.for_each_index([&, view = make_view(&values[offset], cells)](const Index& start) {
+      const double* source = view.get_address({0, start[1] >> shifts[1], start[2] >> shifts[2]});
+      for (std::size_t i = 0; i < row.size(); ++i) row[i] = source[i >> shifts[0]];
+      write_values(row);
+    });
   }
 }
 
@@ -59,8 +85,12 @@ std::vector<Number> read_numbers(const Configuration& configuration, const std::
 
 Topology read_topology(const Configuration& configuration) {
   const std::vector<int> root_patches = read_numbers<int>(configuration, "amr.root_patches");
-  MeshOptions options{.patch_cells = read_numbers<int>(configuration, "amr.patch_cells")[0],
-                      .max_level = read_numbers<int>(configuration, "amr.max_level")[0]};
+  const std::vector<int> patch_shape = read_numbers<int>(configuration, "amr.patch_cells");
+  MeshOptions options{.patch_cells = patch_shape[0], .max_level = read_numbers<int>(configuration, "amr.max_level")[0]};
+  std::ranges::copy(patch_shape, options.patch_shape.begin());
+  if (configuration.contains("amr.refined_axes")) {
+    std::ranges::copy(read_numbers<int>(configuration, "amr.refined_axes"), options.refined_axes.begin());
+  }
   std::ranges::copy(root_patches, options.root_patches.begin());
   std::ranges::copy(read_numbers<double>(configuration, "amr.lower"), options.lower.begin());
   std::ranges::copy(read_numbers<double>(configuration, "amr.upper"), options.upper.begin());
@@ -105,8 +135,7 @@ PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, st
   check_level_fits_format(topology_, 0);
   read_fields(configuration);
   if (fields_.empty()) throw Error("the run has no persistent field to write to a plotfile");
-  variables_.component_count = static_cast<int>(variable_names_.size());
-  variables_.dimension_count = topology_.get_dimension_count();
+  variables_ = create_field_spec(topology_, "variables", {.component_count = static_cast<int>(variable_names_.size())});
   for (int index = 0; index < kMaxScalarCount; ++index) {
     const auto entry = configuration.find(fmt::format("amr.scalar.{}.name", index));
     if (entry != configuration.end() && entry->second == "time") time_scalar_index_ = index;
@@ -165,10 +194,10 @@ void PlotfileWriter::write_grid(const PatchLocation& location, std::span<const d
     grid.minima.push_back(minimum);
     grid.maxima.push_back(maximum);
   }
-  level.data_file << fmt::format("FAB {}{} {}\n", kNumberFormat, format_index_box(location.position, {1, 1, 1}),
+  level.data_file << fmt::format("FAB {}{} {}\n", kNumberFormat,
+                                 format_index_box(location.level, location.position, {1, 1, 1}),
                                  variable_names_.size());
-  level.data_file.write(reinterpret_cast<const char*>(values.data()),
-                        static_cast<std::streamsize>(values.size_bytes()));
+  write_repeated_cells(level.data_file, values, cells, get_repeat_shifts(topology_, location.level));
 }
 
 void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const double> values) {
@@ -179,13 +208,12 @@ void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const dou
 
   // In id order, a patch's descendants are consecutive.
   level.parent_values.resize(values.size());
-  const int half_patch = topology_.get_options().patch_cells / 2;
   OutputView quadrant = make_view(level.parent_values.data(), cells);
-  quadrant.origin = quadrant.get_address(get_child_box(variables_, location, half_patch).lower);
-  restrict_values(variables_, make_view(values.data(), cells), quadrant, get_child_box(variables_, {}, half_patch));
-  if (++level.sibling_count < 1 << topology_.get_dimension_count()) return;
+  quadrant.origin = quadrant.get_address(get_child_box(variables_, location, true).lower);
+  restrict_values(variables_, make_view(values.data(), cells), quadrant, get_child_box(variables_, {}, true));
+  if (++level.sibling_count < 1 << std::ranges::count(topology_.get_options().refined_axes, true)) return;
   level.sibling_count = 0;
-  add_grid(get_parent(location), level.parent_values);
+  add_grid(topology_.get_parent(location), level.parent_values);
 }
 
 void PlotfileWriter::write_headers() {
@@ -197,11 +225,16 @@ void PlotfileWriter::write_headers() {
   std::string steps;
   std::string cell_sizes;
   for (int level = 0; level < level_count; ++level) {
-    const Index& roots = options.root_patches;
+    Index patch_counts{};
+    Point cell_size = topology_.get_geometry({}, {level}).cell_size;
+    for (int axis = 0; axis < 3; ++axis) {
+      patch_counts[axis] = topology_.count_patches(level, axis);
+      cell_size[axis] /= 1 << get_repeat_shifts(topology_, level)[axis];
+    }
     if (level > 0) ratios += "2 ";
-    domains += format_index_box({}, {roots[0] << level, roots[1] << level, roots[2] << level}) + " ";
+    domains += format_index_box(level, {}, patch_counts) + " ";
     steps += fmt::format("{} ", step_.value);
-    cell_sizes += format_axes(topology_.get_geometry({}, {level}).cell_size) + "\n";
+    cell_sizes += format_axes(cell_size) + "\n";
   }
   std::ofstream file = open_file(directory_ / "Header");
   file << fmt::format("HyperCLaw-V1.1\n{}\n{}\n{}\n{}\n{}\n", variable_names_.size(), fmt::join(variable_names_, "\n"),
@@ -230,7 +263,7 @@ void PlotfileWriter::write_level_header(int level_index) {
   std::ofstream file = open_file(directory_ / fmt::format("Level_{}/Cell_H", level_index));
   // The version, the file layout, the variable count and the ghost width.
   file << fmt::format("1\n1\n{}\n0\n({} 0\n", variable_names_.size(), level.grids.size());
-  for (const Grid& grid : level.grids) file << format_index_box(grid.position, {1, 1, 1}) << "\n";
+  for (const Grid& grid : level.grids) file << format_index_box(level_index, grid.position, {1, 1, 1}) << "\n";
   file << fmt::format(")\n{}\n", level.grids.size());
   for (const Grid& grid : level.grids) {
     file << fmt::format("FabOnDisk: {} {}\n", get_data_file_name(grid.file_index), grid.file_offset);
@@ -242,11 +275,12 @@ void PlotfileWriter::write_level_header(int level_index) {
   close_file(file, directory_);
 }
 
-std::string PlotfileWriter::format_index_box(const Index& lower_patch, const Index& patch_counts) const {
-  const std::int64_t patch_cells = topology_.get_options().patch_cells;
+std::string PlotfileWriter::format_index_box(int level, const Index& lower_patch, const Index& patch_counts) const {
+  const Index shifts = get_repeat_shifts(topology_, level);
   std::vector<std::int64_t> first_cell;
   std::vector<std::int64_t> last_cell;
   for (int axis = 0; axis < topology_.get_dimension_count(); ++axis) {
+    const std::int64_t patch_cells = std::int64_t{topology_.get_cell_box().upper[axis]} << shifts[axis];
     first_cell.push_back(lower_patch[axis] * patch_cells);
     last_cell.push_back(first_cell.back() + patch_counts[axis] * patch_cells - 1);
   }

@@ -19,6 +19,7 @@ namespace nudge::mesh {
 
 /// The format needs data under the finer levels too, so every refined patch is written as the restriction of its
 /// children. Face fields are averaged to cell centres. Memory is one patch per level, and the list of boxes.
+/// Readers need one refinement ratio for all axes, so level l repeats each cell 2^l times along an unrefined axis.
 class PlotfileWriter {
  public:
   /// VTK 9.1 misreads a grid whose offset in its file is 2 GiB or more.
@@ -56,7 +57,7 @@ class PlotfileWriter {
   void add_grid(const PatchLocation& location, std::span<const double> values);
   void write_grid(const PatchLocation& location, std::span<const double> values);
   void write_level_header(int level_index);
-  [[nodiscard]] std::string format_index_box(const Index& lower_patch, const Index& patch_counts) const;
+  [[nodiscard]] std::string format_index_box(int level, const Index& lower_patch, const Index& patch_counts) const;
   [[nodiscard]] std::string format_axes(const Point& values) const;
 
   Topology topology_;

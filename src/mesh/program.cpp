@@ -50,6 +50,10 @@ void check_range(std::string_view owner, std::string_view name, int value, int m
 
 void check_accesses(const Program& program, Operation& operation) {
   Accesses& accesses = operation.accesses;
+  check_handles(operation, accesses.halo_fields, program.fields.size());
+  for (const Field field : accesses.halo_fields) {
+    for (const Field input : program.fields[field.index].boundary_inputs) add_handle(accesses.read_fields, input);
+  }
   check_handles(operation, accesses.read_fields, program.fields.size());
   check_handles(operation, accesses.written_fields, program.fields.size());
   check_handles(operation, accesses.awaited_reductions, program.reductions.size());

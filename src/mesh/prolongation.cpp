@@ -35,6 +35,7 @@ void prolong_range(const FieldSpec& field, int axis, const InputView& source, co
 
 /// Doubles the resolution along one axis. `box` is fine along `axis`.
 void prolong_axis(const FieldSpec& field, int axis, const InputView& source, const OutputView& target, const Box& box) {
+  if (field.level_shifts[axis] == 0) return copy_values(field, source, target, box);
   const std::ptrdiff_t stride = source.strides[axis];
   const int count = field.owned_box.upper[axis];
   if (field.face_axis == axis) {
@@ -79,7 +80,9 @@ void prolong_tensor_product(const FieldSpec& field, InputView source, const Outp
 
 void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
   if (field.prolongation != Prolongation::kLimited) return prolong_tensor_product(field, coarse.values, target, box);
-  if (!field.face_axis) return prolong_limited(field, coarse.values, coarse.surroundings, target, box);
+  if (!field.face_axis || field.level_shifts[*field.face_axis] == 0) {
+    return prolong_limited(field, coarse.values, coarse.surroundings, target, box);
+  }
   const int axis = *field.face_axis;
   Box coarse_faces = box;
   coarse_faces.lower[axis] = box.lower[axis] / 2;
@@ -88,6 +91,14 @@ void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const
   const OutputView divided_faces = make_scratch_view(buffer, field, coarse_faces);
   prolong_limited(field, coarse.values, coarse.surroundings, divided_faces, coarse_faces);
   prolong_axis(field, axis, make_input_view(divided_faces), target, box);
+}
+
+Box refine_box(const FieldSpec& field, Box box) {
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    box.lower[axis] <<= field.level_shifts[axis];
+    box.upper[axis] <<= field.level_shifts[axis];
+  }
+  return box;
 }
 
 /// The fine cells of one coarse cell.
@@ -100,11 +111,12 @@ class ChildCells {
     if (is_weighted) {
       fine_geometry = *coarse.geometry;
       for (int axis = 0; axis < field.dimension_count; ++axis) {
+        if (!field.is_divided(axis)) continue;
         fine_geometry.cell_size[axis] /= 2;
         fine_geometry.center_offset[axis] = 2 * fine_geometry.center_offset[axis] - 0.5;
       }
     }
-    const Box box = shift_box({{}, {2, 2, field.dimension_count - 1}}, {2 * cell[0], 2 * cell[1], 2 * cell[2]});
+    const Box box = refine_box(field, shift_box({{}, {1, 1, 1}}, cell));
     box.for_each_index([&](const Index& child) {
       addresses_[count_] = fine.get_address(child);
       total_weight_ += weights_[count_++] = is_weighted ? get_volume_weight(field, fine_geometry, child) : 1;
@@ -160,6 +172,7 @@ class ChildCells {
 Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
   Box stencil = coarsen_box(field, box);
   for (int axis = 0; axis < field.dimension_count; ++axis) {
+    if (field.level_shifts[axis] == 0) continue;
     const int count = field.owned_box.upper[axis];
     if (field.face_axis == axis) {
       stencil.lower[axis] = box.lower[axis] / 2;
@@ -179,11 +192,7 @@ void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const Out
   const bool is_weighted = field.volume_weight && coarse.geometry;
   if (!is_weighted && !field.is_admissible) return interpolate_values(field, coarse, target, box);
   const Box cells = coarsen_box(field, box);
-  Box children = cells;
-  for (int axis = 0; axis < field.dimension_count; ++axis) {
-    children.lower[axis] *= 2;
-    children.upper[axis] *= 2;
-  }
+  const Box children = refine_box(field, cells);
   thread_local std::vector<double> buffer;
   const OutputView fine = make_scratch_view(buffer, field, children);
   interpolate_values(field, coarse, fine, children);

@@ -13,10 +13,15 @@ struct TaggedPatch {
   int size = 0;
   int target_level = 0;
 
-  /// The distance to a patch of `patch_size` along the axis on which it is largest.
-  [[nodiscard]] std::int64_t get_gap(int patch_size) const {
-    int gap = 0;
-    for (const int lower : offset) gap = std::max({gap, lower - patch_size, -lower - size});
+  /// The distance in cells of max_level to a patch of `patch_size`, along the axis on which it is largest.
+  [[nodiscard]] std::int64_t get_gap(const MeshOptions& options, int patch_size) const {
+    std::int64_t gap = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const int lower = offset[axis];
+      const std::int64_t patch_count =
+          options.refined_axes[axis] ? std::max(lower - patch_size, -lower - size) : std::abs(lower) - 1;
+      gap = std::max(gap, patch_count * options.patch_shape[axis]);
+    }
     return gap;
   }
   friend auto operator<=>(const TaggedPatch&, const TaggedPatch&) = default;
@@ -24,8 +29,7 @@ struct TaggedPatch {
 
 /// True if a feature in `tagged` can reach a patch of `level` within `regrid_count` regrids.
 bool can_reach(const MeshOptions& options, const TaggedPatch& tagged, int level, int regrid_count) {
-  return tagged.get_gap(1 << (options.max_level - level)) * options.patch_cells <
-         regrid_count * options.refinement_buffer;
+  return tagged.get_gap(options, 1 << (options.max_level - level)) < regrid_count * options.refinement_buffer;
 }
 
 }  // namespace
@@ -34,7 +38,7 @@ int RefinementBuffer::count_rounds() const {
   const Topology& topology = stage_.program.topology;
   const MeshOptions& options = topology.get_options();
   if (options.refinement_buffer == 0) return 0;
-  const int hops_per_axis = (options.max_level * options.refinement_buffer - 1) / options.patch_cells + 1;
+  const int hops_per_axis = (options.max_level * options.refinement_buffer - 1) / topology.get_min_extent() + 1;
   return topology.get_dimension_count() * hops_per_axis + 1;
 }
 
@@ -77,7 +81,9 @@ Refinement RefinementBuffer::run_round(int round, TaskContext& task, Refinement 
     for (TaggedPatch tagged : forwarded) {
       const bool leads_away =
           link.direction[normal] > 0 ? tagged.offset[normal] < size : tagged.offset[normal] + tagged.size > 0;
-      for (int axis = 0; axis < 3; ++axis) tagged.offset[axis] -= link.offset[axis] * size / 2;
+      for (int axis = 0; axis < 3; ++axis) {
+        tagged.offset[axis] -= options.refined_axes[axis] ? link.offset[axis] * size / 2 : link.direction[axis];
+      }
       if (leads_away && can_reach(options, tagged, link.level, tagged.target_level)) message.push_back(tagged);
     }
     const ConstBytes bytes = as_bytes(std::span(message));

@@ -13,8 +13,9 @@
 namespace nudge::mesh {
 namespace {
 
-bool is_first_child(const PatchLocation& location) {
-  return std::ranges::all_of(location.position, [](int position) { return position % 2 == 0; });
+bool is_first_child(const PatchStage& stage, const PatchLocation& location) {
+  const Topology& topology = stage.program.topology;
+  return topology.list_children(topology.get_parent(location)).front() == location;
 }
 
 /// Returns the state of a patch that replaces that of `stage`.
@@ -152,7 +153,7 @@ class RefineOperation final : public ApplyPlanOperation {
     for (const PatchLocation& location : stage.program.topology.list_children(stage.get_location())) {
       PatchStage successor = create_successor(stage, location, neighborhood);
       PatchEditor& child = outcome.spawn(successor.id);
-      if (is_first_child(location)) {
+      if (is_first_child(stage, location)) {
         child.move_block(kPayloadBlock, Lifetime::kPersistent, parent, kPayloadBlock);
       } else {
         successor.descriptor.header.payload_size_bytes = 0;
@@ -206,7 +207,7 @@ class RefineOperation final : public ApplyPlanOperation {
       const ConstBytes padded = parent.read_block(stage.program.get_output_block(slot));
       coarse.values = make_view(view_as<double>(padded).data(), spec.get_padded_box());
     }
-    const Box box = get_child_box(spec, location, stage.program.topology.get_options().patch_cells);
+    const Box box = get_child_box(spec, location, false);
     const auto values = view_as<double>(child.resize_block(block, spec.get_size_bytes(), Lifetime::kPersistent));
     prolong_values(spec, coarse, make_view(values.data(), box), box);
   }
@@ -250,7 +251,7 @@ class CoarsenOperation final : public ApplyPlanOperation {
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
     const Program& program = stage.program;
     const std::vector<PatchLocation> siblings = list_siblings(stage);
-    const bool is_merge_target = is_first_child(stage.get_location());
+    const bool is_merge_target = is_first_child(stage, stage.get_location());
     builder.add_task(is_merge_target ? assemble_task_ : send_task_, 0, TaskKind::kCommunication)
         .writes(get_plan_block());
     for (const Field field : program.persistent_fields) builder.reads(get_current_block(field));
@@ -268,9 +269,9 @@ class CoarsenOperation final : public ApplyPlanOperation {
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
     if (!has_tasks(stage)) return index + 1;
-    if (is_first_child(stage.get_location())) {
+    if (is_first_child(stage, stage.get_location())) {
       PatchEditor& child = outcome.get_patch();
-      PatchStage successor = create_successor(stage, get_parent(stage.get_location()),
+      PatchStage successor = create_successor(stage, stage.program.topology.get_parent(stage.get_location()),
                                               view_as<PatchLocation>(child.read_block(get_plan_block())));
       PatchEditor& parent = outcome.spawn(successor.id);
       parent.move_block(kPayloadBlock, Lifetime::kPersistent, child, kPayloadBlock);
@@ -286,7 +287,7 @@ class CoarsenOperation final : public ApplyPlanOperation {
 
  private:
   [[nodiscard]] static std::vector<PatchLocation> list_siblings(const PatchStage& stage) {
-    return stage.program.topology.list_children(get_parent(stage.get_location()));
+    return stage.program.topology.list_children(stage.program.topology.get_parent(stage.get_location()));
   }
   [[nodiscard]] static PatchId get_id(const PatchStage& stage, const PatchLocation& location) {
     return stage.program.topology.get_numbering().get_id(location);
@@ -295,7 +296,6 @@ class CoarsenOperation final : public ApplyPlanOperation {
 
   /// Returns the patch's restricted persistent fields, times their volume_weight, followed by its new neighborhood.
   [[nodiscard]] std::vector<std::byte> encode_child_data(const PatchStage& stage, const TaskContext& task) const {
-    const int half_patch = stage.program.topology.get_options().patch_cells / 2;
     std::vector<std::byte> bytes;
     for (const Field field : stage.program.persistent_fields) {
       const FieldSpec& spec = stage.program.fields[field.index];
@@ -307,7 +307,7 @@ class CoarsenOperation final : public ApplyPlanOperation {
         scale_by_volume_weight(spec, stage.get_geometry(), weighted, false);
         values = make_input_view(weighted);
       }
-      const Box box = get_child_box(spec, {}, half_patch);
+      const Box box = get_child_box(spec, {}, true);
       const std::size_t offset = bytes.size();
       bytes.resize(offset + spec.count_values(box) * sizeof(double));
       restrict_values(spec, values, make_view(view_as<double>(std::span(bytes).subspan(offset)).data(), box), box);
@@ -332,13 +332,13 @@ class CoarsenOperation final : public ApplyPlanOperation {
       const PatchId id = get_id(stage, child);
       ConstBytes data = id == stage.id ? ConstBytes(own_data) : task.receive(id, get_tag());
       for_each_output([&](const FieldSpec& spec, const OutputView& output) {
-        const Box box = get_child_box(spec, child, program.topology.get_options().patch_cells / 2);
+        const Box box = get_child_box(spec, child, true);
         copy_values(spec, make_view(view_as<double>(data).data(), box), output, box);
         data = data.subspan(spec.count_values(box) * sizeof(double));
       });
       std::ranges::copy(data, std::back_inserter(neighborhood));
     }
-    const PatchLocation parent = get_parent(stage.get_location());
+    const PatchLocation parent = stage.program.topology.get_parent(stage.get_location());
     for_each_output([&](const FieldSpec& spec, const OutputView& output) {
       if (!spec.volume_weight) return;
       scale_by_volume_weight(spec, program.topology.get_geometry(get_id(stage, parent), parent), output, true);

@@ -59,7 +59,7 @@ class FlagRoute {
     if (sender_level == 0 || round_ > kCollectCoarsenings) return false;
     if (round_ == kCollectCoarsenings) return true;
     const int axis = round_ - kFirstVote;
-    return link.level == location.level && link.is_face() &&
+    return stage_.program.topology.get_options().refined_axes[axis] && link.level == location.level && link.is_face() &&
            link.direction[axis] == (location.position[axis] % 2 == 0 ? 1 : -1);
   }
 

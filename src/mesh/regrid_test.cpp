@@ -41,7 +41,7 @@ class MeshModel {
       }
       if (outside_count == 0 || (outside_count > 1 && !links_corners_)) return;
       PatchLocation leaf{topology_.get_options().max_level, position};
-      while (!mesh_.contains(leaf)) leaf = get_parent(leaf);
+      while (!mesh_.contains(leaf)) leaf = topology_.get_parent(leaf);
       neighbors.insert(leaf);
     });
     return neighbors;
@@ -67,8 +67,9 @@ class MeshModel {
     for (const PatchLocation& patch : mesh_) {
       if (refined.contains(patch)) {
         for (const PatchLocation& child : topology_.list_children(patch)) next.insert(child);
-      } else if (patch.level > 0 && std::ranges::all_of(topology_.list_children(get_parent(patch)), may_coarsen)) {
-        next.insert(get_parent(patch));
+      } else if (patch.level > 0 &&
+                 std::ranges::all_of(topology_.list_children(topology_.get_parent(patch)), may_coarsen)) {
+        next.insert(topology_.get_parent(patch));
         ++coarsened_count;
       } else {
         next.insert(patch);

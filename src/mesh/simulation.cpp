@@ -44,7 +44,16 @@ Field SimulationBase::add_field(std::string name, FieldOptions options) {
   }
   if (!options.wall) throw Error(fmt::format("field '{}' has an empty wall function", name));
   const bool is_limited_by_finer_patches = mesh.max_level > 0 && !options.repeats_last_ghost;
-  check_range(name, "halo_width", options.halo_width, 0, mesh.patch_cells / (is_limited_by_finer_patches ? 2 : 1));
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    check_range(name, "halo_width", options.halo_width, 0,
+                mesh.patch_shape[axis] / (is_limited_by_finer_patches && mesh.refined_axes[axis] ? 2 : 1));
+  }
+  if (options.corner_ghosts && !mesh.connections.empty()) {
+    throw Error(
+        fmt::format("field '{}' cannot have corner_ghosts on a mesh with connections, where a diagonal neighbor is "
+                    "ambiguous; compute mixed derivatives in two kernels",
+                    name));
+  }
   check_range(name, "component_count", options.component_count, 1, std::numeric_limits<int>::max());
   check_range(name, "face_axis", options.face_axis.value_or(0), 0, topology.get_dimension_count() - 1);
   FieldSpec spec = create_field_spec(topology, std::move(name), std::move(options));
@@ -94,7 +103,19 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
   std::map<std::string, std::string> configuration = program.configuration;
   configuration["amr.descriptor_version"] = fmt::to_string(kDescriptorVersion);
   configuration["amr.root_patches"] = join_axes(topology, options.root_patches);
-  configuration["amr.patch_cells"] = fmt::to_string(options.patch_cells);
+  const bool is_cube = std::ranges::max(options.patch_shape) == topology.get_min_extent();
+  configuration["amr.patch_cells"] =
+      is_cube ? fmt::to_string(options.patch_shape[0]) : join_axes(topology, options.patch_shape);
+  if (std::ranges::count(options.refined_axes, true) < topology.get_dimension_count()) {
+    configuration["amr.refined_axes"] = join_axes(topology, topology.get_level_shifts());
+  }
+  for (std::size_t index = 0; const Connection& connection : options.connections) {
+    configuration[fmt::format("amr.connection.{}", index++)] =
+        fmt::format("axis {} from ({}) ({}) to ({}){}{}", connection.axis, join_axes(topology, connection.from.lower),
+                    join_axes(topology, connection.from.upper), join_axes(topology, connection.to),
+                    connection.twist_shift ? fmt::format(" twist_shift {}", connection.twist_shift->axis) : "",
+                    connection.transform ? " transform" : "");
+  }
   configuration["amr.max_level"] = fmt::to_string(options.max_level);
   configuration["amr.regrid_interval"] = fmt::to_string(options.regrid_interval);
   configuration["amr.refine_initial_state"] = fmt::to_string(options.refine_initial_state);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "mesh/numbering.h"
+#include "mesh/root_connections.h"
 #include "nudge/mesh.h"
 
 namespace nudge::mesh {
@@ -17,6 +18,7 @@ inline constexpr int kMaxLinkCount = 56;
 
 /// One periodic image of a neighboring patch. Lengths are in half patches: the owner spans 0 to 2 along each axis.
 /// The neighbor has the reverse link. On a small periodic grid, several links lead to the same patch, or to the owner.
+/// Along an unrefined axis both patches have one length, and `offset` is -size, 0 or 2 according to `direction` alone.
 struct Link {
   PatchId id;
   std::array<std::int8_t, 3> offset{};     ///< Of the neighbor's lower corner.
@@ -61,6 +63,40 @@ class Topology {
   [[nodiscard]] PatchGeometry get_geometry(PatchId id, const PatchLocation& location) const;
   [[nodiscard]] bool touches_wall(const PatchLocation& location, int axis, bool is_upper) const;
 
+  /// By axis: 1 if a refinement halves the cell size, else 0.
+  [[nodiscard]] const Index& get_level_shifts() const { return level_shifts_; }
+  [[nodiscard]] int count_patches(int level, int axis) const {
+    return options_.root_patches[axis] << (level * level_shifts_[axis]);
+  }
+  /// The smallest cell count of a patch along an axis.
+  [[nodiscard]] int get_min_extent() const {
+    return std::ranges::min(std::span(cell_box_.upper).first(dimension_count_));
+  }
+  /// The cells of the neighbor at `link`, in the indices and the resolution of the owner.
+  [[nodiscard]] Box get_neighbor_box(const Link& link) const {
+    Box box;
+    for (int axis = 0; axis < 3; ++axis) {
+      const int extent = cell_box_.upper[axis];
+      const bool is_refined = level_shifts_[axis] != 0;
+      box.lower[axis] = is_refined ? link.offset[axis] * (extent >> 1) : link.direction[axis] * extent;
+      box.upper[axis] = box.lower[axis] + (is_refined ? link.size * (extent >> 1) : extent);
+    }
+    return box;
+  }
+  [[nodiscard]] bool has_transforms() const { return has_transforms_; }
+  /// The connection at a face of a patch if it has a twist_shift or a transform, else null.
+  [[nodiscard]] const Connection* find_transform(const PatchLocation& location, int axis, bool is_upper) const;
+  [[nodiscard]] const Connection* find_transform(const PatchLocation& location, const Link& link) const {
+    if (!has_transforms_) return nullptr;
+    return find_transform(location, link.get_face_axis(), link.direction[link.get_face_axis()] > 0);
+  }
+
+  [[nodiscard]] PatchLocation get_ancestor(PatchLocation location, int level) const;
+  [[nodiscard]] PatchLocation get_parent(const PatchLocation& location) const {
+    return get_ancestor(location, location.level - 1);
+  }
+  /// The unwrapped location of the patch that `link` of `location` leads to.
+  [[nodiscard]] PatchLocation get_neighbor_location(const PatchLocation& location, const Link& link) const;
   /// The first child is the one at the parent's lower corner.
   [[nodiscard]] std::vector<PatchLocation> list_children(const PatchLocation& parent) const;
   /// The patches around a root in the unrefined mesh, at unwrapped positions.
@@ -74,16 +110,19 @@ class Topology {
                                                std::span<const PatchLocation> candidates) const;
 
  private:
+  [[nodiscard]] bool is_on_root_face(const PatchLocation& location, int axis, bool is_upper) const;
+  /// The true location of `neighbor`, which has an unwrapped position and touches `location`.
+  [[nodiscard]] PatchLocation wrap_location(const PatchLocation& location, PatchLocation neighbor) const;
+
   int dimension_count_;
   MeshOptions options_;
+  Index level_shifts_;
   PatchNumbering numbering_;
+  RootConnections connections_;
+  bool has_transforms_;
   Box cell_box_;
   std::array<Point, kMaxLevel + 1> cell_sizes_{};
   bool has_corner_links_ = false;
 };
-
-[[nodiscard]] PatchLocation get_parent(const PatchLocation& location);
-/// The unwrapped location of the patch that `link` of `location` leads to.
-[[nodiscard]] PatchLocation get_neighbor_location(const PatchLocation& location, const Link& link);
 
 }  // namespace nudge::mesh

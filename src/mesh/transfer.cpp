@@ -51,16 +51,20 @@ FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOpt
   FieldSpec spec{std::move(options), std::move(name), topology.get_dimension_count(), topology.get_cell_box()};
   if (spec.face_axis) ++spec.owned_box.upper.at(*spec.face_axis);
   const MeshOptions& mesh = topology.get_options();
-  spec.prolongs_from_ghosts =
-      spec.corner_ghosts && spec.prolongation == Prolongation::kLimited && mesh.max_level > 0 && mesh.patch_cells > 2;
+  spec.prolongs_from_ghosts = spec.corner_ghosts && spec.prolongation == Prolongation::kLimited && mesh.max_level > 0 &&
+                              topology.get_min_extent() > 2;
+  spec.level_shifts = topology.get_level_shifts();
   spec.exchange_width = spec.halo_width + (spec.prolongs_from_ghosts ? spec.halo_width % 2 : 0);
   return spec;
 }
 
-Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_cells) {
+Box get_child_box(const FieldSpec& field, const PatchLocation& child, bool is_restricted) {
   Box box{{}, {1, 1, 1}};
   for (int axis = 0; axis < field.dimension_count; ++axis) {
-    box.lower[axis] = child.position[axis] % 2 * child_cells;
+    const int shift = field.level_shifts[axis];
+    const int child_cells =
+        (field.owned_box.upper[axis] - (field.face_axis == axis ? 1 : 0)) >> (is_restricted ? shift : 0);
+    box.lower[axis] = (child.position[axis] & shift) * child_cells;
     box.upper[axis] = box.lower[axis] + child_cells + (field.face_axis == axis ? 1 : 0);
   }
   return box;
@@ -81,16 +85,19 @@ void restrict_values(const FieldSpec& field, const InputView& source, const Outp
   std::array<std::ptrdiff_t, 8> offsets{};
   int sample_count = 1;
   for (int axis = 0; axis < field.dimension_count; ++axis) {
-    if (field.face_axis == axis) continue;
+    if (!field.is_divided(axis)) continue;
     for (int index = 0; index < sample_count; ++index) {
       offsets[sample_count + index] = offsets[index] + source.strides[axis];
     }
     sample_count *= 2;
   }
-  const double weight = 1.0 / sample_count;
+  // A single sample is paired with itself.
+  const double weight = 1.0 / std::max(sample_count, 2);
+  const Index shifts = field.level_shifts;
   for (int component = 0; component < field.component_count; ++component) {
     box.for_each_index([&](const Index& coarse) {
-      const double* fine = source.get_address({2 * coarse[0], 2 * coarse[1], 2 * coarse[2]}, component);
+      const double* fine =
+          source.get_address({coarse[0] << shifts[0], coarse[1] << shifts[1], coarse[2] << shifts[2]}, component);
       // Summing opposite pairs keeps a constant field exactly constant, and a mirrored one exactly mirrored.
       const auto add_pair = [&](int index) { return fine[offsets[index]] + fine[offsets[sample_count - 1 - index]]; };
       double sum = add_pair(0);

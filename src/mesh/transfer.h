@@ -17,7 +17,13 @@ struct FieldSpec : FieldOptions {
   /// Several patches share a corner ghost. They must get equal values, or their fluxes through a common face would
   /// differ. So each prolongs it from all neighbors of the coarse cell, which are among its own cells and ghost cells.
   bool prolongs_from_ghosts = false;
-  int exchange_width = 0;  ///< The halo_width, in whole coarse cells if prolongs_from_ghosts.
+  int exchange_width = 0;                          ///< The halo_width, in whole coarse cells if prolongs_from_ghosts.
+  Index level_shifts{1, 1, 1};                     ///< See Topology::get_level_shifts.
+  std::array<BoundaryKernel, 3> boundary_kernels;  ///< By axis.
+  std::vector<Field> boundary_inputs;
+
+  /// True if a coarse value has two fine ones along `axis`.
+  [[nodiscard]] bool is_divided(int axis) const { return level_shifts[axis] != 0 && face_axis != axis; }
 
   [[nodiscard]] Box get_padded_box() const { return grow_box(owned_box, halo_width); }
   [[nodiscard]] Box grow_box(Box box, int width) const {
@@ -32,8 +38,8 @@ struct FieldSpec : FieldOptions {
 };
 
 [[nodiscard]] FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOptions options);
-/// The indices that `child` covers within its parent, at a resolution of `child_cells` per side.
-[[nodiscard]] Box get_child_box(const FieldSpec& field, const PatchLocation& child, int child_cells);
+/// The indices that `child` covers within its parent, at the resolution of the parent if `is_restricted`, else its own.
+[[nodiscard]] Box get_child_box(const FieldSpec& field, const PatchLocation& child, bool is_restricted);
 
 [[nodiscard]] inline detail::IndexRanges convert_to_ranges(const Box& box) {
   const auto get_range = [&](int axis) {

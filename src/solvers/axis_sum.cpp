@@ -33,7 +33,10 @@ double estimate_profile_slope(const ConstArray& profile, const Index& cell, int 
 class ProfileTiles {
  public:
   ProfileTiles(const Topology& topology, AxisSet summed_axes, const Index& extents)
-      : summed_axes_(summed_axes), split_axes_(get_refined_axes(topology) & ~summed_axes), extents_(extents) {}
+      : topology_(topology),
+        summed_axes_(summed_axes),
+        split_axes_(get_refined_axes(topology) & ~summed_axes),
+        extents_(extents) {}
 
   /// Returns the patch's tile.
   const ProfileTile& add_patch(PatchLocation location, std::span<const double> profiles) {
@@ -49,14 +52,14 @@ class ProfileTiles {
     // The parents that this inserts come later in the reverse order.
     for (auto entry = std::prev(tiles_.end()); entry->first.level > 0; --entry) {
       const ProfileTile& tile = entry->second;
-      ProfileTile& parent = open_tile(get_parent(entry->first), tile.finer.size());
+      ProfileTile& parent = open_tile(topology_.get_parent(entry->first), tile.finer.size());
       const double share = 1.0 / (1U << split_axes_.count());
       for_each_value(entry->first, tile, [&](std::size_t index, std::size_t start, const Index& cell, const Point&) {
         view_dense(&parent.finer[start], extents_)[cell] += share * (tile.own_and_coarser[index] + tile.finer[index]);
       });
     }
     for (auto& [location, tile] : tiles_) {
-      if (location.level > 0) add_coarser_profiles(location, tiles_.at(get_parent(location)), tile);
+      if (location.level > 0) add_coarser_profiles(location, tiles_.at(topology_.get_parent(location)), tile);
     }
   }
 
@@ -96,6 +99,7 @@ class ProfileTiles {
     });
   }
 
+  const Topology& topology_;
   AxisSet summed_axes_;
   AxisSet split_axes_;  ///< Along which a tile's children halve it.
   Index extents_;
@@ -108,6 +112,21 @@ AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name,
     : CollectiveOperation(program, std::move(operation_name), sum.result, sum.axes), sum_(sum) {
   add_operand(program, "the source", sum.source);
   add_operand(program, "the weight", sum.weight);
+  const AxisSet axes = get_grid().axes;
+  for (const Connection& connection : program.topology.get_options().connections) {
+    if (!axes[connection.axis]) continue;
+    if (connection.transform) {
+      throw Error(
+          fmt::format("'{}' cannot sum along axis {}, which has a connection with a transform", name, connection.axis));
+    }
+    for (int axis = 0; axis < 3; ++axis) {
+      const bool is_twisted = connection.twist_shift && connection.twist_shift->axis == axis;
+      if (axes[axis] || (!is_twisted && connection.to[axis] == connection.from.lower[axis])) continue;
+      throw Error(
+          fmt::format("'{0}' sums along axis {1}, where a connection shifts cells along axis {2}; add {2} to its axes",
+                      name, connection.axis, axis));
+    }
+  }
 }
 
 void AxisSumOperation::compile(Program& program) {

@@ -154,6 +154,12 @@ MutableArray CollectiveOperation::open_result(const PatchStage& stage, TaskConte
 WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
                                                       bool is_upper, int p, int q) const {
   const FieldSpec& spec = stage.program.fields[result_.field.index];
+  if (spec.boundary_kernels[axis]) {
+    throw Error(
+        fmt::format("'{}' needs a wall function along axis {}, but field '{}' has a boundary kernel there; solve for "
+                    "another field, with the wall's flux in the coefficients and the source",
+                    name, axis, spec.name));
+  }
   const auto [first, second] = get_tangential_axes(axis);
   const Index ghost_cell =
       shift_index(shift_index(shift_index({}, first, p), second, q), axis, is_upper ? grid_.extents[axis] : -1);

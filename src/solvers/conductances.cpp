@@ -173,6 +173,17 @@ void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskCo
       side.for_each_element([&](int p, int q, int) { side(p, q) *= 2; });
     }
   });
+  get_grid().for_each_side([&](int axis, bool is_upper) {
+    if (stage.program.topology.find_transform(stage.get_location(), axis, is_upper) == nullptr) return;
+    const auto side = conductances.faces[axis].get_layer(axis, is_upper);
+    side.for_each_element([&](int p, int q, int) {
+      if (side(p, q) == 0) return;
+      throw Error(
+          fmt::format("'{}' cannot couple cells across the twist_shift or transform of a connection along axis {}; "
+                      "make b a face field that is 0 there, and add that face's flux with add_flux_update",
+                      name, axis));
+    });
+  });
   load_operand(stage, task, "a", problem_.a, conductances.masses, volume, true);
   load_operand(stage, task, "the source", problem_.source, sources, volume);
 }

@@ -87,6 +87,7 @@ class EllipticOrder : public testing::TestWithParam<EllipticCase> {};
 TEST_P(EllipticOrder, IsTwoInTheMaximumNorm) {
   EllipticCase test = GetParam();
   const double coarse_error = solve_manufactured_problem(test);
+  for (int& cell_count : test.mesh.patch_shape) cell_count *= 2;
   test.mesh.patch_cells *= 2;
   EXPECT_GT(std::log2(coarse_error / solve_manufactured_problem(test)), 1.8);
 }
@@ -105,6 +106,23 @@ const EllipticCase kEllipticCases[] = {
     {.name = "SeveralClusters",
      .max_cycle_count = 18,
      .mesh = {.root_patches = {15, 14}, .patch_cells = 4, .max_level = 3}},
+    {.name = "TwoRefinedAxes",
+     .max_cycle_count = 25,
+     .dimension_count = 3,
+     .mesh = {.root_patches = {3, 6, 2},
+              .max_level = 1,
+              .boundaries = kAllWalls,
+              .patch_shape = {8, 4, 12},
+              .refined_axes = {true, true, false}}},
+    {.name = "PlanesAlongAnUnrefinedAxis",
+     .max_cycle_count = 25,
+     .dimension_count = 3,
+     .mesh = {.root_patches = {3, 2, 3},
+              .max_level = 1,
+              .boundaries = kAllWalls,
+              .patch_shape = {8, 4, 12},
+              .refined_axes = {true, false, true}},
+     .axes = {0, 2}},
     {.name = "RefinedDirichlet", .max_cycle_count = 17, .mesh = kRefinedSquare},
     {.name = "RefinedPeriodic", .max_cycle_count = 16, .mesh = kRefinedTorus},
     {.name = "RefinedNeumann", .max_cycle_count = 15, .mesh = kRefinedSquare, .wall_slope = 1, .b = {get_smooth_b}},

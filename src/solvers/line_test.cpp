@@ -48,6 +48,27 @@ TEST(TridiagonalSolve, SatisfiesAsymmetricEquationsAlongEachAxis) {
   check_tridiagonal_residual({.root_patches = {300, 1, 1}, .patch_cells = 4}, 0);
 }
 
+TEST(TridiagonalSolve, FollowsConnections) {
+  check_tridiagonal_residual(
+      {.root_patches = {2, 4, 1},
+       .boundaries = kAllWalls,
+       .patch_shape = {2, 4, 6},
+       .connections = {{1, {{0, 0, 0}, {1, 1, 1}}, {0, 3, 0}}, {1, {{0, 2, 0}, {1, 3, 1}}, {0, 1, 0}}}},
+      1);
+}
+
+TEST(Solvers, RefuseToCoupleCellsAcrossATwistShift) {
+  const TwistShift twist{2, [](const Point&) { return 0.3; }};
+  TestMesh mesh(3,
+                {.root_patches = {1, 2, 1}, .patch_cells = 4, .connections = {{1, {{0, 1, 0}, {1, 2, 1}}, {}, twist}}});
+  const Field values = mesh.add_field(get_noise);
+  EXPECT_THROW(mesh.simulation.add_tridiagonal_solve("line", {values, 1}), Error);
+  EXPECT_THROW(mesh.simulation.add_axis_sum("line_sum", {values, values, {1}}), Error);
+  mesh.simulation.add_axis_sum("surface_sum", {values, values, {1, 2}});
+  mesh.simulation.add_elliptic_solve("conduct", {.solution = values, .source = values, .a = 1.0, .axes = {1}});
+  EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("'conduct' cannot couple cells across the twist_shift"));
+}
+
 TEST(TridiagonalSolve, IsExactForLinearFieldsAcrossLevels) {
   const auto get_linear = [](const Point& point) { return 1 + 2 * point[0] - 3 * point[1] + point[2]; };
   for (const int axis : {0, 1, 2}) {

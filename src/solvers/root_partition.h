@@ -42,7 +42,8 @@ class RootPartition {
 
 /// The axes along which a patch's children have half its cell size.
 [[nodiscard]] inline AxisSet get_refined_axes(const Topology& topology) {
-  return topology.get_dimension_count() == 2 ? 0b011 : 0b111;
+  const Index& shifts = topology.get_level_shifts();
+  return static_cast<unsigned>(shifts[0] + 2 * shifts[1] + 4 * shifts[2]);
 }
 
 }  // namespace nudge::mesh

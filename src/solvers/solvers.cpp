@@ -13,6 +13,13 @@ ControlBuilder SimulationBase::add_elliptic_solve(std::string name, const Ellipt
 }
 
 ControlBuilder SimulationBase::add_tridiagonal_solve(std::string name, const TridiagonalProblem& problem) {
+  for (const Connection& connection : program_->topology.get_options().connections) {
+    if (connection.axis != problem.axis || !has_transform(connection)) continue;
+    throw Error(
+        fmt::format("'{}' cannot solve along axis {}, which has a connection with a twist_shift or transform; use "
+                    "add_elliptic_solve with b = 0 on that face",
+                    name, problem.axis));
+  }
   return ControlBuilder(program_->add_operation<TridiagonalSolve>(*program_, std::move(name), problem));
 }
 

@@ -1,0 +1,80 @@
+#include "mesh/connection_transform.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace nudge::mesh {
+namespace {
+
+/// Replaces value i of a periodic line by the cubic interpolant at i + `distance`. The weights are the same for all
+/// values and add up to 1, so the line's sum is conserved.
+void shift_periodic_line(double* line, std::ptrdiff_t stride, int cell_count, double distance) {
+  const double t = distance - std::floor(distance);
+  const int first = static_cast<int>(std::fmod(std::floor(distance), cell_count)) + 2 * cell_count - 1;
+  const std::array weights{-t * (t - 1) * (t - 2) / 6, (t + 1) * (t - 1) * (t - 2) / 2, -(t + 1) * t * (t - 2) / 2,
+                           (t + 1) * t * (t - 1) / 6};
+  thread_local std::vector<double> values;
+  values.resize(cell_count + 3);
+  for (int i = 0; i < cell_count + 3; ++i) values[i] = line[(first + i) % cell_count * stride];
+  for (int i = 0; i < cell_count; ++i) {
+    line[i * stride] = std::inner_product(weights.begin(), weights.end(), values.begin() + i, 0.0);
+  }
+}
+
+/// Projects `point` onto the upper face of connection.from, so that both sides evaluate the same distance.
+Point project_to_connection(const MeshOptions& options, const Connection& connection, bool is_upper, Point point) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const double root_size = (options.upper[axis] - options.lower[axis]) / options.root_patches[axis];
+    if (axis == connection.axis) {
+      point[axis] = options.lower[axis] + connection.from.upper[axis] * root_size;
+    } else if (!is_upper) {
+      point[axis] += (connection.from.lower[axis] - connection.to[axis]) * root_size;
+    }
+  }
+  return point;
+}
+
+}  // namespace
+
+void apply_transform(const Topology& topology, const Connection& connection, const FieldSpec& spec,
+                     const ConnectionValues& crossing) {
+  if (connection.twist_shift) {
+    const TwistShift& twist = *connection.twist_shift;
+    const int cell_count = crossing.geometry.patch_shape[twist.axis];
+    const std::ptrdiff_t stride = crossing.values.strides[twist.axis];
+    get_layer(crossing.box, twist.axis, 0).for_each_index([&](const Index& start) {
+      Point point = project_to_connection(topology.get_options(), connection, crossing.is_upper,
+                                          get_coordinates(spec, crossing.geometry, start));
+      point[twist.axis] = topology.get_options().lower[twist.axis];
+      const double distance = twist.distance(point) / crossing.geometry.cell_size[twist.axis];
+      if (!std::isfinite(distance)) {
+        throw Error(fmt::format("the distance of a twist_shift is {} at ({}), but must be finite", distance,
+                                fmt::join(point, ", ")));
+      }
+      for (int component = 0; component < spec.component_count; ++component) {
+        double* line = crossing.values.get_address(start, component);
+        shift_periodic_line(line, stride, cell_count, crossing.is_upper ? distance : -distance);
+        if (spec.face_axis == twist.axis) line[cell_count * stride] = line[0];
+      }
+    });
+  }
+  if (connection.transform) connection.transform(crossing);
+}
+
+void transform_ghosts(const PatchStage& stage, Field field, const FieldSpec& spec, const OutputView& padded) {
+  const Topology& topology = stage.program.topology;
+  for (int axis = 0; axis < spec.dimension_count; ++axis) {
+    for (const bool is_upper : {false, true}) {
+      const Connection* connection = topology.find_transform(stage.get_location(), axis, is_upper);
+      if (connection == nullptr) continue;
+      ConnectionValues ghosts{field, false, is_upper, stage.get_geometry(), spec.owned_box, padded};
+      ghosts.box.lower[axis] = is_upper ? spec.owned_box.upper[axis] : -spec.halo_width;
+      ghosts.box.upper[axis] = ghosts.box.lower[axis] + spec.halo_width;
+      ghosts.values.limits.included = convert_to_ranges(ghosts.box);
+      apply_transform(topology, *connection, spec, ghosts);
+    }
+  }
+}
+
+}  // namespace nudge::mesh

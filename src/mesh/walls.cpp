@@ -1,0 +1,112 @@
+#include "mesh/walls.h"
+
+namespace nudge::mesh {
+namespace {
+
+Box get_wall_ghost_box(const PatchStage& stage, const FieldSpec& field, int axis, bool is_upper) {
+  const Topology& topology = stage.program.topology;
+  const Box padded_box = field.get_padded_box();
+  Box ghosts = field.corner_ghosts ? padded_box : field.owned_box;
+  // The corners beyond the wall of a later axis are filled with that wall, from the values that this one sets.
+  for (int later_axis = axis + 1; later_axis < field.dimension_count; ++later_axis) {
+    if (topology.touches_wall(stage.get_location(), later_axis, false)) ghosts.lower[later_axis] = 0;
+    if (topology.touches_wall(stage.get_location(), later_axis, true)) {
+      ghosts.upper[later_axis] = field.owned_box.upper[later_axis];
+    }
+  }
+  ghosts.lower[axis] = is_upper ? field.owned_box.upper[axis] : padded_box.lower[axis];
+  ghosts.upper[axis] = is_upper ? padded_box.upper[axis] : 0;
+  return ghosts;
+}
+
+const Operation& get_boundary_operation() {
+  static const Operation kOperation("boundary kernel");
+  return kOperation;
+}
+
+class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
+ public:
+  PatchWall(const PatchStage& stage, const TaskContext& task, Field field, int axis, bool is_upper,
+            const OutputView& padded)
+      : StageGlobals(stage, get_boundary_operation(), &task),
+        task_(task),
+        field_(field),
+        spec_(stage.program.fields[field.index]),
+        axis_(axis),
+        is_upper_(is_upper),
+        padded_(padded),
+        geometry_(stage.get_geometry()),
+        ghosts_(get_wall_ghost_box(stage, spec_, axis, is_upper)),
+        index_sum_((is_upper ? 2 * geometry_.patch_shape[axis] : 0) - (spec_.face_axis == axis ? 0 : 1)) {}
+
+  void fill_ghosts() {
+    ghosts_.for_each_index([&](const Index& index) {
+      WallGhost ghost{axis_, is_upper_, 0, get_coordinates(spec_, geometry_, index), geometry_.cell_size};
+      const Index mirror = get_mirror_index(index);
+      for (; ghost.component < spec_.component_count; ++ghost.component) {
+        ghost.mirror_value = padded_(mirror, ghost.component);
+        padded_(index, ghost.component) = spec_.wall(ghost);
+      }
+    });
+    if (spec_.boundary_kernels[axis_]) spec_.boundary_kernels[axis_](*this);
+  }
+
+  [[nodiscard]] const PatchGeometry& get_geometry() const override { return geometry_; }
+  [[nodiscard]] bool is_upper() const override { return is_upper_; }
+  [[nodiscard]] Box get_ghost_box() const override { return ghosts_; }
+  [[nodiscard]] Index get_mirror_index(const Index& ghost) const override {
+    return shift_index(ghost, axis_, index_sum_ - 2 * ghost[axis_]);
+  }
+  [[nodiscard]] InputView read(Field field) const override {
+    if (field == field_) return make_input_view(padded_);
+    const FieldSpec& input = get_stage().program.fields.at(field.index);
+    if (!contains_handle(spec_.boundary_inputs, field)) {
+      throw Error(fmt::format("undeclared access: field '{}' is not among the inputs of the boundary kernel of '{}'",
+                              input.name, spec_.name));
+    }
+    return view_field(input, task_.read_block(get_current_block(field)));
+  }
+  [[nodiscard]] OutputView write_ghosts() override {
+    OutputView view = padded_;
+    view.limits.included = convert_to_ranges(ghosts_);
+    return view;
+  }
+
+ private:
+  const TaskContext& task_;
+  Field field_;
+  const FieldSpec& spec_;
+  int axis_;
+  bool is_upper_;
+  const OutputView& padded_;
+  PatchGeometry geometry_;
+  Box ghosts_;
+  int index_sum_;  ///< Of a ghost and its mirror, along the axis.
+};
+
+}  // namespace
+
+void SimulationBase::set_boundary_kernel(Field field, int axis, const std::vector<Field>& inputs,
+                                         BoundaryKernel kernel) {
+  program_->check_changeable();
+  if (field.index >= program_->fields.size()) throw Error("set_boundary_kernel got a field of another simulation");
+  FieldSpec& spec = program_->fields[field.index];
+  check_range(spec.name, "the axis of the boundary kernel", axis, 0, spec.dimension_count - 1);
+  if (spec.halo_width == 0) {
+    throw Error(fmt::format("field '{}' has halo_width 0, so a boundary kernel has no ghost cells to set", spec.name));
+  }
+  spec.boundary_kernels[axis] = std::move(kernel);
+  for (const Field input : inputs) add_handle(spec.boundary_inputs, input);
+}
+
+void fill_walls(const PatchStage& stage, const TaskContext& task, Field field, const OutputView& padded) {
+  const Topology& topology = stage.program.topology;
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    for (const bool is_upper : {false, true}) {
+      if (!topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
+      PatchWall(stage, task, field, axis, is_upper, padded).fill_ghosts();
+    }
+  }
+}
+
+}  // namespace nudge::mesh
