@@ -48,7 +48,7 @@ LayoutSelector::LayoutSelector(const Application& application, const std::vector
 }
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
-  const auto& [survey, nodes, step_count, step_seconds, unlendable_share, min_imbalance] = observation;
+  const auto& [survey, nodes, step_count, step_seconds, min_imbalance] = observation;
   if (survey.layouts.size() != layouts_.size() || survey.task_seconds <= 0) return std::nullopt;
   const auto node_count = static_cast<double>(nodes.size());
   const double regular_peer_count = node_count * kPeersPerDimension * count_dimensions(application_.get_tile_grid());
@@ -72,7 +72,8 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
     max_seconds = std::max(max_seconds, min_imbalance * mean_seconds);
 
     const double saving_seconds =
-        step_seconds - message_seconds - estimate_step_seconds(mean_seconds, max_seconds, unlendable_share);
+        step_seconds - message_seconds -
+        estimate_step_seconds(mean_seconds, max_seconds, estimate_unlendable_share(survey, layouts_[index]));
     const double decay = std::exp(-std::min(step_count / kMemoryStepCount, 0.5));
     const double threshold_seconds =
         threshold_factor_ * (survey.layouts[index].price_seconds / node_count + kMinSavedStepCount * step_seconds);

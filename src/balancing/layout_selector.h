@@ -8,6 +8,12 @@
 
 namespace nudge {
 
+/// The share of a node's surplus under `map` that loans cannot remove.
+[[nodiscard]] inline double estimate_unlendable_share(const Survey& survey, const TileMap& map) {
+  if (survey.task_seconds <= 0) return 1;
+  return (map.is_compact() ? survey.unlendable_seconds : survey.marginal_loan_seconds) / survey.task_seconds;
+}
+
 /// The elapsed time of a step in which loans remove all but `unlendable_share` of the busiest node's surplus.
 [[nodiscard]] inline double estimate_step_seconds(double mean_seconds, double max_seconds, double unlendable_share) {
   return mean_seconds + unlendable_share * (max_seconds - mean_seconds);
@@ -23,7 +29,6 @@ class LayoutSelector {
     double step_count = 1;  ///< Since the previous observation.
     /// Per step under the current map, with the price of its moves.
     double step_seconds = 0;
-    double unlendable_share = 1;
     double min_imbalance = 1;  ///< The busiest node's load over the mean that noise causes under any layout.
   };
 

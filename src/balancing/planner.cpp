@@ -73,9 +73,7 @@ class ShufflePlanner final : public Planner {
 
 }  // namespace
 
-std::vector<std::string> list_policy_names() {
-  return {kDefaultPolicyName, "none", "barrier", "shuffle", "lattice", "compact"};
-}
+std::vector<std::string> list_policy_names() { return {kDefaultPolicyName, "none", "barrier", "shuffle"}; }
 
 void validate_policy_name(const std::string& name) {
   const std::vector<std::string> names = list_policy_names();
@@ -87,7 +85,7 @@ void validate_policy_name(const std::string& name) {
 std::unique_ptr<Planner> create_planner(const std::string& policy_name, const PlannerContext& context) {
   if (policy_name == "barrier") return std::make_unique<BarrierPlanner>(context);
   if (policy_name == "shuffle") return std::make_unique<ShufflePlanner>(context);
-  return policy_name == "none" ? nullptr : create_tile_planner(context, policy_name == kDefaultPolicyName);
+  return policy_name == "none" ? nullptr : create_tile_planner(context);
 }
 
 TileMap create_initial_map(const std::string& policy_name, const Application& application, const View& view) {
@@ -95,7 +93,7 @@ TileMap create_initial_map(const std::string& policy_name, const Application& ap
   const TilePosition grid = application.get_tile_grid();
   // In three dimensions the halos of a patch weigh about as much as the patch, and a row says nothing of neighbors. So
   // there a lattice must first be measured to pay. See journal/tile-placement.md.
-  if (policy_name != "lattice" && (policy_name != kDefaultPolicyName || count_dimensions(grid) != 2)) {
+  if (policy_name != kDefaultPolicyName || count_dimensions(grid) != 2) {
     return TileMap::create_compact(application, owners);
   }
   return {choose_lattice(grid, owners.size(), 1), owners};

@@ -54,6 +54,6 @@ void validate_policy_name(const std::string& name);
 /// The members that are not draining, in rank order, or all if there is none.
 [[nodiscard]] std::vector<NodeId> list_owners(const View& view);
 
-[[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context, bool selects_layout);
+[[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context);
 
 }  // namespace nudge

@@ -15,6 +15,11 @@ constexpr double kCopySecondsPerByte = 0.5e-9;
 constexpr std::uint64_t kMaxCopiedBytes = 1 << 20;
 /// A node shares its surplus with about 12 partners, so it keeps this part even if loans are free.
 constexpr double kMinUnlendableShare = 1.0 / 13;
+/// The messages of a loan cost at least the first share of its time. Beyond the second, a task is not lent.
+constexpr double kMinLoanShare = 0.02;
+constexpr double kMaxLoanShare = 0.5;
+/// Of the tasks of a busy node under a lattice.
+constexpr double kTypicalLentShare = 0.25;
 /// Bound the tiles of one node's survey. Between them, the root gets about kTargetTileCount.
 constexpr std::uint64_t kMinTilesPerNode = 32;
 constexpr std::uint64_t kTargetTileCount = 1 << 15;
@@ -57,13 +62,29 @@ double count_exchanges(const PatchSample& sample) {
          static_cast<double>(std::max<std::size_t>(sample.neighbors.size(), 1));
 }
 
-/// A loan sends the changing blocks both ways, and the halos, once per exchange.
-double estimate_unlendable_seconds(const CostFunction& cost, const PatchSample& sample) {
+/// The cost of lending the patch's tasks over their time, or 1 if they are not lent. A loan sends the blocks both ways,
+/// and the halos, once per exchange.
+double estimate_loan_share(const CostFunction& cost, const PatchSample& sample) {
   const double task_seconds = cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
-  const double loan_bytes = 2 * std::max(count_exchanges(sample), 1.0) * static_cast<double>(sample.size_bytes) +
-                            static_cast<double>(sample.halo_bytes);
-  return std::min(task_seconds,
-                  kMinUnlendableShare * task_seconds + cost.estimate_seconds({.transferred_bytes = loan_bytes}));
+  const double loan_seconds = cost.estimate_seconds(
+      {.transferred_bytes = 2 * std::max(count_exchanges(sample), 1.0) * static_cast<double>(sample.size_bytes) +
+                            static_cast<double>(sample.halo_bytes)});
+  return loan_seconds < kMaxLoanShare * task_seconds ? loan_seconds / task_seconds : 1;
+}
+
+void estimate_loans(const CostFunction& cost, std::span<const PatchSample> samples, Survey& survey) {
+  std::multimap<double, double> task_seconds_by_share;
+  for (const PatchSample& sample : samples) {
+    task_seconds_by_share.emplace(estimate_loan_share(cost, sample),
+                                  cost.estimate_seconds({.task_seconds = sample.load.task_seconds}));
+  }
+  double preceding_seconds = 0;
+  for (const auto& [share, seconds] : task_seconds_by_share) {
+    survey.unlendable_seconds += std::min(kMinUnlendableShare + share, 1.0) * seconds;
+    if (preceding_seconds <= kTypicalLentShare * survey.task_seconds)
+      survey.marginal_loan_seconds = std::max(share, kMinLoanShare) * survey.task_seconds;
+    preceding_seconds += seconds;
+  }
 }
 
 LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSample> samples, const TileMap& map) {
@@ -133,6 +154,8 @@ void Survey::merge_survey(Survey other) {
   id_checksum += other.id_checksum;
   task_seconds += other.task_seconds;
   unlendable_seconds += other.unlendable_seconds;
+  marginal_loan_seconds += other.marginal_loan_seconds;
+  patch_count += other.patch_count;
   peer_count += other.peer_count;
   message_seconds += other.message_seconds;
   spawn_steps.merge(other.spawn_steps);
@@ -183,9 +206,10 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
     survey.token_sum += sample.token;
     survey.id_checksum += mix_bits(sample.id.value);
     survey.task_seconds += request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
-    survey.unlendable_seconds += estimate_unlendable_seconds(request.cost, sample);
     node.size_bytes += static_cast<double>(sample.size_bytes);
   }
+  estimate_loans(request.cost, samples, survey);
+  survey.patch_count = static_cast<double>(samples.size());
   survey.peer_count = static_cast<double>(exchange_counts.size());
   for (const auto& [peer, count] : exchange_counts) {
     survey.message_seconds += request.estimate_overhead_seconds({.message_count = 2 * count});

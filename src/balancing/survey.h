@@ -69,6 +69,9 @@ struct Survey {
   double task_seconds = 0;
   /// The part of `task_seconds` that would stay with the owners if they lent all that they could.
   double unlendable_seconds = 0;
+  /// The same if each node lends only its tasks with the fewest bytes per second, as it can under a lattice.
+  double marginal_loan_seconds = 0;
+  double patch_count = 0;
   double peer_count = 0;
   double message_seconds = 0;
   std::set<Step> spawn_steps;  ///< See LoadSampler.
@@ -77,8 +80,8 @@ struct Survey {
   std::vector<LayoutLoad> layouts;  ///< In the order of list_layouts.
 
   void merge_survey(Survey other);
-  NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, peer_count, message_seconds, spawn_steps,
-               nodes, tiles, layouts)
+  NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, marginal_loan_seconds, patch_count, peer_count,
+               message_seconds, spawn_steps, nodes, tiles, layouts)
 };
 
 /// The compact map and then those of `lattices`, or nothing if there are no lattices.

@@ -46,8 +46,8 @@ double SurveySchedule::predict_mesh_lifetime() const {
   return surveyed_step_ == spawn_step_ ? static_cast<double>(spawn_period_) : 0;
 }
 
-SurveySchedule::Entry SurveySchedule::choose_next_survey(Step last_step, double step_seconds,
-                                                         double survey_seconds) const {
+SurveySchedule::Entry SurveySchedule::choose_next_survey(Step last_step, double step_seconds, double survey_seconds,
+                                                         double unlendable_share) const {
   const double seconds_per_step = kSurveyTimeShare * step_seconds + periodic_gain_seconds_ / 2;
   const bool is_affordable = survey_seconds < observed_step_count_ * seconds_per_step;
   const auto interval =
@@ -57,8 +57,9 @@ SurveySchedule::Entry SurveySchedule::choose_next_survey(Step last_step, double 
 
   const std::optional<Step> spawn_step = predict_spawn_step(last_step);
   if (spawn_step && *spawn_step <= periodic_step + overlap_step_count) {
-    const bool pays_barrier =
-        !spawn_gain_seconds_ || *spawn_gain_seconds_ > survey_seconds + kBarrierTimeShare * step_seconds;
+    // Until that is measured, spawns are expected to double some node's load.
+    const bool pays_barrier = spawn_gain_seconds_.value_or(unlendable_share * step_seconds) >
+                              survey_seconds + kBarrierTimeShare * step_seconds;
     if (pays_barrier || *spawn_step >= periodic_step) {
       return {spawn_step->value - last_step.value, pays_barrier ? 0 : overlap_step_count};
     }

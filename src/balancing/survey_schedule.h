@@ -32,7 +32,8 @@ class SurveySchedule {
   [[nodiscard]] double predict_mesh_lifetime() const;
 
   /// The nodes may run up to `last_step` already.
-  [[nodiscard]] Entry choose_next_survey(Step last_step, double step_seconds, double survey_seconds) const;
+  [[nodiscard]] Entry choose_next_survey(Step last_step, double step_seconds, double survey_seconds,
+                                         double unlendable_share) const;
 
  private:
   [[nodiscard]] std::optional<Step> predict_spawn_step(Step last_step) const;

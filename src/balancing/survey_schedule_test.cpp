@@ -21,7 +21,7 @@ SurveyedSteps run_schedule(std::uint64_t step_count, double gain_seconds) {
     const Step spawn_step{step.value / 5 * 5};
     schedule.add_survey(step, {spawn_step, std::max(spawn_step, Step{5}) - 5});
     schedule.add_gain(step == spawn_step ? gain_seconds : 0);
-    const SurveySchedule::Entry next = schedule.choose_next_survey(last_step, 1, 0.1);
+    const SurveySchedule::Entry next = schedule.choose_next_survey(last_step, 1, 0.1, 1);
     step = last_step + next.step_count;
     last_step = step + next.overlap_step_count;
   }

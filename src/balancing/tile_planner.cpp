@@ -18,6 +18,8 @@ constexpr double kMinLoadTolerance = 0.03;
 constexpr double kMaxLoadTolerance = 0.5;
 /// Beyond this multiple of the estimate, lost time has causes that no placement changes.
 constexpr double kMaxOverheadFactor = 3;
+/// For sampling a patch, which interrupts its run in a shard.
+constexpr double kSurveySecondsPerPatch = 5e-6;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
 constexpr double kMaxLatticeTileShare = 1.0 / 4;
 constexpr double kMaxCompactTileShare = 1.0 / 128;
@@ -31,9 +33,9 @@ Value find_median(std::vector<Value> values, Projection projection = {}) {
 
 class TilePlanner final : public Planner {
  public:
-  TilePlanner(const PlannerContext& context, bool selects_layout)
+  explicit TilePlanner(const PlannerContext& context)
       : context_(context),
-        selects_layout_(selects_layout),
+
         layout_selector_(context.application, list_owners(*context.view)) {
     for (const NodeId owner : list_owners(*context.view)) nodes_.push_back({.id = owner, .imbalanced_step_count = 0});
   }
@@ -50,7 +52,7 @@ class TilePlanner final : public Planner {
     Plan plan;
     if (std::exchange(surveyed_step_, step) != step) {
       schedule_.add_survey(step, survey.spawn_steps);
-      observe_loads(survey);
+      observe_loads(survey, map);
       plan.map = select_layout(survey, map);
     }
     if (!plan.map &&
@@ -68,7 +70,8 @@ class TilePlanner final : public Planner {
 
     cost_ = find_median_cost(survey);
     overhead_factor_ = next_overhead_factor_;
-    const auto next = schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds());
+    const auto next =
+        schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds(), unlendable_share_);
     plan.step_count = next.step_count;
     plan.overlap_step_count = next.overlap_step_count;
     plan.request = {.cost = cost_, .overhead_factor = overhead_factor_, .lattices = layout_selector_.get_lattices()};
@@ -86,8 +89,9 @@ class TilePlanner final : public Planner {
     });
   }
 
-  void observe_loads(const Survey& survey) {
-    unlendable_share_ = survey.task_seconds > 0 ? survey.unlendable_seconds / survey.task_seconds : 1;
+  void observe_loads(const Survey& survey, const TileMap& map) {
+    unlendable_share_ = estimate_unlendable_share(survey, map);
+    patches_per_node_ = survey.patch_count / static_cast<double>(nodes_.size());
     update_prediction_error(survey);
     double total_seconds = 0;
     std::size_t loaded_node_count = 0;
@@ -162,8 +166,8 @@ class TilePlanner final : public Planner {
     const double step_seconds = estimate_step_seconds(mean_seconds_, max_seconds, unlendable_share_) +
                                 std::exchange(price_seconds_, 0) / schedule_.get_step_count();
     std::optional<TileMap> new_map = layout_selector_.add_observation(
-        {survey, nodes_, schedule_.get_step_count(), step_seconds, unlendable_share_, min_imbalance}, map);
-    if (!new_map || !selects_layout_) return std::nullopt;
+        {survey, nodes_, schedule_.get_step_count(), step_seconds, min_imbalance}, map);
+    if (!new_map) return std::nullopt;
     for (MoveProblem::Node& node : nodes_) node.seconds = node.lost_seconds = node.imbalanced_step_count = 0;
     max_seconds_ = 0;
     schedule_.forget_gains();
@@ -235,7 +239,7 @@ class TilePlanner final : public Planner {
   [[nodiscard]] double estimate_survey_seconds() const {
     const View& view = *context_.view;
     const auto child_count = static_cast<double>(find_tree_position(view, view.get_id(0)).children.size());
-    return cost_.estimate_seconds({.message_count = 2 * child_count}) +
+    return cost_.estimate_seconds({.message_count = 2 * child_count}) + kSurveySecondsPerPatch * patches_per_node_ +
            to_seconds(context_.platform.network.get_link_estimate().round_trip);
   }
 
@@ -244,7 +248,6 @@ class TilePlanner final : public Planner {
   }
 
   PlannerContext context_;
-  bool selects_layout_;
   LayoutSelector layout_selector_;
   SurveySchedule schedule_;
   std::vector<MoveProblem::Node> nodes_;  ///< After the moves that followed the last survey.
@@ -252,6 +255,7 @@ class TilePlanner final : public Planner {
   double overhead_factor_ = 1;            ///< Likewise.
   double next_overhead_factor_ = 1;
   Step surveyed_step_;
+  double patches_per_node_ = 0;
   double mean_seconds_ = 0;
   double max_seconds_ = 0;            ///< Before the moves.
   double fragmentation_seconds_ = 0;  ///< The part of the mean that one range per node would save.
@@ -266,8 +270,8 @@ class TilePlanner final : public Planner {
 
 }  // namespace
 
-std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context, bool selects_layout) {
-  return std::make_unique<TilePlanner>(context, selects_layout);
+std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context) {
+  return std::make_unique<TilePlanner>(context);
 }
 
 }  // namespace nudge

@@ -10,7 +10,7 @@
 namespace nudge {
 namespace {
 
-/// A growing view adds this fraction of vacant slots, because a new slot count moves the borders of the broker groups.
+/// A growing view adds this fraction of vacant slots, so that the links which follow from the slot count rarely change.
 constexpr Slot kSlotsPerSpareSlot = 64;
 
 std::vector<Member> sort_by_name(std::vector<Member> members) {

@@ -127,7 +127,7 @@ void Engine::update_load(Activation& activation, const AppliedWork& work) {
 
 void Engine::start_successors(Activation& activation, FinishedStep& finished) {
   const Step step = activation.id.step;
-  if (step == sampler_.get_step()) sample_successors(activation, finished.end);
+  sample_successors(activation, finished.end);
   if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
   const auto inherit_lineage = [&](ActivationState& successor, std::size_t record_index) {
     successor.input_hash = finished.records.empty() ? Hash128{} : finished.records[record_index].hash;

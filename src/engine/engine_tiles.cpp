@@ -23,8 +23,6 @@ void Engine::set_tile_table(TileTable table) {
 
 void Engine::admit_activation(ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
-  // A patch that has never had neighbors was just spawned.
-  if (!is_recovering_ && state.neighbors_step == Step{}) sampler_.record_spawn(state.id.step - 1);
   if (state.id.step <= window_.get_committed_step()) return;
   schedule_deferred_calls();
   if (router_.is_remote(state.id)) return send_to_owner(state);
