@@ -49,3 +49,10 @@ In a whole run (`perf`, an -O1 build, one run of `uniform.toml --cost-scale 0.1`
 | floating-point mode | 0.12% | 0.06 |
 
 On `large_state.toml`, which stores 2 MiB per patch and step, the replicas' verification took 0.5%. It runs under the node lock.
+
+## Halos
+
+With real kernels, copying and comparing took 11 to 16% of 3D heat under `reference`: each of its six halos has at most 8 KiB,
+so all were compared whole. No record shares a message, so the guard now compares one moving slice of 128 bytes of each.
+`--check` still compares every byte. In a 3-node run with 16^3 patches, `memmove` and `memcmp` together fell from 10.1% of the
+samples to 4.7% (one profile each, on a busy host).

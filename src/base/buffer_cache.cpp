@@ -1,11 +1,13 @@
 #include "base/buffer_cache.h"
 
-#include <sanitizer/asan_interface.h>
-
 #include <algorithm>
 #include <bit>
 #include <new>
 #include <utility>
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#endif
 
 namespace nudge {
 namespace {
@@ -41,7 +43,9 @@ void* BufferCache::allocate_memory(std::size_t size_bytes) {
   if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator new(size_bytes);
   FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
   if (head == nullptr) return ::operator new(size_bytes);
+#ifdef __SANITIZE_ADDRESS__
   ASAN_UNPOISON_MEMORY_REGION(head, size_bytes);
+#endif
   thread_cache->cached_bytes_ -= size_bytes;
   return std::exchange(head, head->next);
 }
@@ -52,7 +56,9 @@ void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept 
   if (thread_cache->cached_bytes_ + size_bytes > kMaxCachedBytes) thread_cache->clear();
   FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
   head = new (memory) FreeBlock{head};
+#ifdef __SANITIZE_ADDRESS__
   ASAN_POISON_MEMORY_REGION(head + 1, size_bytes - sizeof(FreeBlock));
+#endif
   thread_cache->cached_bytes_ += size_bytes;
 }
 
