@@ -91,9 +91,13 @@ void RecordWriter::on_commit() {
     if (is_releasable || !context_.retention.is_saved(segment->get_last_step())) close_segment(segment);
   }
   std::erase_if(segments_, [&](const auto& entry) {
-    return entry.second->get_last_step() < context_.durable_step && entry.second != periodic_segment_ &&
-           entry.second != rolling_segment_;
+    return entry.second->get_last_step() < context_.durable_step && !is_open(entry.second);
   });
+}
+
+bool RecordWriter::is_open(const SegmentPointer& segment) const {
+  return segment == periodic_segment_ || segment == rolling_segment_ ||
+         std::ranges::any_of(checkpoint_segments_, [&](const auto& entry) { return entry.second == segment; });
 }
 
 void RecordWriter::add_record(PatchRecord record) {

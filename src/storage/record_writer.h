@@ -49,6 +49,8 @@ class RecordWriter {
   void append_flushed_groups();
   /// Null if too few disks are writable.
   [[nodiscard]] SegmentPointer open_segment(Step step);
+  /// An open segment may have no step yet, while the chunks of its first group are fetched.
+  [[nodiscard]] bool is_open(const SegmentPointer& segment) const;
   void close_segment(const SegmentPointer& segment);
   /// True if `segment` is not null, and is full or can give way to one with the newly selected partners.
   [[nodiscard]] bool is_closing_due(const SegmentPointer& segment) const;
