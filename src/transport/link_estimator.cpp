@@ -21,6 +21,10 @@ constexpr double kPriorCostRatio = 3;
 constexpr double kPriorMessageDeviation = 2;
 constexpr double kPriorByteDeviation = 0.7;
 constexpr double kPriorFractionDeviation = 0.3;
+/// Steady traffic looks like a constant load, so only this share of the time may count as lost to other programs.
+constexpr double kMaxBackgroundFraction = 0.05;
+/// The highest cost over the time of its write. It applies where other programs take more than that share.
+constexpr double kMaxCostRatio = 12;
 constexpr int kFitIterationCount = 32;
 
 /// An exponential average. A preemption can inflate a sample by any factor, so its influence is bounded.
@@ -96,16 +100,19 @@ LinkEstimator::Vector LinkEstimator::fit_costs() const {
   for (int iteration = 0; iteration < kFitIterationCount; ++iteration) {
     double residual_squares = kPriorFractionDeviation * kPriorFractionDeviation;
     for (std::size_t row = 0; row < kVariableCount; ++row) residual_squares += costs[row] * multiply_row(row);
-    const auto update_cost = [&](Variable variable, double prior, double deviation, double minimum) {
+    const auto update_cost = [&](Variable variable, double prior, double deviation, double minimum, double maximum) {
       const double weight = residual_squares / (window_count_ + 1) / (deviation * deviation);
       const double gradient = multiply_row(variable) + weight * (costs[variable] - prior);
-      costs[variable] = std::max(costs[variable] - gradient / (moments_[variable][variable] + weight), minimum);
+      costs[variable] =
+          std::clamp(costs[variable] - gradient / (moments_[variable][variable] + weight), minimum, maximum);
     };
     const double byte_prior = costs[kMessages] / kBytesPerMessageCost;
-    update_cost(kBytes, byte_prior, kPriorByteDeviation * byte_prior, write_seconds_per_byte_);
-    update_cost(kAwakeSeconds, 0, kPriorFractionDeviation, 0);
+    update_cost(kBytes, byte_prior, kPriorByteDeviation * byte_prior, write_seconds_per_byte_,
+                std::max(byte_prior, kMaxCostRatio * write_seconds_per_byte_));
+    update_cost(kAwakeSeconds, 0, kPriorFractionDeviation, 0, kMaxBackgroundFraction);
     const double message_prior = kPriorCostRatio * write_seconds_;
-    update_cost(kMessages, message_prior, kPriorMessageDeviation * message_prior, write_seconds_);
+    update_cost(kMessages, message_prior, kPriorMessageDeviation * message_prior, write_seconds_,
+                kMaxCostRatio * write_seconds_);
   }
   return costs;
 }

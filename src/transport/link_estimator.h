@@ -12,7 +12,7 @@ namespace nudge {
 
 /// Most of a message's cost is outside its system call: interrupts, tunnels, the hypervisor and wake-ups. So this class
 /// regresses the time that busy workers lose, in short windows, on the messages and bytes of each window. The timed
-/// system calls give only the prior and a lower bound. Used on the event loop. See journal/link-costs.md.
+/// system calls give only the prior and the bounds. Used on the event loop. See journal/link-costs.md.
 class LinkEstimator {
  public:
   /// One link's progress since its queue was last empty.

@@ -25,6 +25,16 @@ class LinkEstimatorTest : public testing::Test, private WorkerMonitor {
       end_window(40ms, lost_time);
     }
   }
+  /// A window has 20 messages on average, and loses 12 ms.
+  void run_windows_with_constant_loss(Duration write_time) {
+    for (int index = 0; index < 200; ++index) {
+      for (std::uint64_t count = random.draw_integer(10, 30); count > 0; --count) {
+        estimator.record_message();
+        estimator.record_write(300, write_time);
+      }
+      end_window(40ms, 12ms);
+    }
+  }
   void end_window(Duration elapsed, Duration lost_time) {
     if (is_awake) times = {times.awake_time + elapsed, times.lost_time + lost_time};
     estimator.advance_window(now += elapsed);
@@ -48,11 +58,21 @@ TEST_F(LinkEstimatorTest, FindsTheCostsOutsideTheSystemCallsWithinASecond) {
   expect_true_costs(0.3);
 }
 
-TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForOtherProgramsOrAPause) {
-  run_windows(1000, 20ms);
+TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForALightBackgroundLoadOrAPause) {
+  run_windows(1000, 4ms);
   estimator.record_message();
   end_window(10s, 10s);
-  expect_true_costs(0.3);
+  expect_true_costs(0.1);
+}
+
+TEST_F(LinkEstimatorTest, ChargesSteadyTrafficWhoseCostDoesNotFollowItsBursts) {
+  run_windows_with_constant_loss(100us);
+  EXPECT_NEAR(to_seconds(estimator.get_estimate().message_cpu_time), 500e-6, 75e-6);
+}
+
+TEST_F(LinkEstimatorTest, BoundsTheCostOfFastWritesOnAnOverloadedMachine) {
+  run_windows_with_constant_loss(5us);
+  EXPECT_LT(estimator.get_estimate().message_cpu_time, 100us);
 }
 
 TEST_F(LinkEstimatorTest, IgnoresTrafficWhileAWorkerSleeps) {
