@@ -53,9 +53,6 @@ struct LinkEstimate {
   Duration message_cpu_time{};      ///< Per end. Messages that share a write count as one.
   double bytes_per_second = 0;      ///< Of all links together, in one direction.
   double cpu_seconds_per_byte = 0;  ///< Per end.
-  double measured_cpu_fraction = 1;
-
-  [[nodiscard]] Duration get_full_message_cpu_time() const { return message_cpu_time; }
 };
 
 /// The peer's machine has not acknowledged this node's packets for `duration`. A slow process does not cause that.

@@ -25,7 +25,7 @@ class CostFunction {
   /// `slowness` is the measured ratio of the node's elapsed time to that of a healthy node with the same work.
   CostFunction(const LinkEstimate& link, std::size_t worker_count, double slowness = 1)
       : seconds_per_task_second_(slowness / static_cast<double>(worker_count)),
-        seconds_per_message_(seconds_per_task_second_ * to_seconds(link.get_full_message_cpu_time())),
+        seconds_per_message_(seconds_per_task_second_ * to_seconds(link.message_cpu_time)),
         // A link sends and receives at the same time.
         seconds_per_byte_(std::max(seconds_per_task_second_ * link.cpu_seconds_per_byte,
                                    link.bytes_per_second > 0 ? slowness / (2 * link.bytes_per_second) : 0)) {}

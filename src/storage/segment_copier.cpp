@@ -15,7 +15,7 @@ double choose_bytes_per_second(const Platform& platform, RepairPriority priority
   if (priority == RepairPriority::kSecondCopy) return kMaxRepairBytesPerSecond;
   const LinkEstimate link = platform.network.get_link_estimate();
   const double core_count = kRepairCpuFraction * static_cast<double>(platform.executor.get_worker_count());
-  const double seconds_per_byte = link.cpu_seconds_per_byte / link.measured_cpu_fraction / core_count;
+  const double seconds_per_byte = link.cpu_seconds_per_byte / core_count;
   return 1 / std::clamp(seconds_per_byte, 1 / kMaxRepairBytesPerSecond, 1 / kMinRepairBytesPerSecond);
 }
 
