@@ -119,7 +119,7 @@ class SimulationBase : public Application {
   /// Advances `state` by -dt div flux, and conserves its integral across levels. compute_flux(region, axis, flux) is a
   /// FluxFunction, and may read `state` with ghost cells. With `auto axis`, the axis is a compile-time constant.
   template <typename Function>
-  KernelBuilder add_flux_update(std::string name, Field state, TimestepSource dt, Function compute_flux,
+  KernelBuilder add_flux_update(const std::string& name, Field state, const TimestepSource& dt, Function compute_flux,
                                 const RungeKuttaOptions& stage = {}) {
     const auto dispatch_axis = [compute_flux = std::move(compute_flux)](Region& region, int axis,
                                                                         const OutputView& flux) {
@@ -127,7 +127,7 @@ class SimulationBase : public Application {
       if (axis == 1) compute_flux(region, std::integral_constant<int, 1>{}, flux);
       if (axis == 2) compute_flux(region, std::integral_constant<int, 2>{}, flux);
     };
-    return add_flux_operations(std::move(name), state, std::move(dt), dispatch_axis, stage);
+    return add_flux_operations(name, state, dt, dispatch_axis, stage);
   }
   ControlBuilder add_control(std::function<void(Control&)> function);
   ControlBuilder add_while(Condition should_continue, const Body& body);
