@@ -46,7 +46,7 @@ def run_contender(options: argparse.Namespace, case: Case, contender: str) -> tu
     with tempfile.TemporaryDirectory(dir=options.scratch_dir) as scratch:
         report_path = Path(scratch) / "report.json"
         command, *settings = (["run", "--pin", "--data-dir", f"{scratch}/cluster"] if options.network == "real" else
-                              ["simulate", "--network", options.network, "--seed", case.seed])
+                              ["simulate", "--network", options.network, "--seed", str(case.seed)])
         digests = run_program(options, program, command, *list_arguments(options, case), *settings, *policy, "--nodes",
                               case.node_count, "--keep-last", 2, "--report", report_path)
         return digests, json.loads(report_path.read_text())

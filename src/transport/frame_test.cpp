@@ -198,7 +198,7 @@ TEST(FrameFuzz, AuthenticatedRandomHeadersAreAcceptedOrRefusedWithoutACrash) {
       std::generate_n(std::back_inserter(segments), random() % 3, [&] {
         const std::uint64_t message_bytes = random() % 50 == 0 ? random() | (1ULL << 40U) : random() % 6;
         return SegmentHeader{message_bytes, static_cast<std::uint32_t>(random() % 4), 0,
-                             static_cast<std::uint16_t>(random() % (kLaneCount + 1))};
+                             static_cast<std::uint8_t>(random() % (kLaneCount + 1))};
       });
     }
     try {
