@@ -81,3 +81,9 @@ The real gain is smaller. Four clusters of 64 machines ran `campaign.toml` both 
 
 That is about 0.4 points. Reported idle time rose from 5.1 to 7.2%: a worker counts as idle while the event loop copies.
 Why the real gain is a sixth of the simulated one was not examined. The copies may delay the reduction's messages.
+
+## One rule
+
+The idle-time copies were removed again: they gained 0.4 points for two of storage's seven messages per node and step, and a second rule. So was the
+exception that steps over 150 ms are never grouped, which assumed 1.5 ms a flush, where separate machines pay 1 ms for each message. A group is now sent when it
+is full, by steps, time or bytes. The effect of these two removals was not measured by itself.

@@ -134,3 +134,11 @@ segment ends at a random size. Lost time in %, 24 pinned nodes, three alternatin
 | staggered | 9.4, 10.0, 8.6 | 0.0, 0.9, 0.0 | 7.7, 7.8, 7.2 |
 
 Segments whose size follows from a large state, as in `heavy_patch.toml`, still end together.
+
+## Reusing files after all
+
+With real kernels the disk's elapsed time matters, not the CPU time. Three synced `O_DIRECT` copies of 32 MiB took 1.27 ns per byte of state in new files and 0.83 in
+reused ones on the large machine, and 0.98 against 0.67 to 0.73 on a one-core machine. `fallocate` gave 1.06 and 0.93.
+
+The stale bytes that we had feared are harmless: a batch header names its segment and offset, and the scan already skipped all others. They are truncated when
+the file is closed. [Compression](compression.md) has the gain in a whole run.

@@ -10,7 +10,7 @@ namespace nudge {
 
 /// The newest checkpoint, as the CommitRecord that a commit of its step would be. It is void after the next commit.
 inline constexpr const char* kCheckpointVariable = "storage/checkpoint";
-/// Spilling is cheaper than more frequent checkpoints. See journal/bounded-memory.md.
+/// Spilling bounds the bytes in between, and uses no link. See journal/bounded-memory.md.
 inline constexpr std::uint64_t kDefaultMaxCheckpointInterval = 256;
 
 /// The *stored* steps: the commits, and the checkpoints that divide their interval evenly.

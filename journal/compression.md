@@ -1,0 +1,44 @@
+# Compressing the copies
+
+**Problem.** Refined Euler on 27 one-core machines has 10 MB of state per node. Under `barrier`, release 0.1 took 1,159 ms a step with every step
+committed, and about 650 ms with every 40th. A copied byte costs those machines 12 ns, and a byte of state is copied twice.
+
+## Filters and codecs
+
+Exported Euler states, in independent 64 KiB chunks. Each variant splits the words into 8 byte planes, and compresses each plane by itself. The times are
+CPU nanoseconds per byte on a busy machine, and include decompressing and hashing the result. One run each.
+
+| differences | refined, 16^3, step 6: LZ4 | Zstandard | uniform, 32^3, 128 x 64 x 64 cells, step 100: LZ4 | Zstandard |
+|---|---|---|---|---|
+| none | 1.50x, 1.1 | 1.60x, 2.2 | 1.32x, 1.3 | 1.39x, 2.4 |
+| first, along x only | 1.65x, 1.2 | 1.73x, 2.4 | 1.39x, 1.2 | 1.43x, 2.3 |
+| second, along x only | 1.73x, 1.2 | 1.84x, 2.5 | 1.43x, 1.3 | 1.50x, 2.7 |
+| first, along all axes | 2.01x, 1.2 | 2.11x, 2.4 | 1.50x, 1.3 | 1.55x, 2.9 |
+| **second, along all axes** | 2.30x, 1.3 | 2.44x, 2.7 | 1.53x, 1.6 | 1.60x, 2.7 |
+| third, along all axes | 2.27x, 1.5 | 2.42x, 2.9 | 1.49x, 1.7 | 1.56x, 2.9 |
+
+LZ4's acceleration of 8 saved about 0.1 ns and lost 1 to 4% of the ratio. Zstandard's further 2.5% of the bytes pay only above about 50 ns a stored byte,
+as on a slow shared disk, so both codecs stay and the measured cost chooses. **The ratio falls as the flow develops**, from about 2.5 in the first 24 steps to 1.5
+after 100, so short benchmarks flatter compression. XOR with the previous step was not built: it gave less in an earlier probe, and a record would depend on its predecessors.
+
+## Where it runs
+
+- In the worker that ends the step, while the patch is in its cache. The record then no longer shares the block, which also saves the next step's copy on write.
+- When a segment ended, the engine used to create every record again under the node lock. With 10 MB a step that is every few steps, so the worker now checks for it.
+- Replicas check a checksum of the frame instead of decompressing it 3 times. That proves nothing about the content, so the writer decompresses each frame once.
+- Both codecs are tried on the same sampled chunks, because they differ less than two chunks do.
+- The disk's elapsed time counts as lost core time, although it is hidden while the disk is not saturated. The resulting waste is at most the disk time that it saves.
+
+## What each change gains
+
+`nudge_flux_euler`, 16 nodes of one 32-core machine with one disk, 24 steps, all committed. Milliseconds per step in three alternating rounds:
+
+| | new files | reused files |
+|---|---|---|
+| uncompressed | 207, 256, 286 | 186, 224, 216 |
+| compressed 2.5x | 109, 148, 138 | 120, 131, 133 |
+
+Reuse gains 10 to 24% while the disk is the limit, and nothing measurable here after compression. Moving verification to the disk thread was not measured by itself.
+
+On the 27 machines, the refined case stored 2.2x fewer bytes. Under `barrier` it took 645 and 669 ms a step, against 456 and 425 ms with one commit
+in its 20 steps. So committing every step adds about 215 ms. Workers had no work for over half of either run, which is a matter of placement.
