@@ -1,6 +1,8 @@
 // The default policy between steps, and recovery around tile moves. All times are virtual.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "nudge/mesh.h"
 #include "simulator/simulation_run.h"
 #include "stencil/application.h"
 #include "telemetry/report.h"
@@ -123,6 +125,26 @@ TEST_F(BalancingTest, FormerAndNewOwnersDieBetweenCommits) {
     get_machine((seed + 1 + seed / 6) % 6).kill();
     EXPECT_NO_THROW(run_->run_until_finished()) << "seed " << seed;
   }
+}
+
+class MisplacedTileSimulation final : public mesh::Simulation<2> {
+ public:
+  MisplacedTileSimulation() : Simulation({.root_patches = {4, 4, 1}, .patch_cells = 4}) {
+    const mesh::Field field = add_field("value");
+    set_initializer([](mesh::Region&) {});
+    add_kernel("keep", [](mesh::Region&) {}).reads_local(field);
+  }
+  [[nodiscard]] PatchRange get_tile_patches(const TilePosition& /*position*/) const override { return {}; }
+};
+
+TEST(TileMethodsTest, InconsistentOverridesFailTheRun) {
+  const MisplacedTileSimulation simulation;
+  SimulationOptions options;
+  options.cluster.node.control.settings.final_step = {2};
+  SimulationRun run(simulation, options);
+  run.start();
+  EXPECT_THAT([&] { run.run_until_finished(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("get_tile_patches must return")));
 }
 
 }  // namespace
