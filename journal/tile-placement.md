@@ -62,6 +62,24 @@ A lattice makes every boundary task precede a remote send, so these wait for eac
 for 10, 50 and 200 interior tasks alike. That is not starvation, so `halo_task_wait_ms_p99` now counts only the time behind
 interior tasks. Without priorities it is still above 100 ms.
 
+## Result
+
+Commit b26e217, the median and range of 3 alternating runs:
+
+| | steps | `tiles` | `barrier` |
+|---|---|---|---|
+| Refined Euler, every step committed | 20 | 534 (509-585) | 571 (533-590) |
+| Refined Euler, `--commit-interval 40` | 40 | 301 (289-309) | 312 (310-352) |
+| `light_kernel`, `--commit-interval 50` | 50 | 396 (379-403) | 614 (608-642) |
+
+Euler's patches cost the same, so equal counts are already the best ranges, and `tiles` only moves half as many. Its tasks
+now take 36 ms a step, against 157 in 0.1. In a trace, a step takes about 180 ms, and the step after a regrid waits about 200 ms
+more for the slowest node to get its new patches. The first 4 steps take 3.4 s.
+
+The stiff-source case took 468 against 574 under `barrier` at f0ad650, where the target was half. Its tasks are 86 ms of the step, and the
+halos, moves and stalls that both policies have are the rest. On `light_kernel` the estimated loads are within 10% of the mean,
+but in a trace single nodes end a step 25% late.
+
 ## Not built
 
 Moves to a replica holder. A move sends live state, and the holder's copy is on its disk and at least a step old. Only

@@ -38,7 +38,7 @@ def simulate_trace(path: Path, step_count: int, *options: object) -> list[Event]
 
 def test_simulated_trace_has_every_task_and_migration(tmp_path: Path) -> None:
     events = simulate_trace(tmp_path / "trace.json", 8, "--trace-steps", 8, "--workers", 2, "--cost-scale", 20,
-                            "--report", tmp_path / "report.json")
+                            "--policy", "barrier", "--report", tmp_path / "report.json")
     report = json.loads((tmp_path / "report.json").read_text())
     assert count_tasks(events).total() == report["tasks_applied"]
     assert len({event["tid"] for event in events if event.get("cat") == "compute"}) == 6
