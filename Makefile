@@ -6,7 +6,7 @@ UNITY_BUILD ?= ON
 DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
 DEMO_DIRECTORY = build/demo
 
-.PHONY: build run test lint test-asan test-tsan test-packaging test-planted-faults package benchmark
+.PHONY: build run edge test lint test-asan test-tsan test-packaging test-planted-faults package benchmark
 
 # $(call build_preset,PRESET,BUILD_DIRECTORY,TARGET)
 build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) && \
@@ -63,6 +63,12 @@ test-packaging:
 test-planted-faults:
 	scripts/install-dependencies test
 	tests/planted_faults.py --jobs $(JOBS)
+
+# Simulates edge turbulence on 2 cores and draws it. See docs/examples.md.
+edge:
+	scripts/install-dependencies test
+	$(call build_preset,release,build,edge)
+	PYTHONPATH=python examples/edge/run.py build/bin/edge docs/images/edge.png
 
 # The program with all its libraries, and the library with its headers. See docs/packaging.md.
 package: build

@@ -1,7 +1,7 @@
 # Checks the examples' physics on the single-node reference.
-foreach(example blob shock_tube)
+foreach(example blob edge shock_tube)
   file(GLOB model_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/${example}/*.cpp)
-  list(FILTER model_sources EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER model_sources EXCLUDE REGEX "/(main|grid_file)\\.cpp$")
   add_executable(${example}_test ${example}_test.cpp ${model_sources})
   target_include_directories(${example}_test PRIVATE ${PROJECT_SOURCE_DIR}/examples)
   target_link_libraries(${example}_test PRIVATE nudge_testing)

@@ -7,9 +7,10 @@
 namespace nudge::mesh {
 
 std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::uint64_t step_count,
-                                         bool check_determinism) {
+                                         bool check_determinism, std::uint64_t step_interval) {
   std::vector<StepSnapshot> steps;
   const auto add_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+    if (commit.step.value % step_interval != 0) return;
     StepSnapshot& step = steps.emplace_back(StepSnapshot{commit});
     for (const PatchRecord& record : records) {
       step.patches.push_back({record.patch, Descriptor(record.descriptor.get_bytes()), join_blocks(record)});
@@ -17,7 +18,7 @@ std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::
   };
   run_reference(simulation, {.final_step = {step_count},
                              .check_determinism = check_determinism,
-                             .needs_records = [](Step) { return true; },
+                             .needs_records = [=](Step step) { return step.value % step_interval == 0; },
                              .on_step = add_step});
   return steps;
 }

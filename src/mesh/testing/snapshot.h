@@ -25,9 +25,9 @@ struct StepSnapshot {
   std::vector<PatchSnapshot> patches;
 };
 
-/// Returns steps 1 to `step_count`.
+/// Returns those of steps 1 to `step_count` that are multiples of `step_interval`.
 [[nodiscard]] std::vector<StepSnapshot> run_simulation(const SimulationBase& simulation, std::uint64_t step_count,
-                                                       bool check_determinism = false);
+                                                       bool check_determinism = false, std::uint64_t step_interval = 1);
 
 /// The sum over all cells and components, weighted by the volume relative to a root cell.
 [[nodiscard]] double integrate_field(const StepSnapshot& step, Field field, int dimension_count);

@@ -1,0 +1,10 @@
+cmake_minimum_required(VERSION 3.25)
+project(edge LANGUAGES C CXX)
+
+if(NOT TARGET nudge::nudge)
+  find_package(nudge REQUIRED)
+endif()
+find_package(HDF5 REQUIRED COMPONENTS C HL)
+
+add_executable(edge edge.cpp grid_file.cpp main.cpp)
+target_link_libraries(edge PRIVATE nudge::nudge hdf5::hdf5 hdf5::hdf5_hl)

@@ -1,0 +1,385 @@
+#include "edge.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+namespace edge {
+namespace {
+
+using namespace nudge::mesh;
+using nudge::Lifetime;
+
+enum MetricComponent : int { kLength, kCurvature };
+constexpr int kParallelAxis = 1;
+constexpr double kMinTemperature = 0.1;
+
+/// The strong-stability-preserving RK3: each stage's weight against the old state, and its share in the whole step.
+constexpr std::array kStageWeights{1.0, 1.0 / 4, 2.0 / 3};
+constexpr std::array kStageShares{1.0 / 6, 1.0 / 6, 2.0 / 3};
+
+int convert_to_patches(const char* name, double fraction, int patch_count) {
+  const double count = fraction * patch_count;
+  if (std::abs(count - std::round(count)) < 1e-9) return static_cast<int>(std::lround(count));
+  throw nudge::Error(std::string("the grid's ") + name + " of " + std::to_string(fraction) +
+                     " is not a whole number of the " + std::to_string(patch_count) +
+                     " patches along its axis; change mesh.x_patches or mesh.y_patches");
+}
+
+MeshOptions create_mesh_options(const Settings& settings) {
+  const Grid& grid = settings.grid;
+  const int separatrix = convert_to_patches("separatrix_fraction", grid.separatrix_fraction, settings.root_patches[0]);
+  const int core_start = convert_to_patches("leg_fraction", grid.leg_fraction, settings.root_patches[1]);
+  const int core_end = settings.root_patches[1] - core_start;
+  const TwistShift twist{2, [distance = grid.twist_shift](const Point&) { return distance; }};
+  std::vector<Connection> connections{
+      {kParallelAxis, {{0, core_end - 1, 0}, {separatrix, core_end, 1}}, {0, core_start, 0}, twist}};
+  if (core_start > 0) {
+    // The private flux region joins the two legs.
+    connections.push_back({kParallelAxis, {{0, core_start - 1, 0}, {separatrix, core_start, 1}}, {0, core_end, 0}});
+  }
+  return {.root_patches = settings.root_patches,
+          .max_level = settings.max_level,
+          .regrid_interval = 5,
+          .boundaries = {Boundary::kWall, Boundary::kWall, Boundary::kPeriodic},
+          .upper = {grid.width, 1, settings.period},
+          .patch_shape = settings.patch_shape,
+          .refined_axes = {true, true, false},
+          .connections = connections};
+}
+
+double get_sound_speed(double temperature) { return std::sqrt(std::max(temperature, kMinTemperature)); }
+
+/// The current into a sheath, linearized about the floating potential, which is 0.
+double get_sheath_current(const InputView& u, const InputView& phi, const Index& cell) {
+  return u(cell, kDensity) * phi(cell) / get_sound_speed(u(cell, kTemperature));
+}
+
+double get_pressure(const InputView& u, const Index& cell) { return u(cell, kDensity) * u(cell, kTemperature); }
+
+/// The stencils around the lower face of the cell `upper`.
+struct Face {
+  Face(const Index& index, int face_axis) : upper(index), lower(shift_index(index, face_axis, -1)), axis(face_axis) {}
+
+  [[nodiscard]] double get_mean(const InputView& u, int component = 0) const {
+    return 0.5 * (u(lower, component) + u(upper, component));
+  }
+  [[nodiscard]] double get_difference(const InputView& u, int component) const {
+    return u(upper, component) - u(lower, component);
+  }
+  [[nodiscard]] double get_mean_pressure(const InputView& u) const {
+    return 0.5 * (get_pressure(u, lower) + get_pressure(u, upper));
+  }
+  /// What third-order upwinding adds to a centered flux, per unit of speed.
+  [[nodiscard]] double get_dissipation(const InputView& u, int component) const {
+    return (u(shift_index(upper, axis, 1), component) - u(shift_index(lower, axis, -1), component) -
+            3 * get_difference(u, component)) /
+           12;
+  }
+  [[nodiscard]] double get_upwind_flux(const InputView& u, int component, double speed) const {
+    const double outer_sum = u(shift_index(upper, axis, 1), component) + u(shift_index(lower, axis, -1), component);
+    return speed * (14 * get_mean(u, component) - outer_sum) / 12 + std::abs(speed) * get_dissipation(u, component);
+  }
+
+  Index upper;
+  Index lower;
+  int axis;
+};
+
+/// The fields and the kernels.
+struct Model {
+  Model(SimulationBase& simulation, Settings model_settings) : settings(std::move(model_settings)) {
+    const auto reflect_plasma = [](const WallGhost& ghost) {
+      return ghost.axis == 0 && ghost.component == kVorticity ? reflect_odd(ghost) : reflect_even(ghost);
+    };
+    const auto reflect_odd_in_x = [](const WallGhost& ghost) {
+      return ghost.axis == 0 ? reflect_odd(ghost) : reflect_even(ghost);
+    };
+    FieldOptions plasma{.halo_width = 2,
+                        .component_count = kComponentCount,
+                        .wall = reflect_plasma,
+                        .volume_weight = [get_length = settings.grid.line_length](const Point& center, const Point&) {
+                          return get_length(center);
+                        }};
+    state = simulation.add_field("state", plasma);
+    potential = simulation.add_field(
+        "potential", {.halo_width = 1, .prolongation = Prolongation::kQuadratic, .wall = reflect_odd_in_x});
+    metric = simulation.add_field("metric",
+                                  {.halo_width = 1, .component_count = 2, .prolongation = Prolongation::kQuadratic});
+    plasma.lifetime = Lifetime::kStep;
+    stage_inputs = {state, simulation.add_field("stage_1", plasma), simulation.add_field("stage_2", plasma)};
+    drift = simulation.add_field("drift", {.halo_width = 1,
+                                           .component_count = 2,
+                                           .lifetime = Lifetime::kStep,
+                                           .prolongation = Prolongation::kQuadratic,
+                                           .wall = reflect_odd_in_x});
+    heat = simulation.add_field("heat", {.lifetime = Lifetime::kStep});
+    conductance = simulation.add_field("conductance", {.face_axis = kParallelAxis, .lifetime = Lifetime::kStep});
+    particles = simulation.add_reduction("particles", nudge::Sum{});
+    particles_added = simulation.add_reduction("particles_added", nudge::Sum{});
+    dt = simulation.add_reduction("dt", nudge::Min{});
+  }
+
+  void write_metric(Region& region) const {
+    const OutputView output = region.write(metric);
+    region.for_each_cell([&](const Index& cell) {
+      const Point center = region.get_geometry().get_cell_center(cell);
+      output(cell, kLength) = settings.grid.line_length(center);
+      output(cell, kCurvature) = settings.grid.curvature(center);
+    });
+  }
+
+  void initialize_patch(Region& region) const {
+    write_metric(region);
+    const OutputView output = region.write(state);
+    region.for_each_cell([&](const Index& cell) {
+      const Plasma plasma = settings.initial_state(region.get_geometry().get_cell_center(cell));
+      for (int component = 0; component < kComponentCount; ++component) output(cell, component) = plasma[component];
+    });
+  }
+
+  /// The Bohm condition: ions enter the sheath at the sound speed.
+  void apply_sheath(Field input, WallRegion& wall) const {
+    const InputView u = wall.read(input), phi = wall.read(potential);
+    const OutputView ghosts = wall.write_ghosts();
+    const double outward = wall.is_upper() ? 1 : -1;
+    wall.get_ghost_box().for_each_index([&](const Index& ghost) {
+      const Index cell = wall.get_mirror_index(ghost);
+      ghosts(ghost, kVelocity) = 2 * outward * get_sound_speed(u(cell, kTemperature)) - u(cell, kVelocity);
+      ghosts(ghost, kCurrent) = 2 * outward * get_sheath_current(u, phi, cell) - u(cell, kCurrent);
+    });
+  }
+
+  /// The E x B velocity along x and z, times the Jacobian. Its means on a cell's faces have no divergence.
+  void compute_drift(Region& region) const {
+    const InputView phi = region.read(potential), g = region.read(metric);
+    const OutputView output = region.write(drift);
+    const Point size = region.get_geometry().cell_size;
+    region.for_each_cell([&](const Index& cell) {
+      const auto get_derivative = [&](int axis) {
+        const Index upper = shift_index(cell, axis, 1), lower = shift_index(cell, axis, -1);
+        return (g(upper, kLength) * phi(upper) - g(lower, kLength) * phi(lower)) / (2 * size[axis]);
+      };
+      output(cell, 0) = -get_derivative(2);
+      output(cell, 1) = get_derivative(0);
+    });
+  }
+
+  void limit_timestep(Region& region) const {
+    const InputView u = region.read(state), velocity = region.read(drift), g = region.read(metric);
+    const Point size = region.get_geometry().cell_size;
+    // The electrons' wave and the sheath act fastest on the longest radial wavelength.
+    const double radial_scale = settings.grid.width / std::numbers::pi;
+    const double wave_speed = std::hypot(1, radial_scale) / std::sqrt(settings.electron_mass);
+    const double damping_rate =
+        settings.collision_rate + 4 * settings.diffusivity * (1 / (size[0] * size[0]) + 1 / (size[2] * size[2]));
+    const double max_rate = region.reduce_cells(nudge::Max{}, [&](const Index& cell) {
+      const double sheath_speed =
+          radial_scale * radial_scale * u(cell, kDensity) / get_sound_speed(u(cell, kTemperature));
+      const double parallel_speed = std::abs(u(cell, kVelocity)) + std::max(wave_speed, 0.5 * sheath_speed);
+      return (std::abs(velocity(cell, 0)) / size[0] + parallel_speed / size[1] +
+              std::abs(velocity(cell, 1)) / size[2]) /
+             g(cell, kLength);
+    });
+    region.contribute(dt, std::min(settings.max_dt, settings.cfl_number / (max_rate + damping_rate)));
+  }
+
+  /// True for the faces along y at which closed field lines have their twist-shift.
+  [[nodiscard]] bool is_on_branch_cut(const PatchGeometry& geometry, const Index& face) const {
+    const Point first_cell = geometry.get_cell_center({});
+    const double half_core = 0.5 - settings.grid.leg_fraction;
+    const double y = geometry.lower[1] + face[1] * geometry.cell_size[1];
+    return first_cell[0] < settings.grid.separatrix_fraction * settings.grid.width &&
+           std::abs(first_cell[1] - 0.5) < half_core && std::abs(y - 0.5) > half_core - 0.5 * geometry.cell_size[1];
+  }
+
+  /// The Spitzer heat flux per unit of dT/dy.
+  [[nodiscard]] double get_conductivity(const InputView& u, const InputView& g, const Face& face) const {
+    const double temperature = face.get_mean(u, kTemperature);
+    return settings.conductivity * temperature * temperature * get_sound_speed(temperature) / face.get_mean(g, kLength);
+  }
+
+  template <int Axis>
+  void compute_perpendicular_flux(Field input, Region& region, const OutputView& flux) const {
+    const InputView u = region.read(input), phi = region.read(potential), g = region.read(metric),
+                    velocity = region.read(drift);
+    const double diffusion_speed = settings.diffusivity / region.get_geometry().cell_size[Axis];
+    const double gradient = settings.background_gradient;
+    for (int component = 0; component < kComponentCount; ++component) {
+      region.for_each_face(Axis, [&](const Index& index) {
+        const Face face(index, Axis);
+        flux(index, component) = face.get_upwind_flux(u, component, face.get_mean(velocity, Axis / 2)) -
+                                 diffusion_speed * face.get_mean(g, kLength) * face.get_difference(u, component);
+      });
+    }
+    if (Axis == 0) return;
+    region.for_each_face(Axis, [&](const Index& index) {
+      const Face face(index, Axis);
+      flux(index, kDensity) += face.get_mean(g, kLength) * gradient * face.get_mean(phi);
+      flux(index, kVorticity) += face.get_mean(g, kLength) * face.get_mean(g, kCurvature) * face.get_mean_pressure(u);
+    });
+  }
+
+  void compute_parallel_flux(Field input, Region& region, const OutputView& flux) const {
+    const InputView u = region.read(input), phi = region.read(potential);
+    region.for_each_face(kParallelAxis, [&](const Index& index) {
+      const Face face(index, kParallelAxis);
+      const double v = face.get_mean(u, kVelocity), current = face.get_mean(u, kCurrent),
+                   pressure = face.get_mean_pressure(u);
+      const Plasma centered{face.get_mean(u, kDensity) * v - current, -current, 0.5 * v * v + pressure,
+                            face.get_mean(u, kTemperature) * v,
+                            (face.get_mean(phi) - pressure) / settings.electron_mass};
+
+      const double speed = std::abs(v) + get_sound_speed(face.get_mean(u, kTemperature));
+      for (int component = 0; component < kComponentCount; ++component) {
+        flux(index, component) = centered[component] + speed * face.get_dissipation(u, component);
+      }
+    });
+  }
+
+  /// Adds the source and the friction to a stage's output, and counts the particles that enter and leave the domain.
+  void add_sources(int stage, Field output_field, Region& region) const {
+    const InputView u = region.read(stage_inputs[stage]), advanced = region.read(output_field),
+                    phi = region.read(potential), g = region.read(metric);
+    const OutputView output = region.write(output_field);
+    const PatchGeometry& geometry = region.get_geometry();
+    const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
+    const double particle_rate = region.reduce_cells(nudge::Sum{}, [&](const Index& cell) {
+      const Point center = geometry.get_cell_center(cell);
+      Plasma rates = settings.source(center);
+      rates[kCurrent] -= settings.collision_rate * u(cell, kCurrent);
+      for (int component = 0; component < kComponentCount; ++component) {
+        output(cell, component) = advanced(cell, component) + kStageWeights[stage] * step_length * rates[component];
+      }
+      const double inflow = g(cell, kLength) * rates[kDensity];
+      if (center[1] > dy && center[1] < 1 - dy) return inflow;
+      return inflow -
+             (u(cell, kDensity) * get_sound_speed(u(cell, kTemperature)) - get_sheath_current(u, phi, cell)) / dy;
+    });
+    region.contribute(particles_added, kStageShares[stage] * step_length * particle_rate * geometry.get_cell_volume());
+  }
+
+  void prepare_conduction(Region& region) const {
+    const InputView u = region.read(state), g = region.read(metric);
+    const OutputView cells = region.write(heat), faces = region.write(conductance);
+    const PatchGeometry& geometry = region.get_geometry();
+    const double step_length = region.get_reduction(dt);
+    region.for_each_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * u(cell, kTemperature); });
+    region.for_each_face(kParallelAxis, [&](const Index& index) {
+      faces(index) =
+          is_on_branch_cut(geometry, index) ? 0 : step_length * get_conductivity(u, g, Face(index, kParallelAxis));
+    });
+  }
+
+  /// A line solve cannot cross the twist-shift, so that face conducts explicitly, at most until its cells are equal.
+  void compute_branch_cut_flux(Region& region, int axis, const OutputView& flux) const {
+    if (axis != kParallelAxis) return;
+    const InputView u = region.read(state), g = region.read(metric);
+    const PatchGeometry& geometry = region.get_geometry();
+    const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
+    region.for_each_face(axis, [&](const Index& index) {
+      if (!is_on_branch_cut(geometry, index)) return;
+      const Face face(index, kParallelAxis);
+      const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
+      flux(index) = -std::min(get_conductivity(u, g, face) / dy, max_speed) * face.get_difference(u, kTemperature);
+    });
+  }
+
+  /// The solve has replaced `heat` by the new temperature.
+  void finish_step(Region& region) const {
+    const InputView u = region.read(state), temperature = region.read(heat), g = region.read(metric);
+    const OutputView output = region.write(state);
+    for (const int component : {kDensity, kVorticity, kVelocity, kCurrent}) {
+      region.for_each_cell([&](const Index& cell) { output(cell, component) = u(cell, component); });
+    }
+    region.for_each_cell([&](const Index& cell) { output(cell, kTemperature) = temperature(cell); });
+    const double sum =
+        region.reduce_cells(nudge::Sum{}, [&](const Index& cell) { return g(cell, kLength) * u(cell, kDensity); });
+    region.contribute(particles, sum * region.get_geometry().get_cell_volume());
+  }
+
+  /// The equilibrium does not depend on z, so a derivative along z measures the turbulence.
+  [[nodiscard]] Refinement tag_patch(const Region& region) const {
+    const InputView u = region.read(state);
+    const double difference = region.reduce_cells(
+        nudge::Max{}, [&](const Index& cell) { return std::abs(Face(cell, 2).get_difference(u, kDensity)); });
+    const double threshold = settings.refinement_threshold * region.get_geometry().cell_size[2];
+    if (difference > threshold) return Refinement::kRefine;
+    return difference < 0.7 * threshold ? Refinement::kCoarsen : Refinement::kKeep;
+  }
+
+  Settings settings;
+  Field state, potential, metric, drift, heat, conductance;
+  std::array<Field, 3> stage_inputs;
+  Reduction particles, particles_added, dt;
+};
+
+void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& model, int stage) {
+  const Field input = model->stage_inputs[stage], output = model->stage_inputs[(stage + 1) % 3];
+  const Field potential = model->potential, metric = model->metric, drift = model->drift;
+  simulation.set_boundary_kernel(input, kParallelAxis, {potential},
+                                 std::bind_front(&Model::apply_sheath, model, input));
+  simulation.add_elliptic_solve("potential", {.solution = potential,
+                                              .source = {input, kVorticity, -1.0},
+                                              .axes = {0, 2},
+                                              .tolerance = model->settings.solver_tolerance});
+  simulation.add_kernel("drift", std::bind_front(&Model::compute_drift, model))
+      .reads(potential)
+      .reads(metric)
+      .writes(drift);
+  if (stage == 0) {
+    simulation.add_kernel("timestep", std::bind_front(&Model::limit_timestep, model))
+        .reads_local(input)
+        .reads_local(drift)
+        .reads_local(metric)
+        .contributes(model->dt);
+  }
+  const auto compute_flux = [=](Region& region, int axis, const OutputView& flux) {
+    if (axis == 0) model->compute_perpendicular_flux<0>(input, region, flux);
+    if (axis == 1) model->compute_parallel_flux(input, region, flux);
+    if (axis == 2) model->compute_perpendicular_flux<2>(input, region, flux);
+  };
+  simulation.add_flux_update("transport", model->state, model->dt, compute_flux, {input, output, kStageWeights[stage]})
+      .reads(potential)
+      .reads(metric)
+      .reads(drift);
+  KernelBuilder sources = simulation.add_kernel("sources", std::bind_front(&Model::add_sources, model, stage, output));
+  for (const Field field : {input, output, potential, metric}) sources.reads_local(field);
+  sources.writes(output).awaits(model->dt).contributes(model->particles_added);
+}
+
+}  // namespace
+
+SimulationBase create_simulation(const Settings& settings) {
+  SimulationBase simulation(3, create_mesh_options(settings));
+  const auto model = std::make_shared<const Model>(simulation, settings);
+  const Field state = model->state, metric = model->metric, heat = model->heat;
+  simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));
+  simulation.set_regrid_hook(std::bind_front(&Model::write_metric, model));
+  simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {state});
+  for (int stage = 0; stage < 3; ++stage) add_stage(simulation, model, stage);
+  simulation.add_kernel("prepare_conduction", std::bind_front(&Model::prepare_conduction, model))
+      .reads(state)
+      .reads(metric)
+      .writes(heat)
+      .writes(model->conductance)
+      .awaits(model->dt);
+  simulation
+      .add_flux_update("branch_cut_conduction", heat, model->dt,
+                       std::bind_front(&Model::compute_branch_cut_flux, model))
+      .reads(state)
+      .reads(metric);
+  simulation.add_elliptic_solve(
+      "conduction",
+      {.solution = heat, .source = heat, .a = {metric, kLength}, .b = {model->conductance}, .axes = {kParallelAxis}});
+  KernelBuilder finish = simulation.add_kernel("finish_step", std::bind_front(&Model::finish_step, model));
+  finish.reads_local(state).reads_local(heat).reads_local(metric).writes(state).contributes(model->particles);
+  const Scalar time = simulation.add_scalar("time");
+  const auto advance_time = [time, dt = model->dt](Control& control) {
+    control.set_scalar(time, control.get_scalar(time) + control.get_reduction(dt));
+  };
+  simulation.add_control(advance_time).awaits(model->dt);
+  return simulation;
+}
+
+}  // namespace edge
