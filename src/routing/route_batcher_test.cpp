@@ -1,0 +1,67 @@
+#include "routing/route_batcher.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.h"
+
+namespace nudge {
+namespace {
+
+struct BatchingNode {
+  explicit BatchingNode(const Platform& platform)
+      : messenger(platform.clock, platform.network, platform.process), batcher(platform, messenger) {
+    messenger.set_address_resolver([](NodeId /*peer*/) { return "n01:7000"; });
+    messenger.subscribe<RouteBatch>([](NodeId /*source*/, const RouteBatch& /*batch*/) {});
+    messenger.begin_epoch(Epoch{1}, [] {});
+  }
+
+  Messenger messenger;
+  RouteBatcher batcher;
+};
+
+struct BatchingPair {
+  BatchingPair() : sender(simulator.add_machine()), receiver(simulator.add_machine()) {
+    for (Machine* machine : {&sender, &receiver}) {
+      machine->start([](const Platform& platform) { return std::make_shared<BatchingNode>(platform); });
+    }
+  }
+  [[nodiscard]] RouteBatcher& get_batcher() const { return sender.get_program<BatchingNode>()->batcher; }
+  void send_halo(bool is_deferrable = false) const {
+    get_batcher().add_message(receiver.get_platform().process.get_node_id(), {}, is_deferrable);
+    get_batcher().flush_due();
+  }
+  [[nodiscard]] std::int64_t count_sent_batches() const {
+    return sender.get_program<BatchingNode>()->messenger.get_send_surplus(Protocol::kRouting);
+  }
+
+  Simulator simulator;
+  Machine& sender;
+  Machine& receiver;
+};
+
+TEST(RouteBatcherTest, SendsOneBatchPerStageAlsoInStepsOfOneStage) {
+  const BatchingPair pair;
+  for (Step step{1}; step <= Step{5}; step = step + 1) {
+    for (int task_index = 0; task_index < 20; ++task_index) {
+      pair.get_batcher().begin_stage({step, 0});
+      pair.get_batcher().flush_due();
+      pair.send_halo();
+    }
+    EXPECT_EQ(pair.count_sent_batches(), step.value - 1);
+  }
+}
+
+TEST(RouteBatcherTest, WithinAStageSendsOnlyUrgentBatchesAfterAMultipleOfTheirCost) {
+  BatchingPair pair;
+  const Duration message_time = pair.sender.get_platform().network.get_link_estimate().message_cpu_time;
+  pair.send_halo(true);
+  pair.simulator.run_for(100 * message_time);
+  pair.send_halo();
+  pair.simulator.run_for(20 * message_time);
+  EXPECT_EQ(pair.count_sent_batches(), 0);
+  pair.simulator.run_for(80 * message_time);
+  EXPECT_EQ(pair.count_sent_batches(), 1);
+}
+
+}  // namespace
+}  // namespace nudge
