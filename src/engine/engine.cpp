@@ -9,7 +9,8 @@ namespace nudge {
 
 Engine::Engine(const EngineContext& context, Duration base_light_task_time)
     : context_(context),
-      record_context_{context.storage, RecordCompressor(context.application)},
+      record_context_{std::bind_front(&Storage::get_chunk_generation, &context.storage),
+                      RecordCompressor(context.application)},
       reducer_(context.platform, context.messenger,
                {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },

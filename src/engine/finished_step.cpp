@@ -20,7 +20,7 @@ bool has_all_chunks(const PatchRecord& record) {
 
 void FinishedStep::create_records(Activation& activation, RecordContext& context) {
   records.clear();
-  set_chunk_generation(activation, context.storage.get_chunk_generation());
+  set_chunk_generation(activation, context.get_chunk_generation());
   records = create_uncompressed_records(activation.execution, end);
   for (PatchRecord& record : records) context.compressor.compress_record(record);
 }

@@ -1,15 +1,16 @@
 // What a worker hands back from the last stage of a step.
 #pragma once
 
+#include <functional>
+
 #include "engine/activation.h"
 #include "engine/record_compressor.h"
-#include "storage/storage.h"
 
 namespace nudge {
 
 /// What workers need to create records.
 struct RecordContext {
-  const Storage& storage;
+  std::function<std::uint64_t()> get_chunk_generation;  ///< See Storage.
   RecordCompressor compressor;
 };
 

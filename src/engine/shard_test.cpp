@@ -78,6 +78,7 @@ class ShardHarness {
     for (Activation* activation : live) {
       auto patch = std::make_unique<ShardPatch>(*activation, kLastStep);
       patch->stored_step = kLastStep;
+      patch->record_context = &record_context;
       patch->max_task_time = 1ms;
       scheduler.add_patch(std::move(patch), live);
     }
@@ -116,6 +117,7 @@ class ShardHarness {
   }
 
   NeighborSumApplication application;
+  RecordContext record_context{[] { return 0; }, RecordCompressor(application)};
   std::deque<Activation> activations;
   ShardScheduler scheduler;
   SliceLimits limits{kLastStep, kLastStep};
