@@ -46,6 +46,13 @@ sends all records' summaries through the root. That has not been measured at 2,0
 If an application breaks a token rule, a survey never completes, and the table would stop before the commit that names the
 error. So the root skips a survey whose tokens are still incomplete 2 s after the last report.
 
+## Cost of a failure
+
+`benchmarks/recovery_time.py --faults kill-2` on 24 pinned nodes, 3 alternating runs: killing 2 nodes adds 0.24, 0.26 and 0.42 s to
+a commit gap of 0.97 s at d888ad7, against 0.17, 0.18 and 0.18 s in 0.1. The whole script takes 14.9 s against 13.6 s. So this
+is worse than 0.1, though as much work runs again. The suspected cause, not confirmed, is that the two holders of a lost node's
+records can lend its tasks only to their partners. In the simulator the following step is within 7% of the new steady time.
+
 ## Tests
 
 `shuffle` runs in over a third of the fault campaign's seeds. It assigns the patches at random in every step, and changes
