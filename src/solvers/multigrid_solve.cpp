@@ -346,6 +346,8 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
     if (is_applied) add_multiple(update.step.length, values, &solution[offset]);
     offset += values.size();
   });
+  // new_image lies in the history, which the resize may move.
+  if (update.step.action == KrylovAction::kCycleOnImage) std::ranges::copy(new_image, image.begin());
   resize_values(task, history_block_, update.step.stored_count * stride);
 
   const int gathered_index = vectors.get_hierarchy().get_gathered_index();
@@ -353,7 +355,6 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
                            direction_means.empty()};
   store_bytes(task, status_block_, std::as_bytes(std::span(&status, 1)));
   if (status.has_action(KrylovAction::kFinish) || status.has_action(KrylovAction::kStart)) return;
-  if (status.has_action(KrylovAction::kCycleOnImage)) std::ranges::copy(new_image, image.begin());
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
   std::ranges::copy(reply.read_array(), vectors.get_padded_correction(gathered_index).begin());
   vectors.run_segment(get_cycle_segment(gathered_index, 0), status.get_source_block(blocks_), get_channel(stage, 0, 1));
