@@ -29,7 +29,8 @@ struct TracedJob {
   std::uint32_t kernel = 0;  ///< Zero for a stage change.
   std::uint16_t worker_index = 0;
   JobKind kind = JobKind::kComputeTask;
-  NUDGE_FIELDS(activation, start_time, end_time, kernel, worker_index, kind)
+  std::uint32_t lent_task_id = 0;  ///< Equal in both executions of a lent task of the activation. Zero if not lent.
+  NUDGE_FIELDS(activation, start_time, end_time, kernel, worker_index, kind, lent_task_id)
 };
 
 struct TracedMigration {

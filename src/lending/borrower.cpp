@@ -78,7 +78,8 @@ class Borrower::CopyJob final : public Job {
                   .start_time = start_time.time_since_epoch(),
                   .end_time = end_time.time_since_epoch(),
                   .worker_index = static_cast<std::uint16_t>(worker_index),
-                  .kind = JobKind::kComputeTask};
+                  .kind = JobKind::kComputeTask,
+                  .lent_task_id = static_cast<std::uint32_t>(work.task.id)};
     job.kernel = get_kernel();
     return job;
   }

@@ -52,13 +52,16 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
   double stage_count_sum = 0;
   for (const Activation* live : engine_.get_table().get_live()) {
     const Activation& activation = *live;
+    if (activation.phase == Activation::Phase::kInShard) {
+      task_seconds += activation.load.task_seconds;
+      continue;
+    }
     const PatchCost& cost = activation.cost;
     for (const TaskHistory& task : cost.history) {
       const double seconds = model.estimate_task_seconds(task);
       const double step_seconds = seconds * task.estimate_run_count();
       task_seconds += step_seconds;
-      if (activation.phase == Activation::Phase::kInShard || !costs.is_profitable(seconds, task.transfer_bytes))
-        continue;
+      if (!costs.is_profitable(seconds, task.transfer_bytes)) continue;
       lendable_seconds += step_seconds;
       gain_sum += step_seconds * seconds / costs.estimate_transfer_seconds(task.transfer_bytes);
       stage_count_sum += step_seconds * std::max({cost.stage_count, cost.previous_stage_count, 1U});

@@ -21,11 +21,26 @@ Duration find_earliest_time(const std::map<Rank, NodeTrace>& traces) {
   return earliest;
 }
 
-Json describe_job(const TracedJob& job, const NodeTrace& trace, Duration origin) {
+using LentTaskKey = std::pair<ActivationId, std::uint32_t>;
+
+/// Returns the execution of each lent task that ended first.
+std::map<LentTaskKey, const TracedJob*> find_first_executions(const std::map<Rank, NodeTrace>& traces) {
+  std::map<LentTaskKey, const TracedJob*> executions;
+  for (const auto& [rank, trace] : traces) {
+    for (const TracedJob& job : trace.jobs) {
+      if (job.lent_task_id == 0) continue;
+      const TracedJob*& first = executions[{job.activation, job.lent_task_id}];
+      if (first == nullptr || job.end_time < first->end_time) first = &job;
+    }
+  }
+  return executions;
+}
+
+Json describe_job(const TracedJob& job, const NodeTrace& trace, Duration origin, bool is_redundant) {
   // Patch ids are strings, because readers parse numbers as doubles.
   return {{"ph", "X"},
           {"name", job.kind == JobKind::kStageChange ? "stage change" : trace.kernel_names.at(job.kernel)},
-          {"cat", job.kind == JobKind::kComputeTask ? "compute" : "runtime"},
+          {"cat", job.kind == JobKind::kComputeTask && !is_redundant ? "compute" : "runtime"},
           {"ts", to_microseconds(job.start_time - origin)},
           {"dur", to_microseconds(job.end_time - job.start_time)},
           {"args", {{"step", job.activation.step.value}, {"patch", std::to_string(job.activation.patch.value)}}}};
@@ -55,6 +70,7 @@ void write_chrome_trace(const std::vector<Member>& members, const std::map<Rank,
   std::map<NodeId, std::string> names;
   for (const Member& member : members) names[member.id] = member.name;
   const Duration origin = find_earliest_time(traces);
+  const auto first_executions = find_first_executions(traces);
   const char* separator = "\n";
   write_text(R"({"displayTimeUnit":"ms","traceEvents":[)");
   for (const auto& entry : traces) {
@@ -72,7 +88,11 @@ void write_chrome_trace(const std::vector<Member>& members, const std::map<Rank,
       write_event(describe_name("thread_name", fmt::format("worker {}", index)), index);
     }
     write_event(describe_name("thread_name", "migrations"), member.worker_count);
-    for (const TracedJob& job : trace.jobs) write_event(describe_job(job, trace, origin), job.worker_index);
+    for (const TracedJob& job : trace.jobs) {
+      const bool is_redundant =
+          job.lent_task_id != 0 && first_executions.at({job.activation, job.lent_task_id}) != &job;
+      write_event(describe_job(job, trace, origin, is_redundant), job.worker_index);
+    }
     for (const TracedMigration& migration : trace.migrations) {
       write_event(describe_migration(migration, names[migration.thief], origin), member.worker_count);
     }
