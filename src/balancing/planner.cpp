@@ -100,10 +100,10 @@ TileMap create_initial_map(const std::string& policy_name, const Application& ap
 }
 
 std::vector<NodeId> list_owners(const View& view) {
-  const bool are_all_draining = std::ranges::all_of(view.get_members(), &Member::is_draining);
+  const bool has_active_member = std::ranges::any_of(view.get_members(), &Member::is_active);
   std::vector<NodeId> owners;
   for (const Member& member : view.get_members()) {
-    if (are_all_draining || !member.is_draining) owners.push_back(member.id);
+    if (!has_active_member || member.is_active()) owners.push_back(member.id);
   }
   return owners;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "health/health_monitor.h"
 #include "node/incident_log.h"
 #include "storage/archive_state.h"
 #include "storage/prune_files.h"
@@ -127,6 +128,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   }
   if (!has_ended(reply.status.state)) {
     reply.task_warnings = IncidentLog(reply.variables, *view_, reply.status.committed_step).list_warnings();
+    std::ranges::move(list_health_warnings(*view_), std::back_inserter(reply.task_warnings));
   }
   if (reply.status.state == RunState::kRunning && clock_.get_time() - progress_time_ > kStuckTime) {
     reply.waiting_tasks = node_.describe_waiting_tasks();

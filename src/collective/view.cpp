@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "collective/tree.h"
 
 namespace nudge {
 namespace {
@@ -49,6 +50,18 @@ std::vector<Member> restore_former_slots(std::vector<Member> joiners, std::map<S
 
 }  // namespace
 
+void Member::save(Encoder& encoder) const {
+  const auto flags = static_cast<std::uint8_t>(static_cast<unsigned>(slow_resource) << 1U | (is_draining ? 1U : 0U));
+  encoder(id, disk, name, address, failure_domain, worker_count, flags);
+}
+
+void Member::load(Decoder& decoder) {
+  std::uint8_t flags = 0;
+  decoder(id, disk, name, address, failure_domain, worker_count, flags);
+  is_draining = (flags & 1U) != 0;
+  slow_resource = static_cast<Resource>((flags & 6U) >> 1U);
+}
+
 View::View(Epoch epoch, Step base_step, std::vector<Member> members)
     : View(epoch, base_step, Roster{sort_by_name(std::move(members)), {}}) {}
 
@@ -63,6 +76,20 @@ View::View(Epoch epoch, Step base_step, Roster roster)
 }
 
 View View::create_successor(Epoch epoch, Step base_step, std::vector<Member> members) const {
+  View view = assign_slots(epoch, base_step, std::move(members));
+  if (std::ranges::none_of(view.get_members(), &Member::is_degraded)) return view;
+  Roster roster = view.get_roster();
+  const auto is_leaf = [&](Rank rank) { return find_tree_position(view, view.get_id(rank)).children.empty(); };
+  for (Rank rank = 0; rank < view.get_size(); ++rank) {
+    if (!roster.members[rank].is_degraded() || is_leaf(rank)) continue;
+    Rank leaf = rank + 1;
+    while (leaf < view.get_size() && !(roster.members[leaf].is_active() && is_leaf(leaf))) ++leaf;
+    if (leaf < view.get_size()) std::swap(roster.members[rank], roster.members[leaf]);
+  }
+  return {epoch, base_step, std::move(roster)};
+}
+
+View View::assign_slots(Epoch epoch, Step base_step, std::vector<Member> members) const {
   std::map<Slot, Member> occupants;
   std::vector<Member> joiners;
   for (const Member& member : members) {

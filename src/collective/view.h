@@ -15,6 +15,8 @@
 
 namespace nudge {
 
+enum class Resource : std::uint8_t { kNone, kCpu, kDisk, kLink };
+
 struct Member {
   NodeId id;
   DiskId disk;
@@ -23,7 +25,16 @@ struct Member {
   std::string failure_domain;
   std::uint32_t worker_count = 1;
   bool is_draining = false;  ///< Gives its patches and copies away and takes no new ones.
-  NUDGE_FIELDS(id, disk, name, address, failure_domain, worker_count, is_draining)
+  /// If set, the member is degraded: it gives its patches and roles away, and keeps its copies.
+  Resource slow_resource = Resource::kNone;
+
+  [[nodiscard]] bool is_degraded() const { return slow_resource != Resource::kNone; }
+  /// Whether the member takes tiles, loans, new copies and roles.
+  [[nodiscard]] bool is_active() const { return !is_draining && !is_degraded(); }
+
+  /// Bit 0 of the last byte is `is_draining`, and bits 1 and 2 are `slow_resource`.
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
 };
 
 struct Roster {
@@ -42,6 +53,7 @@ class View {
 
   /// Those of `members` that are in this view keep their slots. A joiner takes the slot that its name had, or else the
   /// lowest vacant one. If at most half of the slots would keep their occupants, all are ranked by name again.
+  /// A degraded member that would be a tree parent swaps slots with a leaf.
   [[nodiscard]] View create_successor(Epoch epoch, Step base_step, std::vector<Member> members) const;
 
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
@@ -57,6 +69,8 @@ class View {
   [[nodiscard]] Rank find_ring_successor(NodeId id) const;
 
  private:
+  [[nodiscard]] View assign_slots(Epoch epoch, Step base_step, std::vector<Member> members) const;
+
   Epoch epoch_;
   Step base_step_;
   Roster roster_;

@@ -8,10 +8,11 @@
 #include <vector>
 
 #include "base/commit_record.h"
+#include "collective/view.h"
 
 namespace nudge {
 
-/// Starts the next epoch.
+/// Starts the next epoch. A member that is both removed and added stays, with the added properties.
 struct ChangeMembers {
   std::vector<NodeId> removed;   ///< Ascending.
   std::vector<NodeId> draining;  ///< Ascending.
@@ -62,8 +63,15 @@ struct DrainNode {
   NUDGE_FIELDS(name)
 };
 
-using Command =
-    std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode>;
+/// Degrades or readmits members. Like DrainNode, it is never in the log itself.
+struct SetSlowResources {
+  Epoch epoch;
+  std::map<NodeId, Resource> resources;
+  NUDGE_FIELDS(epoch, resources)
+};
+
+using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode,
+                             SetSlowResources>;
 
 [[nodiscard]] inline Buffer encode_command(const Command& command) { return flatten_chain(encode(command)); }
 

@@ -38,6 +38,9 @@ bool is_command_redundant(const ReplicatedState& state, const SetVariable& comma
   return (command.epoch != Epoch{} && command.epoch != state.epoch) ||
          has_value(state.variables, command.key, command.value);
 }
+bool is_command_redundant(const ReplicatedState& state, const SetSlowResources& command) {
+  return command.epoch != state.epoch || state.outcome != Outcome::kNone;
+}
 /// A drain that would leave too few nodes is void.
 bool is_command_redundant(const ReplicatedState& state, const DrainNode& command) {
   if (!state.members) return false;
@@ -102,6 +105,7 @@ void apply_command(ReplicatedState& state, const SetVariable& command) {
   set_or_erase(state.variables, command.key, command.value);
 }
 void apply_command(ReplicatedState& /*state*/, const DrainNode& /*command*/) {}
+void apply_command(ReplicatedState& /*state*/, const SetSlowResources& /*command*/) {}
 
 }  // namespace
 

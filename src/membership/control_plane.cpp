@@ -135,6 +135,9 @@ class ReplicatedControlPlane final : public ControlPlane {
   void request_drain(const std::string& node_name) override {
     requests_.submit_command("drain/" + node_name, DrainNode{node_name});
   }
+  void request_slow_resources(Epoch epoch, const std::map<NodeId, Resource>& resources) override {
+    requests_.submit_command("slow_resources", SetSlowResources{epoch, resources});
+  }
   void set_variable(const std::string& key, const std::string& value, Epoch epoch) override {
     requests_.submit_command("variable/" + key, SetVariable{epoch, key, value});
   }

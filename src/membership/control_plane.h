@@ -138,6 +138,8 @@ class ControlPlane {
   /// As request_stop, and this node exits as early as it can, also if the run is paused.
   virtual void request_exit(const std::string& reason) = 0;
   virtual void request_drain(const std::string& node_name) = 0;
+  /// Starts an epoch in which these members have these values of Member::slow_resource. Void once `epoch` has ended.
+  virtual void request_slow_resources(Epoch epoch, const std::map<NodeId, Resource>& resources) = 0;
 
   /// A small replicated map for other components: consumer positions, archive progress, repair results.
   [[nodiscard]] virtual const std::map<std::string, std::string>& get_variables() const = 0;

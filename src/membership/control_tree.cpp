@@ -392,10 +392,11 @@ std::optional<NodeId> ControlTree::find_preferred_parent() const {
   return std::nullopt;
 }
 
-/// The parent in the overlay without the unreachable members, or nothing if that is the coordinator.
+/// The parent in the overlay without the unreachable and the degraded members, or nothing if that is the coordinator.
 std::optional<NodeId> ControlTree::find_unexcluded_parent() const {
-  return find_overlay_parent(state_->members->get_sorted_ids(), self_,
-                             [this](NodeId id) { return unreachable_until_.contains(id); });
+  return find_overlay_parent(state_->members->get_sorted_ids(), self_, [this](NodeId id) {
+    return unreachable_until_.contains(id) || state_->members->find_member(id)->is_degraded();
+  });
 }
 
 /// A seed may have a backlog of first contacts, which timeouts and repeated messages would only lengthen.

@@ -91,7 +91,7 @@ std::optional<TimePoint> EpochPlanner::get_admission_time() const {
 }
 
 std::optional<TimePoint> EpochPlanner::get_deadline() const {
-  if (!draining_.empty()) return TimePoint{};  // Already due.
+  if (!draining_.empty() || !slow_resources_.empty()) return TimePoint{};  // Already due.
   const std::optional<TimePoint> admission = get_admission_time();
   const std::optional<TimePoint> decision = suspicions_.get_deadline();
   if (admission && decision) return std::min(*admission, *decision);
@@ -162,7 +162,7 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
   const bool has_change = !decision.evictions.empty() || decision.needs_epoch || !draining_.empty();
   if (has_change || get_admission_time().value_or(TimePoint::max()) <= now) added = take_joiners();
   evict_predecessors(added, decision);
-  ChangeMembers change{.draining = {draining_.begin(), draining_.end()}, .added = flatten_chain(encode(added))};
+  ChangeMembers change{.draining = {draining_.begin(), draining_.end()}};
   draining_.clear();
   for (const auto& [id, cause] : decision.evictions) {
     const Member* member = head_.find_member(id);
@@ -170,6 +170,15 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
     record_eviction(*member, cause);
     change.removed.push_back(id);
   }
+  for (const auto& [id, resource] : std::exchange(slow_resources_, {})) {
+    const Member* member = head_.find_member(id);
+    if (member == nullptr || decision.evictions.contains(id)) continue;
+    added.emplace_back(*member).slow_resource = resource;
+    added.back().is_draining |= std::ranges::binary_search(change.draining, id);
+    change.removed.push_back(id);
+  }
+  std::ranges::sort(change.removed);
+  change.added = flatten_chain(encode(added));
   if (added.empty() && change.removed.empty() && change.draining.empty() && !decision.needs_epoch) return std::nullopt;
   change.member_count = head_.members->get_view().get_size() + added.size() - change.removed.size();
   return change;

@@ -22,6 +22,7 @@ class EpochPlanner {
   void add_probe_reply(NodeId suspect) { suspicions_.add_probe_reply(suspect, platform_.clock.get_time()); }
   void set_delay_margin(Duration margin) { suspicions_.set_delay_margin(margin); }
   void add_drain(const std::string& name);
+  void set_slow_resources(std::map<NodeId, Resource> resources) { slow_resources_ = std::move(resources); }
 
   /// When plan_change may next return a change.
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
@@ -51,6 +52,7 @@ class EpochPlanner {
   JoinerTable& joiners_;
   SuspicionTable suspicions_;
   std::set<NodeId> draining_;
+  std::map<NodeId, Resource> slow_resources_;
   std::map<DiskId, Eviction> evictions_;
   std::optional<TimePoint> first_join_time_;
 };

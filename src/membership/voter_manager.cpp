@@ -55,7 +55,7 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
   needs_review_ = true;
   const NodeId self = platform_.process.get_node_id();
   const Member* member = head.find_member(self);
-  if (progress_[self].committed.is_late || (member != nullptr && member->is_draining)) hand_over_leadership(head);
+  if (progress_[self].committed.is_late || (member != nullptr && !member->is_active())) hand_over_leadership(head);
 }
 
 void VoterManager::hand_over_leadership(const ReplicatedState& head) {
@@ -63,7 +63,7 @@ void VoterManager::hand_over_leadership(const ReplicatedState& head) {
   if (!core.can_change_configuration()) return;
   for (const Server& server : core.get_configuration()) {
     const Member* member = head.find_member(server.id);
-    if (!server.is_voter || member == nullptr || member->is_draining || stalled_until_.contains(server.id)) continue;
+    if (!server.is_voter || member == nullptr || !member->is_active() || stalled_until_.contains(server.id)) continue;
     if (server.id == platform_.process.get_node_id()) continue;
     platform_.process.log(LogLevel::kInfo, fmt::format("handing the coordination over to {}", server.name));
     const NodeId successor = server.id;

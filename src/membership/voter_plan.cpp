@@ -108,9 +108,7 @@ class VoterPlanner {
     return member == nullptr ? Urgency::kDead : Urgency::kIneligible;
   }
 
-  [[nodiscard]] bool is_fit(const Member& member) const {
-    return !member.is_draining && !health_.is_stalled(member.id);
-  }
+  [[nodiscard]] bool is_fit(const Member& member) const { return member.is_active() && !health_.is_stalled(member.id); }
 
   [[nodiscard]] const Member* find_fit_candidate() const {
     return find_candidate(members_.get_view(), configuration_, domain_counts_,

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "balancing/balancer.h"
+#include "health/health_monitor.h"
 #include "lending/loan_scheduler.h"
 #include "node/checkpoint_tracker.h"
 #include "node/invocation_settings.h"
@@ -44,11 +45,15 @@ class Node::Components final : public ControlObserver {
                     }),
         control(
             create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive, checkpoints))),
+        health(platform, messenger, *control,
+               {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
+                .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),
         storage(create_storage(
             platform, messenger, *control, counters,
             {.on_congestion_change = [this] { engine.open_window(); },
              .on_modified_record = [this](ActivationId id,
-                                          std::optional<BlockId> block) { engine.fail_modified_record(id, block); }},
+                                          std::optional<BlockId> block) { engine.fail_modified_record(id, block); },
+             .wait_observer = &health},
             options.max_checkpoint_interval)),
         trace(application),
         context{platform, messenger, application, *control, *storage, counters, trace, options.resident_traffic_bytes},
@@ -74,6 +79,7 @@ class Node::Components final : public ControlObserver {
     if (!checkpoints.apply_variables(control->get_variables())) return;
     view = new_view;
     messenger.begin_epoch(view->get_epoch(), [this] {
+      health.on_view(view);
       storage->on_view(view);
       lender.on_view(view);
       engine.on_view(view);
@@ -111,6 +117,11 @@ class Node::Components final : public ControlObserver {
     deadlock_detector.on_commit();
   }
 
+  const NodeCounters& update_counters() {
+    dispatcher.update_idle_times();
+    return counters;
+  }
+
   void finish_recovery() {
     engine.on_census_complete();
     dispatcher.update_idle_times();
@@ -123,6 +134,7 @@ class Node::Components final : public ControlObserver {
   Messenger messenger;
   CheckpointTracker checkpoints;
   std::unique_ptr<ControlPlane> control;
+  HealthMonitor health;
   std::unique_ptr<Storage> storage;
   TraceRecorder trace;
   EngineContext context;
@@ -155,10 +167,7 @@ Storage& Node::get_storage() { return *components_->storage; }
 
 TraceRecorder& Node::get_trace_recorder() { return components_->trace; }
 
-const NodeCounters& Node::get_counters() {
-  components_->dispatcher.update_idle_times();
-  return components_->counters;
-}
+const NodeCounters& Node::get_counters() { return components_->update_counters(); }
 
 std::string Node::describe_waiting_tasks() const {
   return components_->dispatcher.describe_running_tasks() +

@@ -122,7 +122,7 @@ void Census::report_records(CensusReport report) {
         const Member& self = view->get_members()[tree_.rank];
         for (const RecordSummary& record : records) {
           const ActivationId id{record.patch, base_step_ + 1};
-          const std::uint64_t rank = record.copy_index + (self.is_draining ? kDrainingRankOffset : 0);
+          const std::uint64_t rank = record.copy_index + (self.is_active() ? 0 : kDrainingRankOffset);
           report.entries.push_back({{id, record.token, record.hash}, self.id, Evidence::kRecord, rank});
         }
         add_report(std::move(report));

@@ -40,7 +40,7 @@ void replace_lost_owners(const Application& application, const View& view, const
   for (const CensusEntry& entry : entries) {
     const auto [patch, step] = entry.summary.id;
     const NodeId owner = table.get_map(step).find_owner(application, patch);
-    if (view.find_rank(owner) || view.get_members()[view.find_rank(entry.holder).value()].is_draining) continue;
+    if (view.find_rank(owner) || !view.get_members()[view.find_rank(entry.holder).value()].is_active()) continue;
     LostRecords& lost = lost_records[owner];
     if (lost.patches.empty() || lost.patches.back() != patch) lost.patches.push_back(patch);
     lost.holders.insert(entry.holder);

@@ -48,6 +48,7 @@ struct LinkConditions {
   Duration jitter{};                   ///< A random extra delay of up to this much.
   double loss_probability = 0;         ///< A lost packet stalls its link until it is retransmitted.
   double duplication_probability = 0;  ///< A duplicate uses bandwidth and is discarded.
+  double wire_slowdown = 1;            ///< Divides the machine's bandwidth, also for what it receives.
 };
 
 /// One direction between two machines.

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "consensus/stored_run.h"
+#include "simulator/degradation.h"
 #include "simulator/volume_reader.h"
 #include "simulator/voter_disks.h"
 
@@ -17,12 +18,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kFaultNames{"kill",         "power-loss",       "cluster-power-loss", "node-shortage",
-                                 "pause",        "partition",        "one-way-partition",  "partial-partition",
-                                 "silence",      "freeze",           "no-new-links",       "dead-link",
-                                 "dead-paths",   "link-reset",       "bad-link",           "clock-jump",
-                                 "slow-disk",    "full-disk",        "empty-disk",         "stale-disk",
-                                 "corrupt-disk", "replaced-machine", "drained-node",       "added-node"};
+constexpr std::array kFaultNames{
+    "kill",         "power-loss",        "cluster-power-loss", "node-shortage", "pause",
+    "partition",    "one-way-partition", "partial-partition",  "silence",       "freeze",
+    "no-new-links", "dead-link",         "dead-paths",         "link-reset",    "bad-link",
+    "clock-jump",   "degraded-node",     "slow-disk",          "full-disk",     "empty-disk",
+    "stale-disk",   "corrupt-disk",      "replaced-machine",   "drained-node",  "added-node"};
 static_assert(kFaultNames.size() == static_cast<std::size_t>(FaultKind::kAddedNode) + 1);
 
 constexpr Duration kMaxFaultDuration = 15s;
@@ -139,6 +140,7 @@ void FaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& com
 
 Duration FaultInjector::draw_fault_duration(FaultKind kind) {
   if (kind == FaultKind::kNodeShortage) return kShortageDuration;
+  if (kind == FaultKind::kDegradedNode) return random_.draw_log_uniform(5s, kMaxOutageDuration);
   return random_.draw_log_uniform(random_.draw_boolean(0.5) ? 1ms : 1000ms,
                                   is_outage(kind) ? kMaxOutageDuration : kMaxFaultDuration);
 }
@@ -206,6 +208,8 @@ FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kClockJump:
       choose_machines(1).front()->jump_clock(random_.draw_log_uniform(10ms, 10h));
       return {};
+    case FaultKind::kDegradedNode:
+      return degrade_machine(simulator_, *choose_machines(1).front(), draw_degradation(random_));
     case FaultKind::kSlowDisk:
     case FaultKind::kFullDisk:
       return degrade_disk(kind);

@@ -30,6 +30,7 @@ enum class FaultKind : std::uint8_t {
   kLinkReset,
   kBadLink,  ///< Loss, duplication and delay.
   kClockJump,
+  kDegradedNode,  ///< Any Degradation, for long enough to be excluded.
   kSlowDisk,
   kFullDisk,
   kEmptyDisk,

@@ -464,7 +464,8 @@ Duration SimulatedNetwork::charge_packet(const Packet& packet) {
 }
 
 Duration SimulatedNetwork::get_wire_time(std::uint64_t size_bytes) const {
-  return from_seconds(static_cast<double>(size_bytes) / profile_.link_bytes_per_second);
+  return from_seconds(static_cast<double>(size_bytes) * fabric_.get_port(machine_).conditions.wire_slowdown /
+                      profile_.link_bytes_per_second);
 }
 
 std::uint64_t SimulatedNetwork::get_window_bytes(const Link& link) const {

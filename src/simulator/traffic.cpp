@@ -9,7 +9,7 @@
 namespace nudge {
 namespace {
 
-constexpr std::array<std::pair<Protocol, const char*>, 11> kProtocolNames{{
+constexpr std::array<std::pair<Protocol, const char*>, 12> kProtocolNames{{
     {Protocol::kConsensus, "consensus"},
     {Protocol::kMembership, "membership"},
     {Protocol::kStorage, "storage"},
@@ -21,6 +21,7 @@ constexpr std::array<std::pair<Protocol, const char*>, 11> kProtocolNames{{
     {Protocol::kTelemetry, "telemetry"},
     {Protocol::kDeadlock, "deadlock"},
     {Protocol::kTransport, "transport"},
+    {Protocol::kHealth, "health"},
 }};
 
 /// Of the sum of the protocols from `begin_index` up to but excluding `end_index`.

@@ -13,7 +13,8 @@ struct StorageContext {
   ControlPlane& control;
   NodeCounters& counters;
   std::unique_ptr<Disk> archive;  ///< platform.archive with a timeout, for writing it.
-  ViewPointer view;               ///< Null before the first view.
+  WaitObserver* wait_observer = nullptr;
+  ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;
   Step durable_step;  ///< Of the last commit or checkpoint. Recovery starts there.

@@ -61,7 +61,7 @@ void RecordWriter::on_view() {
   for (const auto& [sequence, segment] : segments_) {
     const bool has_lost_replica = std::ranges::any_of(segment->get_replicas(), [&](NodeId id) {
       const Member* member = context_.find_member(id);
-      return member == nullptr || member->is_draining;
+      return member == nullptr || !member->is_active();
     });
     const bool needs_new_replicas = has_lost_replica || selector_.can_add_failure_domain(segment->get_replicas());
     needs_new_replicas ? abandon_segment(segment, true) : segment->resend_batches();
@@ -283,7 +283,7 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   const SegmentPointer segment = found->second;
   if (reply.is_stored) {
     const std::uint64_t previous_offset = segment->get_synced_offset();
-    segment->acknowledge_batches(source, reply.end_offset);
+    segment->acknowledge_batches(source, reply.end_offset, reply.disk_delay);
     segment->send_batches();
     if (segment->get_synced_offset() != previous_offset) on_progress_();
     return;
@@ -330,7 +330,10 @@ bool RecordWriter::demote_slow_replicas(const ReplicatedSegment& segment) {
   const std::vector<NodeId> slow_replicas = segment.find_slow_replicas(selector_.get_backoff_factor());
   if (slow_replicas.empty()) return false;
   if (selector_.has_replacement(segment.get_replicas(), slow_replicas, Suitability::kSlow)) {
-    for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
+    for (const NodeId id : slow_replicas) {
+      selector_.avoid_slow(id);
+      segment.report_timeout(id);
+    }
     return true;
   }
   if (segment.find_slow_replicas(kUnresponsiveTimeoutFactor).empty() ||

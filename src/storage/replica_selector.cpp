@@ -124,7 +124,7 @@ Suitability ReplicaSelector::get_suitability(Rank rank) const {
   if (member.is_draining) return Suitability::kDraining;
   const auto slow = slow_until_.find(member.id);
   const bool is_slow = slow != slow_until_.end() && slow->second >= context_.platform.clock.get_time();
-  return is_slow ? Suitability::kSlow : Suitability::kPreferred;
+  return is_slow || member.is_degraded() ? Suitability::kSlow : Suitability::kPreferred;
 }
 
 bool ReplicaSelector::has_replacement(const ReplicaNodes& replicas, const std::vector<NodeId>& suspects,

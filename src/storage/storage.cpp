@@ -33,7 +33,7 @@ class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
               StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval)
-      : context_{platform, messenger, control, counters, add_archive_timeout(platform)},
+      : context_{platform, messenger, control, counters, add_archive_timeout(platform), callbacks.wait_observer},
         callbacks_(std::move(callbacks)),
         max_checkpoint_interval_(max_checkpoint_interval) {}
 

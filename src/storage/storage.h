@@ -12,6 +12,7 @@
 #include "base/step_summary.h"
 #include "membership/control_plane.h"
 #include "storage/checkpoint.h"
+#include "storage/wait_observer.h"
 
 namespace nudge {
 
@@ -60,6 +61,7 @@ struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
   ModifiedRecordHandler on_modified_record;
+  WaitObserver* wait_observer = nullptr;  ///< Optional.
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.

@@ -27,6 +27,7 @@ enum class Protocol : std::uint8_t {
   kTelemetry,
   kDeadlock,
   kTransport,
+  kHealth,
 };
 
 enum class MessageScope : std::uint8_t {

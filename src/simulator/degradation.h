@@ -1,0 +1,25 @@
+// A machine that works, but slowly.
+#pragma once
+
+#include <functional>
+
+#include "simulator/simulator.h"
+
+namespace nudge {
+
+struct Degradation {
+  double disk_slowdown = 1;
+  double wire_slowdown = 1;
+  Duration link_delay{};
+  double loss_probability = 0;
+  /// The process runs for `run_time`, stops for `freeze_time`, and so on. Milliseconds model a shared core.
+  Duration run_time{};
+  Duration freeze_time{};
+};
+
+/// Returns one slow resource, of a random severity.
+[[nodiscard]] Degradation draw_degradation(SeededRandom& random);
+/// Returns the function that ends the degradation.
+std::function<void()> degrade_machine(Simulator& simulator, Machine& machine, const Degradation& degradation);
+
+}  // namespace nudge
