@@ -40,6 +40,7 @@ Balancer::Balancer(BalancerContext context)
     count_messages(1);
     if (report.round != round_ || !request_) return;
     reported_children_.insert(child);
+    if (report.survey.token_sum == Token{} && is_degraded_leaf(child)) unawaited_children_.insert(child);
     survey_.merge_survey(std::move(report.survey));
     forward_survey();
   });
@@ -54,6 +55,7 @@ void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
   round_ = 0;
   request_.reset();
   layouts_.clear();
+  unawaited_children_.clear();
   skip_timer_.cancel();
   context_.sampler.begin_sampling({});
 }
@@ -92,7 +94,7 @@ void Balancer::apply_decision(const Decision& decision) {
   round_ = decision.round;
   request_ = decision.request;
   surveyed_sample_count_.reset();
-  reported_children_.clear();
+  reported_children_ = unawaited_children_;
   survey_ = {};
   if (decision.survey_step != context_.sampler.get_step()) context_.sampler.begin_sampling(decision.survey_step);
   if (decision.map) table.maps.emplace(table.last_step + 1, *decision.map);
@@ -150,6 +152,11 @@ double Balancer::measure_overhead_seconds() {
   const double seconds = to_seconds(overhead - std::exchange(measured_overhead_, overhead));
   const Step previous_step = std::exchange(measured_step_, step);
   return previous_step == Step{} ? 0 : seconds / static_cast<double>(step.value - previous_step.value);
+}
+
+bool Balancer::is_degraded_leaf(NodeId node) const {
+  const std::optional<Rank> rank = view_->find_rank(node);
+  return rank && view_->get_members()[*rank].is_degraded() && find_tree_position(*view_, node).children.empty();
 }
 
 void Balancer::forward_survey() {

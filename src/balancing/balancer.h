@@ -53,6 +53,7 @@ class Balancer {
   void apply_decision(const Decision& decision);
   void survey_own_patches();
   [[nodiscard]] double measure_overhead_seconds();
+  [[nodiscard]] bool is_degraded_leaf(NodeId node) const;
   void forward_survey();
   void skip_survey();
   void count_messages(std::size_t message_count);
@@ -72,6 +73,7 @@ class Balancer {
   std::vector<TileMap> layouts_;
   std::optional<std::size_t> surveyed_sample_count_;  ///< Once this node has reported in this round.
   std::set<NodeId> reported_children_;
+  std::set<NodeId> unawaited_children_;  ///< Degraded leaves that have given their patches away.
   Survey survey_;  ///< What is not yet sent to the parent. On the root, everything.
   Timer skip_timer_;
 };

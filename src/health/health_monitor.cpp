@@ -4,6 +4,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "consensus/replicated_state.h"
+
 namespace nudge {
 namespace {
 

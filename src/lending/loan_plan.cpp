@@ -86,7 +86,7 @@ std::map<Rank, double> plan_loans(const PartnerGraph& graph, std::span<const Pre
   for (const PredictedLoad& load : loads) {
     const double rate = std::max(load.slowdown.get_value(), 1.0) / std::max(roster[members.size()].worker_count, 1U);
     members.push_back({rate, rate * load.task_seconds.get_value(), load.lendable_seconds.get_value(),
-                       !roster[members.size()].is_draining});
+                       roster[members.size()].is_active()});
   }
   const double target_seconds = compute_target_seconds(members, loads);
   std::priority_queue<std::pair<double, Rank>> overloaded;

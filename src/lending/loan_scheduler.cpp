@@ -47,7 +47,7 @@ void LoanScheduler::on_view(const ViewPointer& view) {
   poll_.on_view(*view);
   update_costs();
   rank_ = view->find_rank(context_.messenger.get_self()).value();
-  is_draining_ = view->get_members()[rank_].is_draining;
+  is_active_ = view->get_members()[rank_].is_active();
   blocked_stage_.reset();
   partners_.clear();
   std::vector<NodeId> ids;
@@ -247,7 +247,7 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
 void LoanScheduler::request_tasks(TimePoint now) {
   const double reply_seconds = costs_.get_reply_seconds();
   const double queued_seconds = estimate_queued_seconds();
-  if (is_draining_ || queued_seconds > worker_count_ * reply_seconds) return;
+  if (!is_active_ || queued_seconds > worker_count_ * reply_seconds) return;
   if (engine_.get_queue().get_short_job_count() > 0 || engine_.get_shards().get_runnable_count() > 0) return;
   if (std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
 

@@ -87,7 +87,7 @@ class LoanScheduler final : public TaskLender {
   LoadPoll poll_;
   std::optional<PartnerGraph> graph_;
   Rank rank_ = 0;
-  bool is_draining_ = false;
+  bool is_active_ = true;
   std::vector<Partner> partners_;  ///< In the order in which they are asked.
   Step newest_step_;
   double released_seconds_ = 0;            ///< Lendable work that has become ready, and is not yet owed to anybody.
