@@ -11,6 +11,9 @@ namespace {
 constexpr double kOutlierFactor = 4;
 /// So is an excess delay that takes less than this share of the time.
 constexpr double kMinExcessFraction = 0.15;
+/// Halos, reductions and the log wait for a link too, but only batches are timed. Their share of the time counts this
+/// many times if their delay is this multiple of the normal limit.
+constexpr double kLinkTrafficFactor = 4;
 /// A probe must stay below this share of both limits.
 constexpr double kProbeLimitShare = 0.5;
 /// The price of an exclusion: an epoch, and the moves of one node's tiles.
@@ -128,7 +131,9 @@ std::optional<Suspect> WaitAnalyzer::evaluate_node(NodeId node, double work_shar
   for (const auto& [resource, wait] : records_[node].waits) {
     const double typical_delay = typical_.delays[resource];
     if (wait.delay <= kOutlierFactor * typical_delay) continue;
-    const double excess_fraction = wait.time_fraction * (1 - typical_delay / wait.delay);
+    double excess_fraction = wait.time_fraction * (1 - typical_delay / wait.delay);
+    if (resource == Resource::kLink && wait.delay > kOutlierFactor * kLinkTrafficFactor * typical_delay)
+      excess_fraction = std::min(kLinkTrafficFactor * excess_fraction, 1.0);
     if (excess_fraction < kMinExcessFraction) continue;
     if (excess_fraction > kOutlierFactor * max_excess_fraction) suspect = {node, resource, wait.delay};
     max_excess_fraction = std::max(max_excess_fraction, excess_fraction);

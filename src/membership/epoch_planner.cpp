@@ -106,6 +106,9 @@ std::vector<Member> EpochPlanner::take_joiners() {
   for (const JoinRequest* request : joiners_.get_joiners()) {
     if (disks.insert(request->member.disk).second) {
       members.push_back(request->member);
+      const auto eviction = evictions_.find(request->member.disk);
+      if (eviction != evictions_.end() && !needs_joiners())
+        members.back().slow_resource = eviction->second.slow_resource;
     } else if (self == nullptr || self->address != request->member.address) {
       platform_.process.log(LogLevel::kWarning, describe_copied_directory(request->member.name));
     }
@@ -145,7 +148,8 @@ Duration EpochPlanner::get_rejoin_delay(unsigned eviction_count) const {
 void EpochPlanner::record_eviction(const Member& member, const std::string& cause) {
   const TimePoint now = platform_.clock.get_time();
   Eviction& eviction = evictions_[member.disk];
-  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1), eviction.count + 1};
+  eviction = {member.id, head_.epoch + 1, now + get_rejoin_delay(eviction.count + 1), eviction.count + 1,
+              member.slow_resource};
   const bool is_expected = member.is_draining || head_.outcome != Outcome::kNone;
   platform_.process.log(
       is_expected ? LogLevel::kInfo : LogLevel::kWarning,

@@ -34,7 +34,8 @@ class EpochPlanner {
     NodeId id;
     Epoch epoch;  ///< The first without it.
     TimePoint rejoin_time;
-    unsigned count = 0;  ///< Of this disk's recent incarnations.
+    unsigned count = 0;                        ///< Of this disk's recent incarnations.
+    Resource slow_resource = Resource::kNone;  ///< The next incarnation inherits it.
   };
 
   [[nodiscard]] bool is_admissible(const JoinRequest& request) const;

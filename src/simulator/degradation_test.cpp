@@ -32,13 +32,14 @@ const std::array kDegradationCases{
 
 class DegradedClusterTest : public testing::Test {
  protected:
-  void start_cluster(std::size_t node_count, std::size_t nodes_per_failure_domain = 1) {
+  /// A step takes 128 times `task_ms`.
+  void start_cluster(std::size_t node_count, double task_ms = 0.5, std::size_t nodes_per_failure_domain = 1) {
     stencil::Workload workload =
         stencil::load_workload(std::filesystem::path(NUDGE_WORKLOAD_DIRECTORY) / "uniform.toml");
     workload.mesh.patches_per_node = 64;
     workload.mesh.patch_cells = 16;
     workload.mesh.fields = 1;
-    workload.cost.min_ms = workload.cost.max_ms = 3;
+    workload.cost.min_ms = workload.cost.max_ms = task_ms;
     application_ = stencil::create_application(workload, node_count);
     ClusterOptions options{.node_count = node_count, .nodes_per_failure_domain = nodes_per_failure_domain};
     options.node.control.settings = {.final_step = Step{100'000}, .keep_last = 2};
@@ -65,6 +66,14 @@ class DegradedClusterTest : public testing::Test {
     const Duration start_time = get_simulator().get_time();
     run_steps(kStepCount);
     return kStepCount / to_seconds(get_simulator().get_time() - start_time);
+  }
+
+  void expect_rate_without_node(MachineIndex index, double degraded_rate) {
+    get_simulator().get_machine(index).kill();
+    run_steps(20);
+    const double removed_rate = measure_steps_per_second();
+    fmt::print("{:.0f}% of the rate without the node\n", 100 * degraded_rate / removed_rate);
+    EXPECT_GT(degraded_rate, 0.9 * removed_rate);
   }
 
   std::function<void()> degrade_node(MachineIndex index, const Degradation& degradation) {
@@ -107,12 +116,17 @@ TEST_P(DegradedNodeTest, CostsNoMoreThanADeadNode) {
   EXPECT_EQ(get_member(index).slow_resource, fault.expected_resource);
   EXPECT_NE(cluster_->find_coordinator(), index);
   EXPECT_TRUE(find_tree_position(*cluster_->get_newest_view(), get_member(index).id).children.empty());
+  expect_rate_without_node(index, degraded_rate);
+}
 
-  get_simulator().get_machine(index).kill();
-  run_steps(20);
-  const double removed_rate = measure_steps_per_second();
-  fmt::print("{}: {:.0f}% of the rate without the node\n", fault.name, 100 * degraded_rate / removed_rate);
-  EXPECT_GT(degraded_rate, 0.9 * removed_rate);
+/// Long steps hide some of the faults, and then the node keeps its work.
+TEST_P(DegradedNodeTest, CostsNoMoreThanADeadNodeWithLongSteps) {
+  const auto& [fault, is_coordinator] = GetParam();
+  start_cluster(6, 3);
+  const MachineIndex index = is_coordinator ? cluster_->find_coordinator().value() : 0;
+  degrade_node(index, fault.degradation);
+  wait_for_adaptation();
+  expect_rate_without_node(index, measure_steps_per_second());
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, DegradedNodeTest,
