@@ -74,7 +74,7 @@ class Balancer {
   std::optional<std::size_t> surveyed_sample_count_;  ///< Once this node has reported in this round.
   std::set<NodeId> reported_children_;
   std::set<NodeId> unawaited_children_;  ///< Degraded leaves that have given their patches away.
-  Survey survey_;  ///< What is not yet sent to the parent. On the root, everything.
+  Survey survey_;                        ///< What is not yet sent to the parent. On the root, everything.
   Timer skip_timer_;
 };
 

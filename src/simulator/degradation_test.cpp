@@ -1,0 +1,192 @@
+// What a slow node costs a simulated cluster. All times are virtual.
+#include "simulator/degradation.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "collective/tree.h"
+#include "simulator/simulation_run.h"
+#include "stencil/application.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct DegradationCase {
+  const char* name;
+  Degradation degradation;
+  Resource expected_resource;
+};
+
+const std::array kDegradationCases{
+    DegradationCase{"SlowDisk", {.disk_slowdown = 400}, Resource::kDisk},
+    DegradationCase{"SlowLink", {.wire_slowdown = 2000}, Resource::kLink},
+    DegradationCase{"DelayedLink", {.link_delay = 150ms}, Resource::kLink},
+    DegradationCase{"LossyLink", {.loss_probability = 0.2}, Resource::kLink},
+    DegradationCase{"SharedCore", {.run_time = 3ms, .freeze_time = 30ms}, Resource::kCpu},
+    DegradationCase{"Freezes", {.run_time = 400ms, .freeze_time = 400ms}, Resource::kCpu}};
+
+class DegradedClusterTest : public testing::Test {
+ protected:
+  /// A step takes 128 times `task_ms`.
+  void start_cluster(std::size_t node_count, double task_ms = 0.5, std::size_t nodes_per_failure_domain = 1) {
+    stencil::Workload workload =
+        stencil::load_workload(std::filesystem::path(NUDGE_WORKLOAD_DIRECTORY) / "uniform.toml");
+    workload.mesh.patches_per_node = 64;
+    workload.mesh.patch_cells = 16;
+    workload.mesh.fields = 1;
+    workload.cost.min_ms = workload.cost.max_ms = task_ms;
+    application_ = stencil::create_application(workload, node_count);
+    ClusterOptions options{.node_count = node_count, .nodes_per_failure_domain = nodes_per_failure_domain};
+    options.node.control.settings = {.final_step = Step{100'000}, .keep_last = 2};
+    cluster_ = std::make_unique<SimulatedCluster>(*application_, options);
+    cluster_->start_nodes();
+    run_steps(10);
+  }
+
+  void run_steps(std::uint64_t step_count) {
+    const Step step = cluster_->get_acknowledged_step() + step_count;
+    ASSERT_TRUE(get_simulator().run_until([&] { return cluster_->get_acknowledged_step() >= step; }, 5min));
+  }
+
+  /// Runs for 20 steps or 10 s, whichever is longer.
+  void wait_for_adaptation() {
+    const Duration end_time = get_simulator().get_time() + 10s;
+    run_steps(20);
+    get_simulator().run_for(std::max(end_time - get_simulator().get_time(), Duration::zero()));
+  }
+
+  double measure_steps_per_second() {
+    constexpr std::uint64_t kStepCount = 40;
+    run_steps(1);
+    const Duration start_time = get_simulator().get_time();
+    run_steps(kStepCount);
+    return kStepCount / to_seconds(get_simulator().get_time() - start_time);
+  }
+
+  void expect_rate_without_node(MachineIndex index, double degraded_rate) {
+    get_simulator().get_machine(index).kill();
+    run_steps(20);
+    const double removed_rate = measure_steps_per_second();
+    fmt::print("{:.0f}% of the rate without the node\n", 100 * degraded_rate / removed_rate);
+    EXPECT_GT(degraded_rate, 0.9 * removed_rate);
+  }
+
+  std::function<void()> degrade_node(MachineIndex index, const Degradation& degradation) {
+    return degrade_machine(get_simulator(), get_simulator().get_machine(index), degradation);
+  }
+
+  Member get_member(MachineIndex index) {
+    const View& view = *cluster_->get_newest_view();
+    const NodeId id = get_simulator().get_machine(index).get_platform().process.get_node_id();
+    return view.get_members()[view.find_rank(id).value()];
+  }
+
+  std::uint64_t count_tasks(MachineIndex index, std::uint64_t step_count) {
+    Node& node = *SimulatedCluster::find_node(get_simulator().get_machine(index));
+    const std::uint64_t first_count = node.get_counters().tasks_executed;
+    run_steps(step_count);
+    return node.get_counters().tasks_executed - first_count;
+  }
+
+  Epoch get_epoch() { return cluster_->get_newest_view()->get_epoch(); }
+  Simulator& get_simulator() { return cluster_->get_simulator(); }
+
+  std::shared_ptr<const Application> application_;
+  std::unique_ptr<SimulatedCluster> cluster_;
+};
+
+/// The second parameter selects the coordinator instead of the tree root.
+class DegradedNodeTest : public DegradedClusterTest,
+                         public testing::WithParamInterface<std::tuple<DegradationCase, bool>> {};
+
+TEST_P(DegradedNodeTest, CostsNoMoreThanADeadNode) {
+  const auto& [fault, is_coordinator] = GetParam();
+  start_cluster(6);
+  const MachineIndex index = is_coordinator ? cluster_->find_coordinator().value() : 0;
+  degrade_node(index, fault.degradation);
+  wait_for_adaptation();
+  const Epoch epoch = get_epoch();
+  const double degraded_rate = measure_steps_per_second();
+  EXPECT_EQ(get_epoch(), epoch);
+  EXPECT_EQ(get_member(index).slow_resource, fault.expected_resource);
+  EXPECT_NE(cluster_->find_coordinator(), index);
+  EXPECT_TRUE(find_tree_position(*cluster_->get_newest_view(), get_member(index).id).children.empty());
+  expect_rate_without_node(index, degraded_rate);
+}
+
+/// Long steps hide some of the faults, and then the node keeps its work.
+TEST_P(DegradedNodeTest, CostsNoMoreThanADeadNodeWithLongSteps) {
+  const auto& [fault, is_coordinator] = GetParam();
+  start_cluster(6, 3);
+  const MachineIndex index = is_coordinator ? cluster_->find_coordinator().value() : 0;
+  degrade_node(index, fault.degradation);
+  wait_for_adaptation();
+  expect_rate_without_node(index, measure_steps_per_second());
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, DegradedNodeTest,
+                         testing::Combine(testing::ValuesIn(kDegradationCases), testing::Bool()), [](const auto& test) {
+                           return std::string(std::get<0>(test.param).name) +
+                                  (std::get<1>(test.param) ? "OnCoordinator" : "OnRoot");
+                         });
+
+TEST_F(DegradedClusterTest, DiskBeyondTheReplicaTimeoutCostsNoMoreThanADeadNode) {
+  start_cluster(6);
+  const MachineIndex index = cluster_->find_coordinator().value();
+  degrade_node(index, {.disk_slowdown = 2000});
+  wait_for_adaptation();
+  expect_rate_without_node(index, measure_steps_per_second());
+}
+
+/// The node is evicted first, and is measured only once it has rejoined, so this takes longer than 10 s.
+TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsIsExcludedAfterTheRejoin) {
+  start_cluster(6);
+  const MachineIndex index = cluster_->find_coordinator().value();
+  degrade_node(index, {.wire_slowdown = 10000});
+  get_simulator().run_for(90s);
+  EXPECT_EQ(get_member(index).slow_resource, Resource::kLink);
+  expect_rate_without_node(index, measure_steps_per_second());
+}
+
+TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {
+  start_cluster(6);
+  const Epoch first_epoch = get_epoch();
+  const std::uint64_t healthy_task_count = count_tasks(2, 10);
+  const auto repair_node = degrade_node(2, {.disk_slowdown = 400});
+  get_simulator().run_for(20s);
+  EXPECT_TRUE(get_member(2).is_degraded());
+  const auto redundancy = SimulatedCluster::find_node(get_simulator().get_machine(0))->get_storage().get_redundancy();
+  EXPECT_EQ(redundancy.value().min_copies, 3U);
+  EXPECT_EQ(redundancy.value().min_failure_domains, 3U);
+  repair_node();
+  get_simulator().run_for(40s);
+  EXPECT_FALSE(get_member(2).is_degraded());
+  EXPECT_GT(count_tasks(2, 10), healthy_task_count * 8 / 10);
+  EXPECT_EQ(get_epoch(), first_epoch + 2);
+}
+
+TEST_F(DegradedClusterTest, SlowdownOfAllNodesExcludesNone) {
+  start_cluster(6);
+  const Epoch first_epoch = get_epoch();
+  for (const Degradation& degradation : {Degradation{.disk_slowdown = 400}, Degradation{.wire_slowdown = 2000},
+                                         Degradation{.run_time = 3ms, .freeze_time = 12ms}}) {
+    std::vector<std::function<void()>> repairs;
+    for (MachineIndex index = 0; index < 6; ++index) repairs.push_back(degrade_node(index, degradation));
+    wait_for_adaptation();
+    for (const auto& repair_node : repairs) repair_node();
+  }
+  EXPECT_EQ(get_epoch(), first_epoch);
+}
+
+TEST_F(DegradedClusterTest, OnlyNodeOfTheThirdFailureDomainStaysActive) {
+  start_cluster(5, 0.5, 2);
+  degrade_node(4, {.disk_slowdown = 400});
+  wait_for_adaptation();
+  EXPECT_TRUE(get_member(4).is_active());
+}
+
+}  // namespace
+}  // namespace nudge
