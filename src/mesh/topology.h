@@ -73,15 +73,13 @@ class Topology {
     return std::ranges::min(std::span(cell_box_.upper).first(dimension_count_));
   }
   /// The cells of the neighbor at `link`, in the indices and the resolution of the owner.
-  [[nodiscard]] Box get_neighbor_box(const Link& link) const {
-    Box box;
-    for (int axis = 0; axis < 3; ++axis) {
-      const int extent = cell_box_.upper[axis];
-      const bool is_refined = level_shifts_[axis] != 0;
-      box.lower[axis] = is_refined ? link.offset[axis] * (extent >> 1) : link.direction[axis] * extent;
-      box.upper[axis] = box.lower[axis] + (is_refined ? link.size * (extent >> 1) : extent);
-    }
-    return box;
+  [[nodiscard, gnu::always_inline]] Box get_neighbor_box(const Link& link) const {
+    const Index& extents = cell_box_.upper;
+    const auto get_end = [&](int axis, int side) {
+      return level_shifts_[axis] != 0 ? (link.offset[axis] + side * link.size) * (extents[axis] >> 1)
+                                      : (link.direction[axis] + side) * extents[axis];
+    };
+    return {{get_end(0, 0), get_end(1, 0), get_end(2, 0)}, {get_end(0, 1), get_end(1, 1), get_end(2, 1)}};
   }
   [[nodiscard]] bool has_transforms() const { return has_transforms_; }
   /// The connection at a face of a patch if it has a twist_shift or a transform, else null.

@@ -81,6 +81,9 @@ def test_c_and_fortran_build_from_a_git_url(tmp_path: Path) -> None:
 @pytest.mark.parametrize("name", EXAMPLE_NAMES)
 def test_example_builds_from_the_cpack_archive(name: str, sdk_option: str, tmp_path: Path) -> None:
     build_directory = build_project(REPOSITORY / "examples" / name, tmp_path, sdk_option, "-DCMAKE_BUILD_TYPE=Release")
+    if name == "edge":
+        run_command(tmp_path / "source/create_grid.py", tmp_path / "grid.h5")
+        (tmp_path / "source/edge.toml").write_text(f'mesh.grid_file = "{tmp_path}/grid.h5"')
     check_local_run(build_directory / name, tmp_path / "data", *tmp_path.glob(f"source/{name}.toml"), "--steps", 5)
 
 
