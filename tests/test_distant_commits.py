@@ -1,0 +1,74 @@
+"""Recovery between distant commits, from checkpoints and spilled messages on real disks."""
+
+import json
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import LocalCluster, ProcessGroup, compute_reference
+
+NODE_COUNT = 5
+# The halos of 256 steps exceed what a node retains in memory.
+WORKLOAD = """
+mesh = {patches_per_node = 4, patch_cells = 24, fields = 32, halo_width = 8}
+cost = {min_ms = 0.2, max_ms = 0.4}
+"""
+
+
+def start_run(processes: ProcessGroup, step_count: int) -> LocalCluster:
+    """Only the last step is committed."""
+    directory = processes.output_directory
+    (directory / "workload.toml").write_text(WORKLOAD)
+    return LocalCluster(processes, directory / "cluster", directory / "workload.toml", NODE_COUNT, "--steps",
+                        step_count, "--commit-interval", step_count, "--report", directory / "report.json")
+
+
+def list_files(cluster: LocalCluster, index: int, pattern: str) -> list[Path]:
+    return list(Path(cluster.nodes[index]["data_dir"]).glob(pattern))
+
+
+def check_digest(cluster: LocalCluster, step_count: int) -> None:
+    lines = cluster.run.wait_for_exit()
+    assert lines == compute_reference(cluster.directory.parent / "workload.toml", NODE_COUNT, step_count)[-1:]
+
+
+@pytest.mark.parametrize("damage", ["corrupt", "delete"])
+def test_damaged_spill_files_restart_their_node(processes: ProcessGroup, damage: str) -> None:
+    cluster = start_run(processes, 250)
+    cluster.run.wait_for_output(lambda: len(list_files(cluster, 1, "messages-*")) > 10, "node 1 has spilled messages")
+    cluster.signal_node(1, signal.SIGSTOP)
+    for path in list_files(cluster, 1, "messages-*"):
+        if damage == "delete":
+            path.unlink()
+        else:
+            with path.open("r+b") as file:
+                file.seek(1000)
+                file.write(b"corrupt!")
+    cluster.kill_nodes(2)
+    cluster.signal_node(1, signal.SIGCONT)
+    check_digest(cluster, 250)
+    assert "cannot read the retained messages" in cluster.run.read_stderr()
+
+
+def test_loss_of_two_disks_repeats_only_their_work_since_a_checkpoint(processes: ProcessGroup, tmp_path: Path) -> None:
+    cluster = start_run(processes, 1000)
+    checkpoint_segments: dict[str, set[int]] = {}
+
+    def has_begun_third_checkpoint() -> bool:
+        for path in list_files(cluster, 0, "*.segment"):
+            writer, sequence = path.stem.split("-")
+            if int(sequence) >> 62 == 1:
+                checkpoint_segments.setdefault(writer, set()).add(int(sequence))
+        return any(len(sequences) >= 3 for sequences in checkpoint_segments.values())
+
+    cluster.run.wait_for_output(has_begun_third_checkpoint, "the checkpoint of step 750 has begun")
+    assert list_files(cluster, 0, "messages-*")
+    cluster.kill_nodes(1, 3)
+    for index in (1, 3):
+        shutil.rmtree(cluster.nodes[index]["data_dir"])
+    check_digest(cluster, 1000)
+    report = json.loads((tmp_path / "report.json").read_text())
+    # Two checkpoint intervals are half of the run.
+    assert 0 < report["tasks_reexecuted"] < report["tasks_applied"] / 2 * 2 / NODE_COUNT
