@@ -78,7 +78,9 @@ void LoanScheduler::on_task_ready(const Activation& activation, TaskIndex task) 
   begin_step(activation.id.step);
   blocked_stage_.reset();
   const double seconds = activation.tasks[task].estimated_seconds;
-  if (costs_.is_profitable(seconds, get_task_bytes(activation, task))) released_seconds_ += seconds;
+  if (!costs_.is_profitable(seconds, get_task_bytes(activation, task))) return;
+  released_seconds_ += seconds;
+  has_seen_lendable_work_ = true;
 }
 
 void LoanScheduler::on_dispatch(std::size_t worker_index, double estimated_seconds) {
@@ -146,6 +148,7 @@ void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
     const double planned_seconds = plan.contains(partner.rank) ? plan.at(partner.rank) : 0;
     partner.slowdown = loads[partner.rank].slowdown.get_value();
     partner.has_lendable_tasks = loads[partner.rank].lendable_seconds.get_value() > 0;
+    has_seen_lendable_work_ |= partner.has_lendable_tasks;
     partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
     partner.owed_seconds = 0;
     partner.min_planned_seconds = std::max(costs_.get_min_loan_seconds(), planned_seconds / stage_count / 3);
@@ -247,9 +250,11 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
 void LoanScheduler::request_tasks(TimePoint now) {
   const double reply_seconds = costs_.get_reply_seconds();
   const double queued_seconds = estimate_queued_seconds();
-  if (!is_active_ || queued_seconds > worker_count_ * reply_seconds) return;
+  if (!is_active_ || engine_.is_recovering() || queued_seconds > worker_count_ * reply_seconds) return;
   if (engine_.get_queue().get_short_job_count() > 0 || engine_.get_shards().get_runnable_count() > 0) return;
   if (std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
+  // Until the first loads arrive, the partners' tasks are taken to be like this node's.
+  if (!has_seen_lendable_work_ && !engine_.get_table().get_live().empty()) return;
 
   const Duration budget_interval = from_seconds(costs_.get_message_seconds() / (kMaxRequestShare * worker_count_));
   const double busy_seconds = (queued_seconds + meter_.estimate_running_seconds(now)) / worker_count_;

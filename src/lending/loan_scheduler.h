@@ -88,6 +88,7 @@ class LoanScheduler final : public TaskLender {
   std::optional<PartnerGraph> graph_;
   Rank rank_ = 0;
   bool is_active_ = true;
+  bool has_seen_lendable_work_ = false;
   std::vector<Partner> partners_;  ///< In the order in which they are asked.
   Step newest_step_;
   double released_seconds_ = 0;            ///< Lendable work that has become ready, and is not yet owed to anybody.
