@@ -1,4 +1,5 @@
 // Simulates a series of membership changes, and prints the commit gaps, opened links and sent packets of each.
+#include <fmt/ranges.h>
 #include <CLI/CLI.hpp>
 #include <numeric>
 

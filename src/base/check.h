@@ -1,7 +1,7 @@
 // Assertions that stay on in release builds, and formatted errors.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <utility>
 

@@ -1,6 +1,6 @@
 #include "base/hash.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 // x86 builds of the library have this header. It redirects the calls to AVX2 or AVX-512 code, with the same results.
 #if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)

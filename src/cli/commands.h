@@ -1,9 +1,7 @@
 // The subcommands. Each has one source file, with one function that declares its options and its action.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
+#include <CLI/CLI.hpp>
 #include <functional>
 #include <memory>
 #include <string>

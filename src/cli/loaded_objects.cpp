@@ -1,6 +1,7 @@
 #include "cli/loaded_objects.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <link.h>
 
 #include <algorithm>

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #include "cli/stop_signal.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>

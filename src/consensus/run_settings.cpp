@@ -1,6 +1,7 @@
 #include "consensus/run_settings.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <vector>

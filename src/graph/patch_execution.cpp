@@ -1,5 +1,6 @@
 #include "graph/patch_execution.h"
 
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <atomic>
 #include <set>

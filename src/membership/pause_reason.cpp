@@ -1,6 +1,7 @@
 #include "membership/pause_reason.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

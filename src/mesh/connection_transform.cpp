@@ -1,6 +1,7 @@
 #include "mesh/connection_transform.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 

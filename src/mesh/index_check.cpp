@@ -1,6 +1,7 @@
 #include "mesh/index_check.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <utility>

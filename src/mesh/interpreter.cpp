@@ -1,6 +1,7 @@
 // The Application methods of a simulation: each patch walks through the program, one core stage per operation that has
 // tasks. The other operations run between stages.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "mesh/halo_prefetch.h"
 #include "mesh/region.h"

@@ -1,7 +1,7 @@
 // One stage of one mesh patch: the context in which its tasks are declared, run and finished.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <optional>
 

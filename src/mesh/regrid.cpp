@@ -1,6 +1,7 @@
 #include "mesh/regrid.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,6 +1,7 @@
 #include "mesh/root_connections.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace nudge::mesh {
 namespace {

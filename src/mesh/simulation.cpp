@@ -1,5 +1,6 @@
 // The declarations of a simulation's fields, reductions and scalars, and its configuration.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

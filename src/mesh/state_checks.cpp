@@ -1,6 +1,7 @@
 #include "mesh/state_checks.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <bit>
 #include <cfenv>

@@ -14,14 +14,19 @@
 namespace nudge {
 namespace {
 
+// The kernel headers of RHEL 8 lack these three.
+constexpr std::uint32_t kCifsMagic = 0xFF534D42;
+constexpr std::uint32_t kSmb2Magic = 0xFE534D42;
+constexpr std::uint32_t kCephMagic = 0x00C36400;
+
 // <linux/magic.h> lacks the file systems that are maintained outside the kernel.
 constexpr std::uint32_t kLustreMagic = 0x0BD00BD0;
 constexpr std::uint32_t kGpfsMagic = 0x47504653;
 constexpr std::uint32_t kBeegfsMagic = 0x19830326;
 constexpr std::uint32_t kPanfsMagic = 0xAAD7AAEA;
-constexpr auto kNetworkFileSystemTypes = std::to_array<std::uint32_t>(
-    {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, CEPH_SUPER_MAGIC, AFS_SUPER_MAGIC, OCFS2_SUPER_MAGIC,
-     kLustreMagic, kGpfsMagic, kBeegfsMagic, kPanfsMagic});
+constexpr auto kNetworkFileSystemTypes =
+    std::to_array<std::uint32_t>({NFS_SUPER_MAGIC, kCifsMagic, kSmb2Magic, kCephMagic, AFS_SUPER_MAGIC,
+                                  OCFS2_SUPER_MAGIC, kLustreMagic, kGpfsMagic, kBeegfsMagic, kPanfsMagic});
 
 }  // namespace
 

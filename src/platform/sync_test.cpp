@@ -1,7 +1,7 @@
 // The system calls that make files durable. Only a power loss would show their absence otherwise, so this file
 // replaces the C library's wrappers, for the whole test program, by ones that also record each call, or fail.
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 #include <unistd.h>

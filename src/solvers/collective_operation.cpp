@@ -2,6 +2,7 @@
 #include "solvers/collective_operation.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <bit>
 #include <cmath>

@@ -1,6 +1,6 @@
 #include "solvers/interfaces.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "solvers/root_partition.h"
 

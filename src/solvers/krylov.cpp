@@ -1,6 +1,7 @@
 #include "solvers/krylov.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 #include <numeric>

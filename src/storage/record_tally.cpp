@@ -1,5 +1,6 @@
 #include "storage/record_tally.h"
 
+#include <fmt/ranges.h>
 #include <numeric>
 
 #include "storage/patch_gaps.h"

@@ -1,7 +1,7 @@
 // The base of the checkers, each of which verifies one promise on a simulated cluster.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <string>
 #include <utility>

@@ -1,6 +1,7 @@
 #include "simulator/checkers/disk_inspector.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <ranges>
 #include <set>

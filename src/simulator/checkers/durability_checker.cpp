@@ -1,6 +1,7 @@
 #include "simulator/checkers/durability_checker.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <set>
 
