@@ -10,7 +10,7 @@ namespace {
 
 enum class FluxRole : std::uint8_t { kNone, kSender, kReceiver };
 
-FluxRole get_flux_role(const PatchStage& stage, const Link& link) {
+[[gnu::always_inline]] inline FluxRole get_flux_role(const PatchStage& stage, const Link& link) {
   if (!link.is_face()) return FluxRole::kNone;
   if (link.is_finer()) return FluxRole::kReceiver;
   if (link.is_coarser()) return FluxRole::kSender;

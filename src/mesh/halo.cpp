@@ -25,7 +25,7 @@ void repeat_last_ghost(const FieldSpec& field, const Link& link, const Box& cove
 }
 
 /// The owner's lower corner, in its own cells from that of the neighbor.
-Index get_origin_in_neighbor(const Topology& topology, const Link& link) {
+[[gnu::always_inline]] inline Index get_origin_in_neighbor(const Topology& topology, const Link& link) {
   const Index lower = topology.get_neighbor_box(link).lower;
   return {-lower[0], -lower[1], -lower[2]};
 }
