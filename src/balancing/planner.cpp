@@ -1,6 +1,7 @@
 #include "balancing/planner.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

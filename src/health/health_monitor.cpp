@@ -1,5 +1,6 @@
 #include "health/health_monitor.h"
 
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <cmath>
 #include <ranges>

@@ -1,5 +1,6 @@
 #include "recovery/census.h"
 
+#include <fmt/ranges.h>
 #include <iterator>
 #include <ranges>
 

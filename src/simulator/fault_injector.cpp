@@ -1,6 +1,7 @@
 #include "simulator/fault_injector.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>

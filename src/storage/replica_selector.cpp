@@ -1,5 +1,6 @@
 #include "storage/replica_selector.h"
 
+#include <fmt/ranges.h>
 #include <algorithm>
 
 #include "storage/messages.h"
