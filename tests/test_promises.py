@@ -9,13 +9,14 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator
 
 import pytest
 
 from client_history import PROMISE_CHECKS, Outage, check_exactly_once
-from cluster_harness import SMALL_WORKLOAD, ProcessGroup
+from cluster_harness import SMALL_WORKLOAD, ProcessGroup, wait_until
 from recorded_cluster import RecordedCluster
 
 CLUSTER_SIZE = 6
@@ -196,4 +197,42 @@ def test_broken_links_evict_nobody(cluster: RecordedCluster) -> None:
     logs = [(cluster.get_data_directory(index) / "node.log").read_text() for index in cluster.indexes]
     assert "relay through other members" in logs[coordinator]
     assert not any("evicting" in log for log in logs)
+    check_promises(cluster)
+
+
+@contextlib.contextmanager
+def freeze_nodes_periodically(cluster: RecordedCluster, targets: list[int]) -> Iterator[None]:
+    """Each freeze is shorter than the failure detector's timeout."""
+    has_ended = threading.Event()
+
+    def repeat_freezes() -> None:
+        while not has_ended.wait(0.01):
+            with pause_nodes(cluster, targets):
+                time.sleep(0.2)
+
+    thread = threading.Thread(target=repeat_freezes)
+    thread.start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        thread.join()
+
+
+def test_degraded_coordinator_is_named_and_replaced(cluster: RecordedCluster) -> None:
+    coordinator = find_coordinator(cluster)
+    address = cluster.get_addresses([coordinator])
+    others = list_others(cluster, [coordinator])
+
+    def is_excluded() -> bool:
+        status = cluster.wait_for_status(others, state="running", node_count=CLUSTER_SIZE)
+        name = next(node["name"] for node in status["nodes"] if node["address"] == address)
+        is_named = any(warning.startswith(f"{name} is degraded") for warning in status["warnings"])
+        return is_named and status["coordinator"] != address
+
+    cluster.record_fault(f"freeze_nodes_periodically {coordinator}")
+    with freeze_nodes_periodically(cluster, [coordinator]):
+        wait_until(is_excluded, f"node {coordinator} is degraded and is not the coordinator")
+        cluster.wait_for_commits(10)
+        cluster.call_export(cluster.history.get_acknowledged_step(), must_succeed=True)
     check_promises(cluster)
