@@ -39,6 +39,19 @@ nodes, and on 6 it ended with an error that named no task. So the reporter now h
 incident in its environment. The suspended thread starts it after 2 s without a tick of the loop. An overrun in every patch now
 fails the run in 4 to 5 s on 3, 4 and 6 nodes.
 
+That was too late for an overrun in one patch. A deadlocked node is evicted after about 1.8 s and rejoins after 3 s or more, so
+recovery passed the task to a third and a fourth node before the second incident was in the log. Now the reporter also sends the
+incident to the next 3 members, as a client with its own thread and sockets, and they publish it. Delaying recovery instead was
+rejected on paper: it would slow every real node failure. 36 runs each on 5 nodes, on a shared machine:
+
+| | 2 nodes crashed | 3 | 4 |
+|---|---|---|---|
+| Published after the restart | 12 | 21 | 3 |
+| Sent to 3 members | 36 | 0 | 0 |
+
+The cost: the run can now end before the second node has restarted, which then looks for the cluster until `run` ends it.
+11 of the 36 runs took 14 to 17 s, and the others 4 to 5 s.
+
 ## Code or machine
 
 One task that crashes on two nodes is a bug. If every patch crashes, no task need repeat, so a third crash also fails the run:

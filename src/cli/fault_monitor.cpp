@@ -23,7 +23,7 @@ constexpr const char* kLongestTaskVariable = "tasks/longest_ns";
 }  // namespace
 
 FaultMonitor::FaultMonitor(const NodeConfig& config, const Workload& workload, ProcessState& state, Host& host,
-                           Node& node)
+                           Node& node, const std::string& secret)
     : config_(config),
       workload_(workload),
       state_(state),
@@ -31,6 +31,7 @@ FaultMonitor::FaultMonitor(const NodeConfig& config, const Workload& workload, P
       node_(node),
       workers_(host.get_executor().get_worker_count()),
       tick_timer_(host.get_event_loop(), [this] { handle_tick(); }),
+      relay_(node, secret),
       crash_reporter_(std::in_place, [this](const CallFault& fault) { handle_fault(fault); }) {
   node.add_observer(*this);
 }
@@ -42,6 +43,7 @@ void FaultMonitor::finish_reports() {
 
 void FaultMonitor::on_view(const ViewPointer& view) {
   view_ = view;
+  relay_.select_recipients(*view);
   if (state_.first_epoch == Epoch{}) {
     state_.first_epoch = view->get_epoch();
     if (view->get_id(0) == host_.get_process().get_node_id()) erase_earlier_invocations();
@@ -108,6 +110,7 @@ void FaultMonitor::handle_crash(const CallFault& fault, const std::string& task)
     const std::lock_guard guard(reporter_mutex_);
     reporter_state_.incidents.push_back(incident);
     CrashReporter::set_emergency_restart(reporter_state_.prepare_reexecution());
+    if (incident.is_crash()) relay_.send_incidents(reporter_state_.incidents);
   }
   host_.get_event_loop().post([this, incident] {
     if (phase_ == Phase::kLeaving) return;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cli/incident_relay.h"
 #include "cli/node_config.h"
 #include "cli/process_state.h"
 #include "node/incident_log.h"
@@ -18,7 +19,8 @@ namespace nudge {
 class FaultMonitor final : public NodeObserver {
  public:
   /// Adds itself to the observers of `node`, which has not started. All arguments must outlive it.
-  FaultMonitor(const NodeConfig& config, const Workload& workload, ProcessState& state, Host& host, Node& node);
+  FaultMonitor(const NodeConfig& config, const Workload& workload, ProcessState& state, Host& host, Node& node,
+               const std::string& secret);
 
   /// After Host::run. Waits until a crash report that is being written is complete.
   void finish_reports();
@@ -68,6 +70,7 @@ class FaultMonitor final : public NodeObserver {
   std::size_t overdue_worker_index_ = 0;
   Duration remaining_time_{};  ///< Until the node leaves.
   Timer tick_timer_;
+  IncidentRelay relay_;
 
   // The reporter's thread has its own copies, because the holder of the node lock may be deadlocked.
   mutable std::mutex reporter_mutex_;

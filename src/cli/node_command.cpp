@@ -192,7 +192,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   telemetry.set_timeline(timeline);
   ClientService service(platform, node, telemetry, options.control.run_identity, encode_shared_options(config.run));
   NodeSupervisor supervisor(config, state, host, node, telemetry, service);
-  FaultMonitor fault_monitor(config, workload, state, host, node);
+  FaultMonitor fault_monitor(config, workload, state, host, node, secret);
   node.start();
   supervisor.start();
   HostOutcome outcome = host.run();
