@@ -29,3 +29,14 @@ of random data and random regrids, the integral drifts by under 1e-13 (`src/mesh
 
 **Boundary kernels run inside the reading task.** A separate operation would cost a stage and need stored ghost cells. The inputs
 are listed, because reading all fields would make a stolen task carry all of them.
+
+**The cost for a mesh that uses none of this** is 1.5% more instructions in the heat example, whose 16 x 16 patches expose
+per-link work. Its digests are unchanged. Times on a shared machine varied by a factor of 2, so these are Cachegrind's counts
+for 30 steps of the reference, with the mesh library at -O2 and the runtime at -O1.
+
+| version | million instructions |
+|---|---|
+| before | 1,025.1 |
+| with the geometry | 1,045.7 |
+| `get_neighbor_box` unrolled | 1,042.6 |
+| two per-link helpers inlined | 1,040.5 |
