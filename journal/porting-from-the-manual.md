@@ -45,3 +45,41 @@ It compiled at once, and gave one digest with g++ at `-O3 -march=native`, withou
 
 The last two are deterministic, and cannot be told from a kernel that relies on its output starting as zero, as the
 blob's first residual does. The table of declarations now warns of both.
+
+## A third port: solvers and geometry
+
+Decaying convective cells in a uniform flow, in 3D between two walls, with an exact solution. A step has Heun's method by flux updates,
+three potential solves by plane, a tridiagonal solve, a line solve and a surface integral. A boundary kernel couples two fields, and
+a buffered band, refined along x and y only, follows the flow. Its author, a model, had read only the manual and the changelog.
+The first attempt did not compile, and the installed headers had to be read.
+
+| what got in the way | fix |
+|---|---|
+| The table of `MeshOptions` was not in declaration order, so designated initializers that followed it were refused. | It is now, and `mesh.md` says so. |
+| `add_tridiagonal_solve` had no example, and the guessed member order was wrong. | `solvers.md` has one. |
+| `Max` is in `nudge`, not in `nudge::mesh`. | `mesh.md` names the namespaces. |
+| The refinement criterion takes a `const Region&`, unlike every function that the manual showed. | An example. |
+| A Runge-Kutta stage had only a formula, and the argument of `wall` had no type. | Heun's method is shown, and `WallGhost` is listed. |
+| `--from` also prints the source's digests, which broke a comparison. | `continuing.md` says so. |
+
+Maximum errors at time 0.16, relative to the initial amplitude:
+
+| root cells along x | vorticity | temperature | potential | surface integral |
+|---|---|---|---|---|
+| 16 | 0.0257 | 0.0240 | 0.0059 | 0.0116 |
+| 32 | 0.0014 | 0.0016 | 0.0015 | 0.0031 |
+| 16, `kQuadratic` except for the temperature | 0.0029 | 0.0243 | 0.0058 | 0.0118 |
+
+The vorticity's error on 16 cells rose from 0.006 to 0.031 between steps 56 and 59, and lay in the fine cells next to the walls. The cause is `kLimited`,
+which limits the slope of sin(pi x) there. The limiter is unchanged, and `mesh.md` warns of it.
+
+`reference` and `run` on 4 nodes gave the same 65 digests, and `reference --check` the first 8. A raw export of a box, a level and a
+field equalled that of `reference`. `--from` with the same input reproduced the digests. With twice the viscosity and a new field,
+`run` and `reference` agreed, and the amplitude fell by a further factor of 0.995081 in 20 steps; the exact factor is 0.995077.
+
+## Programs of release 0.1
+
+The two complete programs of its manual and its four examples compiled unchanged against this SDK. Each gave the digests of `reference`
+under `run` on 4 nodes (the blob for 25 steps), and for 6 to 12 steps under `reference --check` and `simulate --faults`. The Python
+example ran, and the client fragment was only compiled. Against the 0.1 binaries, the final meshes were equal, and fields differed by
+at most 1.3e-4 in `heat` and `shock_tube`, and by 8e-15 in `blob`.
