@@ -246,3 +246,68 @@ real processes, and the bounds for a 30-day run come from reading.
 Two changes to the stall measure followed, and the same four test files passed after each, 54 tests, as did 2,000 simulated seeds, which do not run that code:
 at `d39b5a9` with seeds 22000-22005, 22100-22105, 22200-22205, 22300-22305 and from 21,000,000, and at `bdd287b` with each range 1,000 higher and from 21,002,000.
 On 7 nodes with links of 1 Mbit/s and a queue of 1 s, five runs of 55 s committed 0 to 21 steps before both, 1 to 4 at `d39b5a9`, and 7 to 23 at `bdd287b`, where two still had extra epochs.
+
+# Fourth audit: tiles, loans, checkpoints and the restart rule
+
+It covers the changes after `0c95d7a`. Its auditor had written none of them. No wrong digest, wrong byte, gap, repeat, rollback or
+wrong task total was seen. One documented bound, on memory, does not hold during a recovery.
+
+| promise | check of the record |
+|---|---|
+| Bit identity | Every digest of two `watch` streams, and every export, equals the reference's. |
+| 3 copies, and any 2 nodes may be lost | `verify` counts 3 copies of each acknowledged step that retention keeps. Exports succeed while 2 nodes are down. |
+| Exactly once | `tasks_applied` equals the reference's, with loans and audits. |
+| Strict order | No stream has a gap or a repeat, and no `running` status is stale. |
+| Pause | With 2 connected nodes, each gives a reason and nothing commits. |
+| Stored data in `docs/guarantees.md` | The random campaigns, and the reproducers of release 0.1's faults. Rows that only a unit test checks were not audited again. |
+
+## What ran
+
+The load average was 55 to 122 on 32 cores. Only the matrix ran on a release build; the rest ran at `-O1`.
+
+| record | commit | seeds | result |
+|---|---|---|---|
+| `test_fault_matrix.py` | `212562b` | 41000-41011 | 12 passed |
+| `test_random_campaign.py`, `test_promises.py`, `test_broken_links.py` | `17d6418` | 44000-44011, 44100-44105, 44200-44201 | 38 passed |
+| The 20 scripts that reproduce 0.1's faults of clusters, saved steps and kernels, unchanged | `5f3970c` | | 20 passed |
+| The Fortran program with 11 legacy defects, and its 2 cases of retention | `5f3970c` | | all as expected |
+| Simulated campaign: default, `--turnover`, and 20 kills, pauses, power losses, additions or drains a seed | `5f3970c` | 400 from 43,000,000, 150 from 43,100,000, 600 from 43,200,000 | 0 failed |
+| Simulated campaign | `74d1593` | 400 from 45,000,000 | 0 failed |
+
+The matrix waits for commits between faults and commits at least every third step, so it reaches no checkpoint. A one-off
+variant of it injected 6 rounds of 1 to 3 overlapping faults at random times: kills, pauses, empty disks and isolated hosts. It ran 6 or
+8 nodes with 1 to 3 workers, under `run` with shared memory or as 2 nodes per host, with `tiles` or `shuffle`, which moves and lends all the
+time. Half of the runs had retention, and so reused files.
+
+| workload | commit intervals | runs at `5f3970c` | runs at `74d1593` |
+|---|---|---|---|
+| `nudge_flux_euler` with the stiff source, uniform or refined | 1, 2, 7 | 12 | 3 |
+| The same on 16 patches, with checkpoints | 300, 600, 1,000 | 10 | 3 |
+| The same on 128 patches, with up to 1,500 spill files | 200, 300 | 6 | 2 |
+| `blob` | 1, 3, 20 | 16 | 6 |
+| A stencil with short flares of 15 times the cost | 1, 5, 40 | 14 | 6 |
+
+All passed. Not covered: separate machines, and power loss outside the simulator.
+
+## Findings
+
+**Memory in a recovery.** `docs/storage.md` bounds a node by about 5 times its fields plus 100 MiB. With 0.5 MiB of fields a node (`cells = 32`,
+`patch_cells = 8`, 6 nodes, `--commit-interval 250`), the peak was 63 MiB while spilling. After 2 kills it was 172 MiB under `tiles` and 284 MiB under
+`none`; shared memory reached 78 and 159 MiB. Repeated faults gave 403 MiB, and 359 MiB over TCP, so shared memory is not the whole
+cause. The rest is not identified. The page now states this exception, and the code is unchanged.
+
+**Messages, left as they are.** During a hung task, `status` names "reduction round 18446744073709551615", the internal round of the scalars.
+After a stop, the last progress line of that run shows 4,000 steps per hour, where the line before showed 1,393.
+
+**No test on real processes reached a spill or a checkpoint.** `test_distant_commits.py` now does.
+
+## The changed tests since `b4962d7`
+
+| change | verdict |
+|---|---|
+| `policy_test.cpp` was deleted with the old policies. | Too lax: its requirements still hold, such as that large patches do not bounce. 11 of its 12 tests are restored for `tiles`; the other, and one assertion, compared with a deleted policy. 10 pass with their old limits. One limited the balancer to 0.05% of the time, and `tiles` takes 0.0513% (simulated). It now has the 1% that `docs/loans.md` allows. |
+| `RandomFaultTest` no longer requires that 5 or more machines survive 2 lost disks without `recover`. | Weaker: now only 3 intact voter logs must suffice. That is the documented rule, as a cluster may have shrunk to 3 voters. |
+| `ReexecutionTest` allows no repeated task after a kill 10 ms into a step. | It follows loans. The upper bounds are unchanged. |
+| The exactly-once checker ignores executions on private copies. | It follows loans, and now also checks runs with audits. A result that is applied twice shows only in the task total and the digest. |
+| `StealStormTest` lost its comparison with a policy that floods the victims. | That policy is deleted. The limits are unchanged, but nothing shows any more that the test can fail. |
+| The tests of brokers, patch selection, defragmentation, the batch relay and the idle flusher are deleted, and those of the cost model and the link estimator rewritten. | They follow their code. |
