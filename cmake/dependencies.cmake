@@ -19,7 +19,10 @@ if(nudge_raft_ownership_rules)
 endif()
 # Its CMake build, which Spack uses, installs a CMake package. Debian's Meson build installs a pkg-config file.
 find_package(httplib CONFIG QUIET)
-if(NOT TARGET httplib::httplib)
+if(TARGET httplib::httplib)
+  # It calls getaddrinfo_a, which is in libanl before glibc 2.34.
+  target_link_libraries(httplib::httplib INTERFACE anl)
+else()
   pkg_check_modules(nudge_httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
   add_library(httplib::httplib INTERFACE IMPORTED GLOBAL)
   target_link_libraries(httplib::httplib INTERFACE PkgConfig::nudge_httplib)

@@ -71,3 +71,15 @@ The test used to send `SIGUSR1` with `scancel`. It now lowers the job's time lim
 `--signal`, at its next check within 30 s. A manual run with two requeues showed that Slurm sends it again in the
 requeued job. Two private Slurm instances on one host both numbered their first job 1, and so gave their nodes the same
 ports; the test now sets `FirstJobId`.
+
+## A build without root
+
+conda-forge has a glibc 2.28 sysroot and every dependency but libraft, so one environment file replaces a vendored toolchain. Building in it
+found what Debian hid: `sigabbrev_np`, `fmt::join` without its header, and httplib's `getaddrinfo_a`, which needs libanl before glibc 2.34.
+libraft's main branch reports the version of the last tag, so CMake tells them apart by the text of `raft.h`.
+
+## Slurm on several hosts
+
+One `slurmd` hid every fault of addresses and task layout, so the tests start four in network namespaces. `srun` derives a task count from
+the allocation, and the scale followed it. Refusing such jobs would have broken the documented script, so the script now starts one node per
+host unless a task count is given. A bare `srun` still takes the scale from its task count.
