@@ -31,6 +31,6 @@ endif()
 set(NUDGE_DEPENDENCIES
     tomlplusplus::tomlplusplus Threads::Threads absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings
     absl::symbolize fmt::fmt spdlog::spdlog httplib::httplib OpenSSL::Crypto PkgConfig::nudge_system
-    cereal::cereal CLI11::CLI11 nlohmann_json::nlohmann_json)
+    cereal::cereal CLI11::CLI11 nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
 # Asio 1.22 picks its allocation functions by whether a standard header precedes it, so translation units could disagree.
 add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)

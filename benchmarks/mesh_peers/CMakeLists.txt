@@ -1,6 +1,6 @@
 # The same problems for Nudge and for AMReX. The latter are built if AMReX is installed, with AMReX_SPACEDIM="2;3".
 set(NUDGE_PEER_ARCHITECTURE native CACHE STRING "The -march of the mesh benchmarks")
-add_compile_options(-O3 -march=${NUDGE_PEER_ARCHITECTURE} -ffp-contract=off -fno-math-errno)
+add_compile_options(-O3 -march=${NUDGE_PEER_ARCHITECTURE} -ffp-contract=off -fno-math-errno -Wno-unknown-pragmas)
 
 file(GLOB nudge_sources CONFIGURE_DEPENDS nudge_*.cpp)
 foreach(source ${nudge_sources})
@@ -16,7 +16,6 @@ if(AMReX_FOUND)
     cmake_path(GET source STEM name)
     add_executable(${name} ${source})
     target_compile_definitions(${name} PRIVATE NDEBUG)
-    target_compile_options(${name} PRIVATE -Wno-unknown-pragmas)
     target_link_libraries(${name} PRIVATE AMReX::amrex_$<IF:$<STREQUAL:${name},amrex_poisson>,2,3>d)
   endforeach()
 endif()
