@@ -13,10 +13,10 @@ namespace {
 constexpr Duration kMinSampleDuration = std::chrono::seconds(1);
 /// The weight of a new sample in the moving average of the CPU delay.
 constexpr double kCpuDelayWeight = 0.3;
-/// Loans absorb this CPU delay without any tile move.
-constexpr double kToleratedCpuDelay = 0.25;
+/// Healthy virtual machines reach this CPU delay, so it moves no tile. From twice this, a delay counts in full.
+constexpr double kToleratedCpuDelay = 0.75;
 /// A readmitted node starts with this CPU delay, and so with a quarter of its share.
-constexpr double kReadmissionCpuDelay = 4;
+constexpr double kReadmissionCpuDelay = 3;
 constexpr std::size_t kMaxProbesPerRound = 4;
 constexpr int kMinProbeCount = 8;
 constexpr int kMaxProbeCount = 2048;
@@ -68,7 +68,7 @@ void HealthMonitor::on_view(const ViewPointer& view) {
 
 void HealthMonitor::set_cpu_delay(double cpu_delay) {
   cpu_delay_ = cpu_delay;
-  callbacks_.set_slowness(std::max((1 + cpu_delay) / (1 + kToleratedCpuDelay), 1.0));
+  callbacks_.set_slowness(1 + std::clamp(2 * (cpu_delay - kToleratedCpuDelay), 0.0, cpu_delay));
 }
 
 std::optional<WaitSample> HealthMonitor::take_sample() {
