@@ -17,6 +17,8 @@ constexpr double kCpuDelayWeight = 0.3;
 constexpr double kToleratedCpuDelay = 0.75;
 /// A readmitted node starts with this CPU delay, and so with a quarter of its share.
 constexpr double kReadmissionCpuDelay = 3;
+/// What the restart of one node costs the run.
+constexpr double kRestartSeconds = 1;
 constexpr std::size_t kMaxProbesPerRound = 4;
 constexpr int kMinProbeCount = 8;
 constexpr int kMaxProbeCount = 2048;
@@ -42,6 +44,14 @@ HealthMonitor::HealthMonitor(const Platform& platform, Messenger& messenger, Con
                      [this] { control_.request_slow_resources(view_->get_epoch(), requested_changes_); }) {}
 
 void HealthMonitor::on_view(const ViewPointer& view) {
+  if (should_discard_backlog(*view)) {
+    platform_.process.log(
+        LogLevel::kWarning,
+        fmt::format(
+            "restarting, so that other nodes repeat the uncommitted steps: records take {:.1f} s to leave this node",
+            backlog_seconds_));
+    platform_.process.restart();
+  }
   view_ = view;
   is_sampling_ = false;
   active_nodes_.clear();
@@ -66,6 +76,15 @@ void HealthMonitor::on_view(const ViewPointer& view) {
   for (const NodeId node : degraded_nodes_) request_change(node, Resource::kNone);
 }
 
+/// At most one member restarts in an epoch, so two copies of every record stay reachable.
+bool HealthMonitor::should_discard_backlog(const View& next_view) const {
+  if (backlog_seconds_ <= kRestartSeconds) return false;
+  const auto first = std::ranges::find_if(next_view.get_members(), [this](const Member& member) {
+    return member.slow_resource == Resource::kLink && view_->find_rank(member.id) && get_member(member.id).is_active();
+  });
+  return first != next_view.get_members().end() && first->id == platform_.process.get_node_id();
+}
+
 void HealthMonitor::set_cpu_delay(double cpu_delay) {
   cpu_delay_ = cpu_delay;
   callbacks_.set_slowness(1 + std::clamp(2 * (cpu_delay - kToleratedCpuDelay), 0.0, cpu_delay));
@@ -76,6 +95,9 @@ std::optional<WaitSample> HealthMonitor::take_sample() {
   WaitSample sample = meter_.take_sample(callbacks_.get_counters());
   if (!std::exchange(is_sampling_, true) || !get_member(sample.node).is_active()) return std::nullopt;
   set_cpu_delay(std::lerp(cpu_delay_, std::min(compute_cpu_delay(sample), kReadmissionCpuDelay), kCpuDelayWeight));
+  backlog_seconds_ = 0;
+  for (const ReplicaSample& replica : sample.replicas)
+    backlog_seconds_ = std::max<double>(backlog_seconds_, replica.link_seconds);
   return sample;
 }
 

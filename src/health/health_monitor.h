@@ -35,6 +35,7 @@ class HealthMonitor final : public WaitObserver {
     std::optional<TimePoint> readmission_time;
   };
 
+  [[nodiscard]] bool should_discard_backlog(const View& next_view) const;
   void set_cpu_delay(double cpu_delay);
   void finish_round();
   [[nodiscard]] std::string describe_suspect(const Suspect& suspect) const;
@@ -52,8 +53,9 @@ class HealthMonitor final : public WaitObserver {
   ViewPointer view_;
   WaitMeter meter_;
   NodeProber prober_;
-  bool is_sampling_ = false;  ///< From the epoch's first step report on, so that no sample includes a recovery.
-  double cpu_delay_ = 0;      ///< A moving average.
+  bool is_sampling_ = false;    ///< From the epoch's first step report on, so that no sample includes a recovery.
+  double cpu_delay_ = 0;        ///< A moving average.
+  double backlog_seconds_ = 0;  ///< The longest link delay of this node's last sample.
 
   std::set<NodeId> active_nodes_;
   std::set<NodeId> degraded_nodes_;

@@ -20,6 +20,8 @@ constexpr double kProbeLimitShare = 0.5;
 constexpr double kExclusionSeconds = 0.5;
 /// A single stall, however long, spans at most two rounds.
 constexpr int kMinSuspectRoundCount = 3;
+/// Beyond this loss, a wrong exclusion costs less than waiting for the last of these rounds.
+constexpr double kUrgentLossSeconds = 2;
 /// The share of a node's lost time that a round without a loss keeps.
 constexpr double kLossDecay = 0.5;
 constexpr double kToleratedLossFraction = 0.03;
@@ -66,7 +68,8 @@ std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>&
     }
     suspects_.push_back(*suspect);
     record.lost_seconds += suspect->net_loss_fraction * seconds;
-    if (++record.suspect_round_count >= kMinSuspectRoundCount && record.lost_seconds > kExclusionSeconds)
+    const int min_round_count = kMinSuspectRoundCount - (record.lost_seconds > kUrgentLossSeconds ? 1 : 0);
+    if (++record.suspect_round_count >= min_round_count && record.lost_seconds > kExclusionSeconds)
       confirmed.push_back(*suspect);
   }
   std::ranges::stable_sort(confirmed, std::greater{}, &Suspect::net_loss_fraction);

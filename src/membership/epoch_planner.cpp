@@ -98,6 +98,15 @@ std::optional<TimePoint> EpochPlanner::get_deadline() const {
   return admission ? admission : decision;
 }
 
+Resource EpochPlanner::find_former_slow_resource(DiskId disk) const {
+  if (!head_.has_epoch_in_generation()) return Resource::kNone;
+  const std::vector<Member>& members = head_.members->get_view().get_members();
+  if (const auto member = std::ranges::find(members, disk, &Member::disk); member != members.end())
+    return member->slow_resource;
+  const auto eviction = evictions_.find(disk);
+  return eviction == evictions_.end() ? Resource::kNone : eviction->second.slow_resource;
+}
+
 std::vector<Member> EpochPlanner::take_joiners() {
   std::vector<Member> members;
   std::set<DiskId> disks;
@@ -106,9 +115,7 @@ std::vector<Member> EpochPlanner::take_joiners() {
   for (const JoinRequest* request : joiners_.get_joiners()) {
     if (disks.insert(request->member.disk).second) {
       members.push_back(request->member);
-      const auto eviction = evictions_.find(request->member.disk);
-      if (eviction != evictions_.end() && !needs_joiners())
-        members.back().slow_resource = eviction->second.slow_resource;
+      if (!needs_joiners()) members.back().slow_resource = find_former_slow_resource(request->member.disk);
     } else if (self == nullptr || self->address != request->member.address) {
       platform_.process.log(LogLevel::kWarning, describe_copied_directory(request->member.name));
     }

@@ -41,6 +41,8 @@ class EpochPlanner {
   [[nodiscard]] bool is_admissible(const JoinRequest& request) const;
   [[nodiscard]] bool needs_joiners() const;
   [[nodiscard]] std::optional<TimePoint> get_admission_time() const;
+  /// Of the previous incarnation on `disk`.
+  [[nodiscard]] Resource find_former_slow_resource(DiskId disk) const;
   [[nodiscard]] std::vector<Member> take_joiners();
   void evict_predecessors(const std::vector<Member>& added, EvictionDecision& decision) const;
   [[nodiscard]] Duration get_rejoin_delay(unsigned eviction_count) const;

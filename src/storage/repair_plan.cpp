@@ -52,8 +52,9 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
   PlacementRequest request{complete, hash_segment_id(order.segment), [&](Rank rank) {
                              const Member& member = view.get_members()[rank];
                              const bool is_usable = is_complete(rank) || std::ranges::count(unwritable, member.id) == 0;
-                             return is_usable && !member.is_draining ? Suitability::kPreferred
-                                                                     : Suitability::kUnwritable;
+                             if (!is_usable || member.is_draining) return Suitability::kUnwritable;
+                             return member.is_degraded() && !is_complete(rank) ? Suitability::kSlow
+                                                                               : Suitability::kPreferred;
                            }};
   std::ranges::copy(incomplete, std::back_inserter(request.first_choices));
   const std::vector<Rank> replicas = ring.choose_replicas(request);
