@@ -37,7 +37,8 @@ double compute_median(std::vector<double> values) {
 
 bool TypicalNode::is_comparable(const ResourceDelays& probed_delays) const {
   return std::ranges::all_of(kResources, [&](Resource resource) {
-    const double interval = resource == Resource::kCpu ? 1 : batch_interval_seconds;
+    double interval = resource == Resource::kCpu ? 1 : batch_interval_seconds;
+    if (resource == Resource::kLink) interval /= kLinkTrafficFactor;
     return probed_delays.at(resource) <=
            kProbeLimitShare * (kOutlierFactor * delays.at(resource) + kMinExcessFraction * interval);
   });
