@@ -89,8 +89,7 @@ TEST(PolicyTest, MovesNothingOverALinkOnWhichNoMovePays) {
   options.cluster.simulator.profile.link_bytes_per_second = 20e6;
   const RunTotals totals = simulate(format_large_patch_workload(0), options);
   EXPECT_EQ(totals.usage.counters.migrations, 0U);
-  // An idle node may spend 1% of its time on loan requests.
-  EXPECT_LT(totals.usage.steal_cpu_time_max, totals.wall_time / 100);
+  EXPECT_LT(totals.usage.steal_cpu_time_max, totals.wall_time / 1000);
 }
 
 TEST(PolicyTest, ReactsToALoadChangeAfterBalancedSteps) {

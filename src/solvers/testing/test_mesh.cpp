@@ -13,7 +13,7 @@ MeshOptions enable_initial_refinement(MeshOptions options) {
 
 }  // namespace
 
-TestMesh::TestMesh(int dimension_count, MeshOptions options)
+TestMesh::TestMesh(int dimension_count, const MeshOptions& options)
     : simulation(dimension_count, enable_initial_refinement(options)), topology_(dimension_count, options) {
   simulation.set_initializer([this](Region& region) {
     for (Field field; const auto& entry : fields_) {

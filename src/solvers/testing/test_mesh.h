@@ -19,7 +19,7 @@ using PointFunction = std::function<double(const Point&)>;
 class TestMesh {
  public:
   /// The patches near an off-center point, and near a corner, are refined to max_level.
-  TestMesh(int dimension_count, MeshOptions options);
+  TestMesh(int dimension_count, const MeshOptions& options);
 
   Field add_field(const PointFunction& function, const FieldOptions& options = {});
   /// Runs the steps that refine, and `step_count` more.
