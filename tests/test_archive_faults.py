@@ -54,7 +54,9 @@ def test_verify_does_not_accept_an_empty_mount_point(data_directory, archive, tm
 
 @pytest.mark.parametrize(("damaged_steps", "first_intact_step"), [([4], 1), ([4, 8], 5)])
 def test_history_survives_corrupt_old_manifests(damaged_steps, first_intact_step, data_directory, archive, tmp_path):
-    run_steps(tmp_path / "first-job", 16, "--archive", archive, "--keep-every", 4)
+    # One job may publish manifests out of order, and then a later one holds more of the history.
+    for step_count in (4, 8, 12, 16):
+        run_steps(tmp_path / "first-job", step_count, "--archive", archive, "--keep-every", 4)
     for step in damaged_steps:
         corrupt_byte(get_manifest_path(archive, step), 100)
     expected_lines = compute_reference(SMALL_WORKLOAD, 3, 30)[first_intact_step - 1:]
