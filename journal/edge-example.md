@@ -26,3 +26,17 @@ applied in the stages while all other faces waited for the implicit solve, made 
 **The growth rate must not be measured from the initial state.** From the analytic eigenmode to t = 2 it was 0.9% and 1.1% low:
 the amplitude grows by only 10 to 20% in that time, so a projection error of 0.1% onto the discrete mode is enough. Between two
 later times, with a quarter of the collision rate to afford them, it is 0.15% low and 0.51% high on 12 x 40 x 48 cells.
+
+## On separate machines
+
+The default policy [loses to `barrier`](../docs/performance.md#separate-machines) here. Milliseconds per step of `cluster.toml` on 27 machines at 74d1593:
+
+| steps | default | its remote halos | `barrier` | `none` |
+|---|---|---|---|---|
+| 4 | 2,283, 2,155 | 93% | | 1,229, 1,125 |
+| 12 | 1,874, 1,912 | 28% | 1,609, 1,488 | 1,761, 1,785 |
+| 40 | 1,686, 1,560, 1,647 | 28% | 1,523, 1,570, 1,570 | |
+
+The difference is 3 to 4 s a run at every length. The default starts from scattered tiles, and finds the compact layout only after some steps. A
+compact start was not tried. Afterwards the policies are level: tasks take 0.2 s of a step, and over 70% of the time is idle under all of them,
+probably in the solver's dependent exchanges. On 64 machines, 30 steps with a power loss of 2 machines gave the reference's digests.

@@ -156,7 +156,7 @@ nodes it gives 26.0% lost**, 12.8 points of them idle, 2,718 steps per hour and 
 
 ## The second result
 
-The second cluster of 1,000 ran dbbccb3 ([the figures](../docs/performance.md#1000-machines)). This time the first run was read before the others
+The second cluster of 1,000 ran dbbccb3 ([the figures](release-0.1-figures.md#1000-machines)). This time the first run was read before the others
 had ended. All 10 runs finished, and none evicted a healthy node.
 
 | | predicted, busy hosts | predicted, quiet hosts | real |

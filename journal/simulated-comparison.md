@@ -1,6 +1,6 @@
 # The policies and the failures of scale, simulated
 
-All figures are simulated, from one seed, with every step committed. [performance.md](../docs/performance.md#simulated)
+All figures are simulated, from one seed, with every step committed. [The record of 0.1](release-0.1-figures.md#simulated)
 has the targets.
 
 ## The comparison

@@ -85,7 +85,7 @@ application's kernels included, would have paid. `hash_bytes` executes it.
 
 ## What remains
 
-The target of 1.5 us is missed; [performance.md](../docs/performance.md) has the current figure. No function exceeds
+The target of 1.5 us is missed; [the record of 0.1](release-0.1-figures.md) has the final figure. No function exceeds
 0.4 us, and `callgrind` is as flat: of about 24,000 instructions per task outside the stencil, no function of the engine
 has more than 1,000. Not tried: caching a patch's stage graph (building it is under 0.5 us per task), a pool for blocks (`malloc` and
 `free` are about 0.6 us), and reading local halos in place, which recovery's retained messages rule out.
