@@ -32,6 +32,8 @@ target_compile_definitions(simulator_test PRIVATE NUDGE_WORKLOAD_DIRECTORY="${PR
 add_executable(fault_campaign tests/fault_campaign.cpp)
 target_link_libraries(fault_campaign PRIVATE nudge_testing)
 add_test(NAME fault_campaign COMMAND fault_campaign --seeds 300 --timeout 600)
+add_test(NAME lost_loan_of_slow_thief COMMAND fault_campaign --first-seed 910569 --seeds 1)
+add_test(NAME starved_workers COMMAND fault_campaign --first-seed 912052 --seeds 1)
 add_test(NAME turnover_campaign COMMAND fault_campaign --turnover --seeds 60 --timeout 600)
 
 add_executable(crashing_application tests/crashing_application.cpp)

@@ -85,3 +85,12 @@ the tile surveys: on 600 nodes it is 2.2%, and 0.9% with loans off.
 The reduction wait is imbalance more than latency. On 27 machines the last node to finish had the result 1 to 7 ms later, while a typical
 node waited 40 ms. On 512 simulated `slow` nodes, radix 16, radix 4, and a tenfold child timeout gave 468, 484 and 476 ms a step.
 On 200 machines, `steal_storm` took 285 and 276, 277 and 282, and 277 and 277 ms. So the tree stays as it is.
+
+## Two false deadlocks
+
+2 of 3,000 new campaign seeds failed a correct program as deadlocked. In seed 910569 a loan had no result after an epoch change, and its backup
+was due in 33,633 s, because the due time was scaled by the thief's reported slowdown. The meter timed a task without a reported start from the
+clock's origin. It now skips such a task, and the slowdown in a due time is limited to 8, which alone fixes the seed.
+
+In seed 912052 two ready jobs waited 18 s on a degraded node whose workers counted as idle. Neither searching for a job again nor waking a worker
+shortened the wait, whose cause is not known. The detector now counts a ready job as activity, and the run finishes.

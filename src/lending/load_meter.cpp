@@ -21,7 +21,9 @@ bool has_blocked_compute_task(const Activation& activation) {
 }  // namespace
 
 void LoadMeter::finish_work(std::size_t worker_index, TimePoint now, Duration cpu_time) {
-  elapsed_seconds_ += to_seconds(now - std::exchange(workers_[worker_index], {}).start_time);
+  const TimePoint start_time = std::exchange(workers_[worker_index], {}).start_time;
+  if (start_time == TimePoint{}) return;  // The dispatcher reports no start while the router is congested.
+  elapsed_seconds_ += to_seconds(now - start_time);
   cpu_seconds_ += to_seconds(cpu_time);
   const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(workers_.size());
   if (cpu_seconds_ > window_seconds) elapsed_seconds_ *= window_seconds / std::exchange(cpu_seconds_, window_seconds);

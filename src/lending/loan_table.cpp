@@ -10,6 +10,8 @@ constexpr std::uint64_t kMaxBytesPerThief = 32 << 20;
 /// A thief starts only when it has a whole message, so a message ends once its bytes cost as much as this many
 /// messages.
 constexpr double kMaxTransferInMessages = 16;
+/// A thief that reports a larger slowdown gets no more time, so that a lost loan is always backed up soon.
+constexpr double kMaxAwaitedSlowdown = 8;
 constexpr TaskPriority kLowestPriority = ~TaskPriority{0};
 constexpr std::uint8_t kOwnerPoison = 0;
 constexpr std::uint8_t kThiefPoison = 0x7f;
@@ -56,7 +58,7 @@ void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, doub
          groups = groups.subspan(1)) {
       message.patches.push_back(add_group(loan, groups.front()));
       transfer_seconds += costs_.estimate_transfer_seconds(static_cast<double>(groups.front().size_bytes));
-      due_time += from_seconds(slowdown * groups.front().seconds);
+      due_time += from_seconds(std::min(slowdown, kMaxAwaitedSlowdown) * groups.front().seconds);
     }
     loan.due_time = due_time += from_seconds(transfer_seconds);
     loan.unapplied_count = loan.missing_result_count = loan.records.size();

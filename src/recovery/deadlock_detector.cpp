@@ -95,7 +95,9 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
 }
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
-  Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.is_recovering() ||
+  // On a degraded node, a ready job can wait seconds for an idle worker.
+  const bool has_ready_job = engine_.get_queue().get_short_job_count() > 0 || engine_.get_queue().find_next_priority();
+  Activity activity{.is_busy = has_ready_job || !dispatcher_.are_all_workers_idle() || engine_.is_recovering() ||
                                engine_.get_router().is_waiting_for_disk(),
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};
