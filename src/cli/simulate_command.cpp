@@ -40,6 +40,7 @@ struct SimulateOptions {
   std::vector<std::string> fault_names;
   std::vector<std::tuple<std::string, std::size_t, double, double>> outages;
   std::vector<std::tuple<std::string, std::size_t, double>> outage_rates;
+  std::vector<std::tuple<std::string, double, std::size_t, double, double>> degradations;
   double start_skew_s = 0;
   bool checks_promises = false;
   std::optional<double> speed_ratio;
@@ -70,6 +71,10 @@ void bind_outage_options(CLI::App& command, SimulateOptions& options) {
       ->allow_extra_args(false);
   command.add_option("--outage-rate", options.outage_rates, "Random outages of 2 to 60 s; may be repeated")
       ->type_name("KIND,MACHINES,PER_MINUTE")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--degrade", options.degradations, "Slows one node, in virtual seconds; may be repeated")
+      ->type_name("KIND,SEVERITY,NODE,START,DURATION")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--start-skew", options.start_skew_s, "The nodes start within this many seconds")
@@ -131,11 +136,14 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
       throw_error("{} has MACHINES {}, but it must be 1 to {}", option, machine_count, options.run.node_count);
   };
   const auto is_valid_time = [](double time_s) { return time_s >= 0 && time_s <= kMaxOutageSeconds; };
+  const auto check_times = [&](const char* option, double start_s, double duration_s) {
+    if (!is_valid_time(start_s) || !is_valid_time(duration_s))
+      throw_error("{} has START {} and DURATION {}, but both must be 0 to {}", option, start_s, duration_s,
+                  kMaxOutageSeconds);
+  };
   for (const auto& [name, machine_count, start_s, duration_s] : options.outages) {
     check_machine_count("--outage", machine_count);
-    if (!is_valid_time(start_s) || !is_valid_time(duration_s))
-      throw_error("--outage has START {} and DURATION {}, but both must be 0 to {}", start_s, duration_s,
-                  kMaxOutageSeconds);
+    check_times("--outage", start_s, duration_s);
     simulation.outages.push_back(
         {parse_outage_name(name), machine_count, from_seconds(start_s), from_seconds(duration_s)});
   }
@@ -146,6 +154,13 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
       throw_error("--outage-rate has PER_MINUTE {}, but it must be {} to {}", count_per_minute, kMinOutageRate,
                   kMaxOutageRate);
     simulation.outage_rates.push_back({parse_outage_name(name), machine_count, count_per_minute});
+  }
+  for (const auto& [kind, severity, node, start_s, duration_s] : options.degradations) {
+    if (node >= options.run.node_count)
+      throw_error("--degrade has NODE {}, but it must be 0 to {}", node, options.run.node_count - 1);
+    check_times("--degrade", start_s, duration_s);
+    simulation.degradations.push_back(
+        {parse_degradation(kind, severity), node, from_seconds(start_s), from_seconds(duration_s)});
   }
   simulation.max_start_delay = from_seconds(options.start_skew_s);
   // A recovery reads stored chunks, and only rerouted outages need none.

@@ -26,7 +26,7 @@ class Machine::Incarnation final : public Process {
         id{owner.random_.draw_bits() | 1U},
         random(owner.random_.draw_bits()),
         cpu(owner.timeline_, owner.simulator_.get_profile(), owner.options_.worker_count, owner.options_.speed,
-            random.draw_duration(kMaxClockOffset)),
+            owner.task_slowdown_, random.draw_duration(kMaxClockOffset)),
         network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
         rerouting_network(std::in_place, cpu, *this, network),
         disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_),

@@ -53,6 +53,8 @@ class Machine {
   void pause();
   void resume();
   void set_mount_state(MountState state) { mount_state_ = state; }
+  /// Multiplies the CPU time of tasks, also in later incarnations.
+  void set_task_slowdown(double slowdown) { task_slowdown_ = slowdown; }
   void jump_clock(Duration distance);
   /// Resets the connections with `peer`, which loses the messages that are queued or in flight.
   void reset_links(const Machine& peer);
@@ -95,6 +97,7 @@ class Machine {
   SeededRandom random_;
   Volume volume_;
   MountState mount_state_ = MountState::kMounted;
+  double task_slowdown_ = 1;
   ProgramFactory factory_;
   /// Ended incarnations stay, emptied, because pending events refer to them.
   std::vector<std::unique_ptr<Incarnation>> incarnations_;

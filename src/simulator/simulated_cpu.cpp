@@ -18,10 +18,11 @@ constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 }  // namespace
 
 SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
-                           Duration clock_offset)
+                           const double& task_slowdown, Duration clock_offset)
     : timeline_(timeline),
       profile_(profile),
       slowdown_(1 / speed),
+      task_slowdown_(task_slowdown),
       clock_offset_(clock_offset),
       workers_(worker_count) {}
 
@@ -203,7 +204,7 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
       const bool is_charged = body.get_charged_time() > Duration::zero();
       const Duration body_time =
           scale_duration(is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(),
-                         profile_.task_slowdown * get_slowdown());
+                         profile_.task_slowdown * task_slowdown_ * get_slowdown());
       const Duration measured_time = is_measured ? body_time : Duration::zero();
       *worker.job_cpu_time += measured_time;
       duration += body_time + scale_duration(profile_.job_cpu_time, get_slowdown());

@@ -21,8 +21,9 @@ namespace nudge {
 /// jobs may add to their own cost with charge_simulated_time. Must outlive the events that it schedules.
 class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
  public:
+  /// `task_slowdown` may change, and must outlive this.
   SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
-               Duration clock_offset);
+               const double& task_slowdown, Duration clock_offset);
 
   [[nodiscard]] TimePoint get_time() const override;
   TimerId start_timer(Duration delay, std::function<void()> callback) override;
@@ -86,6 +87,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   const HardwareProfile& profile_;
   HeapAccount& heap_account_ = HeapAccount::create_account();
   double slowdown_;
+  const double& task_slowdown_;
   Duration clock_offset_;
   SeededRandom stall_random_{static_cast<std::uint64_t>(clock_offset_.count())};
   Duration next_stall_time_ = timeline_.get_time() + draw_stall_interval();

@@ -69,6 +69,7 @@ void SimulationRun::start() {
   injector_.start();
   for (const Outage& outage : options_.outages) outages_.schedule_outage(outage);
   for (const OutageRate& rate : options_.outage_rates) outages_.schedule_random_outages(rate);
+  for (const auto& degradation : options_.degradations) schedule_degradation(cluster_.get_simulator(), degradation);
 }
 
 void SimulationRun::run_for(Duration duration) {

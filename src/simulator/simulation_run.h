@@ -8,6 +8,7 @@
 #include "simulator/checkers/checker.h"
 #include "simulator/checkers/disk_inspector.h"
 #include "simulator/checkers/expected_run.h"
+#include "simulator/degradation.h"
 #include "simulator/disruption_recorder.h"
 #include "simulator/fault_injector.h"
 #include "simulator/simulated_cluster.h"
@@ -19,6 +20,7 @@ struct SimulationOptions {
   FaultOptions faults;
   std::vector<Outage> outages;  ///< Their delays count from the start. All end when the final step is acknowledged.
   std::vector<OutageRate> outage_rates;
+  std::vector<ScheduledDegradation> degradations;
   Duration max_start_delay{};  ///< Of the initial nodes.
   std::size_t added_node_count = 0;
   Step added_node_step;  ///< The added nodes start when this step is acknowledged.
