@@ -97,6 +97,20 @@ TEST(SimulatedClockTest, PauseDefersTimersAndJumpAdvancesThem) {
   EXPECT_EQ(fired_count, 2);
 }
 
+TEST(SimulatedClockTest, StallsDuringAPauseDoNotDelayAJob) {
+  Simulator simulator({.profile = {.stalls = {.count_per_second = 20}}});
+  Machine& machine = simulator.add_machine();
+  machine.start([](const Platform& platform) { return std::make_shared<Recorder>(platform); });
+  machine.get_program<Recorder>()->job_count = 1;
+  machine.get_platform().executor.wake_worker();
+  simulator.run_for(1ms);
+  machine.pause();
+  simulator.run_for(100s);
+  machine.resume();
+  simulator.run_for(200ms);
+  EXPECT_THAT(machine.get_program<Recorder>()->job_times, ElementsAre(10ms));
+}
+
 TEST(SimulatedProcessTest, RestartKeepsTheDiskAndChangesTheId) {
   MachinePair pair;
   pair.receiver.get_platform().disk.write("a", 0, {create_buffer(4)},
