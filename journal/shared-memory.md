@@ -26,4 +26,5 @@ overloaded, so its wall times mean nothing, and the gain in steps per hour has n
 An earlier series agreed for the first case (8.3 to 12.0 against 6.8 to 7.8), but showed no gain for the second (12.3 to 15.3
 against 12.2 to 16.8). The resident size counts a shared page in both processes.
 
-Nodes that are started with `node` keep TCP even on one host, so that proxies and firewall rules apply to them.
+**`node` and Slurm.** These nodes first kept TCP on one host, so that a user's proxy would apply to them. Now the socket is named by the advertised address, which
+peers know without resolving it, and only a node whose advertised address is not its listening one stays on TCP. Firewall rules on loopback no longer apply.

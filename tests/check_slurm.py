@@ -99,6 +99,8 @@ def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, proce
     watch.wait_for_lines(5)
     nodes = get_status("--data-dir", data_directory)["nodes"]
     assert [(node["name"], node["failure_domain"]) for node in nodes] == [(f"n0{i}", "localhost") for i in range(5)]
+    assert all("memfd:nudge-link" in Path(f"/proc/{pid}/maps").read_text()
+               for pid in list_task_pids(slurm, job_id).values())
 
     os.kill(list_task_pids(slurm, job_id)[0], signal.SIGKILL)
     watch.wait_for_more_lines(20)

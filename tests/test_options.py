@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (NUDGE, REPOSITORY, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, ProcessGroup,
-                             compute_reference, run_nudge, wait_until)
+from cluster_harness import (ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster,
+                             ProcessGroup, compute_reference, run_nudge, wait_until)
 
 StartCluster = Callable[..., LocalCluster]
 
@@ -53,6 +53,27 @@ def test_advertised_address_is_what_the_cluster_uses(start_cluster: StartCluster
     processes.start_nudge(*node, advertised_address)
     status = cluster.wait_for_status(state="running", node_count=4)
     assert advertised_address in [member["address"] for member in status["nodes"]]
+
+
+def test_nodes_of_one_host_share_memory_unless_they_may_be_behind_a_proxy(processes: ProcessGroup,
+                                                                          tmp_path: Path) -> None:
+    (tmp_path / "secret").touch(mode=0o600)
+    (tmp_path / "secret").write_text("0123456789abcdef" * 2)
+    ports = [processes.reserve_address().rpartition(":")[2] for _ in range(3)]
+    # The second node has the addresses that Slurm gives it on several hosts.
+    hosts = [("127.0.0.1", "127.0.0.1"), ("0.0.0.0", "localhost"), ("127.0.0.1", "localhost")]
+    nodes = [processes.start_nudge("node", SMALL_WORKLOAD, "--nodes", 3, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2,
+                                   "--listen", f"{listen_host}:{port}", "--advertise", f"{advertised_host}:{port}",
+                                   "--join", f"127.0.0.1:{ports[0]}", "--data-dir", tmp_path / port, "--secret-file",
+                                   tmp_path / "secret")
+             for port, (listen_host, advertised_host) in zip(ports, hosts)]
+
+    def has_shared_memory(index: int) -> bool:
+        return "memfd:nudge-link" in Path(f"/proc/{nodes[index].process.pid}/maps").read_text()
+
+    wait_until(lambda: has_shared_memory(0) and has_shared_memory(1), "the first two nodes share memory")
+    wait_until(lambda: len(list((tmp_path / ports[2]).glob("*.segment"))) >= 3, "the third node has received copies")
+    assert not has_shared_memory(2)
 
 
 def test_node_started_with_drain_hands_over_its_copies(start_cluster: StartCluster, processes: ProcessGroup) -> None:

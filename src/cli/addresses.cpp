@@ -35,6 +35,8 @@ bool is_local_host(const std::string& host) {
   return is_local;
 }
 
+bool is_wildcard_host(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
+
 }  // namespace
 
 bool can_resolve_host(const std::string& host) { return resolve_host(host) != nullptr; }
@@ -47,12 +49,18 @@ std::string get_host_name() {
 
 Address get_reachable_address(const Address& listen_address) {
   const auto [host, port] = split_address(listen_address);
-  return host == "0.0.0.0" || host == "::" ? get_host_name() + ":" + port : listen_address;
+  return is_wildcard_host(host) ? get_host_name() + ":" + port : listen_address;
 }
 
 bool is_own_address(const Address& address, const Address& listen_address) {
   const auto [host, port] = split_address(address);
   return address == listen_address || (port == split_address(listen_address).port && is_local_host(host));
+}
+
+bool is_direct_address(const Address& advertised_address, const Address& listen_address) {
+  const auto [host, port] = split_address(listen_address);
+  return advertised_address == listen_address ||
+         (is_wildcard_host(host) && split_address(advertised_address).port == port);
 }
 
 PortReservation::PortReservation() : descriptor_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {

@@ -13,6 +13,8 @@ namespace nudge {
 [[nodiscard]] Address get_reachable_address(const Address& listen_address);
 /// True if connecting to `address` reaches a listener on `listen_address`.
 [[nodiscard]] bool is_own_address(const Address& address, const Address& listen_address);
+/// False if a proxy or a port mapping may be between `advertised_address` and the listener on `listen_address`.
+[[nodiscard]] bool is_direct_address(const Address& advertised_address, const Address& listen_address);
 
 /// A free loopback port that no other socket gets, but on which a node can listen, also again after its death.
 class PortReservation {

@@ -43,7 +43,7 @@ std::vector<std::string> build_argv(const LocalNode& node, std::size_t index, co
   argv.insert(argv.begin(), {get_executable_path(), "node"});
   argv.insert(argv.end(), {"--name", node.name, "--listen", node.address, "--data-dir", node.data_directory, "--report",
                            node.data_directory / kReportFileName});
-  argv.emplace_back("--unix-sockets");
+  argv.emplace_back("--in-local-cluster");
   if (node.is_draining) argv.emplace_back("--drain");
   if (process_options.is_pinned) {
     argv.insert(argv.end(), {"--pin", "--first-core", std::to_string(index * options.worker_count)});

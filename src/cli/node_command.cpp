@@ -57,8 +57,7 @@ void bind_options(CLI::App& command, NodeConfig& config) {
   command.add_option("--failure-domain", config.failure_domain, "A rack, for example; by default the host name");
   command.add_flag("--drain", config.is_draining, "Hand this directory's copies to the other nodes, then exit");
   command.add_flag("--new-run", config.is_new_run, "No directory holds a run, so a majority of --nodes may found one");
-  // For the nodes that `run` starts. Between others, users may have put proxies or firewall rules.
-  command.add_flag("--unix-sockets", config.uses_unix_sockets)->group("");
+  command.add_flag("--in-local-cluster", config.is_in_local_cluster)->group("");
   add_process_options(command, config.process);
   command.add_option("--first-core", config.first_core, "The index of the first core for --pin")
       ->check(require_integer(0))
@@ -159,7 +158,8 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   std::jthread shutdown_deadline;  // It outlives the disks.
   Host host({.listen_address = config.listen_address,
              .secret = secret,
-             .uses_unix_sockets = config.uses_unix_sockets,
+             .uses_unix_sockets = is_direct_address(config.advertised_address, config.listen_address),
+             .advertised_address = config.advertised_address,
              .worker_count = config.run.worker_count,
              .first_pinned_core = config.process.is_pinned ? std::optional(config.first_core) : std::nullopt,
              .log_file = config.data_directory / kLogFileName,
@@ -294,8 +294,8 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
     outcome = run_incarnation(config, workload, identity, secret, state, timeline);
     config.is_new_run = false;
   }
-  // `run`, whose nodes use Unix sockets, archives from all of their directories at once.
-  if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.uses_unix_sockets) {
+  // `run` archives from the directories of all its nodes at once.
+  if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
     contribute_to_archive(config.run.archive_directory, config.data_directory);
   }
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);

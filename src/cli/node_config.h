@@ -41,7 +41,7 @@ struct NodeConfig {
   std::size_t first_core = 0;
   bool is_draining = false;
   bool is_new_run = false;
-  bool uses_unix_sockets = false;
+  bool is_in_local_cluster = false;  ///< `run` has started this node.
 };
 
 /// n00, n01 and so on.

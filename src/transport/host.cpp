@@ -40,7 +40,8 @@ class Host::Implementation {
                                           options.secret,
                                           {},
                                           options.uses_unix_sockets,
-                                          &executor.get_monitor()})),
+                                          &executor.get_monitor(),
+                                          options.advertised_address})),
         rerouting_network(loop, process, *network),
         signals(loop.get_io_context()) {
     executor.set_processors(setup.pinned_processors);

@@ -18,7 +18,8 @@ namespace nudge {
 struct HostOptions {
   Address listen_address;  ///< Empty for a client. Port 0 picks a free port.
   std::string secret;
-  bool uses_unix_sockets = false;  ///< See TcpNetworkOptions.
+  bool uses_unix_sockets = false;  ///< See TcpNetworkOptions, also for the next.
+  Address advertised_address;
   std::size_t worker_count = 0;
   /// Confines the process to `worker_count` cores from this index on, in hwloc's order of the allowed cores and
   /// modulo their count. Threads that are started after the constructor inherit it.

@@ -56,7 +56,7 @@ class LinkTable final : public TcpNetwork {
                  LinkEstimator(options.workers)},
         check_timer_(loop.get_io_context()),
         estimate_(context_.estimator.get_estimate()) {
-    if (!options.listen_address.empty()) start_listeners(options.listen_address);
+    if (!options.listen_address.empty()) start_listeners(options);
     loop.set_turn_handler([this] { serve_scheduled_links(); });
     start_check_timer();
   }
@@ -289,9 +289,9 @@ class LinkTable final : public TcpNetwork {
     for (const auto& [link, expected_peer] : connects) link->start_as_connector(link->address, expected_peer);
   }
 
-  void start_listeners(const Address& address) {
+  void start_listeners(const TcpNetworkOptions& options) {
     const auto reserve_capacity = [this] { return reserve_handshake_capacity(); };
-    BoundAcceptor bound = open_tcp_acceptor(context_.io_context, address);
+    BoundAcceptor bound = open_tcp_acceptor(context_.io_context, options.listen_address);
     listen_address_ = bound.address;
     listeners_.emplace_back(
         std::move(bound.acceptor),
@@ -300,7 +300,8 @@ class LinkTable final : public TcpNetwork {
     const auto accept_if_private = [this](StreamSocket socket) {
       if (is_private_socket(socket)) accept_link(std::move(socket));
     };
-    listeners_.emplace_back(open_unix_acceptor(context_.io_context, listen_address_),
+    const Address& address = options.advertised_address.empty() ? listen_address_ : options.advertised_address;
+    listeners_.emplace_back(open_unix_acceptor(context_.io_context, address),
                             Listener::Callbacks{reserve_capacity, accept_if_private});
   }
 

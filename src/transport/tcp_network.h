@@ -19,6 +19,7 @@ struct TcpNetworkOptions {
   /// Also listens on a Unix socket, and prefers those of other nodes of this user that do.
   bool uses_unix_sockets = false;
   const WorkerMonitor* workers = nullptr;  ///< For the LinkEstimate.
+  Address advertised_address;              ///< Names the Unix socket. By default the bound address.
 };
 
 /// send() only queues. The loop writes each link's messages at the end of its turn, outside the node lock.
