@@ -80,6 +80,7 @@ void Balancer::send_decision(Plan plan, Step survey_step) {
   if (decision.last_step < settings_.final_step) {
     decision.survey_step = survey_step;
     decision.request = std::move(plan.request);
+    decision.request->commit_interval = settings_.commit_interval;
   }
   request_.reset();
   skip_timer_.cancel();
@@ -115,10 +116,9 @@ void Balancer::survey_own_patches() {
   const auto layouts = std::span(layouts_).first(request_->lattices.empty() ? 0 : layouts_.size());
   const double new_share =
       samples.empty() ? 0 : static_cast<double>(samples.size()) / static_cast<double>(*surveyed_sample_count_);
-  Survey survey =
-      survey_patches({context_.application, *request_, context_.table.get_last_map(), layouts, self, view_->get_size(),
-                      settings_.commit_interval, [&](NodeId peer) { return network.is_connected(peer); }},
-                     samples, new_share * sampler.get_finished_task_seconds());
+  Survey survey = survey_patches({context_.application, *request_, context_.table.get_last_map(), layouts, self,
+                                  view_->get_size(), [&](NodeId peer) { return network.is_connected(peer); }},
+                                 samples, new_share * sampler.get_finished_task_seconds());
   survey.spawn_steps = sampler.get_spawn_steps();
   const std::vector<Member>& members = view_->get_members();
   NodeLoad& load = survey.nodes.at(self);

@@ -34,6 +34,11 @@ std::vector<double> list_node_seconds(const LayoutLoad& layout, const std::vecto
 
 }  // namespace
 
+std::string describe_layout(const TileMap& map) {
+  return map.is_compact() ? "one range of patches per node"
+                          : fmt::format("a lattice with block side {}", map.get_lattice().block_side);
+}
+
 LayoutSelector::LayoutSelector(const Application& application, const std::vector<NodeId>& owners)
     : application_(application) {
   const TilePosition grid = application.get_tile_grid();
@@ -45,6 +50,21 @@ LayoutSelector::LayoutSelector(const Application& application, const std::vector
   }
   layouts_ = list_layouts(application, owners, lattices_);
   saved_seconds_.resize(layouts_.size());
+}
+
+TileMap LayoutSelector::choose_first_layout(const TrialResult& trial) const {
+  if (trial.patch_count == 0) return layouts_.front();
+  const TilePosition grid = application_.get_tile_grid();
+  const double dimension_count = std::max(count_dimensions(grid), 1);
+  const auto tile_count = static_cast<double>(grid[0] * grid[1] * grid[2]);
+  const double tiles_per_node = tile_count / static_cast<double>(lattices_.front().modulus);
+  const double patches_per_tile = static_cast<double>(application_.get_initial_patch_count()) / tile_count;
+  return std::ranges::min(layouts_, {}, [&](const TileMap& layout) {
+    const double tiles_per_block =
+        layout.is_compact() ? tiles_per_node : std::pow(layout.get_lattice().block_side, dimension_count);
+    const double remote_share = std::min(std::pow(tiles_per_block * patches_per_tile, -1 / dimension_count), 1.0);
+    return estimate_first_step_seconds(trial, remote_share, tiles_per_node / tiles_per_block);
+  });
 }
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {

@@ -19,6 +19,8 @@ namespace nudge {
   return mean_seconds + unlendable_share * (max_seconds - mean_seconds);
 }
 
+[[nodiscard]] std::string describe_layout(const TileMap& map);
+
 /// Sums the time that each other layout would have saved, and changes to one once that exceeds the price of the change.
 /// Each change doubles the threshold, so layouts cannot alternate.
 class LayoutSelector {
@@ -35,6 +37,8 @@ class LayoutSelector {
   LayoutSelector(const Application& application, const std::vector<NodeId>& owners);
 
   [[nodiscard]] const std::vector<Lattice>& get_lattices() const { return lattices_; }
+  /// Compact if `trial` has no patches.
+  [[nodiscard]] TileMap choose_first_layout(const TrialResult& trial) const;
   /// Returns the map to change to, if any.
   [[nodiscard]] std::optional<TileMap> add_observation(const Observation& observation, const TileMap& map);
 

@@ -4,8 +4,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 
-#include "balancing/tile_moves.h"
+#include "balancing/layout_selector.h"
 
 namespace nudge {
 namespace {
@@ -89,15 +90,16 @@ std::unique_ptr<Planner> create_planner(const std::string& policy_name, const Pl
   return policy_name == "none" ? nullptr : create_tile_planner(context);
 }
 
-TileMap create_initial_map(const std::string& policy_name, const Application& application, const View& view) {
-  const std::vector<NodeId> owners = list_owners(view);
-  const TilePosition grid = application.get_tile_grid();
-  // In three dimensions the halos of a patch weigh about as much as the patch, and a row says nothing of neighbors. So
-  // there a lattice must first be measured to pay. See journal/tile-placement.md.
-  if (policy_name != kDefaultPolicyName || count_dimensions(grid) != 2) {
-    return TileMap::create_compact(application, owners);
-  }
-  return {choose_lattice(grid, owners.size(), 1), owners};
+TileMap create_initial_map(const PlannerContext& context, const TrialResult& trial) {
+  TileMap map = LayoutSelector(context.application, list_owners(*context.view)).choose_first_layout(trial);
+  const double patch_count = std::max(trial.patch_count, 1.0);
+  context.platform.process.log(
+      LogLevel::kDebug,
+      fmt::format("trial of {} patches: mean task time {:.3g} s, deviation {:.3g} s, {:.0f} halo bytes at {:.3g} s. "
+                  "The placement is {}",
+                  trial.patch_count, trial.task_seconds / patch_count, std::sqrt(trial.squared_deviation / patch_count),
+                  trial.halo_bytes / patch_count, trial.seconds_per_byte / patch_count, describe_layout(map)));
+  return map;
 }
 
 std::vector<NodeId> list_owners(const View& view) {

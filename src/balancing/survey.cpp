@@ -7,12 +7,10 @@ namespace nudge {
 namespace {
 
 /// Encoding, retaining and decoding a patch message, beyond the cost of its bytes.
-constexpr double kRemotePatchMessageSeconds = 1e-6;
-/// The runtime's own time, which no task shows: per patch message, and per byte of the halos and of the patch. The rest
-/// of a larger patch is taken to be a payload that is not copied.
+constexpr double kRemotePatchMessageSeconds = 3e-6;
+/// The runtime's own time, which no task shows: per patch message, and per byte of the halos and of the patch.
 constexpr double kPatchMessageSeconds = 1e-6;
 constexpr double kCopySecondsPerByte = 0.5e-9;
-constexpr std::uint64_t kMaxCopiedBytes = 1 << 20;
 /// A node shares its surplus with about 12 partners, so it keeps this part even if loans are free.
 constexpr double kMinUnlendableShare = 1.0 / 13;
 /// The messages of a loan cost at least the first share of its time. Beyond the second, a task is not lent.
@@ -20,6 +18,14 @@ constexpr double kMinLoanShare = 0.02;
 constexpr double kMaxLoanShare = 0.5;
 /// Of the tasks of a busy node under a lattice.
 constexpr double kTypicalLentShare = 0.25;
+/// Equal tasks differ by the first share of their time in a trial. The second share stands for differences that appear
+/// later.
+constexpr double kTrialNoiseShare = 0.1;
+constexpr double kMinDeviationShare = 0.01;
+/// The busiest node is this many standard deviations above the mean.
+constexpr double kMaxDeviationCount = 3;
+/// Until it is measured, a surplus that is not lent is taken to need a move once in this many steps.
+constexpr double kSurplusLifetimeSteps = 20;
 /// Bound the tiles of one node's survey. Between them, the root gets about kTargetTileCount.
 constexpr std::uint64_t kMinTilesPerNode = 32;
 constexpr std::uint64_t kTargetTileCount = 1 << 15;
@@ -44,17 +50,17 @@ double compute_remote_share(const SurveyContext& context, const PatchSample& sam
   return remote_share;
 }
 
-double estimate_patch_seconds(const SurveyContext& context, const PatchSample& sample, double remote_share) {
+double estimate_patch_seconds(const SurveyRequest& request, const PatchSample& sample, double remote_share) {
   const auto message_count = static_cast<double>(sample.message_count);
   const double overhead_seconds =
       kPatchMessageSeconds * (message_count + 1) + kRemotePatchMessageSeconds * remote_share * message_count +
       kCopySecondsPerByte * static_cast<double>(sample.halo_bytes + std::min(sample.size_bytes, kMaxCopiedBytes));
-  return context.request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds}) +
-         context.request.estimate_overhead_seconds(
+  return request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds}) +
+         request.estimate_overhead_seconds(
              {.task_seconds = overhead_seconds,
               .transferred_bytes = 2 * remote_share * static_cast<double>(sample.halo_bytes),
               .stored_bytes = static_cast<double>(estimate_changed_bytes(sample.load, sample.size_bytes)) /
-                              static_cast<double>(context.commit_interval)});
+                              static_cast<double>(request.commit_interval)});
 }
 
 double count_exchanges(const PatchSample& sample) {
@@ -93,7 +99,7 @@ LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSa
   for (const PatchSample& sample : samples) {
     const NodeId owner = map.find_owner(context.application, sample.id);
     const double remote_share = compute_remote_share(context, sample, map, owner, [](NodeId) {});
-    layout.seconds[owner] += static_cast<float>(estimate_patch_seconds(context, sample, remote_share));
+    layout.seconds[owner] += static_cast<float>(estimate_patch_seconds(context.request, sample, remote_share));
     if (owner != context.self) layout.price_seconds += 2 * estimate_move_seconds(cost, sample.load, sample.size_bytes);
   }
   for (const auto& [owner, seconds] : layout.seconds) {
@@ -136,7 +142,7 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
         static_cast<float>(context.request.overhead_factor *
                            estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes));
     tile.size_bytes += static_cast<float>(sample->size_bytes);
-    tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context, *sample, 1) - seconds);
+    tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context.request, *sample, 1) - seconds);
     previous = sample;
   }
   // A new cut needs all tiles of a compact map. Of a lattice's, the largest suffice.
@@ -189,6 +195,28 @@ double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, st
       {.transferred_bytes = static_cast<double>(size_bytes), .stored_bytes = static_cast<double>(stored_bytes) / 2});
 }
 
+double estimate_first_step_seconds(const TrialResult& trial, double remote_share, double blocks_per_node) {
+  const auto get_mean = [&](double sum) { return static_cast<std::uint64_t>(sum / trial.patch_count); };
+  const double task_seconds = trial.task_seconds / trial.patch_count;
+  const PatchSample sample{.load = {static_cast<float>(task_seconds)},
+                           .size_bytes = get_mean(trial.size_bytes),
+                           .halo_bytes = get_mean(trial.halo_bytes),
+                           .message_count = get_mean(trial.message_count),
+                           .neighbors = std::vector<PatchId>(get_mean(trial.message_count))};
+  const SurveyRequest request{CostFunction({.cpu_seconds_per_byte = trial.seconds_per_byte / trial.patch_count}, 1)};
+  const double loan_share = estimate_loan_share(request.cost, sample);
+  const double deviation_seconds =
+      std::max(std::sqrt(trial.squared_deviation / trial.patch_count) - kTrialNoiseShare * task_seconds,
+               kMinDeviationShare * task_seconds);
+  const double surplus_seconds = kMaxDeviationCount * deviation_seconds / std::sqrt(blocks_per_node);
+  double lost_share = blocks_per_node > 1 ? std::max(loan_share, kMinLoanShare) : loan_share + kMinUnlendableShare;
+  if (loan_share == 1) {
+    lost_share =
+        estimate_move_seconds(request.cost, sample.load, sample.size_bytes) / (kSurplusLifetimeSteps * task_seconds);
+  }
+  return estimate_patch_seconds(request, sample, remote_share) + std::min(lost_share, 1.0) * surplus_seconds;
+}
+
 Survey survey_patches(const SurveyContext& context, std::span<const PatchSample> samples,
                       double finished_task_seconds) {
   const SurveyRequest& request = context.request;
@@ -201,7 +229,7 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
       exchange_counts[peer] = std::max(exchange_counts[peer], count_exchanges(sample));
     };
     const double remote_share = compute_remote_share(context, sample, context.map, context.self, count_peer);
-    const double seconds = estimate_patch_seconds(context, sample, remote_share);
+    const double seconds = estimate_patch_seconds(context.request, sample, remote_share);
     patches.push_back({&sample, request.counts_patches ? 1 : seconds});
     survey.token_sum += sample.token;
     survey.id_checksum += mix_bits(sample.id.value);

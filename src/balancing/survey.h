@@ -8,10 +8,14 @@
 #include <vector>
 
 #include "balancing/load_sampler.h"
+#include "balancing/trial.h"
 #include "routing/tile_map.h"
 #include "scheduler/cost_function.h"
 
 namespace nudge {
+
+/// The rest of a larger patch is taken to be a payload that no step copies.
+inline constexpr std::uint64_t kMaxCopiedBytes = 1 << 20;
 
 struct SurveyRequest {
   /// Of a typical node. All times of a survey are those that this node would take.
@@ -23,12 +27,13 @@ struct SurveyRequest {
   bool counts_patches = false;  ///< Every patch counts as one second.
   /// If there are any, the survey also estimates the loads under these lattices and under TileMap::create_compact.
   std::vector<Lattice> lattices;
+  std::uint64_t commit_interval = 1;
 
   /// For `overhead` that includes no task of the application.
   [[nodiscard]] double estimate_overhead_seconds(const NodeWork& overhead) const {
     return overhead_factor * cost.estimate_seconds(overhead);
   }
-  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, counts_patches, lattices)
+  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, counts_patches, lattices, commit_interval)
 };
 
 /// A range of patches that can move as a whole.
@@ -91,6 +96,10 @@ struct Survey {
 /// What a move of the patch takes at each end. The new owner stores the unchanged chunks again.
 [[nodiscard]] double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes);
 
+/// Per patch of the busiest node, under a layout in which `remote_share` of the halos leave a node. The patches of a
+/// block are taken to have equal costs, and different blocks independent ones. `trial` has patches.
+[[nodiscard]] double estimate_first_step_seconds(const TrialResult& trial, double remote_share, double blocks_per_node);
+
 struct SurveyContext {
   const Application& application;
   const SurveyRequest& request;
@@ -98,7 +107,6 @@ struct SurveyContext {
   std::span<const TileMap> layouts;
   NodeId self;
   std::uint64_t node_count = 1;
-  std::uint64_t commit_interval = 1;
   std::function<bool(NodeId)> is_connected;
 };
 

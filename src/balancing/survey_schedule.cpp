@@ -8,7 +8,7 @@ namespace nudge {
 namespace {
 
 /// Surveys that lead to no move take this share of the root's time.
-constexpr double kSurveyTimeShare = 0.005;
+constexpr double kSurveyTimeShare = 0.0025;
 /// Beyond its messages, a barrier costs this share of a step, because no node can run ahead.
 constexpr double kBarrierTimeShare = 0.1;
 /// Gains are averaged over this many steps or spawn periods, and a period is forgotten after as many without a spawn.

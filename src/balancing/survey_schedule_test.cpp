@@ -37,7 +37,7 @@ TEST(SurveySchedule, LearnsTheRegridIntervalIfMovesPay) {
 TEST(SurveySchedule, SurveysRarelyAndWithoutBarriersIfMovesGainNothing) {
   const SurveyedSteps surveyed = run_schedule(1000, 0);
   EXPECT_LE(surveyed.with_barrier.back(), 10U);
-  EXPECT_NEAR(static_cast<double>(surveyed.all.size()), 55, 5);
+  EXPECT_NEAR(static_cast<double>(surveyed.all.size()), 30, 5);
 }
 
 }  // namespace

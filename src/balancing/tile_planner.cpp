@@ -171,11 +171,8 @@ class TilePlanner final : public Planner {
     for (MoveProblem::Node& node : nodes_) node.seconds = node.lost_seconds = node.imbalanced_step_count = 0;
     max_seconds_ = 0;
     schedule_.forget_gains();
-    context_.platform.process.log(LogLevel::kInfo,
-                                  fmt::format("after step {}, the placement changes to {}", surveyed_step_,
-                                              new_map->is_compact() ? "one range of patches per node"
-                                                                    : fmt::format("a lattice with block side {}",
-                                                                                  new_map->get_lattice().block_side)));
+    context_.platform.process.log(LogLevel::kInfo, fmt::format("after step {}, the placement changes to {}",
+                                                               surveyed_step_, describe_layout(*new_map)));
     return new_map;
   }
 

@@ -62,10 +62,8 @@ class Node::Components final : public ControlObserver {
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
         lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
-        census(context, engine, dispatcher, options.origin_source,
-               {.create_initial_map =
-                    [this, policy = options.policy] { return create_initial_map(policy, context.application, *view); },
-                .on_table = std::bind_front(&Balancer::on_first_table, &balancer),
+        census(context, engine, dispatcher, options.origin_source, options.policy == kDefaultPolicyName,
+               {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                 .on_complete = [this] { finish_recovery(); }}),
         deadlock_detector(context, engine, dispatcher) {
     if (!options.has_task_priorities) engine.get_queue().disable_priorities();

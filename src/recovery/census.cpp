@@ -60,11 +60,16 @@ std::string explain_missing_initial_patches(const Application& application) {
 }  // namespace
 
 Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source,
-               Callbacks callbacks)
+               bool allows_lattice, Callbacks callbacks)
     : context_(context),
       engine_(engine),
       callbacks_(std::move(callbacks)),
       loader_(context, engine, dispatcher, origin_source),
+      allows_lattice_(allows_lattice),
+      trial_(context.platform, context.application,
+             [&dispatcher](auto run, auto complete) {
+               dispatcher.submit_job({std::move(run), std::move(complete)});
+             }),
       order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
                   std::bind_front(&Census::select_child_result, this)),
       listing_wave_(context.messenger, tree_, [this](std::monostate, const auto& callback) {
@@ -88,6 +93,7 @@ void Census::on_view(const ViewPointer& view) {
   missing_report_count_ = tree_.children.size() + 1;
   missing_order_count_ = 1;
   has_paused_run_ = false;
+  trial_.cancel_trial();
 
   const Router& router = engine_.get_router();
   const Step step = base_step_ + 1;
@@ -100,7 +106,11 @@ void Census::on_view(const ViewPointer& view) {
       report.entries.push_back({held, self});
     }
   }
-  report_records(std::move(report));
+  if (!allows_lattice_ || base_step_ != Step{} || !report.table.maps.empty()) return report_records(std::move(report));
+  trial_.start_trial([this, report](const TrialResult& trial) mutable {
+    report.trial = trial;
+    report_records(std::move(report));
+  });
 }
 
 void Census::on_commit(const CommitRecord& commit) {
@@ -135,10 +145,11 @@ void Census::add_report(CensusReport report) {
   if (report.table.is_newer_than(report_.table)) report_.table = std::move(report.table);
   report_.newest_step = std::max(report_.newest_step, report.newest_step);
   std::ranges::move(report.entries, std::back_inserter(report_.entries));
+  report_.trial.merge_result(report.trial);
   if (--missing_report_count_ > 0) return;
   if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(report_, {}));
-  order_wave_.start_wave(recover_tiles(context_.application, *view_, base_step_, std::exchange(report_, {}),
-                                       callbacks_.create_initial_map),
+  const PlannerContext planner_context{context_.platform, context_.application, view_};
+  order_wave_.start_wave(recover_tiles(planner_context, base_step_, std::exchange(report_, {}), allows_lattice_),
                          [this](const CensusTally& tally) {
                            tally_ = tally;
                            check_tally();

@@ -18,14 +18,14 @@ namespace nudge {
 class Census {
  public:
   struct Callbacks {
-    std::function<TileMap()> create_initial_map;
     /// Passes the epoch's first table on to the engine.
     std::function<void(TileTable)> on_table;
     std::function<void()> on_complete;
   };
 
+  /// Without `allows_lattice`, a run starts with a compact placement.
   Census(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source,
-         Callbacks callbacks);
+         bool allows_lattice, Callbacks callbacks);
 
   /// After Engine::on_view.
   void on_view(const ViewPointer& view);
@@ -53,6 +53,8 @@ class Census {
   Engine& engine_;
   Callbacks callbacks_;
   RerunLoader loader_;
+  bool allows_lattice_;
+  Trial trial_;
   CommitRecord last_commit_;              ///< Or checkpoint.
   Step base_step_;                        ///< Of the last commit or checkpoint before this epoch.
   std::optional<Step> first_final_step_;  ///< Of this node's first view.

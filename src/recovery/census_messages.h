@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "balancing/trial.h"
 #include "routing/router.h"
 #include "transport/messenger.h"
 
@@ -32,7 +33,8 @@ struct CensusReport {
   TileTable table;   ///< The newest.
   Step newest_step;  ///< Of any activation. Zero when a run starts or resumes.
   std::vector<CensusEntry> entries;
-  NUDGE_FIELDS(table, newest_step, entries)
+  TrialResult trial;
+  NUDGE_FIELDS(table, newest_step, entries, trial)
 };
 
 /// Down the tree, once per member, for its subtree.

@@ -4,8 +4,6 @@
 #include <set>
 #include <tuple>
 
-#include "balancing/planner.h"
-
 namespace nudge {
 namespace {
 
@@ -18,7 +16,8 @@ struct LostRecords {
 };
 
 /// Leaves each record with its best holder, if the result is compact.
-std::optional<TileMap> find_stored_map(const View& view, const std::vector<CensusEntry>& entries) {
+TileMap find_stored_map(const Application& application, const View& view, const std::vector<CensusEntry>& entries,
+                        bool allows_lattice) {
   std::vector<TileAssignment> assignments;
   std::optional<PatchId> previous_patch;
   for (const CensusEntry& entry : entries) {
@@ -28,7 +27,11 @@ std::optional<TileMap> find_stored_map(const View& view, const std::vector<Censu
       assignments.push_back({{patch, kAllPatches.last}, entry.holder});
     }
   }
-  if (assignments.empty() || assignments.size() > kMaxRangesPerMember * view.get_size()) return std::nullopt;
+  if (assignments.size() > kMaxRangesPerMember * view.get_size()) {
+    const std::vector<NodeId> owners = list_owners(view);
+    if (!allows_lattice) return TileMap::create_compact(application, owners);
+    return {choose_lattice(application.get_tile_grid(), owners.size(), 1), owners};
+  }
   TileMap map(assignments.front().owner);
   map.assign_ranges(assignments);
   return map;
@@ -70,8 +73,9 @@ void replace_lost_owners(const Application& application, const View& view, const
 
 }  // namespace
 
-CensusResult recover_tiles(const Application& application, const View& view, Step base_step, CensusReport report,
-                           const std::function<TileMap()>& create_initial_map) {
+CensusResult recover_tiles(const PlannerContext& context, Step base_step, CensusReport report, bool allows_lattice) {
+  const Application& application = context.application;
+  const View& view = *context.view;
   std::ranges::sort(report.entries, {}, [](const CensusEntry& entry) {
     return std::tuple(entry.summary.id.patch, entry.evidence, entry.rank, entry.holder);
   });
@@ -79,8 +83,9 @@ CensusResult recover_tiles(const Application& application, const View& view, Ste
   CensusResult result{std::move(report.table), report.newest_step != Step{}};
   TileTable& table = result.table;
   if (table.maps.empty()) {
-    std::optional<TileMap> map = find_stored_map(view, report.entries);
-    table.maps.emplace(first_step, map ? std::move(*map) : create_initial_map());
+    table.maps.emplace(first_step, report.entries.empty()
+                                       ? create_initial_map(context, report.trial)
+                                       : find_stored_map(application, view, report.entries, allows_lattice));
   }
   table.drop_steps_through(base_step);
   table.epoch = view.get_epoch();

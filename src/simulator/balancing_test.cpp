@@ -78,19 +78,39 @@ TEST_F(BalancingTest, AddedNodeGetsItsShareOfTheTiles) {
   EXPECT_GT(get_node(4).get_counters().task_cpu_time - task_time, 0.8 * 20 * last_work_.task_cpu_time / 5);
 }
 
-TEST_F(BalancingTest, LightKernelGetsCompactTiles) {
-  start_run("mesh = {patches_per_node = 64, patch_cells = 16, fields = 4}\ncost = {min_ms = 0.002, max_ms = 0.002}", 5,
+TEST_F(BalancingTest, LightKernelStartsAndStaysCompact) {
+  start_run("mesh = {patches_per_node = 64, patch_cells = 16, fields = 4}\ncost = {min_ms = 0.001, max_ms = 0.004}", 5,
             60);
-  run_until_step(1);
-  EXPECT_GT(get_remote_halo_share(), 0.9);
-  run_until_step(60);
-  EXPECT_LT(get_remote_halo_share(), 0.25);
+  for (const std::uint64_t step : {1, 60}) {
+    run_until_step(step);
+    EXPECT_LT(get_remote_halo_share(), 0.25);
+  }
+}
+
+TEST_F(BalancingTest, TrialChoosesALatticeForUnequalTasksButNotForShortEqualOnes) {
+  for (const int dimension_count : {2, 3}) {
+    for (const bool has_equal_costs : {false, true}) {
+      start_run(fmt::format("mesh = {{dimensions = {}, patches_per_node = 64, patch_cells = 4, fields = 1}}\n"
+                            "cost = {{min_ms = 0.2, max_ms = {}, jitter = 0.0}}",
+                            dimension_count, has_equal_costs ? "0.2" : "3.0"),
+                8, 2);
+      run_until_step(1);
+      EXPECT_EQ(get_remote_halo_share() < 0.4, has_equal_costs) << dimension_count << " dimensions";
+    }
+  }
 }
 
 TEST_F(BalancingTest, JumpingFlaresOfHeavyTasksGetALattice) {
   start_run(R"(mesh = {dimensions = 3, patches_per_node = 32, patch_cells = 4, fields = 1}
-               cost = {min_ms = 0.5, max_ms = 0.5}
-               flares = [{area_fraction = 0.05, count = 1, cost_factor = 40.0, refine_levels = 0, ramp_steps = 1, lifetime_steps = 3}])",
+               cost = {min_ms = 0.5, max_ms = 0.5, jitter = 0.0}
+               [[flares]]
+               area_fraction = 0.05
+               count = 1
+               cost_factor = 40.0
+               refine_levels = 0
+               start_step = 3
+               ramp_steps = 1
+               lifetime_steps = 3)",
             16, 30);
   run_until_step(1);
   const double compact_share = get_remote_halo_share();
@@ -130,9 +150,12 @@ TEST_F(BalancingTest, FormerAndNewOwnersDieBetweenCommits) {
 class MisplacedTileSimulation final : public mesh::Simulation<2> {
  public:
   MisplacedTileSimulation() : Simulation({.root_patches = {4, 4, 1}, .patch_cells = 4}) {
-    const mesh::Field field = add_field("value");
+    const mesh::Field field = add_field("value", {.halo_width = 1});
     set_initializer([](mesh::Region&) {});
-    add_kernel("keep", [](mesh::Region&) {}).reads_local(field);
+    const auto spend_unequal_time = [](mesh::Region& region) {
+      charge_simulated_time(1ms * (1 + region.get_geometry().position[0]));
+    };
+    add_kernel("spend_unequal_time", spend_unequal_time).reads(field);
   }
   [[nodiscard]] PatchRange get_tile_patches(const TilePosition& /*position*/) const override { return {}; }
 };

@@ -1,0 +1,181 @@
+#include "balancing/trial.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "balancing/survey.h"
+#include "base/simulated_time.h"
+#include "graph/patch_execution.h"
+#include "platform/cpu_clock.h"
+
+namespace nudge {
+namespace {
+
+/// A node stops after this time if it has two samples, which show a variation, and otherwise at the timeout.
+constexpr Duration kTrialDuration = std::chrono::milliseconds(20);
+constexpr Duration kTrialTimeout = std::chrono::milliseconds(100);
+constexpr std::size_t kMaxTrialPatchCount = 16;
+constexpr std::uint32_t kMaxSkippedStageCount = 4;
+
+thread_local bool is_in_trial = false;
+
+template <typename Function>
+Duration measure_cpu_time(Function function) {
+  if (!charge_simulated_time({})) {
+    const Duration start_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+    function();
+    return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time;
+  }
+  const Duration charged_time = [&] {
+    const SimulatedTimeScope scope;
+    function();
+    return scope.get_charged_time();
+  }();
+  charge_simulated_time(charged_time);
+  return charged_time;
+}
+
+/// Runs the tasks that are or become ready, and appends to `outputs`. Returns the CPU time of the compute tasks.
+Duration run_ready_tasks(const Application& application, PatchExecution& execution, bool includes_compute_tasks,
+                         TaskOutputs& outputs) {
+  Duration cpu_time{};
+  std::vector<TaskIndex> ready_tasks;
+  for (TaskIndex task = 0; task < execution.get_graph().get_tasks().size() && cpu_time < kTrialTimeout; ++task) {
+    const bool is_compute = execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
+    if (!execution.is_task_ready(task) || (is_compute && !includes_compute_tasks)) continue;
+    execution.prepare_task(task);
+    const Duration task_time = measure_cpu_time([&] { execution.run_task(application, task, outputs); });
+    cpu_time += is_compute ? task_time : Duration{};
+    execution.complete_task(task, ready_tasks);
+  }
+  return cpu_time;
+}
+
+/// Returns the initial patch `index` in its first stage that sends, or nothing if it computes or waits before.
+std::optional<PatchExecution> begin_first_stage(const Application& application, std::uint64_t index) {
+  PatchExecution execution(PatchState::create_initial(application, index));
+  execution.begin_step(Step{1});
+  do {
+    execution.begin_stage(application);
+    const StageGraph& graph = execution.get_graph();
+    if (!graph.get_sends().empty()) return execution;
+    TaskOutputs outputs;
+    run_ready_tasks(application, execution, false, outputs);
+  } while (execution.is_stage_done() && execution.get_stage_info().stage_index < kMaxSkippedStageCount &&
+           !execution.finish_stage(application));
+  return std::nullopt;
+}
+
+void receive_halos(const Application& application, PatchExecution& execution, PatchSample& sample) {
+  std::vector<TaskIndex> ready_tasks;
+  for (const PatchId source : sample.neighbors) {
+    const std::uint64_t index = find_initial_index(application, source);
+    if (index == application.get_initial_patch_count()) continue;
+    TaskOutputs outputs;
+    if (auto neighbor = begin_first_stage(application, index)) run_ready_tasks(application, *neighbor, false, outputs);
+    for (const PatchMessage& message : outputs.messages) {
+      if (message.destination != execution.get_id() || !execution.deliver_message(message, ready_tasks)) continue;
+      ++sample.message_count;
+      sample.halo_bytes += message.payload.size();
+    }
+  }
+}
+
+/// Returns nothing unless the first stage has both halos and compute tasks that can run.
+std::optional<PatchSample> time_patch(const Application& application, std::uint64_t index) {
+  std::optional<PatchExecution> execution = begin_first_stage(application, index);
+  if (!execution) return std::nullopt;
+  PatchSample sample{.size_bytes = execution->get_state().get_size_bytes()};
+  for (const StageGraph::Port& port : execution->get_graph().get_receives()) {
+    if (std::ranges::count(sample.neighbors, port.peer) == 0) sample.neighbors.push_back(port.peer);
+  }
+  receive_halos(application, *execution, sample);
+
+  // The shorter of two runs excludes cold caches and stalls of the machine.
+  PatchExecution repetition = *execution;
+  repetition.prepare_writes();
+  TaskOutputs outputs;
+  const Duration first_time = run_ready_tasks(application, repetition, true, outputs);
+  if (first_time == Duration{} || first_time >= kTrialTimeout) return std::nullopt;
+  execution->prepare_writes();
+  sample.load.add_step(std::min(first_time, run_ready_tasks(application, *execution, true, outputs)));
+  return sample;
+}
+
+}  // namespace
+
+void TrialResult::merge_result(const TrialResult& other) {
+  patch_count += other.patch_count;
+  task_seconds += other.task_seconds;
+  squared_deviation += other.squared_deviation;
+  size_bytes += other.size_bytes;
+  halo_bytes += other.halo_bytes;
+  message_count += other.message_count;
+  seconds_per_byte += other.seconds_per_byte;
+}
+
+bool is_running_trial() { return is_in_trial; }
+
+Trial::Trial(const Platform& platform, const Application& application, JobSubmitter submit_job)
+    : platform_(platform),
+      application_(application),
+      submit_job_(std::move(submit_job)),
+      timeout_timer_(platform.clock, [this] { finish_trial(); }) {}
+
+void Trial::start_trial(ResultCallback on_result) {
+  on_result_ = std::move(on_result);
+  start_time_ = platform_.clock.get_time();
+  timeout_timer_.start(kTrialTimeout);
+  time_next_patch();
+}
+
+void Trial::cancel_trial() {
+  ++generation_;
+  timeout_timer_.cancel();
+  samples_.clear();
+}
+
+void Trial::time_next_patch() {
+  const auto sample = std::make_shared<std::optional<PatchSample>>();
+  const std::uint64_t index = platform_.process.generate_random() % application_.get_initial_patch_count();
+  const auto run = [&application = application_, sample, index] {
+    is_in_trial = true;
+    try {
+      *sample = time_patch(application, index);
+    } catch (const std::exception&) {
+      sample->reset();  // Step 1 reports the same error.
+    }
+    is_in_trial = false;
+  };
+  submit_job_(run, [this, sample, generation = generation_] {
+    if (generation != generation_) return;
+    if (!*sample) return finish_trial();
+    samples_.push_back(std::move(**sample));
+    const bool is_due = samples_.size() > 1 && platform_.clock.get_time() - start_time_ > kTrialDuration;
+    is_due || samples_.size() == kMaxTrialPatchCount ? finish_trial() : time_next_patch();
+  });
+}
+
+void Trial::finish_trial() {
+  if (samples_.size() < 2) samples_.clear();
+  const auto sample_count = static_cast<double>(samples_.size());
+  double mean_seconds = 0;
+  for (const PatchSample& sample : samples_) mean_seconds += sample.load.task_seconds / sample_count;
+  const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
+  TrialResult result;
+  for (const PatchSample& sample : samples_) {
+    result.merge_result(
+        {.patch_count = 1,
+         .task_seconds = sample.load.task_seconds,
+         .squared_deviation = std::pow(sample.load.task_seconds - mean_seconds, 2) * sample_count / (sample_count - 1),
+         .size_bytes = static_cast<double>(std::min(sample.size_bytes, kMaxCopiedBytes)),
+         .halo_bytes = static_cast<double>(sample.halo_bytes),
+         .message_count = static_cast<double>(sample.message_count),
+         .seconds_per_byte =
+             cost.estimate_seconds({.transferred_bytes = 1}) / cost.estimate_seconds({.task_seconds = 1})});
+  }
+  cancel_trial();
+  on_result_(result);
+}
+
+}  // namespace nudge
