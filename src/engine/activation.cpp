@@ -2,6 +2,13 @@
 
 namespace nudge {
 
+void ActivationState::begin_step(Step step, const Hash128& record_hash) {
+  execution.begin_step(step);
+  id = execution.get_id();
+  token = execution.get_state().get_token();
+  input_hash = record_hash;
+}
+
 void Activation::update_neighbors() {
   const std::span<const StageGraph::Port> sends = execution.get_graph().get_sends();
   const auto [patch, step] = execution.get_id();

@@ -1,140 +1,129 @@
 #include "engine/activation_table.h"
 
 #include <algorithm>
+#include <set>
 
 namespace nudge {
 
-Activation& ActivationTable::allocate(ActivationState state) {
+Activation& ActivationTable::add_activation(ActivationState state) {
+  const auto [patch, step] = state.id;
+  NUDGE_CHECK(!find_admitted(state.id));
   if (unused_.empty()) unused_.push_back(&pool_.emplace_back());
   Activation& activation = *unused_.back();
   unused_.pop_back();
   static_cast<ActivationState&>(activation) = std::move(state);
+  activation.first_step = step;
+  activation.last_step = kMaxStep;
+  activation.table_index = live_.size();
+  live_.push_back(&activation);
+  ++live_steps_[step].live_count;
+
+  const auto limit_last_step = [](Activation& earlier, Step admitted_step) {
+    if (admitted_step > earlier.id.step) earlier.last_step = std::min(earlier.last_step, admitted_step - 1);
+  };
+  for (const FinishedRange& range : finished_by_patch_[patch]) limit_last_step(activation, range.first.id.step);
+  auto& entries = live_by_patch_[patch];
+  for (const auto& [other_step, other] : entries) {
+    limit_last_step(activation, other->first_step);
+    limit_last_step(*other, step);
+  }
+  entries.insert(std::ranges::upper_bound(entries, step, std::greater(), &LiveEntry::first), {step, &activation});
   return activation;
 }
 
-void ActivationTable::release(Activation& activation) {
-  static_cast<ActivationState&>(activation) = {};
-  activation.is_light = false;
-  unused_.push_back(&activation);
+void ActivationTable::advance_step(Activation& activation, const Token& token, const Hash128& input_hash) {
+  const Step step = activation.id.step;
+  NUDGE_CHECK(step < activation.last_step);
+  if (token != activation.token || input_hash != Hash128{}) {
+    add_finished_range(activation, step);
+    activation.first_step = step + 1;
+    activation.token = token;
+    activation.input_hash = input_hash;
+  }
+  leave_step(step, true);
+  ++live_steps_[step + 1].live_count;
+  auto& entries = live_by_patch_.at(activation.id.patch);
+  activation.id.step = std::ranges::find(entries, step, &LiveEntry::first)->first = step + 1;
 }
 
-void ActivationTable::add_live(Activation& activation) {
-  const ActivationId id = activation.id;
-  live_by_id_.emplace(std::pair(id.patch, id.step), &activation);
-  activation.table_index = live_.size();
-  live_.push_back(&activation);
-  const bool is_new = admit_to_step(activation);
-  NUDGE_CHECK(is_new);
-}
-
-bool ActivationTable::admit_to_step(const Activation& activation) {
-  StepProgress& progress = step_progress_[activation.id.step];
-  if (progress.admitted.empty()) progress.admitted.reserve(live_.size());
-  ++progress.live_count;
-  progress.is_storage_notified = false;
-  const ActivationSummary summary{activation.id, activation.token, activation.input_hash};
-  return progress.admitted.emplace(activation.id.patch, summary).second;
-}
-
-void ActivationTable::remove_unstarted(Activation& activation) {
-  NUDGE_CHECK(activation.phase == Activation::Phase::kGated);
-  remove_live(activation);
-  StepProgress& progress = step_progress_[activation.id.step];
-  --progress.live_count;
-  progress.admitted.erase(activation.id.patch);
-}
-
-void ActivationTable::remove_live(Activation& activation) {
-  live_by_id_.erase(std::pair(activation.id.patch, activation.id.step));
+ActivationState ActivationTable::remove_activation(Activation& activation) {
+  const auto [patch, step] = activation.id;
+  const bool is_finished = activation.phase != Activation::Phase::kGated;
+  add_finished_range(activation, is_finished ? step : step - 1);
+  if (step > activation.first_step) activation.input_hash = {};
+  leave_step(step, is_finished);
+  auto& entries = live_by_patch_.at(patch);
+  entries.erase(std::ranges::find(entries, step, &LiveEntry::first));
+  if (entries.empty()) live_by_patch_.erase(patch);
   live_.back()->table_index = activation.table_index;
   live_[activation.table_index] = live_.back();
   live_.pop_back();
+  live_bytes_ -= std::exchange(activation.size_bytes, 0);
   ++activation.serial;
+  unused_.push_back(&activation);
+  return std::exchange(static_cast<ActivationState&>(activation), {});
 }
 
-void ActivationTable::move_to_finished(Activation& activation) {
-  remove_live(activation);
-  finish_in_step(activation);
-  activation.inbox.clear();
+void ActivationTable::update_size(Activation& activation) {
+  live_bytes_ -= std::exchange(activation.size_bytes, activation.execution.get_state().get_size_bytes());
+  live_bytes_ += activation.size_bytes;
 }
 
-void ActivationTable::move_to_shard(Activation& activation) {
-  activation.phase = Activation::Phase::kInShard;
-  live_by_id_.erase(std::pair(activation.id.patch, activation.id.step));
+void ActivationTable::add_finished_range(const Activation& activation, Step last_step) {
+  if (last_step < activation.first_step) return;
+  const ActivationId first_id{activation.id.patch, activation.first_step};
+  finished_by_patch_[first_id.patch].push_back({{first_id, activation.token, activation.input_hash}, last_step});
 }
 
-bool ActivationTable::continue_in_shard(Activation& activation) {
-  NUDGE_CHECK(activation.phase == Activation::Phase::kInShard);
-  finish_in_step(activation);
-  activation.id.step = activation.id.step + 1;
-  activation.input_hash = {};
-  return admit_to_step(activation);
-}
-
-void ActivationTable::finish_in_step(Activation& activation) {
-  StepProgress& progress = step_progress_[activation.id.step];
-  --progress.live_count;
-  for (Contribution& part : activation.contributions) {
-    --progress.contributor_counts[part.key.round];
-    if (part.lifetime == Lifetime::kPersistent) activation.uncommitted_reductions.push_back(part.key);
-    progress.contributions.emplace_back(std::move(part), activation.token);
-  }
-  if (!std::exchange(progress.has_finished_activation, true))
-    progress.commit_reductions = activation.uncommitted_reductions;
-  activation.contributions.clear();
-}
-
-std::uint64_t ActivationTable::count_live_bytes() const {
-  std::uint64_t size_bytes = 0;
-  for (const Activation* live : live_) size_bytes += live->size_bytes;
-  return size_bytes;
-}
-
-const ActivationSummary* ActivationTable::find_admitted(ActivationId id) const {
-  const auto progress = step_progress_.find(id.step);
-  if (progress == step_progress_.end()) return nullptr;
-  const auto found = progress->second.admitted.find(id.patch);
-  return found == progress->second.admitted.end() ? nullptr : &found->second;
-}
-
-std::optional<Step> ActivationTable::find_next_admitted_step(ActivationId id) const {
-  for (auto later = step_progress_.upper_bound(id.step); later != step_progress_.end(); ++later) {
-    if (later->second.admitted.contains(id.patch)) return later->first;
-  }
-  return std::nullopt;
-}
-
-std::vector<ActivationSummary> ActivationTable::list_admitted(Step step) const {
-  std::vector<ActivationSummary> summaries;
-  if (const auto progress = step_progress_.find(step); progress != step_progress_.end()) {
-    for (const auto& [patch, summary] : progress->second.admitted) summaries.push_back(summary);
-  }
-  std::ranges::sort(summaries, {}, &ActivationSummary::id);
-  return summaries;
+void ActivationTable::leave_step(Step step, bool is_finished) {
+  const auto found = live_steps_.find(step);
+  found->second.finished_count += is_finished ? 1 : 0;
+  if (--found->second.live_count == 0) live_steps_.erase(found);
 }
 
 void ActivationTable::drop_steps_through(Step step) {
-  // Only a node that was evicted learns of a commit while it has a live activation of that step.
-  std::erase_if(step_progress_,
-                [step](const auto& entry) { return entry.first <= step && entry.second.live_count == 0; });
+  absl::erase_if(finished_by_patch_, [step](auto& entry) {
+    std::erase_if(entry.second, [step](const FinishedRange& range) { return range.last_step <= step; });
+    return entry.second.empty();
+  });
+}
+
+std::optional<ActivationSummary> ActivationTable::find_admitted(ActivationId id) const {
+  std::optional<ActivationSummary> summary;
+  const auto search_range = [&](Step first_step, Step last_step, const auto& first) {
+    if (id.step < first_step || id.step > last_step) return;
+    summary = {id, first.token, id.step == first_step ? first.input_hash : Hash128{}};
+  };
+  if (const auto found = live_by_patch_.find(id.patch); found != live_by_patch_.end()) {
+    for (const auto& [step, live] : found->second) search_range(live->first_step, step, *live);
+  }
+  if (const auto found = finished_by_patch_.find(id.patch); found != finished_by_patch_.end()) {
+    for (const auto& [first, last_step] : found->second) search_range(first.id.step, last_step, first);
+  }
+  return summary;
+}
+
+std::vector<ActivationSummary> ActivationTable::list_admitted(Step step) const {
+  std::set<PatchId> patches;
+  for (const auto& [patch, entries] : live_by_patch_) patches.insert(patch);
+  for (const auto& [patch, ranges] : finished_by_patch_) patches.insert(patch);
+  std::vector<ActivationSummary> summaries;
+  for (const PatchId patch : patches) {
+    if (const std::optional<ActivationSummary> summary = find_admitted({patch, step})) summaries.push_back(*summary);
+  }
+  return summaries;
 }
 
 const Activation* ActivationTable::find_oldest_live() const {
-  for (const auto& [step, progress] : step_progress_) {
-    if (progress.live_count > 0) return *std::ranges::find(live_, step, [](const auto* live) { return live->id.step; });
-  }
-  return nullptr;
+  const auto oldest = std::ranges::find(live_, get_oldest_step(), [](const auto* live) { return live->id.step; });
+  return oldest == live_.end() ? nullptr : *oldest;
 }
 
 bool ActivationTable::have_all_contributed(ReductionKey key) const {
-  for (const auto& [step, progress] : step_progress_) {
-    if (step > key.step) break;
-    if (progress.live_count == 0) continue;
-    if (step < key.step) return false;
-    const auto count = progress.contributor_counts.find(key.round);
-    return count != progress.contributor_counts.end() && count->second >= progress.live_count;
-  }
-  return true;
+  if (get_oldest_step() != key.step) return get_oldest_step() > key.step;
+  const LiveStep& step = live_steps_.begin()->second;
+  const auto count = step.contributor_counts.find(key.round);
+  return count != step.contributor_counts.end() && count->second >= step.live_count + step.finished_count;
 }
 
 }  // namespace nudge

@@ -40,14 +40,15 @@ class Dispatcher final : private JobSource {
     Worker(const Application& application, TimePoint now)
         : batch(std::make_unique<JobBatch>(application)),
           reserve(std::make_unique<JobBatch>(application)),
+          visits(application),
           idle_since(now) {}
 
     std::unique_ptr<JobBatch> batch;
     /// The worker's next compute tasks, if it has any items. They run early if the node lock is busy after `batch`.
     std::unique_ptr<JobBatch> reserve;
-    Shard* shard = nullptr;  ///< Runs in place of `batch`.
+    VisitBatch visits;
+    Job* job = nullptr;  ///< `batch`, `visits`, or one of the lender.
     std::atomic<bool> has_taken_reserve = false;
-    bool has_lender_job = false;                 ///< It runs instead of `batch`.
     std::optional<TimePoint> traced_start_time;  ///< Of a job that started while a trace was recorded.
 
     IdleCause idle_cause = &IdleTimes::recovery;  ///< Null while it has a job.
@@ -58,19 +59,20 @@ class Dispatcher final : private JobSource {
   void complete_job(std::size_t worker_index, Duration cpu_time) override;
   [[nodiscard]] Job* take_reserve_job(std::size_t worker_index) override;
 
+  [[nodiscard]] bool is_stopped() const;
   [[nodiscard]] Job* assign_job(std::size_t worker_index);
   void assign_compute_tasks(JobBatch& batch);
-  void start_items(JobBatch& batch);
-  void notify_lender(std::size_t worker_index, const Job* job);
+  void notify_lender(std::size_t worker_index);
   void complete_batch(JobBatch& batch);
-  void complete_item(JobBatch::Item& item);
-  void cancel_items(std::span<const JobBatch::Item> items);
+  /// Queues the tasks from `first_index` on again, and empties `batch`.
+  void cancel_items(JobBatch& batch, std::size_t first_index);
   void trace_jobs(std::size_t worker_index, std::vector<TracedJob> jobs);
   void set_idle_cause(Worker& worker, IdleCause cause);
   [[nodiscard]] IdleCause find_idle_cause() const;
 
   const EngineContext& context_;
   Engine& engine_;
+  EngineCore& core_;
   std::deque<Worker> workers_;
   std::size_t idle_worker_count_;
   std::deque<BackgroundJob> background_jobs_;

@@ -1,4 +1,4 @@
-// The steps of activations. engine_stages.cpp has their tasks and inputs, and engine_tiles.cpp their changes of owner.
+// Epochs, commits, failures and the effects of the core. engine_tiles.cpp has the changes of owner.
 #include "engine/engine.h"
 
 #include <algorithm>
@@ -6,13 +6,21 @@
 #include "graph/input_guard.h"
 
 namespace nudge {
+namespace {
+
+/// A visit finishes up to two steps, and begins the next.
+constexpr std::uint64_t kMaxNewStepsPerVisit = 3;
+
+}  // namespace
 
 Engine::Engine(const EngineContext& context, Duration base_light_task_time)
     : context_(context),
       record_context_{std::bind_front(&Storage::get_chunk_generation, &context.storage),
                       RecordCompressor(context.application)},
+      core_(context.application, *this, context.counters, context.platform.executor.get_worker_count(),
+            base_light_task_time),
       reducer_(context.platform, context.messenger,
-               {.is_locally_complete = [this](ReductionKey key) { return table_.have_all_contributed(key); },
+               {.is_locally_complete = [this](ReductionKey key) { return core_.get_table().have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); },
                 .predict_load = [this] { return lender_->predict_load(); },
@@ -20,14 +28,14 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
       router_(context.platform, context.messenger, context.application, context.resident_traffic_bytes,
               {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
                .deliver_state = [this](const RoutedState& state) { receive_state(state); },
-               .retention = {.count_state_bytes = [this] { return table_.count_live_bytes(); },
-                             .on_congestion_end = [this] { wake_worker(); }}}),
-      window_(context, table_, reducer_),
-      shards_(context.application, context.platform.executor.get_worker_count(),
-              std::bind_front(&Reducer::find_result, &reducer_), [this] { wake_worker(); }),
-      base_light_task_time_(base_light_task_time),
-      deferred_call_timer_(context.platform.clock, [this] {
-        run_deferred_calls();
+               .retention = {.count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
+                             .on_congestion_end = [this] { context_.platform.executor.wake_worker(); }}}),
+      window_(context, reducer_),
+      effect_timer_(context.platform.clock, [this] {
+        apply_effects();
+        reducer_.forward_partials();
+        report_progress();
+        wake_workers();
         router_.flush();
       }) {}
 
@@ -38,15 +46,10 @@ void Engine::on_view(const ViewPointer& view) {
   reducer_.on_view(*view);
   router_.on_view(view);
   window_.set_gate(router_.get_known_step());
-  shards_.limit_last_step(router_.get_known_step());
-  for (const Activation* live : table_.get_live()) {
-    for (const Contribution& contribution : live->contributions) reducer_.add_contribution(contribution, live->token);
+  for (const auto& [key, contributions] : retained_contributions_) {
+    for (const auto& [contribution, token] : contributions) reducer_.add_contribution(contribution, token);
   }
-  for (const auto& [step, progress] : table_.get_step_progress()) {
-    for (const auto& [contribution, token] : progress.contributions) reducer_.add_contribution(contribution, token);
-  }
-  open_window();
-  schedule_deferred_calls();
+  schedule_effects();
 }
 
 void Engine::on_commit(const CommitRecord& commit) {
@@ -54,22 +57,20 @@ void Engine::on_commit(const CommitRecord& commit) {
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
-  table_.drop_steps_through(commit.step);
+  core_.drop_steps_through(commit.step);
+  std::erase_if(retained_contributions_, [&](const auto& entry) { return entry.first.step <= commit.step; });
   open_window();
   report_step_failure_if_due();
 }
 
 void Engine::on_census_complete() {
   is_recovering_ = false;
-  schedule_deferred_calls();
+  schedule_effects();
 }
 
 void Engine::open_window() {
-  const Step limit = window_.get_limit();
-  if (limit <= std::exchange(open_step_, limit)) return;
-  for (Activation* live : table_.get_live()) {
-    if (live->phase == Activation::Phase::kGated && live->id.step <= limit) start_step(*live);
-  }
+  core_.open_steps(window_.get_limit());
+  wake_workers();
 }
 
 void Engine::fail_run(const std::string& reason) {
@@ -98,95 +99,108 @@ void Engine::report_step_failure_if_due() {
   if (step_failure_ && step_failure_->step <= window_.get_committed_step() + 1) fail_run(step_failure_->reason);
 }
 
-ActivationState Engine::create_state(PatchState patch, Step step, const PatchCost* parent_cost) {
-  ActivationState state{.execution = PatchExecution(std::move(patch)), .cost = cost_model_.create_cost(parent_cost)};
-  begin_step(state, step);
-  return state;
+EngineQueries::VisitLimit Engine::reserve_steps(Step step, Step max_step) {
+  const Step stored_step = window_.get_commit_step(step);
+  Step last_step = std::min(max_step, stored_step);
+  if (last_step > step) {
+    last_step = std::max(step, std::min({last_step, window_.get_limit(), router_.get_last_step_of_owners(step),
+                                         sampler_.get_step() >= step ? sampler_.get_step() : kMaxStep,
+                                         context_.counters.computed_step + kMaxNewStepsPerVisit}));
+    router_.reserve_step(last_step);
+  }
+  return {last_step, last_step == stored_step ? &record_context_ : nullptr};
+}
+
+void Engine::apply_effects() {
+  EngineEffects& effects = core_.get_effects();
+  const bool has_progress = !effects.contributions.empty() || !effects.step_work.empty();
+  for (const auto& [step, reason] : effects.failures) fail_step(step, reason);
+  for (const auto& [step, work] : effects.step_work) window_.add_step_work(step, work);
+  for (auto& [contribution, token] : effects.contributions) {
+    reducer_.add_contribution(contribution, token);
+    retained_contributions_[contribution.key].emplace_back(std::move(contribution), token);
+  }
+  for (auto& [message, is_deferrable] : effects.messages) {
+    const Step step = message.destination.step;
+    const std::uint64_t size_bytes = message.payload.size();
+    if (router_.send_message(std::move(message), is_deferrable)) window_.add_remote_bytes(step, size_bytes);
+  }
+  router_.begin_stage(effects.newest_stage);
+  for (auto& [activation, finished] : effects.finished_steps) finish_step(*activation, finished);
+  for (const auto& [activation, task] : effects.ready_tasks) lender_->on_task_ready(*activation, task);
+  effects.clear();
+  core_.open_steps(window_.get_limit());
+  if (!has_progress) return;
+  reducer_.forward_partials();
+  report_progress();
+}
+
+void Engine::wake_workers() {
+  Executor& executor = context_.platform.executor;
+  const std::size_t job_count = core_.take_new_job_count();
+  for (std::size_t count = 0; count < job_count && count < executor.get_worker_count(); ++count) executor.wake_worker();
+}
+
+void Engine::report_progress() {
+  const Step oldest_step = core_.get_table().get_oldest_step();
+  window_.report_steps_before(oldest_step);
+  if (!is_recovering_) router_.set_oldest_step(oldest_step);
+  sampler_.update_progress(oldest_step);
+}
+
+bool Engine::deliver_message(PatchMessage& message) {
+  const bool is_delivered = core_.deliver_message(message);
+  wake_workers();
+  return is_delivered;
+}
+
+void Engine::deliver_results() {
+  std::erase_if(retained_contributions_, [this](const auto& entry) { return find_result(entry.first) != nullptr; });
+  core_.deliver_results();
+  wake_workers();
+  router_.flush_all();
+  report_progress();
 }
 
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {
-  const Step step = activation.id.step;
-  if (activation.phase != Activation::Phase::kInShard) cost_model_.finish_step(activation.cost);
-  activation.is_light = activation.longest_task_time <= get_light_task_time(activation);
-  table_.move_to_finished(activation);
-  window_.add_finished_work(activation, finished.end);
-  schedule_deferred_calls();
-
+  window_.add_successors(activation, finished.end);
   finished.set_chunk_generation(activation, context_.storage.get_chunk_generation());
-  update_load(activation, activation.work);
   if (finished.end.continues && !finished.records.empty()) activation.load.add_record(finished.records.back());
-  step < window_.get_final_step() ? start_successors(activation, finished) : table_.release(activation);
+  if (activation.id.step < window_.get_final_step()) {
+    start_successors(activation, finished);
+  } else {
+    remove_activation(activation);
+  }
   for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
 }
 
-void Engine::update_load(Activation& activation, const AppliedWork& work) {
-  context_.counters.computed_step = std::max(context_.counters.computed_step, activation.id.step);
-  const bool was_unamortized = activation.load.unamortized_seconds > 0;
-  activation.load.add_step(work.task_cpu_time);
-  if (was_unamortized && activation.load.unamortized_seconds == 0) --context_.counters.unprofitable_migrations;
-}
-
 void Engine::start_successors(Activation& activation, FinishedStep& finished) {
-  const Step step = activation.id.step;
+  const auto [patch, step] = activation.id;
   sample_successors(activation, finished.end);
   if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
-  const auto inherit_lineage = [&](ActivationState& successor, std::size_t record_index) {
-    successor.input_hash = finished.records.empty() ? Hash128{} : finished.records[record_index].hash;
-    successor.last_repeated_step = activation.last_repeated_step;
+  const auto get_record_hash = [&](std::size_t index) {
+    return finished.records.empty() ? Hash128{} : finished.records[index].hash;
   };
 
-  for (std::size_t index = 0; index < finished.end.spawned.size(); ++index) {
-    ActivationState child = create_state(std::move(finished.end.spawned[index]), step + 1, &activation.cost);
-    inherit_lineage(child, index);
-    child.uncommitted_reductions = activation.uncommitted_reductions;
-    child.load = activation.load;
+  const std::size_t child_count = finished.end.spawned.size();
+  for (std::size_t index = 0; index < child_count; ++index) {
+    ActivationState child{.last_repeated_step = activation.last_repeated_step,
+                          .load = activation.load,
+                          .execution = PatchExecution(std::move(finished.end.spawned[index])),
+                          .uncommitted_reductions = activation.uncommitted_reductions,
+                          .cost = CostModel::create_cost(&activation.cost)};
     child.load.unamortized_seconds = 0;
-    admit_activation(std::move(child));
+    child.begin_step(step + 1, get_record_hash(index));
+    route_state(std::move(child));
   }
-  if (!finished.end.continues) return table_.release(activation);
-
-  // The continuing patch reuses the activation, with its allocations.
-  inherit_lineage(activation, finished.end.spawned.size());
-  begin_step(activation, step + 1);
-  if (!router_.is_remote(activation.id) && table_.find_admitted(activation.id) == nullptr) return make_live(activation);
-  admit_activation(std::move(static_cast<ActivationState&>(activation)));
-  table_.release(activation);
-}
-
-void Engine::begin_step(ActivationState& state, Step step) {
-  state.execution.begin_step(step);
-  state.id = state.execution.get_id();
-  state.token = state.execution.get_state().get_token();
-  cost_model_.begin_step(state.id.patch, step, state.cost);
-}
-
-void Engine::run_deferred_calls() {
-  while (std::exchange(has_deferred_calls_, false)) {
-    reducer_.forward_partials();
-    const Step oldest_step = window_.report_finished_steps();
-    if (!is_recovering_) router_.set_oldest_step(oldest_step);
-    sampler_.update_progress(oldest_step);
+  if (finished.end.continues && step < activation.last_step && !router_.is_remote({patch, step + 1})) {
+    core_.continue_activation(activation, get_record_hash(child_count));
+    return router_.reserve_step(step + 1);
   }
-}
-
-void Engine::make_live(Activation& activation) {
-  table_.add_live(activation);
-  activation.phase = Activation::Phase::kGated;
-  activation.size_bytes = activation.execution.get_state().get_size_bytes();
-  activation.reset_measurements();
-  router_.reserve_step(activation.id.step);
-  router_.deliver_early_messages(activation.id.patch, activation.id.step, activation.id.step);
-  if (activation.id.step <= window_.get_limit()) return start_step(activation);
-  open_step_ = std::min(open_step_, activation.id.step - 1);
-}
-
-void Engine::schedule_deferred_calls() {
-  has_deferred_calls_ = true;
-  if (!is_in_worker_) deferred_call_timer_.start_unless_pending(Duration::zero());
-}
-
-void Engine::wake_worker() {
-  if (!is_in_worker_) context_.platform.executor.wake_worker();
+  ActivationState state = remove_activation(activation);
+  if (!finished.end.continues) return;
+  state.begin_step(step + 1, get_record_hash(child_count));
+  route_state(std::move(state));
 }
 
 }  // namespace nudge

@@ -1,30 +1,26 @@
-// The life of activations on one node: it feeds them their inputs, queues their tasks and passes on their outputs.
+// Connects the EngineCore to the rest of the node: it passes events in, and carries out the effects.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "collective/reducer.h"
-#include "engine/activation_table.h"
 #include "engine/engine_context.h"
-#include "engine/ready_queue.h"
-#include "engine/shard_scheduler.h"
-#include "engine/step_failure.h"
+#include "engine/engine_core.h"
 #include "engine/step_window.h"
 #include "engine/task_lender.h"
 #include "routing/router.h"
 
 namespace nudge {
 
-class Engine {
+class Engine final : private EngineQueries {
  public:
-  /// An activation is light if no task takes longer than `base_light_task_time`, plus a time per byte of its patch.
+  /// See EngineCore for `base_light_task_time`.
   Engine(const EngineContext& context, Duration base_light_task_time);
 
-  /// Every task then passes through the ready queue.
-  void disable_shards() { has_shards_ = false; }
+  /// Before the first view.
+  void set_lender(TaskLender& lender) { lender_ = &lender; }
 
   /// Contributes everything retained again, because the old epoch's partial results are void.
   void on_view(const ViewPointer& view);
@@ -41,112 +37,75 @@ class Engine {
   void fail_step(Step step, const std::string& reason);
   /// See ModifiedRecordHandler.
   void fail_modified_record(ActivationId id, std::optional<BlockId> block);
-
-  /// Returns the state in which `patch` starts `step`. `parent_cost` is null unless it was spawned.
-  [[nodiscard]] ActivationState create_state(PatchState patch, Step step, const PatchCost* parent_cost = nullptr);
   /// Takes an activation that has not started, and makes it live or sends it to its owner. Drops a repeated one.
   void admit_activation(ActivationState state);
 
-  // For the dispatcher. While it is in a worker, that worker will call run_deferred_calls and look for work, so nobody
-  // is woken.
-  void set_in_worker(bool is_in_worker) { is_in_worker_ = is_in_worker; }
-  void start_task(Activation& activation, TaskIndex task);
-  /// Queues a started task again, which has not run.
-  void cancel_compute_task(Activation& activation, TaskIndex task);
-  /// Starts loading the local activations to which finish_task will deliver the messages.
-  void prefetch_destinations(const TaskOutputs& outputs) const;
-  void finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
-  void begin_stage(Activation& activation);
-  void finish_step(Activation& activation, FinishedStep& finished);
-  /// Within a step, light patches precede the interior tasks of the ready queue, which other nodes could borrow.
-  [[nodiscard]] bool has_task_before_shards() const { return queue_.has_task_before(newest_shard_step_); }
-  /// Returns null if no shard can run.
-  [[nodiscard]] Shard* begin_slice(std::size_t worker_index);
-  void finish_slice(std::size_t worker_index, std::size_t idle_worker_count);
-  /// Makes the deferred calls to the reducer, storage and the sampler, which may call back.
-  void run_deferred_calls();
+  /// Call after passing events to the core, and then call wake_workers.
+  void apply_effects();
+  /// Wakes one worker for each new job that is still queued.
+  void wake_workers();
+  /// On the event loop: calls both of the above, and sends the messages, after the current callback.
+  void schedule_effects() { effect_timer_.start_unless_pending(Duration::zero()); }
 
-  // For the lender, which is set before the first view.
-  void set_lender(TaskLender& lender) { lender_ = &lender; }
-  void count_tasks(const KernelTimes::Entry& tasks);
-  /// Takes a compute task out of the ready queue, until it is finished or queued again.
-  void lend_task(Activation& activation, TaskIndex task);
-  void requeue_lent_task(Activation& activation, TaskIndex task) { queue_task(activation, task); }
-  /// The task's changes to the blocks have been applied.
-  void finish_lent_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
+  [[nodiscard]] EngineCore& get_core() { return core_; }
+  // Transitional, until the lender and the census use get_core.
+  const ActivationTable& get_table() { return core_.get_table(); }
+  ReadyQueue& get_queue() { return core_.get_queue(); }
+  CostModel& get_cost_model() { return core_.get_cost_model(); }
+  Engine& get_shards() { return *this; }
+  std::size_t get_runnable_count() { return core_.get_visits().get_size(); }
+  void disable_shards() { no_light_ = true; }
+  bool no_light_ = false;
 
   [[nodiscard]] TaskLender& get_lender() const { return *lender_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] const std::optional<StepFailure>& get_step_failure() const { return step_failure_; }
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   [[nodiscard]] LoadSampler& get_sampler() { return sampler_; }
-  [[nodiscard]] ActivationTable& get_table() { return table_; }
-  [[nodiscard]] ReadyQueue& get_queue() { return queue_; }
-  [[nodiscard]] const ShardScheduler& get_shards() const { return shards_; }
   [[nodiscard]] Router& get_router() { return router_; }
   [[nodiscard]] const StepWindow& get_window() const { return window_; }
-  [[nodiscard]] RecordContext& get_record_context() { return record_context_; }
-  [[nodiscard]] CostModel& get_cost_model() { return cost_model_; }
 
  private:
+  [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const override {
+    return reducer_.find_result(key);
+  }
+  [[nodiscard]] bool is_remote(ActivationId id) const override { return router_.is_remote(id); }
+  [[nodiscard]] VisitLimit reserve_steps(Step step, Step max_step) override;
+  [[nodiscard]] bool needs_ready_queue(const Activation& activation) override {
+    return no_light_ || lender_->select_for_audit(activation);
+  }
+
   void report_step_failure_if_due();
-  void begin_step(ActivationState& state, Step step);
+  /// Tells storage, the router and the sampler which steps are finished here.
+  void report_progress();
+  bool deliver_message(PatchMessage& message);
+  void deliver_results();
+  void finish_step(Activation& activation, FinishedStep& finished);
   void start_successors(Activation& activation, FinishedStep& finished);
   void sample_successors(const Activation& activation, const StepEnd& end);
+  /// As admit_activation, but leaves the activation gated.
+  void route_state(ActivationState state);
+  /// Returns its undelivered messages to the router.
+  ActivationState remove_activation(Activation& activation);
   void send_to_owner(const ActivationState& state);
   void receive_state(const RoutedState& routed);
   /// True if the activation was admitted before. Fails the run if it then had another state.
   bool is_repeated(const ActivationState& state);
-  void make_live(Activation& activation);
-  /// Hands an activation that the window allows to a shard or to the ready queue.
-  void start_step(Activation& activation);
-  [[nodiscard]] Duration get_light_task_time(const Activation& activation) const;
-  void continue_activation(Activation& activation, const AppliedWork& work);
-  void update_load(Activation& activation, const AppliedWork& work);
-  void send_message(PatchMessage message, bool is_deferrable);
-  void add_contribution(Activation& activation, Contribution contribution);
-  void complete_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
-  void enter_stage(Activation& activation);
-  void classify_tasks(Activation& activation);
-  void queue_task(Activation& activation, TaskIndex task);
-  void queue_compute_task(Activation& activation, TaskIndex task);
-  void queue_ready_tasks(Activation& activation);
-  void queue_advance(Activation& activation);
-  bool deliver_message(PatchMessage& message);
-  void deliver_results();
-  void fill_reductions(Activation& activation);
-  void schedule_deferred_calls();
-  void wake_worker();
 
   const EngineContext& context_;
   RecordContext record_context_;
-  ActivationTable table_;
-  ReadyQueue queue_;
-  CostModel cost_model_;
+  EngineCore core_;
   Reducer reducer_;
   Router router_;
   StepWindow window_;
   TaskLender* lender_ = nullptr;
   LoadSampler sampler_;
-  ShardScheduler shards_;
-  /// A stage cannot end before its results arrive, so these are all in their stages.
-  std::map<ReductionKey, std::vector<Activation*>> reduction_waiters_;
-  Duration base_light_task_time_;
-  bool has_shards_ = true;
-  Step newest_shard_step_;  ///< Of the shard that ran last.
-  absl::flat_hash_map<std::uint32_t, KernelTime<Duration>*> kernel_counters_;
-  Step open_step_;  ///< Every activation up to this step has been let through the window.
+  /// Until their result is known. A new epoch then spreads that instead.
+  std::map<ReductionKey, std::vector<std::pair<Contribution, Token>>> retained_contributions_;
   std::optional<StepFailure> step_failure_;
-  Duration interior_time_{};  ///< Per worker, in the compute tasks that precede no remote send.
   bool is_recovering_ = true;
   bool has_failed_ = false;
-  bool is_in_worker_ = false;
-  bool has_deferred_calls_ = false;
-  Timer deferred_call_timer_;
-  // Reused, so that the hot path does not allocate.
-  std::vector<TaskIndex> ready_tasks_;
-  std::vector<TaskIndex> compute_tasks_;
-  std::vector<TaskIdentity> task_identities_;
+  Timer effect_timer_;
 };
 
 }  // namespace nudge

@@ -6,30 +6,40 @@ namespace nudge {
 
 void Engine::set_tile_table(TileTable table) {
   const Step known_step = router_.get_known_step();
+  core_.set_last_move_step(table.maps.rbegin()->first);
   router_.set_table(std::move(table));
-  for (Activation* live : std::vector(table_.get_live())) {
-    if (live->id.step <= known_step) continue;
+  for (Activation* gated : core_.list_gated_after(known_step)) {
     // The owner may have got the state from another node, and finished the step.
-    if (live->id.step > window_.get_committed_step() && !router_.is_remote(live->id)) continue;
-    table_.remove_unstarted(*live);
-    admit_activation(std::move(static_cast<ActivationState&>(*live)));
-    table_.release(*live);
+    if (gated->id.step > window_.get_committed_step() && !router_.is_remote(gated->id)) continue;
+    route_state(remove_activation(*gated));
   }
   router_.flush_all();
   window_.set_gate(router_.get_known_step());
   open_window();
-  schedule_deferred_calls();
+  schedule_effects();
 }
 
 void Engine::admit_activation(ActivationState state) {
-  NUDGE_CHECK(!state.execution.has_stage());
+  route_state(std::move(state));
+  open_window();
+  schedule_effects();
+}
+
+void Engine::route_state(ActivationState state) {
   if (state.id.step <= window_.get_committed_step()) return;
-  schedule_deferred_calls();
   if (router_.is_remote(state.id)) return send_to_owner(state);
   if (is_repeated(state)) return;
-  Activation& activation = table_.allocate(std::move(state));
+  Activation& activation = core_.add_activation(std::move(state));
   activation.chunk_generation = context_.storage.get_chunk_generation();
-  make_live(activation);
+  router_.reserve_step(activation.id.step);
+  router_.deliver_early_messages(activation.id.patch, activation.id.step, kMaxStep);
+}
+
+ActivationState Engine::remove_activation(Activation& activation) {
+  std::vector<PatchMessage> messages;
+  ActivationState state = core_.remove_activation(activation, messages);
+  for (PatchMessage& message : messages) router_.receive_message(std::move(message));
+  return state;
 }
 
 void Engine::send_to_owner(const ActivationState& state) {
@@ -60,15 +70,15 @@ void Engine::receive_state(const RoutedState& routed) {
   const double price_seconds = estimate_move_seconds(CostFunction(context_.platform.network.get_link_estimate(), 1),
                                                      state.load, state.execution.get_state().get_size_bytes());
   admit_activation(std::move(state));
-  if (Activation* activation = table_.find_live(id)) {
+  if (Activation* activation = core_.get_table().find_live(id)) {
     activation->load.unamortized_seconds = static_cast<float>(price_seconds);
     context_.counters.unprofitable_migrations += activation->load.unamortized_seconds > 0 ? 1 : 0;
   }
 }
 
 bool Engine::is_repeated(const ActivationState& state) {
-  const ActivationSummary* admitted = table_.find_admitted(state.id);
-  if (admitted == nullptr) return false;
+  const std::optional<ActivationSummary> admitted = core_.get_table().find_admitted(state.id);
+  if (!admitted) return false;
   if (admitted->token != state.token) {
     fail_step(state.id.step - 1, describe_duplicate_id(state.id));
   } else if (admitted->input_hash != state.input_hash) {
@@ -84,7 +94,8 @@ void Engine::sample_successors(const Activation& activation, const StepEnd& end)
   std::vector<PatchSample> samples;
   const auto add_sample = [&](const PatchState& patch, bool is_spawned) {
     samples.push_back({patch.get_id(), patch.get_token(), activation.load, patch.get_size_bytes(),
-                       activation.work.halo_bytes, activation.sent_message_count, activation.neighbors, is_spawned});
+                       activation.measurements.work.halo_bytes, activation.measurements.sent_message_count,
+                       activation.neighbors, is_spawned});
   };
   for (const PatchState& child : end.spawned) add_sample(child, true);
   if (end.continues) add_sample(activation.execution.get_state(), false);

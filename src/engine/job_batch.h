@@ -1,4 +1,4 @@
-// The work that a worker takes in one acquisition of the node lock, and what it produced.
+// The tasks that a worker takes from the ready queue in one acquisition of the node lock, and what they produced.
 #pragma once
 
 #include <atomic>
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/engine.h"
+#include "engine/ready_queue.h"
 #include "platform/executor.h"
 
 namespace nudge {
@@ -19,8 +19,8 @@ struct BackgroundJob {
   std::function<void()> complete;  ///< With the node lock.
 };
 
-/// One background job, some microsecond jobs, or some compute tasks. A task evicts the runtime's code and data from the
-/// caches, so the bookkeeping for several costs little more than that for one. See journal/task-overhead.md.
+/// One background job, or some compute tasks. A task evicts the runtime's code and data from the caches, so the
+/// bookkeeping for several costs little more than that for one. See journal/task-overhead.md.
 class JobBatch final : public Job {
  public:
   static constexpr std::size_t kMaxItemCount = 32;
@@ -29,18 +29,15 @@ class JobBatch final : public Job {
 
   struct Item {
     ReadyWork work;
-    RecordContext* record_context = nullptr;  ///< Null unless the step is stored.
-    bool has_finished_step = false;
     Duration cpu_time{};
     TaskOutputs outputs;
-    FinishedStep finished_step;
     std::optional<std::string> error;
   };
 
   explicit JobBatch(const Application& application) : application_(application) {}
 
   void assign_background_job(BackgroundJob job);
-  void assign_work(std::span<const ReadyWork> work, bool is_compute);
+  void assign_work(std::span<const ReadyWork> work);
 
   /// Empty for a background job.
   [[nodiscard]] std::span<Item> get_items() { return std::span(items_).first(item_count_); }
@@ -56,20 +53,17 @@ class JobBatch final : public Job {
   void prepare() override;
   void run() override;
   [[nodiscard]] bool advance(Duration cpu_time) override;
-  [[nodiscard]] bool is_measured() const override { return is_compute_; }
+  [[nodiscard]] bool is_measured() const override { return item_count_ > 0; }
   [[nodiscard]] Duration get_expected_time() const override;
-  /// Empty unless the current item is a task. Safe under the node lock while the batch runs.
+  /// Empty for a background job. Safe under the node lock while the batch runs.
   [[nodiscard]] std::string describe_current_task() const;
 
  private:
-  void advance_activation(Item& item) const;
-
   const Application& application_;
   BackgroundJob background_job_;
   std::vector<Item> items_;  ///< Never shrinks, so that their allocations are reused.
   std::size_t item_count_ = 0;
   std::atomic<std::size_t> item_index_ = 0;
-  bool is_compute_ = false;
   Duration cpu_time_{};
   std::optional<std::string> background_error_;
 };

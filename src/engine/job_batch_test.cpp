@@ -33,7 +33,6 @@ class JobBatchTest : public testing::Test {
   }
 
   Activation& get_activation(std::size_t index) { return activations_.at(index); }
-  ReadyQueue& get_queue() { return queue_; }
 
  private:
   std::array<Activation, 8> activations_;
@@ -64,19 +63,10 @@ TEST_F(JobBatchTest, SkipsReplacedEntriesAndActivationsThatHaveLeft) {
   EXPECT_THAT(pop_patch_ids(2), IsEmpty());
 }
 
-TEST_F(JobBatchTest, LargePatchEndsABatchOfShortJobs) {
-  get_activation(1).size_bytes = 1 << 20;
-  for (std::size_t index = 0; index < 3; ++index) get_queue().push_short_job(get_activation(index), 0);
-  std::vector<ReadyWork> batch;
-  get_queue().pop_short_jobs(8, batch);
-  EXPECT_EQ(batch.size(), 2U);
-  EXPECT_EQ(get_queue().get_short_job_count(), 1U);
-}
-
 TEST_F(JobBatchTest, EndsEarlyIfTasksTakeMuchLongerThanEstimated) {
   const RingApplication application({});
   JobBatch batch(application);
-  batch.assign_work(std::vector(4, ReadyWork{.activation = &get_activation(0), .task = 0}), true);
+  batch.assign_work(std::vector(4, ReadyWork{.activation = &get_activation(0), .task = 0}));
   EXPECT_TRUE(batch.advance(200us));
   EXPECT_FALSE(batch.advance(20ms));
   ASSERT_EQ(batch.get_finished_items().size(), 2U);

@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace nudge {
-namespace {
-
-constexpr std::uint64_t kInteriorBit = std::uint64_t{1} << 63U;
-/// Hashing or packing this much takes some tens of microseconds. Larger patches are better spread over the workers.
-constexpr std::uint64_t kMaxShortBatchBytes = 256 << 10;
-
-}  // namespace
 
 void ReadyQueue::push_compute_task(Activation& activation, TaskIndex task, std::uint32_t order,
                                    float estimated_seconds) {
@@ -27,7 +20,7 @@ void ReadyQueue::push_compute_task(Activation& activation, TaskIndex task, std::
 }
 
 bool ReadyQueue::has_task_before(Step step) const {
-  return !compute_tasks_.empty() && compute_tasks_.front().major_key < (kInteriorBit | step.value << kStageBits);
+  return !compute_tasks_.empty() && compute_tasks_.front().major_key < (kInteriorPriority | make_stage_key(step, 0));
 }
 
 void ReadyQueue::remove_compute_task(Activation& activation, TaskIndex task) {
@@ -54,17 +47,6 @@ bool ReadyQueue::ComputeTask::is_valid() const {
   const auto& tasks = work.activation->tasks;
   return work.serial == work.activation->serial && work.task < tasks.size() &&
          tasks[work.task].queue_entry == static_cast<std::uint32_t>(minor_key);
-}
-
-void ReadyQueue::pop_short_jobs(std::size_t max_count, std::vector<ReadyWork>& batch) {
-  std::uint64_t size_bytes = 0;
-  while (!short_jobs_.empty() && batch.size() < max_count && size_bytes < kMaxShortBatchBytes) {
-    const ReadyWork work = short_jobs_.front();
-    short_jobs_.pop_front();
-    if (work.serial != work.activation->serial) continue;
-    batch.push_back(work);
-    size_bytes += work.activation->size_bytes;
-  }
 }
 
 void ReadyQueue::pop_compute_tasks(std::size_t max_count, float max_seconds, std::vector<ReadyWork>& batch) {

@@ -1,7 +1,6 @@
-// The work that can start now, in the order of the critical path.
+// The compute tasks that any worker can start now, in the order of the critical path.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -26,25 +25,19 @@ inline constexpr StageKey kMaxStageKey = kInteriorPriority - 1;
 }
 
 struct ReadyWork {
-  /// In place of a task: finish the activation's stage if it has one, and begin the next.
-  static constexpr TaskIndex kAdvance = ~0U;
-
   Activation* activation = nullptr;
   std::uint64_t serial = 0;
-  TaskIndex task = kAdvance;
-  float estimated_seconds = 0;  ///< Of a compute task.
+  TaskIndex task = 0;
+  float estimated_seconds = 0;
 };
 
-/// Microsecond jobs come first, as they send halos and reveal more work. Then come the compute tasks that unblock a
-/// remote send, whatever their stage, and then the others; both by oldest step and stage.
+/// The tasks that unblock a remote send come first, whatever their stage, and then the others; both by oldest step and
+/// stage.
 class ReadyQueue {
  public:
   /// The compute tasks of a stage then run in arrival order.
   void disable_priorities() { has_priorities_ = false; }
 
-  void push_short_job(Activation& activation, TaskIndex task) {
-    short_jobs_.push_back({&activation, activation.serial, task});
-  }
   /// Replaces the task's entry, if it is queued already.
   void push_compute_task(Activation& activation, TaskIndex task, std::uint32_t order, float estimated_seconds);
 
@@ -53,19 +46,18 @@ class ReadyQueue {
   [[nodiscard]] TaskPriority get_priority(const Activation& activation, TaskIndex task) const;
   /// Of the compute task that runs next. Nothing if none is queued.
   [[nodiscard]] std::optional<TaskPriority> find_next_priority();
+  /// The order of the task for which find_next_priority has just returned a value.
+  [[nodiscard]] std::uint32_t get_next_order() const { return compute_tasks_.front().minor_key >> 32U; }
+  int get_short_job_count() { return 0; }  // Transitional.
   /// The sum of the queued compute tasks' estimates.
   [[nodiscard]] double get_ready_seconds() const { return ready_seconds_; }
 
-  /// Appends the next microsecond jobs, at most `max_count`, to the empty `batch`. It stays empty only if none is
-  /// ready.
-  void pop_short_jobs(std::size_t max_count, std::vector<ReadyWork>& batch);
-  /// Likewise for compute tasks, of one urgency, step and stage. Only a single one may exceed `max_seconds` in all.
+  /// Appends the next tasks of one urgency, step and stage, at most `max_count`, to the empty `batch`. It stays empty
+  /// only if none is ready. Only a single one may exceed `max_seconds` in all.
   void pop_compute_tasks(std::size_t max_count, float max_seconds, std::vector<ReadyWork>& batch);
 
   /// True if a compute task unblocks a remote send, or belongs to a step before `step`.
   [[nodiscard]] bool has_task_before(Step step) const;
-  /// Both counts include the work of activations that have left.
-  [[nodiscard]] std::size_t get_short_job_count() const { return short_jobs_.size(); }
   [[nodiscard]] std::size_t get_compute_task_count() const { return ready_task_count_; }
 
  private:
@@ -83,7 +75,6 @@ class ReadyQueue {
     }
   };
 
-  std::deque<ReadyWork> short_jobs_;
   std::vector<ComputeTask> compute_tasks_;
   std::vector<ComputeTask> candidates_;
   std::uint32_t push_count_ = 0;

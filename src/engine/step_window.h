@@ -1,24 +1,21 @@
 // Which steps may start on this node, and which it has finished.
 #pragma once
 
-#include <limits>
+#include <map>
 
 #include "collective/reducer.h"
-#include "engine/activation_table.h"
 #include "engine/engine_context.h"
+#include "engine/visit_batch.h"
 
 namespace nudge {
-
-inline constexpr Step kMaxStep{std::numeric_limits<std::uint64_t>::max()};
 
 /// The engine treats a checkpoint as a commit.
 class StepWindow {
  public:
-  StepWindow(const EngineContext& context, ActivationTable& table, const Reducer& reducer)
-      : context_(context), table_(table), reducer_(reducer) {}
+  StepWindow(const EngineContext& context, const Reducer& reducer) : context_(context), reducer_(reducer) {}
 
   void on_view();
-  void on_commit(Step step) { committed_step_ = step; }
+  void on_commit(Step step);
   void set_gate(Step step) { gate_step_ = step; }
   /// Neither `step` nor a later one starts any more.
   void set_failed_step(Step step) { failed_step_ = step; }
@@ -34,25 +31,33 @@ class StepWindow {
   /// True if all stored steps before `step` are committed.
   [[nodiscard]] bool is_committed_before(Step step) const { return get_previous_commit_step(step) == committed_step_; }
 
-  /// The oldest reduction without which a step that is finished here cannot commit.
-  [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const;
+  /// The oldest reduction without which a step before `oldest_live_step` cannot commit.
+  [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction(Step oldest_live_step) const;
 
-  void add_finished_work(const Activation& activation, const StepEnd& step_end);
-  /// These two add the parts of that separately. `token` is that of a finished activation at the start of `step`.
-  void add_work(Step step, const AppliedWork& work, const Token& token = {});
-  void add_summaries(const StepSummaries& summaries);
-  /// Tells storage of the steps up to which no activation is live. Returns the oldest live step, or kMaxStep.
-  Step report_finished_steps();
+  void add_step_work(Step step, const StepWork& work);
+  void add_remote_bytes(Step step, std::uint64_t size_bytes);
+  /// For every activation that finishes a stored step. Ignores others.
+  void add_successors(const Activation& activation, const StepEnd& step_end);
+  /// Tells storage of the steps of which no activation is live.
+  void report_steps_before(Step oldest_live_step);
 
  private:
+  /// This node's part in the steps that commit together.
+  struct PendingCommit {
+    FinishedWork unreported_work;
+    /// Their persistent reductions, once an activation has finished the last step.
+    std::optional<std::vector<ReductionKey>> reduction_keys;
+    bool is_reported = true;
+  };
+
   [[nodiscard]] Step get_previous_commit_step(Step step) const;
-  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const StepProgress& progress) const;
+  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const PendingCommit& commit) const;
 
   const EngineContext& context_;
-  ActivationTable& table_;
   const Reducer& reducer_;
   RunSettings settings_;
   StoredSteps stored_steps_;
+  std::map<Step, PendingCommit> pending_commits_;  ///< By stored step.
   Step committed_step_;
   Step gate_step_;
   Step failed_step_ = kMaxStep;

@@ -3,54 +3,63 @@
 #include <utility>
 
 namespace nudge {
-namespace {
 
-std::uint8_t compute_visit_class(const ShardPatch& patch) {
-  const PatchExecution& execution = patch.activation.execution;
-  // The first stage sends the halos that the neighbors wait for.
-  if (!execution.has_stage()) return 0;
-  const std::size_t early_count = patch.activation.inbox.size();
-  const std::size_t port_count = execution.get_graph().get_receives().size();
-  int rank = 3;
-  if (2 * early_count <= port_count) rank = early_count == 0 ? 1 : 2;
-  if (early_count >= port_count) rank = 0;
-  return static_cast<std::uint8_t>(2 * rank + (patch.is_on_border ? 0 : 1));
+void VisitQueue::push_compute_visit(Activation& activation) {
+  auto& lists = worker_lists_[activation.worker_index];
+  if (activation.visit_list == lists.data()) return;
+  const std::size_t early_count = activation.mailbox.count_early_messages();
+  std::size_t rank = 3;
+  if (2 * early_count <= activation.port_count) rank = early_count == 0 ? 1 : 2;
+  if (early_count >= activation.port_count) rank = 0;
+  move_to_list(activation, lists[2 * rank + (activation.is_on_border ? 1 : 2)]);
 }
 
-}  // namespace
+Activation* VisitQueue::pop_short_visit() {
+  return short_list_.first == nullptr ? nullptr : remove_from_list(*short_list_.first);
+}
 
-void VisitQueue::push_patch(ShardPatch& patch) {
-  const std::uint8_t queue_class = compute_visit_class(patch);
-  if (patch.queue_class == queue_class) return;
-  if (patch.queue_class) remove_patch(patch);
-  List& list = lists_[queue_class];
-  patch.queue_class = queue_class;
-  patch.next_in_queue = nullptr;
-  (list.last != nullptr ? list.last->next_in_queue : list.first) = &patch;
-  patch.previous_in_queue = std::exchange(list.last, &patch);
+Activation* VisitQueue::pop_compute_visit(std::size_t worker_index) {
+  for (const VisitList& list : worker_lists_[worker_index]) {
+    if (list.first != nullptr) return remove_from_list(*list.first);
+  }
+  return nullptr;
+}
+
+std::size_t VisitQueue::count_compute_visits(std::size_t worker_index) const {
+  std::size_t count = 0;
+  for (const VisitList& list : worker_lists_[worker_index]) count += list.size;
+  return count;
+}
+
+std::size_t VisitQueue::find_source_worker(std::size_t worker_index) const {
+  if (count_compute_visits(worker_index) > 0) return worker_index;
+  std::pair<std::size_t, std::size_t> longest;
+  for (std::size_t index = 0; index < worker_lists_.size(); ++index) {
+    longest = std::max(longest, {count_compute_visits(index), index});
+  }
+  return longest.second;
+}
+
+void VisitQueue::move_to_list(Activation& activation, VisitList& list) {
+  if (activation.visit_list == &list) return;
+  if (activation.visit_list != nullptr) remove_from_list(activation);
+  activation.visit_list = &list;
+  activation.next_in_list = nullptr;
+  (list.last != nullptr ? list.last->next_in_list : list.first) = &activation;
+  activation.previous_in_list = std::exchange(list.last, &activation);
+  ++list.size;
   ++size_;
 }
 
-ShardPatch* VisitQueue::pop_first() {
-  for (const List& list : lists_) {
-    if (list.first != nullptr) return remove_patch(*list.first);
-  }
-  return nullptr;
-}
-
-ShardPatch* VisitQueue::pop_last() {
-  for (auto list = lists_.rbegin(); list != lists_.rend(); ++list) {
-    if (list->last != nullptr) return remove_patch(*list->last);
-  }
-  return nullptr;
-}
-
-ShardPatch* VisitQueue::remove_patch(ShardPatch& patch) {
-  List& list = lists_[std::exchange(patch.queue_class, std::nullopt).value()];
-  (patch.previous_in_queue != nullptr ? patch.previous_in_queue->next_in_queue : list.first) = patch.next_in_queue;
-  (patch.next_in_queue != nullptr ? patch.next_in_queue->previous_in_queue : list.last) = patch.previous_in_queue;
+Activation* VisitQueue::remove_from_list(Activation& activation) {
+  VisitList& list = *std::exchange(activation.visit_list, nullptr);
+  Activation* const previous = activation.previous_in_list;
+  Activation* const next = activation.next_in_list;
+  (previous != nullptr ? previous->next_in_list : list.first) = next;
+  (next != nullptr ? next->previous_in_list : list.last) = previous;
+  --list.size;
   --size_;
-  return &patch;
+  return &activation;
 }
 
 }  // namespace nudge

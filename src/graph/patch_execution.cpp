@@ -119,6 +119,30 @@ bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<Ta
   return is_received;
 }
 
+void PatchExecution::mark_as_arrived(const PatchMessage& message) {
+  graph_.get_receive_table().visit_ports(message.source, message.tag,
+                                         [this](std::uint32_t index) { messages_[index].is_filled = true; });
+}
+
+MessageWait PatchExecution::get_message_wait() const {
+  MessageWait wait{step_};
+  const std::span<const StageGraph::Port> ports = graph_.get_receives();
+  for (std::uint32_t index = 0; index < ports.size();) {
+    const TaskIndex task = ports[index].task;
+    std::uint32_t missing_count = 0;
+    for (; index < ports.size() && ports[index].task == task; ++index) {
+      if (messages_[index].is_filled) continue;
+      ++missing_count;
+      wait.min_tag = std::min(wait.min_tag, ports[index].tag);
+      wait.max_tag = std::max(wait.max_tag, ports[index].tag);
+    }
+    if (missing_count > 0 && missing_count == blocker_counts_[task]) {
+      wait.message_count = std::min(wait.message_count, missing_count);
+    }
+  }
+  return wait;
+}
+
 void PatchExecution::deliver_reduction(std::size_t await_index, const Buffer& values,
                                        std::vector<TaskIndex>& ready_tasks) {
   reductions_[await_index] = {.is_filled = true, .payload = values};
@@ -320,15 +344,15 @@ void PatchExecution::verify_large_inputs(const Application& application) {
   }
 }
 
-std::string describe_waits(const Application& application, std::vector<const PatchExecution*> executions) {
+std::string describe_waits(const Application& application, std::vector<PatchExecution> executions) {
   constexpr std::size_t kMaxLineCount = 3;
-  std::ranges::sort(executions, {}, [](const PatchExecution* execution) {
-    return std::tuple(!execution->is_awaiting_message(), execution->get_stage_info().stage_index, execution->get_id());
+  std::ranges::sort(executions, {}, [](const PatchExecution& execution) {
+    return std::tuple(!execution.is_awaiting_message(), execution.get_stage_info().stage_index, execution.get_id());
   });
   std::vector<std::string> lines;
-  for (const PatchExecution* execution : executions) {
+  for (const PatchExecution& execution : executions) {
     if (lines.size() == kMaxLineCount) break;
-    std::string line = execution->describe_missing_inputs(application);
+    std::string line = execution.describe_missing_inputs(application);
     if (!line.empty()) lines.push_back(std::move(line));
   }
   return fmt::to_string(fmt::join(lines, "\n"));

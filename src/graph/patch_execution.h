@@ -27,6 +27,18 @@ struct StepEnd {
   std::vector<PatchState> spawned;
 };
 
+/// A necessary condition for messages alone to make a task ready.
+struct MessageWait {
+  [[nodiscard]] bool may_include(const PatchMessage& message) const {
+    return message.destination.step == step && min_tag <= message.tag && message.tag <= max_tag;
+  }
+
+  Step step;
+  MessageTag min_tag = ~MessageTag{0};
+  MessageTag max_tag = 0;
+  std::uint32_t message_count = ~0U;  ///< Of those that it may include.
+};
+
 /// Methods that call the application throw Error that names the patch, step and task. Only prepare_task and run_task
 /// are thread-safe: for different tasks, and concurrently with the methods that deliver inputs or complete other tasks.
 class PatchExecution {
@@ -63,12 +75,9 @@ class PatchExecution {
   /// Returns false if no task of this stage receives `message`. Appends the tasks that become ready.
   /// A duplicate is ignored, but throws Error if it differs from an original that is still held.
   bool deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks);
-  /// Starts loading what deliver_message reads. It reads nothing itself.
-  void prefetch_inputs() const {
-    prefetch_object(messages_);
-    prefetch_object(blocker_counts_);
-    graph_.prefetch_receives();
-  }
+  /// Only for describing the inputs that are still missing.
+  void mark_as_arrived(const PatchMessage& message);
+  [[nodiscard]] MessageWait get_message_wait() const;
   /// `values` holds doubles.
   void deliver_reduction(std::size_t await_index, const Buffer& values, std::vector<TaskIndex>& ready_tasks);
 
@@ -145,6 +154,6 @@ class PatchExecution {
 
 /// Describes a few of the waiting `executions`, one per line. Those of the earliest stage that lack a message come
 /// first, because the others are more likely to be held up by them.
-[[nodiscard]] std::string describe_waits(const Application& application, std::vector<const PatchExecution*> executions);
+[[nodiscard]] std::string describe_waits(const Application& application, std::vector<PatchExecution> executions);
 
 }  // namespace nudge

@@ -154,7 +154,7 @@ void Borrower::complete_job(std::size_t worker_index) {
     context_.trace.add_job(job.create_traced_job(worker_index, context_.platform.clock.get_time()));
   }
   if (patch->owner == NodeId{}) return on_own_result_(job.result);
-  if (!patch->poison && !job.result.error) engine_.count_tasks({job.get_kernel(), 1, job.result.cpu_time});
+  if (!patch->poison && !job.result.error) engine_.get_core().count_tasks({job.get_kernel(), 1, job.result.cpu_time});
   if (patch->has_owner_left) return;
 
   UnsentResults& unsent = unsent_results_[patch->owner];

@@ -46,15 +46,15 @@ double LoadMeter::estimate_running_seconds(TimePoint now) const {
 }
 
 PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
-  const CostModel& model = engine_.get_cost_model();
+  const CostModel& model = engine_.get_core().get_cost_model();
   double task_seconds = 0;
   double lendable_seconds = 0;
   // Sums over the lendable tasks, weighted by their seconds.
   double gain_sum = 0;
   double stage_count_sum = 0;
-  for (const Activation* live : engine_.get_table().get_live()) {
+  for (const Activation* live : engine_.get_core().get_table().get_live()) {
     const Activation& activation = *live;
-    if (activation.phase == Activation::Phase::kInShard) {
+    if (activation.is_light) {
       task_seconds += activation.load.task_seconds;
       continue;
     }
@@ -82,11 +82,12 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
 
 StageKey LoadMeter::find_blocked_stage() const {
   StageKey stage = kMaxStageKey;
-  for (const Activation* live : engine_.get_table().get_live()) {
+  for (const Activation* live : engine_.get_core().get_table().get_live()) {
     const Activation& activation = *live;
     const bool is_gated = activation.phase == Activation::Phase::kGated;
     stage = std::min(stage, make_stage_key(activation.id.step + (is_gated ? 0 : 1), 0));
-    if (activation.phase != Activation::Phase::kInStage || get_stage_key(activation) >= stage) continue;
+    if (activation.is_light || activation.phase != Activation::Phase::kInStage || get_stage_key(activation) >= stage)
+      continue;
     if (!activation.execution.is_awaiting_reduction() && !activation.execution.is_awaiting_message()) continue;
     stage = get_stage_key(activation) + (has_blocked_compute_task(activation) ? 0 : 1);
   }

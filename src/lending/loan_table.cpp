@@ -40,7 +40,7 @@ void LoanTable::on_view(const View& view) {
     }
     for (const TaskRecord& record : loan.records) {
       if (record.activation != nullptr && record.activation->serial == record.serial) {
-        engine_.requeue_lent_task(*record.activation, record.task.index);
+        engine_.get_core().requeue_lent_task(*record.activation, record.task.index);
       }
       if (record.is_on_thief) count_backup(loan, record);
     }
@@ -72,9 +72,9 @@ LentPatch LoanTable::add_group(Loan& loan, const TaskGroup& group) {
   NUDGE_CHECK(activation.running_task_count == 0);
   LentPatch patch{activation.execution.encode_for_tasks(group.tasks)};
   for (const TaskIndex index : group.tasks) {
-    const LentTask task{next_id_++, index, engine_.get_queue().get_priority(activation, index),
+    const LentTask task{next_id_++, index, engine_.get_core().get_queue().get_priority(activation, index),
                         activation.tasks[index].estimated_seconds};
-    engine_.lend_task(activation, index);
+    engine_.get_core().lend_task(activation, index);
     patch.tasks.push_back(task);
     loan.records.push_back(
         {task, get_task_identity(activation, index), &activation, activation.serial, patch.encoded_execution});
@@ -167,7 +167,7 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
 
 void LoanTable::count_backup(const Loan& loan, const TaskRecord& record) {
   if (record.first_hash && loan.state != Loan::State::kAudit)
-    engine_.count_tasks({record.identity.kernel, 1, record.cpu_time});
+    engine_.get_core().count_tasks({record.identity.kernel, 1, record.cpu_time});
 }
 
 void LoanTable::close_completed_loans() {
@@ -205,7 +205,8 @@ void LoanTable::use_result(Loan& loan, TaskRecord& record, TaskResult& result) {
   for (PatchMessage& message : result.effects.outputs.messages) {
     message.payload = Buffer::copy_from(message.payload.get_bytes());
   }
-  engine_.finish_lent_task(*activation, record.task.index, result.effects.outputs, result.cpu_time);
+  engine_.get_core().finish_lent_task(*activation, record.task.index, result.effects.outputs, result.cpu_time);
+  engine_.schedule_effects();
 }
 
 void LoanTable::report_failure(const TaskRecord& record, const std::optional<std::string>& error) {

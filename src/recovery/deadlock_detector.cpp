@@ -11,28 +11,19 @@ constexpr Duration kPollInterval = std::chrono::seconds(2);
 constexpr int kRequiredUnchangedPolls = 2;
 constexpr std::uint32_t kReductionWaitRank = ~0U - 1;
 
-std::vector<const PatchExecution*> list_oldest_executions(Engine& engine) {
-  const ActivationTable& table = engine.get_table();
-  const bool are_shards_readable = !engine.get_shards().has_running_shard();
-  std::vector<const PatchExecution*> executions;
-  const Activation* oldest = table.find_oldest_live();
-  for (const Activation* live : table.get_live()) {
-    const bool is_readable = live->phase == Activation::Phase::kInStage ||
-                             (live->phase == Activation::Phase::kInShard && are_shards_readable);
-    if (live->id.step == oldest->id.step && is_readable) executions.push_back(&live->execution);
-  }
-  return executions;
+std::optional<ReductionKey> find_awaited_commit_reduction(Engine& engine) {
+  return engine.get_window().find_awaited_commit_reduction(engine.get_core().get_table().get_oldest_step());
 }
 
 }  // namespace
 
 std::string describe_waiting_tasks(const EngineContext& context, Engine& engine) {
-  if (const auto key = engine.get_window().find_awaited_commit_reduction()) {
+  if (const auto key = find_awaited_commit_reduction(engine)) {
     return fmt::format(
         "the commit waits for reduction round {} of step {}, which needs one contribution from every patch", key->round,
         key->step);
   }
-  return describe_waits(context.application, list_oldest_executions(engine));
+  return describe_waits(context.application, engine.get_core().list_waiting_executions());
 }
 
 void DeadlockDetector::Activity::merge_result(const Activity& other) {
@@ -95,29 +86,28 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
 }
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
-  // On a degraded node, a ready job can wait seconds for an idle worker.
-  const bool has_ready_job = engine_.get_queue().get_short_job_count() > 0 || engine_.get_queue().find_next_priority();
-  Activity activity{.is_busy = has_ready_job || !dispatcher_.are_all_workers_idle() || engine_.is_recovering() ||
-                               engine_.get_router().is_waiting_for_disk(),
+  EngineCore& core = engine_.get_core();
+  Activity activity{.is_busy = core.count_queued_jobs() > 0 || !dispatcher_.are_all_workers_idle() ||
+                               engine_.is_recovering() || engine_.get_router().is_waiting_for_disk(),
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};
   for (const Protocol protocol :
        {Protocol::kRouting, Protocol::kReduction, Protocol::kMigration, Protocol::kRecovery, Protocol::kStealing}) {
     activity.messages_in_transit += context_.messenger.get_send_surplus(protocol);
   }
-  if (const Activation* oldest = engine_.get_table().find_oldest_live()) activity.oldest_step = oldest->id.step;
-  if (const auto key = engine_.get_window().find_awaited_commit_reduction()) {
+  activity.oldest_step = core.get_table().get_oldest_step();
+  if (const auto key = find_awaited_commit_reduction(engine_)) {
     activity.oldest_step = std::min(activity.oldest_step, key->step);
   }
   if (activity.is_busy) return activity;
-  activity.is_oldest_gated = std::ranges::any_of(engine_.get_table().get_live(), [&](const Activation* live) {
+  activity.is_oldest_gated = std::ranges::any_of(core.get_table().get_live(), [&](const Activation* live) {
     return live->id.step == activity.oldest_step && live->phase == Activation::Phase::kGated;
   });
   activity.description = describe_waiting_tasks(context_, engine_);
   if (!activity.description.empty()) activity.wait_rank = kReductionWaitRank;
-  for (const PatchExecution* execution : list_oldest_executions(engine_)) {
-    if (!execution->is_awaiting_message() || execution->get_id().step != activity.oldest_step) continue;
-    activity.wait_rank = std::min(activity.wait_rank, execution->get_stage_info().stage_index);
+  for (const PatchExecution& execution : core.list_waiting_executions()) {
+    if (!execution.is_awaiting_message() || execution.get_id().step != activity.oldest_step) continue;
+    activity.wait_rank = std::min(activity.wait_rank, execution.get_stage_info().stage_index);
   }
   return activity;
 }

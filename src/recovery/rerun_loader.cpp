@@ -102,8 +102,8 @@ void RerunLoader::submit_creation(const Load& load, std::function<PatchState()> 
   dispatcher_.submit_job({[patch, create_patch = std::move(create_patch)] { *patch = create_patch(); },
                           [this, patch, load] {
                             if (!is_current(load)) return;
-                            ActivationState state = engine_.create_state(std::move(*patch), load.entry.summary.id.step);
-                            state.input_hash = load.entry.summary.input_hash;
+                            ActivationState state{.execution = PatchExecution(std::move(*patch))};
+                            state.begin_step(load.entry.summary.id.step, load.entry.summary.input_hash);
                             finish_load(load, std::move(state));
                           }});
 }

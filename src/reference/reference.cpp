@@ -221,12 +221,12 @@ class ReferenceRun {
   }
 
   [[noreturn]] void throw_deadlock_error(Step step) const {
-    std::vector<const PatchExecution*> waiting;
+    std::vector<PatchExecution> waiting;
     for (const ReferencePatch& patch : patches_) {
-      if (!patch.step_end) waiting.push_back(&patch.execution);
+      if (!patch.step_end) waiting.push_back(patch.execution);
     }
     throw_error("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}{}", step,
-                describe_waits(application_, waiting),
+                describe_waits(application_, std::move(waiting)),
                 open_reductions_.empty() ? "" : "\n" + describe_open_reduction());
   }
 

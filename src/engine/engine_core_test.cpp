@@ -1,0 +1,250 @@
+// The core without a node. src/node tests it in whole runs.
+#include "engine/engine_core.h"
+
+#include <gmock/gmock.h>
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+/// In each step a patch sends its value to both neighbors on a ring, and replaces it by the sum of theirs.
+class NeighborSumApplication final : public Application {
+ public:
+  static constexpr std::uint64_t kPatchCount = 8;
+
+  [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return {}; }
+  [[nodiscard]] std::uint64_t get_step_count() const override { return 1; }
+  [[nodiscard]] std::string get_kernel_name(std::uint32_t kernel) const override {
+    return kernel == 0 ? "send" : "add";
+  }
+  [[nodiscard]] std::uint64_t get_initial_patch_count() const override { return kPatchCount; }
+  [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override { return {index}; }
+  void initialize_patch(PatchEditor& patch) const override {
+    view_as<double>(patch.resize_block(0, sizeof(double), Lifetime::kPersistent))[0] = 1;
+  }
+  void build_stage(const StageInfo& stage, StageBuilder& builder) const override {
+    builder.add_task(0, 0, TaskKind::kCommunication).reads(0);
+    for (const PatchId neighbor : get_neighbors(stage.patch)) builder.sends(neighbor, 0);
+    builder.add_task(1).writes(0);
+    for (const PatchId neighbor : get_neighbors(stage.patch)) builder.receives(neighbor, 0);
+    if (has_reduction) builder.awaits({stage.step, 0});
+  }
+  void run_task(TaskContext& task) const override {
+    const ActivationId id{task.get_stage().patch, task.get_stage().step};
+    const auto [left, right] = get_neighbors(id.patch);
+    if (task.get_kernel() == 0) {
+      for (const PatchId neighbor : {left, right}) {
+        std::ranges::copy(task.read_block(0), task.send(neighbor, 0, sizeof(double)).begin());
+      }
+      return;
+    }
+    if (id == failing_activation) throw Error("negative density");
+    computed_activations.push_back(id);
+    view_as<double>(task.write_block(0))[0] =
+        view_as<double>(task.receive(left, 0))[0] + view_as<double>(task.receive(right, 0))[0];
+  }
+  void finish_stage(StageOutcome& outcome) const override { outcome.end_step(); }
+
+  bool has_reduction = false;
+  ActivationId failing_activation;
+  mutable std::vector<ActivationId> computed_activations;
+
+ private:
+  static std::array<PatchId, 2> get_neighbors(PatchId patch) {
+    return {{{(patch.value + kPatchCount - 1) % kPatchCount}, {(patch.value + 1) % kPatchCount}}};
+  }
+};
+
+class EngineCoreTest : public testing::Test, private EngineQueries {
+ protected:
+  static constexpr Step kLastStep{20};
+  static constexpr std::uint64_t kPatchCount = NeighborSumApplication::kPatchCount;
+
+  EngineCoreTest() {
+    for (std::uint64_t index = 1; index < kPatchCount; ++index) add_patch(index, Step{1});
+  }
+
+  Activation& add_patch(std::uint64_t index, Step step) {
+    ActivationState state{.execution = PatchExecution(PatchState::create_initial(application, index))};
+    state.begin_step(step, {});
+    Activation& activation = core.add_activation(std::move(state));
+    std::erase_if(undelivered_messages, [this](PatchMessage& message) { return core.deliver_message(message); });
+    return activation;
+  }
+
+  [[nodiscard]] bool assign_visits(std::size_t worker_index) {
+    core.open_steps(open_step);
+    VisitBatch& batch = batches.at(worker_index);
+    return core.assign_short_visits(batch) || core.assign_compute_visits(batch, worker_index);
+  }
+  void finish_visits(std::size_t worker_index) {
+    VisitBatch& batch = batches.at(worker_index);
+    batch.prepare();
+    do {
+      batch.run();
+    } while (batch.advance(batch.is_measured() ? task_time : Duration{}));
+    core.finish_visits(batch);
+    apply_effects();
+  }
+  /// Returns false if the ready queue is empty.
+  bool run_queued_task() {
+    std::vector<ReadyWork> work;
+    core.get_queue().pop_compute_tasks(1, 0, work);
+    if (work.empty()) return false;
+    TaskOutputs outputs;
+    core.start_task(*work[0].activation, work[0].task);
+    work[0].activation->execution.run_task(application, work[0].task, outputs);
+    core.finish_task(*work[0].activation, work[0].task, outputs, task_time);
+    ++queued_task_count;
+    return true;
+  }
+  void run_until_idle() {
+    do {
+      while (assign_visits(0)) finish_visits(0);
+    } while (run_queued_task());
+  }
+  void expect_final_values() const { EXPECT_EQ(final_values, std::vector<double>(kPatchCount, 1U << kLastStep.value)); }
+
+  // NOLINTBEGIN(readability-identifier-naming,misc-non-private-member-variables-in-classes)
+  NeighborSumApplication application;
+  NodeCounters counters;
+  EngineCore core{application, *this, counters, 2, 1ms};
+  std::array<VisitBatch, 2> batches{VisitBatch(application), VisitBatch(application)};
+  Step open_step = kLastStep;
+  Duration task_time = VisitBatch::kComputeTime;
+  std::optional<ResolvedReduction> result;
+
+  std::vector<PatchMessage> undelivered_messages;
+  std::vector<StepFailure> failures;
+  std::vector<double> final_values;
+  std::size_t queued_task_count = 0;
+  // NOLINTEND(readability-identifier-naming,misc-non-private-member-variables-in-classes)
+
+ private:
+  [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const override {
+    return result && result->key == key ? &*result : nullptr;
+  }
+  [[nodiscard]] bool is_remote(ActivationId /*id*/) const override { return false; }
+  [[nodiscard]] VisitLimit reserve_steps(Step /*step*/, Step max_step) override {
+    return {std::min(max_step, open_step)};
+  }
+  [[nodiscard]] bool needs_ready_queue(const Activation& /*activation*/) override { return false; }
+
+  void apply_effects() {
+    EngineEffects& effects = core.get_effects();
+    failures.insert(failures.end(), effects.failures.begin(), effects.failures.end());
+    for (SentMessage& sent : effects.messages) undelivered_messages.push_back(std::move(sent.message));
+    for (const auto& [activation, finished] : effects.finished_steps) {
+      if (activation->id.step < kLastStep) {
+        core.continue_activation(*activation, {});
+        continue;
+      }
+      std::vector<PatchMessage> messages;
+      const ActivationState state = core.remove_activation(*activation, messages);
+      final_values.push_back(view_as<double>(state.execution.get_state().read_block(0))[0]);
+    }
+    effects.clear();
+  }
+};
+
+TEST_F(EngineCoreTest, LightPatchesBypassTheReadyQueueAfterOneStepAndRunTwoStepsPerVisit) {
+  add_patch(0, Step{1});
+  run_until_idle();
+  expect_final_values();
+  EXPECT_EQ(queued_task_count, kPatchCount);
+  EXPECT_EQ(counters.tasks_executed, kPatchCount * kLastStep.value);
+  EXPECT_THAT(undelivered_messages, testing::IsEmpty());
+  std::vector<ActivationId>& computed = application.computed_activations;
+  const auto visit_count = std::ranges::unique(computed, {}, &ActivationId::patch).begin() - computed.begin();
+  // The first step is not light, and the first and the last visit of a patch may run only one step.
+  EXPECT_LE(visit_count, kPatchCount * (kLastStep.value / 2 + 2));
+}
+
+TEST_F(EngineCoreTest, EveryLongTaskPassesThroughTheReadyQueue) {
+  add_patch(0, Step{1});
+  task_time = 3ms;
+  run_until_idle();
+  expect_final_values();
+  EXPECT_EQ(queued_task_count, kPatchCount * kLastStep.value);
+}
+
+TEST_F(EngineCoreTest, PatchReturnsToTheReadyQueueAfterAStepWithALongTask) {
+  add_patch(0, Step{1});
+  open_step = Step{5};
+  run_until_idle();
+  open_step = kLastStep;
+  task_time = 3ms;
+  run_until_idle();
+  expect_final_values();
+  EXPECT_EQ(queued_task_count, kPatchCount * (1 + kLastStep.value - 6));
+}
+
+TEST_F(EngineCoreTest, InputsThatArriveDuringAVisitAreNotLost) {
+  add_patch(0, Step{1});
+  std::array is_busy{false, false};
+  for (std::uint64_t turn = 0; turn < 5000; ++turn) {
+    const std::size_t worker_index = mix_bits(turn) % 2;
+    task_time = mix_bits(turn) % 7 == 0 ? 3ms : 100us;
+    if (is_busy.at(worker_index)) finish_visits(worker_index);
+    is_busy.at(worker_index) = assign_visits(worker_index);
+    run_queued_task();
+  }
+  expect_final_values();
+}
+
+TEST_F(EngineCoreTest, StartsNoStepBeyondTheLimitAndRemembersTheFinishedOnes) {
+  add_patch(0, Step{1});
+  open_step = Step{6};
+  run_until_idle();
+  EXPECT_EQ(application.computed_activations.size(), 6 * kPatchCount);
+  EXPECT_EQ(core.list_gated_after(Step{6}).size(), kPatchCount);
+  EXPECT_EQ(core.get_table().list_admitted(Step{4}).size(), kPatchCount);
+  EXPECT_FALSE(core.get_table().find_admitted({PatchId{2}, Step{8}}));
+}
+
+TEST_F(EngineCoreTest, RerunStopsBeforeTheStepInWhichThePatchIsLiveAlready) {
+  add_patch(0, Step{5});
+  EXPECT_EQ(add_patch(0, Step{1}).last_step, Step{4});
+  add_patch(1, Step{3});
+  EXPECT_EQ(core.get_table().find_live({PatchId{1}, Step{1}})->last_step, Step{2});
+}
+
+TEST_F(EngineCoreTest, MessagesToAnAbsentPatchAreEffectsAndOnlyItsOwnAreReportedMissing) {
+  run_until_idle();
+  EXPECT_FALSE(undelivered_messages.empty());
+  const std::string description = describe_waits(application, core.list_waiting_executions());
+  EXPECT_THAT(description, HasSubstr("patch 1 in step 1, stage 0 waits for the message with tag 0 from patch 0\n"));
+  add_patch(0, Step{1});
+  run_until_idle();
+  expect_final_values();
+}
+
+TEST_F(EngineCoreTest, WaitsForTheResultOfAReduction) {
+  add_patch(0, Step{1});
+  application.has_reduction = true;
+  for (Step step{1}; step <= Step{3}; step = step + 1) {
+    run_until_idle();
+    EXPECT_EQ(application.computed_activations.size(), (step.value - 1) * kPatchCount);
+    EXPECT_EQ(core.take_new_job_count(), 0U);
+    result = {.key = {step, 0}};
+    core.deliver_results();
+    EXPECT_EQ(core.take_new_job_count(), kPatchCount);
+  }
+}
+
+TEST_F(EngineCoreTest, ReportsAFailedTaskAndFinishesThatStepOfTheOtherPatches) {
+  add_patch(0, Step{1});
+  application.failing_activation = {PatchId{5}, Step{4}};
+  run_until_idle();
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].step, Step{4});
+  EXPECT_THAT(failures[0].reason, HasSubstr("task add(0) of patch 5 in step 4"));
+  for (const Activation* live : core.get_table().get_live()) {
+    EXPECT_EQ(live->id.step > Step{4}, live->id.patch != PatchId{5});
+  }
+}
+
+}  // namespace
+}  // namespace nudge
