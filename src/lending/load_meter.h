@@ -22,14 +22,14 @@ class LoadMeter {
   [[nodiscard]] PredictedLoad predict_load(const LoanCosts& costs) const;
   /// The earliest stage in which this node will have more ready tasks than it has now.
   [[nodiscard]] StageKey find_blocked_stage() const;
+  /// Elapsed time per CPU time of recent tasks.
+  [[nodiscard]] double get_slowdown() const;
 
  private:
   struct RunningWork {
     TimePoint start_time;
     double estimated_seconds = 0;
   };
-
-  [[nodiscard]] double get_slowdown() const;
 
   Engine& engine_;
   std::vector<RunningWork> workers_;

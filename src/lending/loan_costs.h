@@ -35,6 +35,10 @@ class LoanCosts {
 
   /// The work that a loan takes off its owner exceeds what it costs the owner by this factor.
   static constexpr double kMinGainFactor = 3;
+  /// Sending requests takes at most this share of a node's time, and so on average does receiving them.
+  static constexpr double kMaxMessageShare = 0.01;
+  /// No message is spent on an imbalance below this share of a stage.
+  static constexpr double kNegligibleShare = 0.003;
 
  private:
   /// Encoding and decoding, and copying and comparing the blocks, which the link estimate does not include.

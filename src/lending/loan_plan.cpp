@@ -64,6 +64,8 @@ PartnerGraph::PartnerGraph(ViewPointer view) : view_(std::move(view)) {
     offsets_.push_back(offset);
     if (2 * offset != slot_count) offsets_.push_back(slot_count - offset);
   }
+  // Work that follows consecutive offsets must not return to where it came from.
+  std::ranges::stable_partition(offsets_, [&](Slot offset) { return 2 * offset < slot_count; });
 }
 
 SmallVector<Rank, PartnerGraph::kMaxPartnerCount> PartnerGraph::list_partners(Rank rank) const {

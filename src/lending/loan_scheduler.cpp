@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace nudge {
 namespace {
 
-/// Sending requests takes at most this share of a node's time, and so on average does receiving them.
-constexpr double kMaxRequestShare = 0.01;
-/// A victim divides its surplus as if at least this many partners had asked, because more requests usually follow, and
-/// other victims serve the same thief.
-constexpr double kMinThiefCount = 5;
+/// Other victims may serve the same thief, and more thieves usually follow. So a loan is at most the thief's own work,
+/// which it can lend in turn, or this share of what would equalize the two nodes.
+constexpr double kMinServedShare = 1.0 / 3;
+/// A smaller difference of two busy times can wait for later requests, which have better estimates.
+constexpr double kMinRelativeGap = 0.2;
 /// A loan of this many message costs is large enough that dividing it further, or delaying it, gains nothing.
 constexpr double kEfficientLoanInMessages = 30;
 /// What a search for lendable tasks costs, and the share of the time that searches without a result may take.
@@ -33,6 +35,7 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
       borrower_(context, engine, costs_, [this](TaskResult& result) { loans_.add_own_result(result); }),
       audits_(context, costs_, loans_, borrower_, audit_fraction),
       poll_(context, costs_, *this),
+      requests_(costs_, worker_count_),
       request_timer_(context.platform.clock, [this] { request_tasks(context_.platform.clock.get_time()); }),
       backup_timer_(context.platform.clock, [this] { context_.platform.executor.wake_worker(); }) {
   engine.set_lender(*this);
@@ -70,6 +73,7 @@ void LoanScheduler::update_costs() {
 void LoanScheduler::begin_step(Step step) {
   if (step <= newest_step_) return;
   newest_step_ = step;
+  requests_.begin_step();
   update_costs();
   if (mode_ == LendingMode::kPriced) poll_.on_step(step);
 }
@@ -94,7 +98,7 @@ void LoanScheduler::offer_ready_tasks() {
   if (mode_ == LendingMode::kOff || partners_.empty()) return;
   if (mode_ == LendingMode::kAlways) return lend_random_tasks();
   lend_planned_tasks();
-  serve_requests(context_.platform.clock.get_time());
+  serve_standing_requests(context_.platform.clock.get_time());
 }
 
 void LoanScheduler::on_compute_end(std::size_t worker_index, Duration cpu_time) {
@@ -109,7 +113,9 @@ Job* LoanScheduler::acquire_job(std::size_t worker_index) {
   const std::optional<TaskPriority> own_priority = find_own_priority();
   const std::optional<TaskPriority> borrowed_priority = borrower_.find_next_priority();
   const bool has_loan = borrower_.get_queued_seconds() > 0;
-  bool is_copy_next = borrowed_priority && (!own_priority || *borrowed_priority <= *own_priority);
+  // A cost that jumps must be known while there is time to lend other work.
+  bool is_copy_next = borrowed_priority && (!own_priority || borrowed_priority < own_priority ||
+                                            (borrowed_priority == own_priority && !has_queued_probe()));
   if (auto backup = loans_.take_backup_task(is_copy_next && has_loan ? borrowed_priority : own_priority)) {
     borrower_.add_own_tasks(std::move(*backup));
     is_copy_next = true;
@@ -132,6 +138,16 @@ std::optional<TaskPriority> LoanScheduler::find_own_priority() {
   return kInteriorPriority | (make_stage_key(context_.counters.computed_step + 2, 0) - 1);
 }
 
+bool LoanScheduler::has_queued_probe() const {
+  return std::ranges::any_of(engine_.get_table().get_live(), [&](const Activation* live) {
+    if (live->phase != Activation::Phase::kInStage || live->cost.is_measured) return false;
+    return std::ranges::any_of(live->tasks, [&](const Activation::TaskState& task) {
+      return task.queue_entry != 0 && CostModel::is_probe(engine_.get_cost_model().get_task_order(
+                                          live->id.patch, live->cost, task.compute_index));
+    });
+  });
+}
+
 PredictedLoad LoanScheduler::predict_load() {
   return mode_ == LendingMode::kPriced ? meter_.predict_load(costs_) : PredictedLoad{};
 }
@@ -143,8 +159,7 @@ void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
   const auto plan = lendable_seconds > 0 ? plan_loans(*graph_, loads, rank_) : std::map<Rank, double>();
   const double stage_count =
       std::max(1.0, loads[rank_].message_seconds.get_value() / (2 * costs_.get_message_seconds()));
-  for (std::size_t index = 0; index < partners_.size(); ++index) {
-    Partner& partner = partners_[index];
+  for (Partner& partner : partners_) {
     const double planned_seconds = plan.contains(partner.rank) ? plan.at(partner.rank) : 0;
     partner.slowdown = loads[partner.rank].slowdown.get_value();
     partner.has_lendable_tasks = loads[partner.rank].lendable_seconds.get_value() > 0;
@@ -152,7 +167,6 @@ void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
     partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
     partner.owed_seconds = 0;
     partner.min_planned_seconds = std::max(costs_.get_min_loan_seconds(), planned_seconds / stage_count / 3);
-    std::swap(partner, partners_[context_.platform.process.generate_random() % (index + 1)]);
   }
   request_timer_.start_unless_pending(from_seconds(costs_.get_reply_seconds()));
 }
@@ -161,22 +175,27 @@ void LoanScheduler::receive_request(NodeId thief, const StealRequest& request) {
   const auto partner = std::ranges::find(partners_, thief, &Partner::id);
   if (partner == partners_.end()) return;
   context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
-  partner->received_request = request.end_stage;
-  partner->request_time = context_.platform.clock.get_time();
-  serve_requests(partner->request_time);
+  const TimePoint now = context_.platform.clock.get_time();
+  const double busy_seconds = request.busy_seconds.get_value();
+  partner->slowdown = std::max(1.0, request.slowdown.get_value());
+  partner->received_request = busy_seconds == 0 ? request.end_stage : 0;
+  partner->request_time = now;
+  serve_request(*partner, request.end_stage, busy_seconds, now);
 }
 
 void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
-  const auto partner = std::ranges::find(partners_, owner, &Partner::id);
-  if (partner != partners_.end() && !message.patches.empty() && !message.patches.front().poison) {
-    // It probably has more, so it is asked first.
-    partner->sent_request = partner->received_request = 0;
-    partner->has_lendable_tasks = true;
-    std::rotate(partners_.begin(), partner, partner + 1);
-    next_request_time_ = {};
-  }
+  const double queued_seconds = estimate_queued_seconds();
   for (LentPatch& patch : message.patches) borrower_.add_tasks(owner, std::move(patch));
   context_.platform.executor.wake_worker();
+  const auto partner = std::ranges::find(partners_, owner, &Partner::id);
+  // An audit adds no awaited work.
+  const double loan_seconds = estimate_queued_seconds() - queued_seconds;
+  if (partner == partners_.end() || loan_seconds <= 0) return;
+  partner->sent_request = partner->received_request = 0;
+  partner->has_lendable_tasks = true;
+  requests_.reset_backoff();
+  // The owner probably has more than this node could take.
+  if (loan_seconds > queued_seconds) victim_index_ = static_cast<std::size_t>(partner - partners_.begin());
 }
 
 void LoanScheduler::lend_planned_tasks() {
@@ -198,38 +217,37 @@ void LoanScheduler::lend_random_tasks() {
   lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false});
 }
 
-void LoanScheduler::serve_requests(TimePoint now) {
+void LoanScheduler::serve_standing_requests(TimePoint now) {
   while (now >= next_serve_time_) {
     const std::optional<TaskPriority> priority = engine_.get_queue().find_next_priority();
     if (!priority) return;
-    const StageKey current_stage = *priority & kMaxStageKey;
     Partner* thief = nullptr;
-    double thief_count = 0;
     for (Partner& partner : partners_) {
-      if (partner.received_request <= current_stage || loans_.count_free_bytes(partner.id) == 0) continue;
-      ++thief_count;
+      if (partner.received_request <= (*priority & kMaxStageKey) || loans_.count_free_bytes(partner.id) == 0) continue;
       // The newest request is the least likely to have been served by another victim.
       if (thief == nullptr || partner.request_time > thief->request_time) thief = &partner;
     }
-    if (thief == nullptr) return;
-    const double surplus_seconds = estimate_queued_seconds() + meter_.estimate_running_seconds(now) -
-                                   2 * worker_count_ * costs_.get_reply_seconds();
-    const auto compute_share = [&](double count) {
-      return surplus_seconds * thief->worker_count / (count * thief->worker_count + worker_count_);
-    };
-    const double max_seconds = compute_share(1);
-    if (max_seconds < costs_.get_min_loan_seconds()) return;
-    const double seconds = std::clamp(kEfficientLoanInMessages * costs_.get_message_seconds(),
-                                      compute_share(std::max(thief_count, kMinThiefCount)), max_seconds);
-    // A single task of any length finishes sooner on the thief if it would wait here for longer than a reply takes.
-    if (lend_tasks(*thief, {.seconds = seconds,
-                            .first_task_seconds = surplus_seconds / worker_count_,
-                            .end_stage = thief->received_request}) == 0) {
-      next_serve_time_ =
-          now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
-      return;
-    }
+    if (thief == nullptr || !serve_request(*thief, thief->received_request, 0, now)) return;
   }
+}
+
+bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thief_busy_seconds, TimePoint now) {
+  const double gap_seconds = estimate_busy_seconds(now) - std::max(thief_busy_seconds, 2 * costs_.get_reply_seconds());
+  if (gap_seconds < std::max(kMinRelativeGap * thief_busy_seconds, requests_.get_resolution_seconds())) return false;
+  const double thief_rate = thief.slowdown / thief.worker_count;
+  const double equalizing_seconds = gap_seconds / (meter_.get_slowdown() / worker_count_ + thief_rate);
+  if (equalizing_seconds < costs_.get_min_loan_seconds()) return false;
+  const double seconds =
+      std::clamp(std::max(thief_busy_seconds / thief_rate, kEfficientLoanInMessages * costs_.get_message_seconds()),
+                 kMinServedShare * equalizing_seconds, equalizing_seconds);
+  // A single longer task still shortens the longer of the two busy times.
+  const double first_task_seconds = gap_seconds / thief.slowdown;
+  if (lend_tasks(thief, {.seconds = seconds, .first_task_seconds = first_task_seconds, .end_stage = end_stage}) > 0) {
+    return true;
+  }
+  next_serve_time_ =
+      now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
+  return false;
 }
 
 double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
@@ -248,32 +266,52 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
 }
 
 void LoanScheduler::request_tasks(TimePoint now) {
-  const double reply_seconds = costs_.get_reply_seconds();
-  const double queued_seconds = estimate_queued_seconds();
-  if (!is_active_ || engine_.is_recovering() || queued_seconds > worker_count_ * reply_seconds) return;
+  if (!is_active_ || engine_.is_recovering()) return;
   if (engine_.get_queue().get_short_job_count() > 0 || engine_.get_shards().get_runnable_count() > 0) return;
   if (std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
   // Until the first loads arrive, the partners' tasks are taken to be like this node's.
   if (!has_seen_lendable_work_ && !engine_.get_table().get_live().empty()) return;
 
-  const Duration budget_interval = from_seconds(costs_.get_message_seconds() / (kMaxRequestShare * worker_count_));
-  const double busy_seconds = (queued_seconds + meter_.estimate_running_seconds(now)) / worker_count_;
-  const TimePoint send_time = std::max({now + from_seconds(busy_seconds - reply_seconds), next_request_time_,
-                                        request_budget_time_ - std::ssize(partners_) * budget_interval});
-  if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
-  // A partner that has asked for the same stages has nothing to lend in them.
-  const auto victim = std::ranges::find_if(partners_, [&](const Partner& partner) {
-    return partner.has_lendable_tasks && std::max(partner.sent_request, partner.received_request) < blocked_stage_;
-  });
-  if (victim == partners_.end()) return;
-  if (send_time > now) return request_timer_.start(send_time - now);
+  const double busy_seconds = estimate_busy_seconds(now);
+  requests_.set_busy_seconds(busy_seconds);
+  const Duration tolerance = from_seconds(requests_.get_resolution_seconds() / 2);
+  if (requests_.find_request_time(now) <= now + tolerance) {
+    Partner* victim = find_next_victim();
+    if (victim == nullptr) return;
+    const bool is_standing = requests_.is_nearly_idle();
+    victim->sent_request = is_standing ? requested_stage_ : 0;
+    context_.messenger.send(victim->id, StealRequest{requested_stage_, CompactFloat(is_standing ? 0 : busy_seconds),
+                                                     CompactFloat(meter_.get_slowdown())});
+    context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
+    requests_.count_request(now);
+  }
+  // The next dispatch calls this function too, so most tasks need no timer.
+  const Duration delay = requests_.find_request_time(now) - now;
+  if (busy_seconds == 0 ||
+      delay + tolerance < from_seconds(meter_.get_slowdown() * meter_.estimate_running_seconds(now))) {
+    request_timer_.start(delay);
+  }
+}
 
-  victim->sent_request = *blocked_stage_;
-  context_.messenger.send(victim->id, StealRequest{*blocked_stage_});
-  context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
-  request_budget_time_ = std::max(request_budget_time_, now) + budget_interval;
-  next_request_time_ = now + from_seconds(reply_seconds);
-  request_timer_.start(next_request_time_ - now);
+LoanScheduler::Partner* LoanScheduler::find_next_victim() {
+  if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
+  // All nodes start at the same offset, so that each gets one request of every round.
+  if (requested_stage_ != *blocked_stage_) {
+    requested_stage_ = *blocked_stage_;
+    victim_index_ = mix_bits(requested_stage_) % partners_.size();
+  }
+  for (std::size_t count = 0; count < partners_.size(); ++count) {
+    Partner& partner = partners_[victim_index_++ % partners_.size()];
+    // A partner whose own request stands has nothing to lend in those stages.
+    if (partner.has_lendable_tasks && std::max(partner.sent_request, partner.received_request) < requested_stage_) {
+      return &partner;
+    }
+  }
+  return nullptr;
+}
+
+double LoanScheduler::estimate_busy_seconds(TimePoint now) const {
+  return meter_.get_slowdown() * (estimate_queued_seconds() + meter_.estimate_running_seconds(now)) / worker_count_;
 }
 
 double LoanScheduler::estimate_queued_seconds() const {

@@ -1,4 +1,4 @@
-// Decides when this node lends tasks to its partners, and when it asks them for tasks. See docs/stealing.md.
+// Decides when this node lends tasks to its partners, and when it asks them for tasks. See docs/loans.md.
 #pragma once
 
 #include <optional>
@@ -12,6 +12,7 @@
 #include "lending/load_poll.h"
 #include "lending/loan_plan.h"
 #include "lending/loan_table.h"
+#include "lending/request_schedule.h"
 
 namespace nudge {
 
@@ -65,14 +66,21 @@ class LoanScheduler final : public TaskLender {
   void receive_loan(NodeId owner, LoanMessage message);
   /// Of the work that an idle worker would take from the engine, if there is any.
   [[nodiscard]] std::optional<TaskPriority> find_own_priority();
+  [[nodiscard]] bool has_queued_probe() const;
   void offer_ready_tasks();
   void lend_planned_tasks();
   void lend_random_tasks();
-  void serve_requests(TimePoint now);
+  void serve_standing_requests(TimePoint now);
+  /// Lends tasks so that this node and `thief` run out of work at more nearly the same time. False if it lends none.
+  bool serve_request(Partner& thief, StageKey end_stage, double thief_busy_seconds, TimePoint now);
   /// Returns the estimated seconds of the lent tasks.
   double lend_tasks(Partner& thief, LoanLimits limits);
-  /// Sends the next request if this node is about to run out of work, or else sets the timer.
+  /// Sends the next request if it is due, or else sets the timer.
   void request_tasks(TimePoint now);
+  /// Null if no partner can have tasks for this node.
+  [[nodiscard]] Partner* find_next_victim();
+  /// The elapsed time until this node runs out of ready work.
+  [[nodiscard]] double estimate_busy_seconds(TimePoint now) const;
   [[nodiscard]] double estimate_queued_seconds() const;
 
   const EngineContext& context_;
@@ -85,17 +93,18 @@ class LoanScheduler final : public TaskLender {
   Borrower borrower_;
   AuditSampler audits_;
   LoadPoll poll_;
+  RequestSchedule requests_;
   std::optional<PartnerGraph> graph_;
   Rank rank_ = 0;
   bool is_active_ = true;
   bool has_seen_lendable_work_ = false;
-  std::vector<Partner> partners_;  ///< In the order in which they are asked.
+  std::vector<Partner> partners_;
   Step newest_step_;
   double released_seconds_ = 0;            ///< Lendable work that has become ready, and is not yet owed to anybody.
   std::optional<StageKey> blocked_stage_;  ///< Cached until a task becomes ready.
+  StageKey requested_stage_ = 0;           ///< The end_stage of the last request.
+  std::size_t victim_index_ = 0;           ///< Of the partner that is asked next, modulo their count.
   TimePoint next_serve_time_;
-  TimePoint next_request_time_;
-  TimePoint request_budget_time_;  ///< When the requests so far are paid for.
   Timer request_timer_;
   Timer backup_timer_;
 };

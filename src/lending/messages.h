@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "collective/predicted_load.h"
 #include "engine/ready_queue.h"
 #include "graph/task_transfer.h"
 #include "transport/messenger.h"
@@ -14,11 +15,14 @@ namespace nudge {
 /// Numbers the tasks that one incarnation has lent.
 using LentTaskId = std::uint64_t;
 
-/// The sender is out of work until `end_stage`. There is no refusal: the request stands until it is served.
+/// Asks for tasks of the stages before `end_stage`, in which the sender has more work of its own. There is no refusal.
 struct StealRequest {
   static constexpr MessageTraits kTraits{Protocol::kStealing, 1};
   StageKey end_stage = 0;
-  NUDGE_FIELDS(end_stage)
+  /// The elapsed time until the sender runs out of work. If it is zero, the request stands until it is served.
+  CompactFloat busy_seconds;
+  CompactFloat slowdown{1};
+  NUDGE_FIELDS(end_stage, busy_seconds, slowdown)
 };
 
 struct LentTask {

@@ -113,9 +113,9 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   const float seconds = std::max(static_cast<float>(to_seconds(cpu_time)), kMinTaskSeconds);
   TaskHistory& task = cost.history.at(cost.stage_tasks.at(task_index).history_index);
   const bool is_first_task = !cost.is_measured;
-  if (task.run_count++ == 0 && task.sample_count > 0) {
+  if (task.run_count++ == 0) {
     cost.measured_seconds += seconds;
-    cost.predicted_seconds += task.seconds;
+    cost.predicted_seconds += estimate_task_seconds(task);
   }
   if (seconds > kMinOverrunSeconds && seconds > kOverrunFactor * estimate_task_seconds(task)) {
     distrusted_task_count_ = kDistrustedTaskCount;
@@ -125,7 +125,7 @@ bool CostModel::finish_task(PatchId /*patch*/, PatchCost& cost, std::size_t task
   update_history(task, seconds);
   longest_task_seconds_ = std::max(longest_task_seconds_, seconds);
   cost.is_measured = true;
-  return is_first_task && estimate_cost_change(cost) != 1;
+  return is_first_task && (estimate_cost_change(cost) != 1 || task.sample_count == 1);
 }
 
 void CostModel::finish_step(PatchCost& cost) {
@@ -146,16 +146,19 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
   const std::uint32_t cost_key = std::bit_cast<std::uint32_t>(seconds) << 1U;
   const bool is_cheap =
       seconds < cheap_seconds_per_byte_ * task.transfer_bytes * static_cast<float>(cost.stage_tasks.size());
-  const bool may_increase = is_cheap || seconds < longest_task_seconds_;
+  const bool may_increase = is_cheap || seconds < longest_task_seconds_ || task.sample_count == 0;
   if (may_increase && !cost.is_measured && task_index == cost.probe_index) {
     // An increase must be found early. Within a factor of 4 the order is random, so that the first measurements sample
     // the whole node.
     return make_order(OrderClass::kProbe, (cost_key & 0xfe000000U) | random_key >> 7U);
   }
   if (is_cheap) return make_order(OrderClass::kCheap, (cost_key & 0xffff0000U) | random_key >> 16U);
+  const std::uint32_t task_key = std::bit_cast<std::uint32_t>(estimate_stage_task_seconds(cost, task_index)) << 1U;
   return make_order(task.sample_count > 0 ? OrderClass::kLendable : OrderClass::kUnknown,
-                    (~cost_key & 0xffff0000U) | random_key >> 16U);
+                    (~task_key & 0xffff0000U) | random_key >> 16U);
 }
+
+bool CostModel::is_probe(std::uint32_t order) { return order < make_order(OrderClass::kCheap, 0); }
 
 float CostModel::estimate_stage_task_seconds(const PatchCost& cost, std::size_t task_index) const {
   const TaskHistory& task = cost.history.at(cost.stage_tasks.at(task_index).history_index);

@@ -49,7 +49,7 @@ struct PatchCost {
   std::uint32_t previous_stage_count = 0;
   float stage_seconds = 0;        ///< Estimate of the whole current stage, made when it began.
   std::uint32_t probe_index = 0;  ///< The stage's cheapest task, which measures the patch early.
-  /// Sums over the tasks with history that ran for the first time in this step.
+  /// Sums over the tasks that ran for the first time in this step.
   float measured_seconds = 0;
   float predicted_seconds = 0;
   bool is_measured = false;  ///< A task has finished in this step.
@@ -93,6 +93,8 @@ class CostModel {
   /// Orders the ready tasks of equal step, stage and urgency: the lowest runs first. Cheap patches precede the others,
   /// so that what is left at the end of a stage can be lent.
   [[nodiscard]] std::uint32_t get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const;
+  /// True for the order of a task that measures whether its patch's cost has jumped.
+  [[nodiscard]] static bool is_probe(std::uint32_t order);
 
   [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
   /// Includes any change that is measured for the patch in this step.
