@@ -1,6 +1,7 @@
 #include "health/node_prober.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "nudge/core.h"
 
@@ -8,14 +9,19 @@ namespace nudge {
 namespace {
 
 constexpr const char* kHealthProbeFileName = "health-probe";
-constexpr double kMaxProbeBytes = 4 << 20;
+/// Many small probes find packet loss, and a large one in each cycle finds a low bandwidth.
+constexpr Duration kEchoInterval = std::chrono::milliseconds(40);
+constexpr std::size_t kProbesPerCycle = 20;
+constexpr std::size_t kLargeProbeBytes = 1 << 20;
+constexpr std::size_t kProbedPeerCount = 3;
 constexpr Duration kLatenessTick = std::chrono::milliseconds(5);
 /// Several time slices, because the kernel prefers a thread that has slept.
 constexpr Duration kSpinTime = std::chrono::milliseconds(30);
 /// A longer gap between two readings of the clock is a preemption.
 constexpr Duration kMinPreemptionTime = std::chrono::milliseconds(1);
+constexpr double kPreemptionWeight = 0.25;
 
-/// Returns the preempted time per running time of a busy thread.
+/// Returns the preempted time per running time of a busy thread, up to 1.
 double measure_preemption(const Clock& clock) {
   if (charge_simulated_time(Duration::zero())) return 0;
   const TimePoint start_time = clock.get_time();
@@ -25,68 +31,67 @@ double measure_preemption(const Clock& clock) {
     const TimePoint previous_time = std::exchange(time, clock.get_time());
     if (time - previous_time > kMinPreemptionTime) preempted_time += time - previous_time;
   }
-  return to_seconds(preempted_time) / to_seconds(std::max(time - start_time - preempted_time, kMinPreemptionTime));
+  return to_seconds(preempted_time) / to_seconds(std::max(time - start_time - preempted_time, preempted_time));
 }
+
+Buffer create_large_probe() { return Buffer::copy_from(std::vector<std::byte>(kLargeProbeBytes)); }
 
 }  // namespace
 
-struct NodeProber::Request {
+struct NodeProber::Echo {
   static constexpr MessageTraits kTraits{Protocol::kHealth, 1, Lane::kBulk};
+  bool is_reply = false;
   Buffer payload;
-  NUDGE_FIELDS(payload)
+  NUDGE_FIELDS(is_reply, payload)
 };
 
-struct NodeProber::Reply {
-  static constexpr MessageTraits kTraits{Protocol::kHealth, 2, Lane::kBulk};
-  double cpu_delay = 0;
-  Duration disk_delay{};
-  Duration handling_time{};
-  Buffer payload;
-  NUDGE_FIELDS(cpu_delay, disk_delay, handling_time, payload)
-};
-
-NodeProber::NodeProber(const Platform& platform, Messenger& messenger, ResultHandler on_result)
+NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter& meter)
     : platform_(platform),
       messenger_(messenger),
-      on_result_(std::move(on_result)),
+      meter_(meter),
+      probe_timer_(platform.clock, [this] { send_probe(); }),
       lateness_timer_(platform.clock, [this] { record_timer_lateness(); }) {
-  messenger.subscribe<Request>([this](NodeId source, const Request& request) { answer_probe(source, request); });
-  messenger.subscribe<Reply>([this](NodeId source, const Reply& reply) {
-    const auto probe = send_times_.extract(source);
-    if (!probe) return;
-    const Duration link_delay = platform_.clock.get_time() - probe.mapped() - reply.handling_time;
-    on_result_(source, {{Resource::kCpu, reply.cpu_delay},
-                        {Resource::kDisk, to_seconds(reply.disk_delay)},
-                        {Resource::kLink, to_seconds(link_delay)}});
+  messenger.subscribe<Echo>([this](NodeId source, const Echo& echo) {
+    echo.is_reply ? probe_timer_.start(kEchoInterval) : messenger_.send(source, Echo{true, echo.payload});
   });
 }
 
-void NodeProber::on_view(bool is_degraded) {
-  send_times_.clear();
+void NodeProber::on_view(const View& view) {
+  probe_timer_.cancel();
+  lateness_timer_.cancel();
+  peers_.clear();
+  const Rank rank = view.find_rank(messenger_.get_self()).value();
+  if (!view.get_members()[rank].is_degraded()) return;
+  for (Rank distance = 1; distance < view.get_size() && peers_.size() < kProbedPeerCount; ++distance) {
+    const Member& member = view.get_members()[(rank + distance) % view.get_size()];
+    if (member.is_active()) peers_.push_back(member.id);
+  }
   tick_time_ = platform_.clock.get_time();
-  running_time_ = frozen_time_ = {};
-  is_degraded ? lateness_timer_.start(kLatenessTick) : lateness_timer_.cancel();
+  lateness_timer_.start(kLatenessTick);
+  probe_timer_.start(kEchoInterval);
 }
 
-void NodeProber::send_probe(NodeId node, double size_bytes) {
-  if (!send_times_.emplace(node, platform_.clock.get_time()).second) return;
-  const std::vector<std::byte> payload(static_cast<std::size_t>(std::clamp(size_bytes, 1.0, kMaxProbeBytes)));
-  messenger_.send(node, Request{Buffer::copy_from(payload)});
+void NodeProber::send_probe() {
+  if (peers_.empty()) return;
+  // The large probes have a link of their own, where the small ones do not lower their mean delay.
+  if (++probe_count_ % kProbesPerCycle != 0)
+    return messenger_.send(peers_[(1 + probe_count_ % 2) % peers_.size()], Echo{});
+  record_timer_lateness();
+  preemption_ratio_ = std::lerp(preemption_ratio_, measure_preemption(platform_.clock), kPreemptionWeight);
+  tick_time_ = platform_.clock.get_time();
+  messenger_.send(peers_.front(), Echo{.payload = create_large_probe()});
+  probe_disk();
 }
 
-void NodeProber::answer_probe(NodeId source, const Request& request) {
-  if (!lateness_timer_.is_pending()) return;
-  const TimePoint start_time = platform_.clock.get_time();
-  const Epoch epoch = messenger_.get_epoch();
+void NodeProber::probe_disk() {
+  if (std::exchange(is_writing_, true)) return;
   // A disk that fails at once delays nobody, and storage avoids it.
-  platform_.disk.write(kHealthProbeFileName, 0, {request.payload}, [=, this](std::error_code /*error*/) {
-    const Duration disk_delay = platform_.clock.get_time() - start_time;
-    if (epoch == messenger_.get_epoch()) {
-      const double cpu_delay = measure_cpu_delay();
-      messenger_.send(source, Reply{cpu_delay, disk_delay, platform_.clock.get_time() - start_time, request.payload});
-    }
-    platform_.disk.remove(kHealthProbeFileName, [](std::error_code /*error*/) {});
-  });
+  platform_.disk.write(kHealthProbeFileName, 0, {create_large_probe()},
+                       [this, start_time = platform_.clock.get_time()](std::error_code /*error*/) {
+                         meter_.add_disk_write(start_time, kLargeProbeBytes);
+                         platform_.disk.remove(kHealthProbeFileName,
+                                               [this](std::error_code /*error*/) { is_writing_ = false; });
+                       });
 }
 
 void NodeProber::record_timer_lateness() {
@@ -96,13 +101,12 @@ void NodeProber::record_timer_lateness() {
   lateness_timer_.start(kLatenessTick);
 }
 
-double NodeProber::measure_cpu_delay() {
+std::optional<double> NodeProber::take_stall_ratio() {
+  if (!lateness_timer_.is_pending()) return std::nullopt;
   record_timer_lateness();
-  const double freeze_delay = to_seconds(frozen_time_) / to_seconds(std::max(running_time_, kLatenessTick));
-  const double preemption_delay = measure_preemption(platform_.clock);
-  tick_time_ = platform_.clock.get_time();
+  const double freeze_ratio = to_seconds(frozen_time_) / to_seconds(std::max(running_time_, kLatenessTick));
   running_time_ = frozen_time_ = {};
-  return std::max(freeze_delay, preemption_delay);
+  return std::max(freeze_ratio, preemption_ratio_);
 }
 
 }  // namespace nudge

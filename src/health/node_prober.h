@@ -1,39 +1,38 @@
-// Measures the delays of a member that has no work, with a synthetic batch.
+// Gives a node without work a light synthetic load, so that its waits can still be measured.
 #pragma once
 
-#include <functional>
-#include <map>
+#include <vector>
 
-#include "health/wait_analysis.h"
-#include "transport/messenger.h"
+#include "health/wait_meter.h"
 
 namespace nudge {
 
 class NodeProber {
  public:
-  using ResultHandler = std::function<void(NodeId, const ResourceDelays&)>;
+  NodeProber(const Platform& platform, Messenger& messenger, WaitMeter& meter);
 
-  NodeProber(const Platform& platform, Messenger& messenger, ResultHandler on_result);
-
-  /// Discards the unanswered probes.
-  void on_view(bool is_degraded);
-  /// `node` receives, syncs and returns `size_bytes`. Does nothing while its previous probe is unanswered.
-  void send_probe(NodeId node, double size_bytes);
+  /// Probes while this node is degraded.
+  void on_view(const View& view);
+  /// Does nothing while the previous write is unfinished.
+  void probe_disk();
+  /// Returns the stalled time per running time since about the previous call, or nothing unless this node is degraded.
+  [[nodiscard]] std::optional<double> take_stall_ratio();
 
  private:
-  struct Request;
-  struct Reply;
+  struct Echo;
 
-  void answer_probe(NodeId source, const Request& request);
+  void send_probe();
   void record_timer_lateness();
-  [[nodiscard]] double measure_cpu_delay();
 
   const Platform& platform_;
   Messenger& messenger_;
-  ResultHandler on_result_;
-  std::map<NodeId, TimePoint> send_times_;
-  /// Runs only on a degraded node. It finds the freezes between two probes.
-  Timer lateness_timer_;
+  WaitMeter& meter_;
+  std::vector<NodeId> peers_;
+  std::size_t probe_count_ = 0;
+  Timer probe_timer_;
+  bool is_writing_ = false;
+  double preemption_ratio_ = 0;  ///< A moving average.
+  Timer lateness_timer_;         ///< Finds the freezes between two probes.
   TimePoint tick_time_;
   Duration running_time_{};
   Duration frozen_time_{};

@@ -1,6 +1,7 @@
 #include "health/wait_analysis.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace nudge {
 namespace {
@@ -10,141 +11,161 @@ namespace {
 /// A delay up to this multiple of the median is normal.
 constexpr double kOutlierFactor = 4;
 /// So is an excess delay that takes less than this share of the time.
-constexpr double kMinExcessFraction = 0.15;
-/// Halos, reductions and the log wait for a link too, but only batches are timed. Their share of the time counts this
-/// many times if their delay is this multiple of the normal limit.
-constexpr double kLinkTrafficFactor = 4;
+constexpr double kMinExcessFraction = 0.1;
 /// A probe must stay below this share of both limits.
-constexpr double kProbeLimitShare = 0.5;
+constexpr double kProbeLimitShare = 0.6;
+/// Every round deducts this from a node's loss.
+constexpr double kToleratedLossFraction = 0.05;
 /// The price of an exclusion: an epoch, and the moves of one node's tiles.
 constexpr double kExclusionSeconds = 0.5;
-/// A single stall, however long, spans at most two rounds.
-constexpr int kMinSuspectRoundCount = 3;
-/// Beyond this loss, a wrong exclusion costs less than waiting for the last of these rounds.
-constexpr double kUrgentLossSeconds = 2;
+/// More than a single stall spans.
+constexpr int kMinSuspectRoundCount = 4;
 /// The share of a node's lost time that a round without a loss keeps.
-constexpr double kLossDecay = 0.5;
-constexpr double kToleratedLossFraction = 0.03;
+constexpr double kLossDecay = 0.75;
+/// A disk that is busy for this share of the time cannot keep up, even if its writers have turned to other replicas.
+constexpr double kSaturatedFraction = 0.9;
 
-double compute_median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  const auto median = values.begin() + std::ssize(values) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
-}
+double get_units_per_second(const Wait& wait) { return wait.delay > 0 ? wait.time_fraction / wait.delay : 0; }
 
 }  // namespace
 
-bool TypicalNode::is_comparable(const ResourceDelays& probed_delays) const {
-  return std::ranges::all_of(kResources, [&](Resource resource) {
-    double interval = resource == Resource::kCpu ? 1 : batch_interval_seconds;
-    if (resource == Resource::kLink) interval /= kLinkTrafficFactor;
-    return probed_delays.at(resource) <=
-           kProbeLimitShare * (kOutlierFactor * delays.at(resource) + kMinExcessFraction * interval);
+std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>& samples) {
+  update_typical_node(samples);
+  excesses_.clear();
+  for (const auto& [node, sample] : samples) {
+    for (const auto& [resource, wait] :
+         {std::pair(Resource::kCpu, sample.cpu), std::pair(Resource::kDisk, sample.disk)}) {
+      if (const auto excess = find_excess(resource, wait, degraded_nodes_.contains(node)))
+        excesses_[node][resource] = *excess;
+    }
+  }
+  charge_links(samples);
+
+  const double seconds = to_seconds(kRoundDuration);
+  const std::map<NodeId, double> loss_fractions = estimate_loss_fractions(samples);
+  for (auto& [node, record] : records_) {
+    if (!loss_fractions.contains(node))
+      record.lost_seconds = kLossDecay * record.lost_seconds - kToleratedLossFraction * seconds;
+  }
+  std::erase_if(records_, [](const auto& entry) { return entry.second.lost_seconds <= 0; });
+  std::vector<Suspect> suspects;
+  for (const auto& [node, loss_fraction] : loss_fractions) {
+    NodeRecord& record = records_[node];
+    record.lost_seconds += loss_fraction * seconds;
+    for (const auto& [resource, excess] : excesses_.at(node)) {
+      Excess& sum = record.excess_sums[resource];
+      sum = {sum.time_fraction + excess.time_fraction, excess.delay_ratio};
+    }
+    if (++record.suspect_round_count >= kMinSuspectRoundCount && record.lost_seconds > kExclusionSeconds)
+      suspects.push_back(create_suspect(node, record));
+  }
+  std::ranges::stable_sort(suspects, std::greater{}, &Suspect::lost_seconds);
+  return suspects;
+}
+
+void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& samples) {
+  const auto list_values = [&](auto get_value) {
+    std::vector<double> values;
+    for (const auto& [node, sample] : samples) {
+      if (!degraded_nodes_.contains(node)) values.push_back(std::invoke(get_value, sample));
+    }
+    return values;
+  };
+  // Zero means that nothing was measured, as in a round that the whole cluster has spent waiting.
+  const auto update_median = [&](double& median, auto get_value) {
+    std::vector<double> values = list_values(get_value);
+    if (const std::size_t zero_count = std::erase(values, 0); values.size() > zero_count)
+      median = compute_median(std::move(values));
+  };
+  typical_.idle_fraction = compute_median(list_values(&WaitSample::idle_fraction));
+  typical_.delays[Resource::kCpu] = compute_median(list_values([](const auto& sample) { return sample.cpu.delay; }));
+  typical_.units_per_second[Resource::kCpu] = 0;
+  update_median(typical_.received_units_per_second, &WaitSample::received_units_per_second);
+  update_median(typical_.delays[Resource::kDisk], [](const auto& sample) { return sample.disk.delay; });
+  update_median(typical_.units_per_second[Resource::kDisk],
+                [](const auto& sample) { return get_units_per_second(sample.disk); });
+  update_median(typical_.delays[Resource::kLink], &WaitSample::median_link_delay);
+  update_median(typical_.units_per_second[Resource::kLink], [](const auto& sample) {
+    return sample.slowest_links.empty() ? 0 : get_units_per_second(sample.slowest_links.front().wait);
   });
 }
 
-double compute_cpu_delay(const WaitSample& sample) {
-  // The ratio of a node that hardly runs is noise.
-  const double running_fraction = 1.0 - sample.idle_fraction - sample.stalled_fraction;
-  return sample.stalled_fraction / std::max(running_fraction, kMinExcessFraction);
+std::optional<WaitAnalyzer::Excess> WaitAnalyzer::find_excess(Resource resource, Wait wait, bool is_probe) const {
+  const double limit_share = is_probe ? kProbeLimitShare : 1;
+  const double typical_delay = typical_.delays.at(resource);
+  if (wait.delay <= limit_share * kOutlierFactor * typical_delay) return std::nullopt;
+  const double units_per_second =
+      std::max(get_units_per_second(wait), is_probe ? typical_.units_per_second.at(resource) : 0);
+  const Excess excess{units_per_second * (wait.delay - typical_delay),
+                      resource == Resource::kCpu ? (1 + wait.delay) / (1 + typical_delay) : wait.delay / typical_delay};
+  return excess.time_fraction > limit_share * kMinExcessFraction ? std::optional(excess) : std::nullopt;
 }
 
-std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>& samples, Duration duration) {
-  update_typical_load(samples);
-  update_waits(samples);
-  double task_fraction_sum = 0;
-  for (const auto& [node, sample] : samples) task_fraction_sum += sample.task_fraction;
-
-  const double seconds = to_seconds(duration);
-  suspects_.clear();
-  std::vector<Suspect> confirmed;
+/// A slow node delays its links to all peers, in this round or over several. So each slow link is charged to the end
+/// with more such evidence.
+void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
+  // A node with more traffic than the others, such as a tree parent, has longer queues without being slow.
+  const auto get_load_factor = [&](NodeId node) {
+    return samples.contains(node)
+               ? samples.at(node).received_units_per_second / (typical_.received_units_per_second + 1)
+               : 1;
+  };
+  std::vector<std::tuple<NodeId, NodeId, Excess>> slow_links;
+  std::map<NodeId, double> evidence;
+  for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / to_seconds(kRoundDuration);
+  for (const NodeId node : degraded_nodes_) evidence[node] = std::numeric_limits<double>::infinity();
   for (const auto& [node, sample] : samples) {
-    NodeRecord& record = records_[node];
-    const auto suspect = evaluate_node(node, task_fraction_sum > 0 ? sample.task_fraction / task_fraction_sum : 0);
-    if (!suspect) {
-      record.lost_seconds = std::max(kLossDecay * record.lost_seconds - kToleratedLossFraction * seconds, 0.0);
-      if (record.lost_seconds == 0) record.suspect_round_count = 0;
-      continue;
-    }
-    suspects_.push_back(*suspect);
-    record.lost_seconds += suspect->net_loss_fraction * seconds;
-    const int min_round_count = kMinSuspectRoundCount - (record.lost_seconds > kUrgentLossSeconds ? 1 : 0);
-    if (++record.suspect_round_count >= min_round_count && record.lost_seconds > kExclusionSeconds)
-      confirmed.push_back(*suspect);
-  }
-  std::ranges::stable_sort(confirmed, std::greater{}, &Suspect::net_loss_fraction);
-  return confirmed;
-}
-
-void WaitAnalyzer::update_typical_load(const std::map<NodeId, WaitSample>& samples) {
-  std::vector<double> idle_fractions;
-  std::vector<double> batch_sizes;
-  std::vector<double> batch_intervals;
-  for (const auto& [node, sample] : samples) {
-    idle_fractions.push_back(sample.idle_fraction);
-    for (const ReplicaSample& replica : sample.replicas) {
-      batch_sizes.push_back(replica.batch_bytes);
-      if (replica.wait_fraction > 0)
-        batch_intervals.push_back((replica.link_seconds + replica.disk_seconds) / replica.wait_fraction);
+    for (auto [peer, wait] : sample.slowest_links) {
+      const bool is_probe = degraded_nodes_.contains(node) || degraded_nodes_.contains(peer);
+      wait.delay /= static_cast<float>(std::max({get_load_factor(node), get_load_factor(peer), 1.0}));
+      const std::optional<Excess> excess = find_excess(Resource::kLink, wait, is_probe);
+      if (!excess) continue;
+      slow_links.emplace_back(peer, node, *excess);
+      for (const NodeId end : {peer, node}) evidence[end] += excess->time_fraction;
     }
   }
-  typical_.idle_fraction = compute_median(std::move(idle_fractions));
-  typical_.batch_bytes = compute_median(std::move(batch_sizes));
-  typical_.batch_interval_seconds = compute_median(std::move(batch_intervals));
+  for (const auto& [source, destination, excess] : slow_links) {
+    Excess& charged = excesses_[evidence[source] >= evidence[destination] ? source : destination][Resource::kLink];
+    charged = std::max(charged, excess);
+  }
 }
 
-/// A slow link delays the batches at both of its ends. So a node is charged only the delay that all of its replicas, or
-/// all of its writers, have in common.
-void WaitAnalyzer::update_waits(const std::map<NodeId, WaitSample>& samples) {
-  std::map<NodeId, std::vector<Wait>> inbound_waits;
-  std::map<NodeId, std::vector<Wait>> outbound_waits;
+/// The share of the cluster's time that waits for a member, less its share of the work and the tolerance, if positive.
+std::map<NodeId, double> WaitAnalyzer::estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const {
+  double task_fraction_sum = std::numeric_limits<double>::min();
+  double max_storage_idle_fraction = 0;
   for (const auto& [node, sample] : samples) {
-    records_[node].waits[Resource::kCpu] = {compute_cpu_delay(sample), sample.stalled_fraction};
-    for (const ReplicaSample& replica : sample.replicas) {
-      const double total_seconds = replica.link_seconds + replica.disk_seconds;
-      if (total_seconds <= 0) continue;
-      // A writer with more bytes than the others is overloaded, which is for the balancer to correct.
-      const double load_factor = std::max(replica.batch_bytes / (typical_.batch_bytes + 1), 1.0);
-      const auto create_wait = [&](double seconds) {
-        return Wait{seconds / load_factor, replica.wait_fraction * seconds / total_seconds};
-      };
-      if (replica.replica == node) {
-        records_[node].waits[Resource::kDisk] = create_wait(replica.disk_seconds);
-      } else {
-        outbound_waits[node].push_back(create_wait(replica.link_seconds));
-        inbound_waits[replica.replica].push_back(create_wait(replica.link_seconds));
+    task_fraction_sum += sample.task_fraction;
+    max_storage_idle_fraction = std::max<double>(max_storage_idle_fraction, sample.storage_idle_fraction);
+  }
+  std::map<NodeId, double> loss_fractions;
+  for (const auto& [node, excesses] : excesses_) {
+    if (degraded_nodes_.contains(node)) continue;
+    const WaitSample sample = samples.contains(node) ? samples.at(node) : WaitSample{};
+    double awaited_fraction = 0;
+    for (const auto& [resource, excess] : excesses) {
+      // A delay costs nothing while the other nodes have work, nor does a slow CPU that is as idle as they are.
+      double idle_fraction = typical_.idle_fraction - (resource == Resource::kCpu ? sample.idle_fraction : 0);
+      if (resource == Resource::kDisk) {
+        idle_fraction =
+            excess.time_fraction > kSaturatedFraction ? 1 : std::min(idle_fraction, max_storage_idle_fraction);
       }
+      awaited_fraction = std::max(awaited_fraction, std::min(excess.time_fraction, idle_fraction));
     }
+    const double work_share =
+        std::min(sample.task_fraction / task_fraction_sum, 1.0 / static_cast<double>(samples.size()));
+    const double loss_fraction = awaited_fraction - work_share - kToleratedLossFraction;
+    if (loss_fraction > 0) loss_fractions[node] = loss_fraction;
   }
-  std::map<Resource, std::vector<double>> delays;
-  for (const auto& [node, sample] : samples) {
-    std::vector<Wait> common_waits;
-    for (const std::vector<Wait>* waits : {&inbound_waits[node], &outbound_waits[node]}) {
-      if (waits->size() > 1) common_waits.push_back(std::ranges::min(*waits));
-    }
-    if (!common_waits.empty()) records_[node].waits[Resource::kLink] = std::ranges::max(common_waits);
-    for (const auto& [resource, wait] : records_[node].waits) delays[resource].push_back(wait.delay);
-  }
-  for (const Resource resource : kResources) typical_.delays[resource] = compute_median(std::move(delays[resource]));
+  return loss_fractions;
 }
 
-std::optional<Suspect> WaitAnalyzer::evaluate_node(NodeId node, double work_share) {
-  Suspect suspect{node};
-  double max_excess_fraction = 0;
-  for (const auto& [resource, wait] : records_[node].waits) {
-    const double typical_delay = typical_.delays[resource];
-    if (wait.delay <= kOutlierFactor * typical_delay) continue;
-    double excess_fraction = wait.time_fraction * (1 - typical_delay / wait.delay);
-    if (resource == Resource::kLink && wait.delay > kOutlierFactor * kLinkTrafficFactor * typical_delay)
-      excess_fraction = std::min(kLinkTrafficFactor * excess_fraction, 1.0);
-    if (excess_fraction < kMinExcessFraction) continue;
-    if (excess_fraction > kOutlierFactor * max_excess_fraction) suspect = {node, resource, wait.delay};
-    max_excess_fraction = std::max(max_excess_fraction, excess_fraction);
-  }
-  // A delay costs nothing while the other nodes have work.
-  suspect.net_loss_fraction = std::min(max_excess_fraction, typical_.idle_fraction) - work_share;
-  return suspect.net_loss_fraction > kToleratedLossFraction ? std::optional(suspect) : std::nullopt;
+/// A stalled CPU also delays the node's writes and messages, so it is named even if it explains only a part.
+Suspect WaitAnalyzer::create_suspect(NodeId node, const NodeRecord& record) {
+  const auto [resource, excess] = *std::ranges::max_element(record.excess_sums, {}, [](const auto& entry) {
+    return entry.second.time_fraction * (entry.first == Resource::kCpu ? kOutlierFactor : 1);
+  });
+  return {node, resource, excess.delay_ratio, record.lost_seconds};
 }
 
 }  // namespace nudge

@@ -1,73 +1,69 @@
-// From one sample of each active member to the time that the cluster loses to each of them. It does no I/O.
+// From one sample of each member to the time that the cluster loses to each of them. It does no I/O.
 #pragma once
 
-#include <array>
 #include <map>
+#include <set>
 #include <vector>
 
-#include "collective/view.h"
-#include "storage/wait_observer.h"
+#include "health/wait_meter.h"
 
 namespace nudge {
-
-/// A slow resource also lengthens the measured delays of those after it.
-inline constexpr std::array kResources{Resource::kCpu, Resource::kDisk, Resource::kLink};
-
-/// For the CPU, stalled seconds per running second. For the disk and the link, seconds per batch of records.
-using ResourceDelays = std::map<Resource, double>;
-
-/// The medians over the active members.
-struct TypicalNode {
-  ResourceDelays delays;
-  double batch_bytes = 0;
-  double batch_interval_seconds = 0;
-  double idle_fraction = 0;
-
-  /// True if a node with `probed_delays` would be clearly below the limits of a Suspect under this node's load.
-  [[nodiscard]] bool is_comparable(const ResourceDelays& probed_delays) const;
-};
 
 /// A member without which the cluster would be faster.
 struct Suspect {
   NodeId node;
   Resource resource = Resource::kNone;
-  double delay = 0;
-  /// The share of the cluster's time that waits for the node, less the node's share of the work.
-  double net_loss_fraction = 0;
+  double delay_ratio = 0;  ///< To the median.
+  double lost_seconds = 0;
 };
-
-[[nodiscard]] double compute_cpu_delay(const WaitSample& sample);
 
 class WaitAnalyzer {
  public:
-  /// `samples` is not empty, and covers `duration`. Returns the members that have by now cost more than their
-  /// exclusion would, the most costly first.
-  [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples, Duration duration);
-  /// As of the last round.
-  [[nodiscard]] const TypicalNode& get_typical_node() const { return typical_; }
-  /// Of the last round alone.
-  [[nodiscard]] const std::vector<Suspect>& get_suspects() const { return suspects_; }
+  /// Rounds are this far apart.
+  static constexpr Duration kRoundDuration = std::chrono::seconds(1);
+
+  /// The samples of `degraded_nodes` measure their probes.
+  explicit WaitAnalyzer(std::set<NodeId> degraded_nodes = {}) : degraded_nodes_(std::move(degraded_nodes)) {}
+
+  /// Returns the active members that have by now cost more than their exclusion would, the most costly first.
+  [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples);
+  /// Whether the delays of a degraded member in the last round would be clearly harmless under the typical load.
+  [[nodiscard]] bool has_passed_probes(NodeId node) const { return !excesses_.contains(node); }
+  /// The median of the last round.
+  [[nodiscard]] double get_idle_fraction() const { return typical_.idle_fraction; }
 
  private:
-  struct Wait {
-    double delay = 0;
+  /// Medians over the active members.
+  struct TypicalNode {
+    std::map<Resource, double> delays;
+    std::map<Resource, double> units_per_second;
+    double idle_fraction = 0;
+    double received_units_per_second = 0;
+  };
+  /// The part of a Wait that a typical node would not have caused.
+  struct Excess {
     double time_fraction = 0;
-    friend auto operator<=>(const Wait&, const Wait&) = default;
+    double delay_ratio = 0;
+    friend auto operator<=>(const Excess&, const Excess&) = default;
   };
+  using Excesses = std::map<Resource, Excess>;
+  /// Since `lost_seconds` was zero.
   struct NodeRecord {
-    /// A round without a measurement keeps the last one, since writers avoid a replica that has timed out.
-    std::map<Resource, Wait> waits;
     double lost_seconds = 0;
-    int suspect_round_count = 0;  ///< Since `lost_seconds` was zero.
+    int suspect_round_count = 0;
+    Excesses excess_sums;  ///< With the latest `delay_ratio`.
   };
 
-  void update_typical_load(const std::map<NodeId, WaitSample>& samples);
-  void update_waits(const std::map<NodeId, WaitSample>& samples);
-  [[nodiscard]] std::optional<Suspect> evaluate_node(NodeId node, double work_share);
+  void update_typical_node(const std::map<NodeId, WaitSample>& samples);
+  [[nodiscard]] std::optional<Excess> find_excess(Resource resource, Wait wait, bool is_probe) const;
+  void charge_links(const std::map<NodeId, WaitSample>& samples);
+  [[nodiscard]] std::map<NodeId, double> estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const;
+  [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);
 
-  std::map<NodeId, NodeRecord> records_;
+  std::set<NodeId> degraded_nodes_;
   TypicalNode typical_;
-  std::vector<Suspect> suspects_;
+  std::map<NodeId, Excesses> excesses_;  ///< Of the last round.
+  std::map<NodeId, NodeRecord> records_;
 };
 
 }  // namespace nudge

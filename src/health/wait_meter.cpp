@@ -1,41 +1,136 @@
 #include "health/wait_meter.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
 
 namespace nudge {
+namespace {
 
-void WaitMeter::add_replica_wait(const ReplicaWait& wait) {
-  auto& [sum, wait_count] = replicas_[wait.replica];
-  sum.delay += wait.delay;
-  sum.disk_delay += std::clamp(wait.disk_delay, Duration::zero(), wait.delay);
-  sum.wait_time += wait.wait_time;
-  sum.batch_bytes += wait.batch_bytes;
-  ++wait_count;
+constexpr double kBytesPerUnit = 256 << 10;
+constexpr Duration kClockDifferenceLifetime = std::chrono::seconds(30);
+constexpr std::size_t kReportedLinkCount = 2;
+/// The task slowdown is the median over this many peers, the most recently compared ones.
+constexpr std::size_t kComparedPeerCount = 3;
+/// Healthy processors differ by this much, and tile moves and loans absorb it.
+constexpr double kToleratedTaskSlowdown = 2.3;
+
+}  // namespace
+
+double compute_median(std::vector<double> values) {
+  if (values.empty()) return 0;
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
 }
 
-WaitSample WaitMeter::take_sample(const NodeCounters& counters) {
+void TransferMeter::add_transfer(TimePoint start_time, TimePoint now, std::uint64_t size_bytes) {
+  unit_count_ += (start_time > end_time_ ? 1 : 0) + static_cast<double>(size_bytes) / kBytesPerUnit;
+  busy_time_ += now - std::max(start_time, end_time_);
+  end_time_ = now;
+}
+
+Wait TransferMeter::take_wait(double seconds) {
+  const double busy_seconds = to_seconds(std::exchange(busy_time_, {}));
+  return {static_cast<float>(busy_seconds / std::max(std::exchange(unit_count_, 0), 1.0)),
+          static_cast<float>(std::min(busy_seconds / seconds, 1.0))};
+}
+
+void WaitMeter::on_view(const ViewPointer& view) {
+  view_ = view;
+  std::erase_if(peers_, [&](const auto& entry) { return !view->find_rank(entry.first); });
+}
+
+MessageTimes WaitMeter::create_message_times(NodeId destination) {
+  const auto peer = peers_.find(destination);
+  return {platform_.clock.get_time().time_since_epoch(),
+          peer == peers_.end() ? std::nullopt : peer->second.min_clock_difference};
+}
+
+void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) {
+  if (!view_ || !view_->find_rank(source)) return;
+  const TimePoint now = platform_.clock.get_time();
+  const Duration clock_difference = now.time_since_epoch() - times.send_time;
+  Peer& peer = peers_[source];
+  if (clock_difference < peer.min_clock_difference.value_or(Duration::max())) {
+    peer.min_clock_difference = clock_difference;
+    peer.expiry_time = now + kClockDifferenceLifetime;
+  }
+  if (!times.min_clock_difference) return;
+  const Duration delay = std::max(clock_difference + *times.min_clock_difference, Duration::zero());
+  peer.messages.add_transfer(now - delay, now, size_bytes);
+}
+
+void WaitMeter::add_disk_write(TimePoint start_time, std::uint64_t size_bytes) {
+  disk_writes_.add_transfer(start_time, platform_.clock.get_time(), size_bytes);
+}
+
+void WaitMeter::add_task_times(NodeId peer, double own_seconds, double peer_seconds) {
+  if (own_seconds <= 0 || peer_seconds <= 0 || peer == platform_.process.get_node_id()) return;
+  const double log_ratio = std::log(own_seconds / peer_seconds);
+  Peer& record = peers_[peer];
+  record.log_task_ratio = std::midpoint(record.log_task_ratio.value_or(log_ratio), log_ratio);
+  record.comparison_number = ++comparison_count_;
+}
+
+double WaitMeter::estimate_task_slowdown() const {
+  std::map<std::uint64_t, double, std::greater<>> log_ratios;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.log_task_ratio) log_ratios[peer.comparison_number] = *peer.log_task_ratio;
+  }
+  std::vector<double> recent(kComparedPeerCount);
+  std::ranges::copy(std::views::take(std::views::values(log_ratios), kComparedPeerCount), recent.begin());
+  const double slowdown = std::exp(compute_median(std::move(recent)));
+  return slowdown > kToleratedTaskSlowdown ? slowdown : 1;
+}
+
+WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio) {
   const IdleTimes& idle = counters.idle_times;
   const Reading end{platform_.clock.get_time(),
-                    idle.halo_wait + idle.reduction_wait + idle.no_work + idle.storage + idle.recovery,
+                    idle.halo_wait + idle.reduction_wait + idle.no_work + idle.storage + idle.recovery, idle.storage,
                     platform_.process.get_cpu_time(), counters.task_cpu_time};
   const Reading start = std::exchange(start_, end);
   const double seconds = to_seconds(std::max(end.time - start.time, Duration(1)));
-  const auto compute_fraction = [&](Duration time, std::size_t thread_count) {
-    return static_cast<float>(std::clamp(to_seconds(time) / seconds / static_cast<double>(thread_count), 0.0, 1.0));
+  const auto compute_fraction = [&](Duration Reading::*time) {
+    const auto worker_count = static_cast<double>(platform_.executor.get_worker_count());
+    return static_cast<float>(std::clamp(to_seconds(end.*time - start.*time) / seconds / worker_count, 0.0, 1.0));
   };
-  const std::size_t worker_count = platform_.executor.get_worker_count();
-  WaitSample sample{platform_.process.get_node_id(), compute_fraction(end.idle_time - start.idle_time, worker_count)};
-  const float running_fraction = compute_fraction(end.process_cpu_time - start.process_cpu_time, worker_count);
-  sample.stalled_fraction = std::max(1 - sample.idle_fraction - running_fraction, 0.0F);
-  sample.task_fraction = compute_fraction(end.task_cpu_time - start.task_cpu_time, worker_count);
-  for (const auto& [replica, total] : std::exchange(replicas_, {})) {
-    const auto count = static_cast<float>(total.wait_count);
-    const ReplicaWait& sum = total.sum;
-    sample.replicas.push_back({replica, static_cast<float>(to_seconds(sum.delay - sum.disk_delay)) / count,
-                               static_cast<float>(to_seconds(sum.disk_delay)) / count,
-                               static_cast<float>(sum.batch_bytes) / count, compute_fraction(sum.wait_time, 1)});
-  }
+  const double task_slowdown = estimate_task_slowdown();
+  WaitSample sample{platform_.process.get_node_id(), compute_fraction(&Reading::idle_time),
+                    compute_fraction(&Reading::storage_idle_time),
+                    static_cast<float>(compute_fraction(&Reading::task_cpu_time) / task_slowdown)};
+
+  // The ratio of a node that hardly runs is noise.
+  constexpr double kMinRunningFraction = 0.15;
+  const double busy_fraction = probed_stall_ratio ? 1 : 1 - sample.idle_fraction;
+  const double running_fraction = compute_fraction(&Reading::process_cpu_time);
+  stall_ratio_ = probed_stall_ratio.value_or(std::max(busy_fraction - running_fraction, 0.0) /
+                                             std::max(running_fraction, kMinRunningFraction));
+  const double slowdown = (1 + stall_ratio_) * task_slowdown;
+  sample.cpu = {static_cast<float>(slowdown - 1), static_cast<float>(busy_fraction * (1 - 1 / slowdown))};
+
+  is_disk_wait_stale_ = disk_writes_.get_unit_count() == 0;
+  if (!is_disk_wait_stale_) disk_wait_ = disk_writes_.take_wait(seconds);
+  sample.disk = disk_wait_;
+  add_link_waits(seconds, sample);
   return sample;
+}
+
+void WaitMeter::add_link_waits(double seconds, WaitSample& sample) {
+  std::vector<PeerWait>& links = sample.slowest_links;
+  std::vector<double> delays;
+  for (auto& [id, peer] : peers_) {
+    if (start_.time > peer.expiry_time) peer.min_clock_difference.reset();
+    if (peer.messages.get_unit_count() == 0) continue;
+    sample.received_units_per_second += static_cast<float>(peer.messages.get_unit_count() / seconds);
+    links.push_back({id, peer.messages.take_wait(seconds)});
+    delays.push_back(links.back().wait.delay);
+  }
+  sample.median_link_delay = static_cast<float>(compute_median(std::move(delays)));
+  std::ranges::stable_sort(links, std::greater{},
+                           [](const PeerWait& link) { return link.wait.delay * link.wait.time_fraction; });
+  links.resize(std::min(links.size(), kReportedLinkCount));
 }
 
 }  // namespace nudge

@@ -1,38 +1,111 @@
-// Measures one node's WaitSamples.
+// Measures how long one node waits for its CPU, its disk and the messages of each peer.
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "base/counters.h"
-#include "platform/platform.h"
-#include "storage/wait_observer.h"
+#include "collective/view.h"
+#include "transport/messenger.h"
 
 namespace nudge {
 
-class WaitMeter {
+struct Wait {
+  /// For the CPU, lost seconds per second of computation. For a disk or a link, seconds per unit of TransferMeter.
+  float delay = 0;
+  float time_fraction = 0;  ///< Of the sample's duration.
+  NUDGE_FIELDS(delay, time_fraction)
+};
+
+struct PeerWait {
+  NodeId peer;
+  Wait wait;
+  NUDGE_FIELDS(peer, wait)
+};
+
+/// What one node has waited for since its previous sample. The fractions are of its workers' elapsed time.
+struct WaitSample {
+  NodeId node;
+  float idle_fraction = 0;
+  float storage_idle_fraction = 0;
+  float task_fraction = 0;
+  Wait cpu;
+  Wait disk;
+  float received_units_per_second = 0;
+  float median_link_delay = 0;
+  std::vector<PeerWait> slowest_links;  ///< Incoming.
+  NUDGE_FIELDS(node, idle_fraction, storage_idle_fraction, task_fraction, cpu, disk, received_units_per_second,
+               median_link_delay, slowest_links)
+};
+
+/// The lower median, or 0 if `values` is empty.
+[[nodiscard]] double compute_median(std::vector<double> values);
+
+/// Sums the time in which any transfer is under way. Each burst of overlapping transfers counts as one unit, and so do
+/// each 256 KiB, so that the delay of a unit is about the same for small and large transfers.
+class TransferMeter {
+ public:
+  void add_transfer(TimePoint start_time, TimePoint now, std::uint64_t size_bytes);
+  [[nodiscard]] double get_unit_count() const { return unit_count_; }
+  /// Of the transfers since the previous call, which was `seconds` ago.
+  Wait take_wait(double seconds);
+
+ private:
+  TimePoint end_time_;
+  Duration busy_time_{};
+  double unit_count_ = 0;
+};
+
+class WaitMeter final : public MessageObserver {
  public:
   explicit WaitMeter(const Platform& platform) : platform_(platform) {}
 
-  void add_replica_wait(const ReplicaWait& wait);
-  /// Returns the sample since the previous call. The idle times of `counters` are up to date.
-  WaitSample take_sample(const NodeCounters& counters);
-  [[nodiscard]] Duration get_sample_duration() const { return platform_.clock.get_time() - start_.time; }
+  void on_view(const ViewPointer& view);
+
+  [[nodiscard]] MessageTimes create_message_times(NodeId destination) override;
+  void on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) override;
+  /// For a write that has just been synced.
+  void add_disk_write(TimePoint start_time, std::uint64_t size_bytes);
+  /// The CPU times of one task on this node and on `peer`. Zero if unknown.
+  void add_task_times(NodeId peer, double own_seconds, double peer_seconds);
+
+  /// Returns the sample since the previous call. The idle times of `counters` are up to date. A node without tasks
+  /// passes the time for which its probes were stalled, per second that they ran.
+  WaitSample take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio = {});
+  /// In the last sample: the time in which a worker had a job but no core, per second that it ran.
+  [[nodiscard]] double get_stall_ratio() const { return stall_ratio_; }
+  /// True if the last sample repeats an earlier wait for the disk, since no write has finished.
+  [[nodiscard]] bool is_disk_wait_stale() const { return is_disk_wait_stale_; }
 
  private:
   struct Reading {
     TimePoint time;
     Duration idle_time{};
+    Duration storage_idle_time{};
     Duration process_cpu_time{};
     Duration task_cpu_time{};
   };
-  struct ReplicaTotal {
-    ReplicaWait sum;
-    std::uint64_t wait_count = 0;
+  struct Peer {
+    /// See MessageTimes. It expires, because clocks drift.
+    std::optional<Duration> min_clock_difference;
+    TimePoint expiry_time;
+    TransferMeter messages;
+    std::optional<double> log_task_ratio;  ///< A moving average.
+    std::uint64_t comparison_number = 0;   ///< Of its last task.
   };
 
+  void add_link_waits(double seconds, WaitSample& sample);
+  [[nodiscard]] double estimate_task_slowdown() const;
+
   const Platform& platform_;
+  ViewPointer view_;
   Reading start_;
-  std::map<NodeId, ReplicaTotal> replicas_;
+  std::map<NodeId, Peer> peers_;
+  std::uint64_t comparison_count_ = 0;
+  double stall_ratio_ = 0;
+  TransferMeter disk_writes_;
+  Wait disk_wait_;
+  bool is_disk_wait_stale_ = false;
 };
 
 }  // namespace nudge

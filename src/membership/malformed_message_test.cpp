@@ -37,7 +37,7 @@ class MalformedMessageTest : public testing::Test {
       for (MachineIndex destination = 0; destination < kNodeCount; ++destination) {
         if (destination == source) continue;
         network.send(cluster_.get_node(destination)->get_id(), traits.lane, traits.get_type(),
-                     encode(Epoch{}, fields...));
+                     encode(MessageTimes{}, Epoch{}, fields...));
       }
     }
     cluster_.get_simulator().run_for(5ms);

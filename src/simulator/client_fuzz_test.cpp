@@ -48,7 +48,7 @@ class FuzzingClient {
 
   template <typename Request>
   void send_mutation(const Request& request) {
-    const Buffer bytes = mutate_bytes(flatten_chain(encode(Epoch{}, request)), random_);
+    const Buffer bytes = mutate_bytes(flatten_chain(encode(MessageTimes{}, Epoch{}, request)), random_);
     if constexpr (std::is_same_v<Request, CommandRequest>) {
       // A valid stop would rightly end the run.
       if (bytes.get_bytes()[sizeof(Epoch) + sizeof(request.request_id)] == std::byte{0}) return;

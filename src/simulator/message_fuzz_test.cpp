@@ -18,11 +18,14 @@ class FuzzingNetwork final : public Network {
   void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override {
     inner_.send(destination, lane, type, payload);
     const Buffer bytes = flatten_chain(payload);
-    if (bytes.size() <= sizeof(Epoch) || (!fuzzed_types_.insert(type).second && random_() % 4 != 0)) return;
-    const Buffer fields = bytes.slice(sizeof(Epoch), bytes.size() - sizeof(Epoch));
-    const Buffer epoch = bytes.slice(0, sizeof(Epoch));
-    inner_.send(destination, lane, type, {epoch, fields.slice(0, random_() % fields.size())});
-    inner_.send(destination, lane, type, {epoch, mutate_bytes(fields, random_), trailer_});
+    Decoder decoder(payload);
+    std::pair<MessageTimes, Epoch> header_fields;
+    decoder(header_fields);
+    const Buffer header = bytes.slice(0, bytes.size() - decoder.get_remaining_bytes());
+    if (bytes.size() == header.size() || (!fuzzed_types_.insert(type).second && random_() % 4 != 0)) return;
+    const Buffer fields = bytes.slice(header.size(), bytes.size() - header.size());
+    inner_.send(destination, lane, type, {header, fields.slice(0, random_() % fields.size())});
+    inner_.send(destination, lane, type, {header, mutate_bytes(fields, random_), trailer_});
   }
 
   void set_handler(NetworkHandler& handler) override { inner_.set_handler(handler); }

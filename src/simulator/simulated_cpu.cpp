@@ -233,6 +233,7 @@ void SimulatedCpu::resume() {
   if (!pause_time_) return;
   const Duration pause_duration = timeline_.get_time() - *pause_time_;
   pause_time_.reset();
+  next_stall_time_ += pause_duration;
   next_stall_time_ += pause_duration;  // A stall during the pause would delay the workers twice.
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (workers_[index].is_awake) workers_[index].busy_until += pause_duration;

@@ -6,7 +6,6 @@ namespace {
 /// A node without patches may never report, so a parent does not wait longer than this for all of its children.
 constexpr Duration kForwardTimeout = std::chrono::milliseconds(20);
 
-/// Leaves out the wait samples, which grow with the subtree.
 StepReport merge_reports(Step step, const std::map<NodeId, StepReport>& reports) {
   StepReport total{step};
   for (const auto& [source, report] : reports) {
@@ -16,12 +15,6 @@ StepReport merge_reports(Step step, const std::map<NodeId, StepReport>& reports)
     if (!total.reductions) total.reductions = report.reductions;
   }
   return total;
-}
-
-std::vector<WaitSample> collect_wait_samples(const std::map<NodeId, StepReport>& reports) {
-  std::vector<WaitSample> samples;
-  for (const auto& [source, report] : reports) std::ranges::copy(report.wait_samples, std::back_inserter(samples));
-  return samples;
 }
 
 bool is_report_complete(const StepReport& total) {
@@ -101,9 +94,6 @@ void CommitReporter::report_synced_steps(
     local.is_reported = true;
     local.report.step = step;
     local.report.work.summaries = validator_.create_local_report(step);
-    if (context_.wait_observer != nullptr && local.report.wait_samples.empty()) {
-      if (auto sample = context_.wait_observer->take_sample()) local.report.wait_samples.push_back(std::move(*sample));
-    }
     add_report(context_.messenger.get_self(), local.report);
   }
 }
@@ -127,9 +117,7 @@ void CommitReporter::add_report(NodeId source, StepReport report) {
 void CommitReporter::forward_report(Step step, Aggregate& aggregate) {
   aggregate.is_forwarded = true;
   if (!context_.tree.parent) return;
-  StepReport total = merge_reports(step, aggregate.reports);
-  total.wait_samples = collect_wait_samples(aggregate.reports);
-  context_.messenger.send(*context_.tree.parent, total);
+  context_.messenger.send(*context_.tree.parent, merge_reports(step, aggregate.reports));
 }
 
 void CommitReporter::propose_complete_steps() {
@@ -161,8 +149,6 @@ void CommitReporter::propose_complete_steps() {
       context_.control.propose_commit(context_.view->get_epoch(), std::move(commit));
     }
     proposed_step_ = total.step;
-    if (context_.wait_observer != nullptr)
-      context_.wait_observer->on_samples(collect_wait_samples(next->second.reports));
   }
 }
 

@@ -18,8 +18,7 @@ struct StepReport {
   FinishedWork work;
   std::optional<std::vector<ReductionResult>> reductions;
   std::uint32_t domain_count = kReplicaCount;  ///< The fewest failure domains that hold one of the records.
-  std::vector<WaitSample> wait_samples;
-  NUDGE_FIELDS(step, tally, work, reductions, domain_count, wait_samples)
+  NUDGE_FIELDS(step, tally, work, reductions, domain_count)
 };
 
 class CommitReporter {

@@ -74,8 +74,7 @@ struct AppendReply {
   bool is_stored = false;   ///< Everything before end_offset is synced, and none of it is known to be corrupt.
   std::string disk_error;   ///< Set if the disk is full or failing.
   bool is_corrupt = false;  ///< The batch does not match its hashes, as disk_error says.
-  Duration disk_delay{};    ///< From the arrival of the batch to its sync.
-  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error, is_corrupt, disk_delay)
+  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error, is_corrupt)
 };
 
 struct RepairReply {

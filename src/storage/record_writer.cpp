@@ -285,7 +285,7 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   const SegmentPointer segment = found->second;
   if (reply.is_stored) {
     const std::uint64_t previous_offset = segment->get_synced_offset();
-    segment->acknowledge_batches(source, reply.end_offset, reply.disk_delay);
+    segment->acknowledge_batches(source, reply.end_offset);
     segment->send_batches();
     if (segment->get_synced_offset() != previous_offset) on_progress_();
     return;
@@ -332,10 +332,7 @@ bool RecordWriter::demote_slow_replicas(const ReplicatedSegment& segment) {
   const std::vector<NodeId> slow_replicas = segment.find_slow_replicas(selector_.get_backoff_factor());
   if (slow_replicas.empty()) return false;
   if (selector_.has_replacement(segment.get_replicas(), slow_replicas, Suitability::kSlow)) {
-    for (const NodeId id : slow_replicas) {
-      selector_.avoid_slow(id);
-      segment.report_timeout(id);
-    }
+    for (const NodeId id : slow_replicas) selector_.avoid_slow(id);
     return true;
   }
   if (segment.find_slow_replicas(kUnresponsiveTimeoutFactor).empty() ||

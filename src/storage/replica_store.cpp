@@ -98,12 +98,13 @@ void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& h
   const TimePoint start_time = context_.platform.clock.get_time();
   disk_.write_verified(format_segment_name(header.segment), offset, std::move(bytes), {verify_bytes, is_own},
                        [=, this](std::error_code error) {
-                         finish_append(*verified_header, error, is_own,
-                                       context_.platform.clock.get_time() - start_time);
+                         if (context_.wait_observer != nullptr)
+                           context_.wait_observer->on_write(start_time, size_bytes);
+                         finish_append(*verified_header, error, is_own);
                        });
 }
 
-void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error, bool is_own, Duration disk_delay) {
+void ReplicaStore::finish_append(const BatchHeader& header, std::error_code error, bool is_own) {
   const bool is_corrupt = error == std::errc::illegal_byte_sequence;
   const BatchLocation& batch = header.location;
   const auto requesters = unfinished_appends_.extract({header.segment, batch.offset});
@@ -111,7 +112,7 @@ void ReplicaStore::finish_append(const BatchHeader& header, std::error_code erro
   if (is_own || !is_corrupt) index_written_batch(header, error);
   const std::string disk_error = is_corrupt ? kCorruptBatchError : error.message();
   for (const Requester& requester : requesters.mapped())
-    send_append_reply(requester, header, error ? disk_error : "", is_corrupt, disk_delay);
+    send_append_reply(requester, header, error ? disk_error : "", is_corrupt);
 }
 
 void ReplicaStore::index_written_batch(const BatchHeader& header, std::error_code error) {
@@ -135,14 +136,13 @@ void ReplicaStore::check_all_segments() {
 }
 
 void ReplicaStore::send_append_reply(const Requester& requester, const BatchHeader& header,
-                                     const std::string& disk_error, bool is_corrupt, Duration disk_delay) {
+                                     const std::string& disk_error, bool is_corrupt) {
   if (context_.find_member(requester.id) == nullptr) return;
   if (requester.is_repair) return context_.messenger.send(requester.id, RepairReply{disk_error.empty()});
   const std::uint64_t end_offset = header.location.get_end_offset();
   const SegmentIndex* segment = find_segment(header.segment);
   const bool is_stored = segment != nullptr && covers_extent(segment->get_intact_extents(), {0, end_offset});
-  context_.messenger.send(requester.id,
-                          AppendReply{header.segment, end_offset, is_stored, disk_error, is_corrupt, disk_delay});
+  context_.messenger.send(requester.id, AppendReply{header.segment, end_offset, is_stored, disk_error, is_corrupt});
 }
 
 void ReplicaStore::probe_disk(NodeId source, std::uint64_t size_bytes) {

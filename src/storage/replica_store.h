@@ -52,12 +52,12 @@ class ReplicaStore {
   void index_file(const FileInfo& file);
   void append_batches(const Requester& requester, const BufferChain& batches);
   void append_batch(const Requester& requester, const BatchHeader& header, BufferChain bytes);
-  void finish_append(const BatchHeader& header, std::error_code error, bool is_own, Duration disk_delay);
+  void finish_append(const BatchHeader& header, std::error_code error, bool is_own);
   void index_written_batch(const BatchHeader& header, std::error_code error);
   /// After another process has deleted one of the files.
   void check_all_segments();
   void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error,
-                         bool is_corrupt = false, Duration disk_delay = {});
+                         bool is_corrupt = false);
   void remove_file(const std::string& name);
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.

@@ -64,12 +64,10 @@ void ReplicatedSegment::send_batches() {
 
 void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
   AppendBatches message;
-  const std::uint64_t burst_bytes = sent_offset_ - offset;
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= offset) continue;
     if (batch.end_offset > sent_offset_) return;
     batch.send_time = context_.platform.clock.get_time();
-    batch.burst_bytes = burst_bytes;
     std::ranges::copy(batch.bytes, std::back_inserter(message.batches.pieces));
     if (batch.end_offset - offset < kMessageTargetBytes && batch.end_offset < sent_offset_) continue;
     context_.messenger.send_to_all(destinations, std::exchange(message, {}));
@@ -77,25 +75,9 @@ void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vect
   }
 }
 
-void ReplicatedSegment::report_wait(std::size_t index, Duration disk_delay) const {
-  const auto batch =
-      std::ranges::upper_bound(unacknowledged_, acknowledged_offsets_[index], {}, &SentBatch::end_offset);
-  if (context_.wait_observer == nullptr || batch == unacknowledged_.end() || batch->end_offset > sent_offset_) return;
-  const TimePoint now = context_.platform.clock.get_time();
-  context_.wait_observer->on_replica_wait({replicas_[index], now - batch->send_time, disk_delay,
-                                           now - std::max(batch->send_time, acknowledgement_times_[index]),
-                                           batch->burst_bytes});
-}
-
-void ReplicatedSegment::report_timeout(NodeId replica) const {
-  report_wait(std::ranges::find(replicas_, replica) - replicas_.begin(),
-              replica == context_.messenger.get_self() ? Duration::max() : Duration::zero());
-}
-
-void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_offset, Duration disk_delay) {
+void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_offset) {
   const std::size_t index = std::ranges::find(replicas_, replica) - replicas_.begin();
   if (is_abandoned_ || index == kReplicaCount || end_offset <= acknowledged_offsets_[index]) return;
-  report_wait(index, disk_delay);
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset > acknowledged_offsets_[index] && batch.end_offset <= end_offset) {
       batch.acknowledgement_delay = context_.platform.clock.get_time() - batch.send_time;

@@ -18,9 +18,7 @@ class ReplicatedSegment {
   void append_records(const std::vector<PatchRecord>& records);
   /// Sends appended batches as far as the window allows, in few messages, so that the replicas need few syncs.
   void send_batches();
-  void acknowledge_batches(NodeId replica, std::uint64_t end_offset, Duration disk_delay);
-  /// Reports the wait for `replica`, which find_slow_replicas has returned.
-  void report_timeout(NodeId replica) const;
+  void acknowledge_batches(NodeId replica, std::uint64_t end_offset);
   /// For a new epoch, which has dropped the messages of the previous one.
   void resend_batches();
   /// Stops waiting for the unacknowledged batches. What was acknowledged stays valid.
@@ -46,13 +44,10 @@ class ReplicatedSegment {
     std::uint64_t end_offset;
     BufferChain bytes;
     TimePoint send_time;
-    std::uint64_t burst_bytes = 0;     ///< Of all batches that were sent at `send_time`.
     Duration acknowledgement_delay{};  ///< Of the replica that answered last so far.
   };
 
   [[nodiscard]] std::uint64_t estimate_unchanged_bytes() const;
-  /// Reports the wait for the oldest batch that replica `index` has not acknowledged.
-  void report_wait(std::size_t index, Duration disk_delay) const;
   /// Up to sent_offset_.
   void send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations);
 

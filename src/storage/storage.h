@@ -12,7 +12,6 @@
 #include "base/step_summary.h"
 #include "membership/control_plane.h"
 #include "storage/checkpoint.h"
-#include "storage/wait_observer.h"
 
 namespace nudge {
 
@@ -56,6 +55,15 @@ struct Redundancy {
 
 /// A block of a record, or else its descriptor, has changed since it was hashed. The record's step never commits.
 using ModifiedRecordHandler = std::function<void(ActivationId, std::optional<BlockId>)>;
+
+class WaitObserver {
+ public:
+  /// For a batch that has just been synced on this node's disk.
+  virtual void on_write(TimePoint start_time, std::uint64_t size_bytes) = 0;
+
+ protected:
+  ~WaitObserver() = default;
+};
 
 struct StorageCallbacks {
   /// Storage::is_congested changed.

@@ -47,6 +47,20 @@ void Messenger::report_overflow() {
 }
 
 void Messenger::on_message(NodeId source, MessageType type, BufferChain payload) {
+  const std::uint64_t size_bytes = get_size_bytes(payload);
+  try {
+    Decoder decoder(payload);
+    MessageTimes times;
+    decoder(times);
+    payload = decoder.read_chain(decoder.get_remaining_bytes());
+    if (observer_ != nullptr) observer_->on_message(source, times, size_bytes);
+  } catch (const Error&) {
+    payload.clear();  // Logged below.
+  }
+  deliver_message(source, type, std::move(payload));
+}
+
+void Messenger::deliver_message(NodeId source, MessageType type, BufferChain payload) {
   const auto subscription = subscriptions_.find(type);
   if (subscription == subscriptions_.end() || get_size_bytes(payload) < sizeof(Epoch)) {
     process_.log(LogLevel::kWarning, fmt::format("dropped an invalid message of type {:#x} from {:x}", type, source));
@@ -90,9 +104,15 @@ bool Messenger::decode_message(NodeId source, const MessageTraits& traits, Decod
 void Messenger::send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
   ++send_surpluses_[type >> 8U];
   send_held_messages(destination);
-  if (destination != self_) return network_.send(destination, lane, type, std::move(payload));
+  if (destination != self_) return transmit_payload(destination, lane, type, std::move(payload));
   loopback_.push_back({self_, type, std::move(payload)});
   loopback_timer_.start_unless_pending(Duration::zero());
+}
+
+void Messenger::transmit_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
+  const MessageTimes times = observer_ == nullptr ? MessageTimes{} : observer_->create_message_times(destination);
+  payload.insert(payload.begin(), flatten_chain(encode(times)));
+  network_.send(destination, lane, type, std::move(payload));
 }
 
 void Messenger::hold_payload(NodeId destination, WireMessage message, Duration max_delay) {
@@ -113,7 +133,7 @@ void Messenger::send_held_messages(NodeId destination) {
   if (!entry) return;
   clock_.cancel_timer(entry.mapped().timer_id);
   for (WireMessage& message : entry.mapped().messages)
-    network_.send(destination, message.lane, message.type, std::move(message.payload));
+    transmit_payload(destination, message.lane, message.type, std::move(message.payload));
 }
 
 void Messenger::set_persistent_peers(Protocol protocol, std::vector<NodeId> peers) {
@@ -127,7 +147,7 @@ void Messenger::set_persistent_peers(Protocol protocol, std::vector<NodeId> peer
 
 void Messenger::deliver_all(std::vector<Envelope>& envelopes) {
   for (Envelope& envelope : std::exchange(envelopes, {})) {
-    on_message(envelope.source, envelope.type, std::move(envelope.payload));
+    deliver_message(envelope.source, envelope.type, std::move(envelope.payload));
   }
 }
 

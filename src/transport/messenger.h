@@ -47,6 +47,23 @@ struct MessageTraits {
   }
 };
 
+/// Precedes every message on a link. A *clock difference* is a message's arrival time less its `send_time`, each by its
+/// own node's clock. The clocks' offset cancels in the sum of two opposite ones, which is a round trip.
+struct MessageTimes {
+  Duration send_time{};
+  std::optional<Duration> min_clock_difference;  ///< Of the recent messages in the opposite direction.
+  NUDGE_FIELDS(send_time, min_clock_difference)
+};
+
+class MessageObserver {
+ public:
+  [[nodiscard]] virtual MessageTimes create_message_times(NodeId destination) = 0;
+  virtual void on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) = 0;
+
+ protected:
+  ~MessageObserver() = default;
+};
+
 /// Encodes, dispatches and filters messages by epoch. Within an epoch, delivery between its members is reliable and
 /// ordered per lane, because a link failure between members ends the epoch. Malformed messages are logged and dropped.
 class Messenger final : private NetworkHandler {
@@ -94,13 +111,15 @@ class Messenger final : private NetworkHandler {
   template <typename Message>
   void send_to_address(const Address& address, const Message& message) {
     static_assert(Message::kTraits.scope == MessageScope::kAlways);
-    network_.send_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(), encode(epoch_, message));
+    network_.send_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(),
+                             encode(MessageTimes{}, epoch_, message));
   }
 
   /// Opens the links to `peers` and keeps them open. Replaces the set of `protocol`. This node and duplicates are
   /// ignored.
   void set_persistent_peers(Protocol protocol, std::vector<NodeId> peers);
 
+  void set_observer(MessageObserver& observer) { observer_ = &observer; }
   void set_address_resolver(AddressResolver resolver) { resolver_ = std::move(resolver); }
   /// Without a filter, no peer is a member.
   void set_member_filter(std::function<bool(NodeId)> filter) { member_filter_ = std::move(filter); }
@@ -136,10 +155,12 @@ class Messenger final : private NetworkHandler {
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const override;
   [[nodiscard]] bool is_member(NodeId peer) const override { return member_filter_ && member_filter_(peer); }
 
+  void deliver_message(NodeId source, MessageType type, BufferChain payload);
   void add_subscription(const MessageTraits& traits, std::function<void(NodeId, Decoder&)> handler);
   bool decode_message(NodeId source, const MessageTraits& traits, Decoder& decoder,
                       const std::function<void()>& read_fields);
   void send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload);
+  void transmit_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload);
   void hold_payload(NodeId destination, WireMessage message, Duration max_delay);
   void send_held_messages(NodeId destination);
   void defer_message(Epoch epoch, Envelope envelope);
@@ -161,6 +182,7 @@ class Messenger final : private NetworkHandler {
   Timer loopback_timer_;
   std::map<NodeId, HeldMessages> held_messages_;
   std::map<Protocol, std::vector<NodeId>> persistent_peers_;
+  MessageObserver* observer_ = nullptr;
   AddressResolver resolver_;
   std::function<bool(NodeId)> member_filter_;
   std::vector<LinkFailureHandler> link_failure_handlers_;

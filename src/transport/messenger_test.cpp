@@ -120,11 +120,11 @@ TEST_F(MessengerTest, DeliversToItselfLaterAndInOrder) {
 TEST_F(MessengerTest, DropsMalformedMessages) {
   Network& network = simulator.get_machine(0).get_platform().network;
   constexpr MessageType kType = EpochMessage::kTraits.get_type();
-  network.send(receiver_id, Lane::kControl, 0xffff, encode(Epoch{}, 1));
+  network.send(receiver_id, Lane::kControl, 0xffff, encode(MessageTimes{}, Epoch{}, 1));
   network.send(receiver_id, Lane::kControl, kType, {});
-  network.send(receiver_id, Lane::kControl, kType, encode(Epoch{}));
-  network.send(receiver_id, Lane::kControl, kType, encode(Epoch{}, 2, 3));
-  network.send(receiver_id, Lane::kControl, kType, encode(Epoch{}, 4));
+  network.send(receiver_id, Lane::kControl, kType, encode(MessageTimes{}, Epoch{}));
+  network.send(receiver_id, Lane::kControl, kType, encode(MessageTimes{}, Epoch{}, 2, 3));
+  network.send(receiver_id, Lane::kControl, kType, encode(MessageTimes{}, Epoch{}, 4));
   deliver_messages();
   EXPECT_THAT(receiver.values, ElementsAre(4));
 }
