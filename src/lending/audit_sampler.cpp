@@ -25,6 +25,7 @@ bool AuditSampler::is_sample_due() const {
 }
 
 bool AuditSampler::select_activation(const Activation& activation, const ActivationTable& table) {
+  if (audit_fraction_ > 0) return true;
   if (!is_sample_due() || selected_id_.step >= activation.id.step || draw_index(table.get_live().size()) != 0)
     return false;
   selected_id_ = activation.id;

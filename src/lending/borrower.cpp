@@ -9,7 +9,7 @@ namespace nudge {
 namespace {
 
 /// Results leave before their loan is finished once their tasks have taken this many times the cost of a message.
-constexpr double kReturnIntervalInMessages = 200;
+constexpr double kReturnIntervalInMessages = 1000;
 
 thread_local bool is_in_task_copy = false;
 
@@ -123,14 +123,17 @@ void Borrower::add_tasks(NodeId owner, LentPatch patch) {
   const auto copy = std::make_shared<PatchCopy>(PatchCopy{owner, std::move(patch.encoded_execution)});
   if (patch.poison) copy->poison = std::byte{*patch.poison};
   queued_seconds_ = get_queued_seconds();
+  float patch_seconds = 0;
+  for (const LentTask& task : patch.tasks) patch_seconds += 1 * task.estimated_seconds;
   for (const LentTask& task : patch.tasks) {
-    queued_seconds_ += queue_.emplace(task.priority, QueuedTask{copy, task})->second.get_awaited_seconds();
+    queued_seconds_ +=
+        queue_.emplace(std::pair(task.priority, patch_seconds), QueuedTask{copy, task})->second.get_awaited_seconds();
   }
 }
 
 std::optional<TaskPriority> Borrower::find_next_priority() const {
   const auto next = find_next_task();
-  return next == queue_.end() ? std::nullopt : std::optional(next->first);
+  return next == queue_.end() ? std::nullopt : std::optional(next->second.task.priority);
 }
 
 std::pair<Job*, double> Borrower::start_job(std::size_t worker_index) {
@@ -162,7 +165,7 @@ void Borrower::complete_job(std::size_t worker_index) {
   unsent.message.results.push_back(std::move(job.result));
   const auto has_same_owner = [&](const auto& entry) { return entry.second.patch->owner == patch->owner; };
   if (to_seconds(unsent.cpu_time) > kReturnIntervalInMessages * costs_.get_message_seconds() ||
-      std::none_of(queue_.begin(), queue_.upper_bound(job.work.task.priority), has_same_owner)) {
+      std::none_of(queue_.begin(), queue_.lower_bound({job.work.task.priority + 1, 0}), has_same_owner)) {
     send_results(patch->owner);
   }
 }

@@ -52,7 +52,8 @@ class Borrower {
     ReturnMessage message;
     Duration cpu_time{};
   };
-  using Queue = std::multimap<TaskPriority, QueuedTask>;
+  /// By priority, and then by the estimate of the patch: a short one may prove long, which must be known early.
+  using Queue = std::multimap<std::pair<TaskPriority, float>, QueuedTask>;
 
   [[nodiscard]] Queue::const_iterator find_next_task() const;
   void cancel_tasks(NodeId owner, const CancelMessage& message);

@@ -22,7 +22,6 @@ bool has_blocked_compute_task(const Activation& activation) {
 
 void LoadMeter::finish_work(std::size_t worker_index, TimePoint now, Duration cpu_time) {
   const TimePoint start_time = std::exchange(workers_[worker_index], {}).start_time;
-  if (start_time == TimePoint{}) return;  // The dispatcher reports no start while the router is congested.
   elapsed_seconds_ += to_seconds(now - start_time);
   cpu_seconds_ += to_seconds(cpu_time);
   const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(workers_.size());

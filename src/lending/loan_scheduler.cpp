@@ -28,6 +28,7 @@ LendingMode get_lending_mode(std::string_view policy_name) {
 LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction)
     : context_(context),
       engine_(engine),
+      core_(engine.get_core()),
       mode_(mode),
       worker_count_(static_cast<double>(context.platform.executor.get_worker_count())),
       meter_(engine, context.platform.executor.get_worker_count()),
@@ -39,7 +40,6 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
       request_timer_(context.platform.clock, [this] { request_tasks(context_.platform.clock.get_time()); }),
       backup_timer_(context.platform.clock, [this] { context_.platform.executor.wake_worker(); }) {
   engine.set_lender(*this);
-  if (audit_fraction > 0) engine.disable_shards();
   context.messenger.subscribe<StealRequest>(std::bind_front(&LoanScheduler::receive_request, this));
   context.messenger.subscribe<LoanMessage>(std::bind_front(&LoanScheduler::receive_loan, this));
 }
@@ -67,7 +67,7 @@ void LoanScheduler::on_view(const ViewPointer& view) {
 
 void LoanScheduler::update_costs() {
   costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count()};
-  engine_.get_cost_model().set_cheap_seconds_per_byte(static_cast<float>(costs_.get_cheap_seconds_per_byte()));
+  core_.get_cost_model().set_cheap_seconds_per_byte(static_cast<float>(costs_.get_cheap_seconds_per_byte()));
 }
 
 void LoanScheduler::begin_step(Step step) {
@@ -94,7 +94,7 @@ void LoanScheduler::on_dispatch(std::size_t worker_index, double estimated_secon
 }
 
 void LoanScheduler::offer_ready_tasks() {
-  audits_.sample_task(engine_.get_table());
+  audits_.sample_task(core_.get_table());
   if (mode_ == LendingMode::kOff || partners_.empty()) return;
   if (mode_ == LendingMode::kAlways) return lend_random_tasks();
   lend_planned_tasks();
@@ -109,13 +109,15 @@ void LoanScheduler::on_compute_end(std::size_t worker_index, Duration cpu_time) 
 
 Job* LoanScheduler::acquire_job(std::size_t worker_index) {
   // Once the worker has started a task, the others of its patch cannot be lent.
-  if (engine_.get_queue().get_ready_seconds() > 0) offer_ready_tasks();
+  if (core_.get_queue().get_ready_seconds() > 0) offer_ready_tasks();
   const std::optional<TaskPriority> own_priority = find_own_priority();
   const std::optional<TaskPriority> borrowed_priority = borrower_.find_next_priority();
   const bool has_loan = borrower_.get_queued_seconds() > 0;
   // A cost that jumps must be known while there is time to lend other work.
+  const bool is_probe_next =
+      core_.get_queue().find_next_priority() && CostModel::is_probe(core_.get_queue().get_next_order());
   bool is_copy_next = borrowed_priority && (!own_priority || borrowed_priority < own_priority ||
-                                            (borrowed_priority == own_priority && !has_queued_probe()));
+                                            (borrowed_priority == own_priority && !is_probe_next));
   if (auto backup = loans_.take_backup_task(is_copy_next && has_loan ? borrowed_priority : own_priority)) {
     borrower_.add_own_tasks(std::move(*backup));
     is_copy_next = true;
@@ -133,19 +135,9 @@ Job* LoanScheduler::acquire_job(std::size_t worker_index) {
 }
 
 std::optional<TaskPriority> LoanScheduler::find_own_priority() {
-  const std::optional<TaskPriority> priority = engine_.get_queue().find_next_priority();
-  if (priority || engine_.get_shards().get_runnable_count() == 0) return priority;
+  const std::optional<TaskPriority> priority = core_.get_queue().find_next_priority();
+  if (priority || core_.get_visits().get_size() == 0) return priority;
   return kInteriorPriority | (make_stage_key(context_.counters.computed_step + 2, 0) - 1);
-}
-
-bool LoanScheduler::has_queued_probe() const {
-  return std::ranges::any_of(engine_.get_table().get_live(), [&](const Activation* live) {
-    if (live->phase != Activation::Phase::kInStage || live->cost.is_measured) return false;
-    return std::ranges::any_of(live->tasks, [&](const Activation::TaskState& task) {
-      return task.queue_entry != 0 && CostModel::is_probe(engine_.get_cost_model().get_task_order(
-                                          live->id.patch, live->cost, task.compute_index));
-    });
-  });
 }
 
 PredictedLoad LoanScheduler::predict_load() {
@@ -212,14 +204,14 @@ void LoanScheduler::lend_planned_tasks() {
 }
 
 void LoanScheduler::lend_random_tasks() {
-  const double seconds = engine_.get_queue().get_ready_seconds();
+  const double seconds = core_.get_queue().get_ready_seconds();
   Partner& thief = partners_[context_.platform.process.generate_random() % partners_.size()];
   lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false});
 }
 
 void LoanScheduler::serve_standing_requests(TimePoint now) {
   while (now >= next_serve_time_) {
-    const std::optional<TaskPriority> priority = engine_.get_queue().find_next_priority();
+    const std::optional<TaskPriority> priority = core_.get_queue().find_next_priority();
     if (!priority) return;
     Partner* thief = nullptr;
     for (Partner& partner : partners_) {
@@ -242,43 +234,47 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
                  kMinServedShare * equalizing_seconds, equalizing_seconds);
   // A single longer task still shortens the longer of the two busy times.
   const double first_task_seconds = gap_seconds / thief.slowdown;
-  if (lend_tasks(thief, {.seconds = seconds, .first_task_seconds = first_task_seconds, .end_stage = end_stage}) > 0) {
+  if (lend_tasks(thief, {.seconds = seconds, .first_task_seconds = first_task_seconds, .end_stage = end_stage},
+                 thief_busy_seconds) > 0) {
     return true;
   }
-  next_serve_time_ =
-      now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
+  next_serve_time_ = now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   return false;
 }
 
-double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits) {
+double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief_busy_seconds) {
   limits.size_bytes = loans_.count_free_bytes(thief.id);
   if (limits.size_bytes == 0) return 0;
-  const Duration search_time = kSearchTimePerActivation * std::ssize(engine_.get_table().get_live());
+  const Duration search_time = kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   charge_simulated_time(search_time);
   context_.counters.steal_cpu_time += search_time;
-  const std::vector<TaskGroup> groups = select_tasks(engine_.get_table(), costs_, limits);
+  const std::vector<TaskGroup> groups = select_tasks(core_.get_table(), costs_, limits);
   double seconds = 0;
   for (const TaskGroup& group : groups) seconds += group.seconds;
   if (groups.empty() || (limits.requires_profit && seconds < costs_.get_min_loan_seconds())) return 0;
-  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count);
+  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count, 1 * thief_busy_seconds);
   thief.sent_request = thief.received_request = 0;
   return seconds;
 }
 
 void LoanScheduler::request_tasks(TimePoint now) {
   if (!is_active_ || engine_.is_recovering()) return;
-  if (engine_.get_queue().get_short_job_count() > 0 || engine_.get_shards().get_runnable_count() > 0) return;
+  if (core_.get_visits().get_size() > 0) return;
   if (std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
   // Until the first loads arrive, the partners' tasks are taken to be like this node's.
-  if (!has_seen_lendable_work_ && !engine_.get_table().get_live().empty()) return;
+  if (!has_seen_lendable_work_ && !core_.get_table().get_live().empty()) return;
 
   const double busy_seconds = estimate_busy_seconds(now);
   requests_.set_busy_seconds(busy_seconds);
   const Duration tolerance = from_seconds(requests_.get_resolution_seconds() / 2);
   if (requests_.find_request_time(now) <= now + tolerance) {
+    if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
+    const bool is_standing = requests_.is_nearly_idle();
+    // The busy time is too low while tasks of the current stage await their inputs.
+    if (1 && !is_standing && *blocked_stage_ <= (core_.get_queue().find_next_priority().value_or(0) & kMaxStageKey))
+      return;
     Partner* victim = find_next_victim();
     if (victim == nullptr) return;
-    const bool is_standing = requests_.is_nearly_idle();
     victim->sent_request = is_standing ? requested_stage_ : 0;
     context_.messenger.send(victim->id, StealRequest{requested_stage_, CompactFloat(is_standing ? 0 : busy_seconds),
                                                      CompactFloat(meter_.get_slowdown())});
@@ -294,7 +290,6 @@ void LoanScheduler::request_tasks(TimePoint now) {
 }
 
 LoanScheduler::Partner* LoanScheduler::find_next_victim() {
-  if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
   // All nodes start at the same offset, so that each gets one request of every round.
   if (requested_stage_ != *blocked_stage_) {
     requested_stage_ = *blocked_stage_;
@@ -315,7 +310,7 @@ double LoanScheduler::estimate_busy_seconds(TimePoint now) const {
 }
 
 double LoanScheduler::estimate_queued_seconds() const {
-  return engine_.get_queue().get_ready_seconds() + borrower_.get_queued_seconds();
+  return core_.get_queue().get_ready_seconds() + borrower_.get_queued_seconds();
 }
 
 }  // namespace nudge

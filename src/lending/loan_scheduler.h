@@ -33,7 +33,7 @@ class LoanScheduler final : public TaskLender {
   void on_commit(Step step) { begin_step(step + 1); }
 
   [[nodiscard]] bool select_for_audit(const Activation& activation) override {
-    return audits_.select_activation(activation, engine_.get_table());
+    return audits_.select_activation(activation, core_.get_table());
   }
   void on_task_ready(const Activation& activation, TaskIndex task) override;
   void on_task_start(Activation& activation, TaskIndex task) override { audits_.on_task_start(activation, task); }
@@ -66,7 +66,6 @@ class LoanScheduler final : public TaskLender {
   void receive_loan(NodeId owner, LoanMessage message);
   /// Of the work that an idle worker would take from the engine, if there is any.
   [[nodiscard]] std::optional<TaskPriority> find_own_priority();
-  [[nodiscard]] bool has_queued_probe() const;
   void offer_ready_tasks();
   void lend_planned_tasks();
   void lend_random_tasks();
@@ -74,7 +73,7 @@ class LoanScheduler final : public TaskLender {
   /// Lends tasks so that this node and `thief` run out of work at more nearly the same time. False if it lends none.
   bool serve_request(Partner& thief, StageKey end_stage, double thief_busy_seconds, TimePoint now);
   /// Returns the estimated seconds of the lent tasks.
-  double lend_tasks(Partner& thief, LoanLimits limits);
+  double lend_tasks(Partner& thief, LoanLimits limits, double thief_busy_seconds = 0);
   /// Sends the next request if it is due, or else sets the timer.
   void request_tasks(TimePoint now);
   /// Null if no partner can have tasks for this node.
@@ -85,6 +84,7 @@ class LoanScheduler final : public TaskLender {
 
   const EngineContext& context_;
   Engine& engine_;
+  EngineCore& core_;
   LendingMode mode_;
   double worker_count_;
   LoanCosts costs_;

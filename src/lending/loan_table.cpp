@@ -47,9 +47,9 @@ void LoanTable::on_view(const View& view) {
   }
 }
 
-void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown) {
+void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, double busy_seconds) {
   const TimePoint now = context_.platform.clock.get_time();
-  TimePoint due_time = now + from_seconds(costs_.get_reply_seconds());
+  TimePoint due_time = now + from_seconds(busy_seconds + costs_.get_reply_seconds());
   while (!groups.empty()) {
     Loan& loan = loans_[next_id_] = {.thief = thief, .start_time = now};
     LoanMessage message;
@@ -115,7 +115,7 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
     }
     // A backup that is running when the results arrive delays their successors.
     TaskRecord& record = loan.records[*index];
-    if (now < loan.due_time + from_seconds(record.task.estimated_seconds)) continue;
+    if (now < loan.due_time + from_seconds(1 * record.task.estimated_seconds)) continue;
     record.is_on_owner = true;
     ++loan.missing_result_count;
     return LentPatch{record.encoded_execution, {record.task}};
@@ -128,7 +128,7 @@ std::optional<TimePoint> LoanTable::find_backup_time() const {
   for (const auto& [id, loan] : loans_) {
     if (const std::optional<std::size_t> index = find_backup_index(loan, kLowestPriority)) {
       time = std::min(time.value_or(TimePoint::max()),
-                      loan.due_time + from_seconds(loan.records[*index].task.estimated_seconds));
+                      loan.due_time + from_seconds(1 * loan.records[*index].task.estimated_seconds));
     }
   }
   return time;

@@ -19,8 +19,9 @@ class LoanTable {
   LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs);
 
   void on_view(const View& view);
-  /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second.
-  void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown);
+  /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second,
+  /// and `busy_seconds` the work that it is known to have.
+  void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, double busy_seconds);
   /// Sends a copy of a ready task to `thief`, and returns another for this node to run. Their results are only
   /// compared. No task of the activation is running.
   [[nodiscard]] LentPatch start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority);
