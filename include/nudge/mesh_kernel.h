@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "nudge/core.h"
+#include "nudge/mesh_loops.h"
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
@@ -96,9 +97,9 @@ class Region : public GlobalState {
   [[gnu::flatten]] void for_each_cell(Function&& function) const {
     for (const Box box : get_boxes()) {
       if (detail::kCanSpeculate && is_speculative_) {
-        run_loop<true>(box, detail::kCellLoop, function);
+        detail::run_loop<true>(box, detail::kCellLoop, function);
       } else {
-        run_loop<false>(box, detail::kCellLoop, function);
+        detail::run_loop<false>(box, detail::kCellLoop, function);
       }
     }
   }
@@ -109,11 +110,11 @@ class Region : public GlobalState {
     for (Box box : get_boxes()) {
       if (box.upper[axis] == patch_cells || computes_fluxes_) ++box.upper[axis];
       if (!detail::kCanSpeculate || !is_speculative_) {
-        run_loop<false>(box, axis, function);
+        detail::run_loop<false>(box, axis, function);
       } else if (computes_fluxes_) {
-        run_loop<true, true>(box, axis, function);
+        detail::run_unordered_loop(box, axis, function);
       } else {
-        run_loop<true>(box, axis, function);
+        detail::run_loop<true>(box, axis, function);
       }
     }
   }
@@ -142,35 +143,6 @@ class Region : public GlobalState {
   void set_speculative(bool is_speculative) { is_speculative_ = is_speculative; }
 
  private:
-  template <bool IsSpeculative, bool IsIndependent = false, typename Function>
-  static void run_loop(const Box& box, int kind, Function& function) {
-    using detail::loop_state, detail::LoopValue;
-    const auto [lower_i, lower_j, lower_k] = box.lower;
-    const auto [upper_i, upper_j, upper_k] = box.upper;
-    if (lower_i >= upper_i || lower_j >= upper_j) return;
-    detail::LoopFlags violations = loop_state.violations;
-    const auto visit_index = [&](int i, int j, int k) {
-      loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}};
-      function(Index{i, j, k});
-      violations =
-          detail::LoopFlags{static_cast<std::uint64_t>(violations) | static_cast<std::uint64_t>(loop_state.violations)};
-    };
-    for (int k = lower_k; k < upper_k; ++k) {
-      for (int j = lower_j; j < upper_j; ++j) {
-        if constexpr (IsIndependent) {
-#ifndef __clang__
-#pragma GCC ivdep
-#endif
-          for (int i = lower_i; i < upper_i; ++i) visit_index(i, j, k);
-        } else {
-          for (int i = lower_i; i < upper_i; ++i) visit_index(i, j, k);
-        }
-      }
-    }
-    // No index is a small offset from this one.
-    loop_state = {.i = LoopValue{std::numeric_limits<int>::min()}, .violations = violations};
-  }
-
   bool computes_fluxes_ = false;
   bool is_speculative_ = false;
 };

@@ -54,7 +54,7 @@ class FieldFluxCorrection final : public FluxCorrection {
     for (const Field flux : accesses.read_fields) builder.reads(get_current_block(flux));
   }
 
-  [[nodiscard]] InputView read_fluxes(const TaskContext& task, const FieldSpec& flux,
+  [[nodiscard]] InputView read_fluxes(const PatchStage& /*stage*/, const TaskContext& task, const FieldSpec& flux,
                                       bool /*is_upper*/) const override {
     const Field field = accesses.read_fields[*flux.face_axis];
     return view_field(fields_[field.index], task.read_block(get_current_block(field)));
@@ -100,8 +100,14 @@ std::vector<FieldSpec> create_flux_specs(const Program& program, Field state) {
   return fluxes;
 }
 
-bool needs_flux_correction(const PatchStage& stage) {
-  return has_flux_role(stage, FluxRole::kReceiver) || has_flux_role(stage, FluxRole::kSender);
+std::bitset<6> find_corrected_faces(const PatchStage& stage) {
+  std::bitset<6> is_corrected;
+  for (const Link& link : stage.get_links()) {
+    if (get_flux_role(stage, link) == FluxRole::kNone) continue;
+    const int axis = link.get_face_axis();
+    is_corrected.set(2 * axis + (link.direction[axis] > 0 ? 1 : 0));
+  }
+  return is_corrected;
 }
 
 FluxCorrection::FluxCorrection(const Program& program, Field state)
@@ -150,7 +156,7 @@ void FluxCorrection::send_fluxes(const PatchStage& stage, TaskContext& task) con
     const Box faces = get_sent_box(topology, flux, link.get_reverse());
     const MutableBytes message =
         task.send(link.id, get_channel(stage, 0).get_send_tag(link), flux.count_values(faces) * sizeof(double));
-    (link.is_coarser() ? restrict_values : copy_values)(flux, read_fluxes(task, flux, link.direction[axis] > 0),
+    (link.is_coarser() ? restrict_values : copy_values)(flux, read_fluxes(stage, task, flux, link.direction[axis] > 0),
                                                         make_view(view_as<double>(message).data(), faces), faces);
   }
 }
@@ -161,7 +167,7 @@ void FluxCorrection::correct_face(const PatchStage& stage, TaskContext& task, co
   const FieldSpec& spec = stage.program.fields[state_.index];
   const OutputView state = view_field(spec, task.write_block(get_current_block(state_)));
   const Box faces = get_ghost_box(stage.program.topology, fluxes_[axis], link);
-  const InputView coarse_flux = read_fluxes(task, fluxes_[axis], is_upper);
+  const InputView coarse_flux = read_fluxes(stage, task, fluxes_[axis], is_upper);
   std::array<InputView, 2> fine_fluxes;
   for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
     const ConstBytes message = task.receive(link.id, get_channel(stage, substep).get_receive_tag(link));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <memory>
 
 #include "mesh/patch_stage.h"
@@ -11,22 +12,23 @@ namespace nudge::mesh {
 
 /// The shapes of the fluxes of `state`, by axis.
 [[nodiscard]] std::vector<FieldSpec> create_flux_specs(const Program& program, Field state);
-/// False if the patch shares no face with another level, and none over a connection with a transform.
-[[nodiscard]] bool needs_flux_correction(const PatchStage& stage);
+/// By 2 * axis + is_upper: the faces that the patch shares with another level, or over a connection with a transform.
+[[nodiscard]] std::bitset<6> find_corrected_faces(const PatchStage& stage);
 
 class FluxCorrection : public Operation {
  public:
   FluxCorrection(const Program& program, Field state);
 
   void compile(Program& program) override;
-  [[nodiscard]] bool has_tasks(const PatchStage& stage) const final { return needs_flux_correction(stage); }
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const final { return find_corrected_faces(stage).any(); }
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const final;
   [[nodiscard]] bool can_prefetch() const final { return false; }
 
  private:
   virtual void declare_flux_reads(StageBuilder& builder) const = 0;
   /// The time-integrated fluxes, valid at least on that face of the patch.
-  [[nodiscard]] virtual InputView read_fluxes(const TaskContext& task, const FieldSpec& flux, bool is_upper) const = 0;
+  [[nodiscard]] virtual InputView read_fluxes(const PatchStage& stage, const TaskContext& task, const FieldSpec& flux,
+                                              bool is_upper) const = 0;
 
   [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int fine_substep) const;
   [[nodiscard]] int count_fine_substeps(const Link& link) const {

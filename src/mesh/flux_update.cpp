@@ -1,85 +1,71 @@
 // add_flux_update: a kernel that applies the divergence of the user's fluxes, and its flux correction.
 #include <algorithm>
+#include <cstring>
 
+#include "mesh/divergence.h"
 #include "mesh/flux_correction.h"
 #include "mesh/index_check.h"
 #include "mesh/kernel_operation.h"
-#include "mesh/vector_loops.h"
+#include "mesh/tile_inputs.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// The fluxes of a tile along one axis. Those of all axes, with the tile's inputs, then stay in a core's own cache.
-constexpr int kTileValueCount = 10 << 10;
+/// The fluxes of a tile along one axis. Those of all axes, with the tile's inputs, then stay in the cache.
+constexpr std::size_t kTileValueCount = 20 << 10;
 
-/// Calls function(Box) for parts of `box` with whole rows and about `cell_count` cells.
-template <typename Function>
-void for_each_tile(const Box& box, int cell_count, const Function& function) {
-  Index extent{box.get_extent(0), box.get_extent(1), box.get_extent(2)};
+/// A tile has whole rows.
+Index compute_tile_shape(const FieldSpec& field) {
+  Index shape = field.owned_box.upper;
   // Thinner tiles would compute too many faces twice.
-  while (std::cmp_greater(Box{{}, extent}.count_indices(), cell_count) && std::max(extent[1], extent[2]) > 8) {
-    int& longer = extent[extent[1] > extent[2] ? 1 : 2];
+  while (field.count_values({{}, shape}) > kTileValueCount && std::max(shape[1], shape[2]) > 8) {
+    int& longer = shape[shape[1] > shape[2] ? 1 : 2];
     longer = (longer + 1) / 2;
   }
-  for (int k = box.lower[2]; k < box.upper[2]; k += extent[2]) {
-    for (int j = box.lower[1]; j < box.upper[1]; j += extent[1]) {
-      function(Box{{box.lower[0], j, k},
-                   {box.upper[0], std::min(j + extent[1], box.upper[1]), std::min(k + extent[2], box.upper[2])}});
-    }
-  }
+  return shape;
 }
 
-/// One component of a flux update, in one plane of a tile.
-struct DivergencePlane {
-  struct Array {
-    const double* values;
-    std::ptrdiff_t row_stride;
-  };
+/// Valid until this thread's next call.
+std::span<const Box> list_tiles(std::span<const Box> boxes, const Index& shape) {
+  thread_local std::vector<Box> tiles;
+  tiles.clear();
+  for (const Box& box : boxes) {
+    for (int k = box.lower[2]; k < box.upper[2]; k += shape[2]) {
+      for (int j = box.lower[1]; j < box.upper[1]; j += shape[1]) {
+        tiles.push_back(intersect_boxes(box, shift_box({{}, shape}, {0, j, k})));
+      }
+    }
+  }
+  return tiles;
+}
 
-  int row_size;
-  int row_count;
-  double weight;
-  double y_ratio;  ///< The cell size along axis 0, over that along this axis.
-  double z_ratio;
-  Array factors;  ///< dt over the weighted cell size along axis 0.
-  Array state;
-  Array input;
-  Array x_flux;
-  Array y_flux;
-  Array z_flux;
-  std::ptrdiff_t z_stride;  ///< 0 in 2D.
+/// The layout of the block that holds the time-integrated fluxes through the corrected faces of a patch.
+class BoundaryFluxLayout {
+ public:
+  BoundaryFluxLayout(const PatchStage& stage, std::span<const FieldSpec> fluxes)
+      : fluxes_(fluxes), is_corrected_(find_corrected_faces(stage)) {}
+
+  /// Empty unless `face`, which is 2 * axis + is_upper, is corrected.
+  [[nodiscard]] Box get_face_box(int face) const {
+    if (!is_corrected_[face]) return {};
+    const Box& box = fluxes_[face / 2].owned_box;
+    return get_layer(box, face / 2, face % 2 * (box.upper[face / 2] - 1));
+  }
+  /// Of the faces before `end_face`.
+  [[nodiscard]] std::size_t count_values(int end_face = 6) const {
+    std::size_t value_count = 0;
+    for (int face = 0; face < end_face; ++face) value_count += fluxes_[0].count_values(get_face_box(face));
+    return value_count;
+  }
+  template <typename Byte>
+  [[nodiscard]] auto view_face(std::span<Byte> block, int face) const {
+    return make_view(&view_as<double>(block)[count_values(face)], get_face_box(face));
+  }
+
+ private:
+  std::span<const FieldSpec> fluxes_;
+  std::bitset<6> is_corrected_;
 };
-
-NUDGE_VECTOR_LOOPS void apply_plane(const DivergencePlane plane, double* __restrict output,
-                                    std::ptrdiff_t output_stride) {
-  for (int j = 0; j < plane.row_count; ++j, output += output_stride) {
-    const double* factors = plane.factors.values + j * plane.factors.row_stride;
-    const double* state = plane.state.values + j * plane.state.row_stride;
-    const double* input = plane.input.values + j * plane.input.row_stride;
-    const double* x = plane.x_flux.values + j * plane.x_flux.row_stride;
-    const double* y = plane.y_flux.values + j * plane.y_flux.row_stride;
-    const double* z = plane.z_flux.values + j * plane.z_flux.row_stride;
-    for (int i = 0; i < plane.row_size; ++i) {
-      const double inflow = (x[i] - x[i + 1]) + (y[i] - y[i + plane.y_flux.row_stride]) * plane.y_ratio +
-                            (z[i] - z[i + plane.z_stride]) * plane.z_ratio;
-      output[i] = (1 - plane.weight) * state[i] + plane.weight * (input[i] + factors[i] * inflow);
-    }
-  }
-}
-
-/// The values of `flux` on the largest face of the patch.
-std::size_t count_boundary_values(const FieldSpec& flux) {
-  const Box cells{{}, shift_index(flux.owned_box.upper, *flux.face_axis, -1)};
-  return flux.count_values(cells) / std::ranges::min(std::span(cells.upper).first(flux.dimension_count));
-}
-
-/// Views the part of `values` that holds `flux` on one face of the patch.
-template <typename Value>
-ArrayView<Value> view_boundary_fluxes(std::span<Value> values, const FieldSpec& flux, bool is_upper) {
-  const int axis = *flux.face_axis;
-  const Box faces = get_layer(flux.owned_box, axis, is_upper ? flux.owned_box.upper[axis] - 1 : 0);
-  return make_view(&values[(2 * axis + (is_upper ? 1 : 0)) * count_boundary_values(flux)], faces);
-}
 
 class FluxUpdate final : public KernelOperation {
  public:
@@ -92,7 +78,8 @@ class FluxUpdate final : public KernelOperation {
         weight_(stage.weight),
         dt_(std::move(dt)),
         compute_flux_(std::move(compute_flux)),
-        fluxes_(create_flux_specs(program, state)) {
+        fluxes_(create_flux_specs(program, state)),
+        tile_shape_(compute_tile_shape(program.fields[state.index])) {
     const FieldSpec& state_spec = program.fields[state.index];
     for (const Field field : {state_, input_, output_}) {
       const FieldSpec& spec = program.fields.at(field.index);
@@ -126,17 +113,14 @@ class FluxUpdate final : public KernelOperation {
 
   [[nodiscard]] Field get_output() const { return output_; }
   [[nodiscard]] BlockId get_boundary_fluxes() const { return boundary_fluxes_; }
+  [[nodiscard]] BoundaryFluxLayout get_boundary_layout(const PatchStage& stage) const { return {stage, fluxes_}; }
 
  private:
-  using Fluxes = std::array<OutputView, 3>;
-
   [[nodiscard]] bool fills_outputs() const override { return true; }
 
   void declare_boundary_accesses(const PatchStage& stage, StageBuilder& builder) const override {
-    if (!needs_flux_correction(stage)) return;
-    const std::size_t face_value_count = count_boundary_values(fluxes_[0]);
-    builder.writes(boundary_fluxes_)
-        .allocate_scratch(boundary_fluxes_, 2 * fluxes_.size() * face_value_count * sizeof(double));
+    const std::size_t value_count = get_boundary_layout(stage).count_values();
+    if (value_count > 0) builder.creates(boundary_fluxes_, value_count * sizeof(double));
   }
 
   [[nodiscard]] double get_step_length(const Region& region) const {
@@ -147,82 +131,68 @@ class FluxUpdate final : public KernelOperation {
   }
 
   void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
-    const double dt = get_step_length(region) * region.get_step_fraction();
-    const bool saves_fluxes = region.get_task_index() == 0 && needs_flux_correction(stage);
-    const auto update_tile = [&](const Box& box) {
-      region.select_box(box);
-      const Fluxes fluxes = compute_fluxes(region, box);
-      apply_divergence(stage.program.fields[output_.index], region, box, fluxes, dt);
-      if (saves_fluxes) save_boundary_fluxes(view_as<double>(task.write_block(boundary_fluxes_)), box, fluxes, dt);
-    };
-    for (const Box& box : region.get_boxes())
-      for_each_tile(box, kTileValueCount / fluxes_[0].component_count, update_tile);
+    const FieldSpec& field = stage.program.fields[output_.index];
+    const Divergence divergence{field,   region.get_geometry(), get_step_length(region) * region.get_step_fraction(),
+                                weight_, region.read(state_),   region.write(output_)};
+    const std::span<const Box> tiles = list_tiles(region.get_boxes(), tile_shape_);
+    const bool is_boundary_task = region.get_task_index() == 0;
+    const bool copies_tiles =
+        is_boundary_task && tile_shape_ != field.owned_box.upper && TileInputs::supports_stage(stage);
+    thread_local TileInputs inputs;
+    if (copies_tiles) {
+      inputs.begin_task(stage, task, get_exchange(stage), tile_shape_);
+    } else if (is_boundary_task) {
+      region.set_padded_views(get_exchange(stage).receive_halos(task));
+    }
+    const BoundaryFluxLayout layout = get_boundary_layout(stage);
+    for (const Box& tile : tiles) {
+      if (copies_tiles) region.set_padded_views(inputs.copy_tile(tile));
+      // The flux function is bound by arithmetic, so the memory that is needed after it can arrive meanwhile.
+      thread_local PrefetchList prefetches;
+      prefetches.clear();
+      if (state_ != input_) prefetches.add_values(field, divergence.state, tile);
+      prefetches.add_values(field, make_input_view(divergence.output), tile);
+      if (copies_tiles && &tile != &tiles.back()) inputs.add_prefetches(*(&tile + 1), prefetches);
+      prefetches.start_prefetching(field.dimension_count * tile.get_extent(1) * tile.get_extent(2));
+
+      region.select_box(tile);
+      const FluxViews fluxes = compute_fluxes(region, tile);
+      divergence.apply_fluxes(tile, region.read(input_), fluxes);
+      if (is_boundary_task) save_boundary_fluxes(task, layout, tile, fluxes, weight_ * divergence.dt);
+    }
   }
 
   /// The views are valid until this thread's next call.
-  [[nodiscard]] Fluxes compute_fluxes(Region& region, const Box& box) const {
+  [[nodiscard]] FluxViews compute_fluxes(Region& region, const Box& tile) const {
     thread_local std::array<std::vector<double>, 3> buffers;
-    Fluxes views;
+    FluxViews views;
     for (int axis = 0; axis < std::ssize(fluxes_); ++axis) {
-      Box faces = box;
-      ++faces.upper[axis];
-      views[axis] = make_scratch_view(buffers[axis], fluxes_[axis], faces);
-      std::fill_n(buffers[axis].begin(), fluxes_[axis].count_values(faces), 0.0);
+      const Box faces{tile.lower, shift_index(tile.upper, axis, 1)};
+      const std::size_t value_count = fluxes_[axis].count_values(faces);
+      buffers[axis].resize(std::max(buffers[axis].size(), value_count + kCacheLineValueCount));
+      double* values = align_down(buffers[axis].data() + kCacheLineValueCount);
+      std::memset(values, 0, value_count * sizeof(double));
+      OutputView view = make_view(values, faces, fluxes_[axis].component_count);
+      views[axis] = make_input_view(view);
       const AccessRule rule{
           .field = &fluxes_[axis], .interior_box = faces, .is_output = true, .is_interior_task = true};
-      views[axis].limits = rule.get_limits();
-      compute_flux_(region, axis, views[axis]);
+      view.limits = rule.get_limits();
+      compute_flux_(region, axis, view);
     }
     return views;
   }
 
-  void apply_divergence(const FieldSpec& spec, Region& region, const Box& box, const Fluxes& fluxes, double dt) const {
-    const PatchGeometry& geometry = region.get_geometry();
-    const InputView state = region.read(state_);
-    const InputView input = region.read(input_);
-    const OutputView output = region.write(output_);
-    const Point& size = geometry.cell_size;
-    thread_local std::vector<double> factors;
-    factors.assign(box.get_extent(0), dt / size[0]);
-    for (int k = box.lower[2]; k < box.upper[2]; ++k) {
-      const Box cells = get_layer(box, 2, k);
-      if (spec.volume_weight) {
-        factors.clear();
-        cells.for_each_index(
-            [&](const Index& cell) { factors.push_back(dt / (size[0] * get_volume_weight(spec, geometry, cell))); });
-      }
-      for (int component = 0; component < spec.component_count; ++component) {
-        const auto get_array = [&](const auto& view) {
-          return DivergencePlane::Array{view.get_address(cells.lower, component), view.strides[1]};
-        };
-        apply_plane({box.get_extent(0),
-                     box.get_extent(1),
-                     weight_,
-                     size[0] / size[1],
-                     size[0] / size[2],
-                     {factors.data(), spec.volume_weight ? box.get_extent(0) : 0},
-                     get_array(state),
-                     get_array(input),
-                     get_array(fluxes[0]),
-                     get_array(fluxes[1]),
-                     get_array(fluxes[spec.dimension_count - 1]),
-                     fluxes[2].strides[2]},
-                    output.get_address(cells.lower, component), output.strides[1]);
-      }
-    }
-  }
-
-  void save_boundary_fluxes(std::span<double> values, const Box& box, const Fluxes& fluxes, double dt) const {
-    for (const FieldSpec& flux : fluxes_) {
-      const int axis = *flux.face_axis;
-      for (const int layer : {box.lower[axis], box.upper[axis]}) {
-        if (layer != 0 && layer != flux.owned_box.upper[axis] - 1) continue;
-        const OutputView saved = view_boundary_fluxes(values, flux, layer != 0);
-        for (int component = 0; component < flux.component_count; ++component) {
-          get_layer(box, axis, layer).for_each_index([&](const Index& face) {
-            *saved.get_address(face, component) = weight_ * dt * *fluxes[axis].get_address(face, component);
-          });
-        }
+  void save_boundary_fluxes(TaskContext& task, const BoundaryFluxLayout& layout, const Box& tile,
+                            const FluxViews& fluxes, double factor) const {
+    for (int face = 0; face < 2 * std::ssize(fluxes_); ++face) {
+      const int axis = face / 2;
+      const Box faces = intersect_boxes(layout.get_face_box(face), {tile.lower, shift_index(tile.upper, axis, 1)});
+      if (faces.is_empty()) continue;
+      const OutputView saved = layout.view_face(task.write_block(boundary_fluxes_), face);
+      for (int component = 0; component < fluxes_[axis].component_count; ++component) {
+        faces.for_each_index([&](const Index& index) {
+          *saved.get_address(index, component) = factor * *fluxes[axis].get_address(index, component);
+        });
       }
     }
   }
@@ -234,7 +204,8 @@ class FluxUpdate final : public KernelOperation {
   TimestepSource dt_;
   FluxFunction compute_flux_;
   std::vector<FieldSpec> fluxes_;
-  BlockId boundary_fluxes_ = 0;  ///< Time-integrated, on the faces of the patch.
+  Index tile_shape_;
+  BlockId boundary_fluxes_ = 0;
 };
 
 class FluxUpdateCorrection final : public FluxCorrection {
@@ -244,8 +215,10 @@ class FluxUpdateCorrection final : public FluxCorrection {
 
  private:
   void declare_flux_reads(StageBuilder& builder) const override { builder.reads(update_.get_boundary_fluxes()); }
-  [[nodiscard]] InputView read_fluxes(const TaskContext& task, const FieldSpec& flux, bool is_upper) const override {
-    return view_boundary_fluxes(view_as<double>(task.read_block(update_.get_boundary_fluxes())), flux, is_upper);
+  [[nodiscard]] InputView read_fluxes(const PatchStage& stage, const TaskContext& task, const FieldSpec& flux,
+                                      bool is_upper) const override {
+    return update_.get_boundary_layout(stage).view_face(task.read_block(update_.get_boundary_fluxes()),
+                                                        2 * flux.face_axis.value() + (is_upper ? 1 : 0));
   }
 
   const FluxUpdate& update_;

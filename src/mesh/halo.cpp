@@ -66,19 +66,13 @@ void pack_coarse_values(const FieldSpec& field, const FaceFlags& is_known, const
   }
 }
 
-/// The values that a coarser neighbor has sent.
-struct CoarseHalo {
-  const Link* link;
-  InputView values;
-};
-
 /// Fills the ghost cells under coarser neighbors. `padded` has all other values but those beyond walls.
-void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<const CoarseHalo> halos,
+void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<const ReceivedHalo> halos,
                     const OutputView& padded) {
   const Topology& topology = stage.program.topology;
   // Calls function(halo, shift, ghosts). `shift` moves a view to the neighbor's origin, from which `ghosts` counts.
   const auto for_each_halo = [&](const auto& function) {
-    for (const CoarseHalo& halo : halos) {
+    for (const ReceivedHalo& halo : halos) {
       const Index origin = get_origin_in_neighbor(topology, *halo.link);
       const auto shift = [&](const OutputView& view) {
         return move_origin(view, {-origin[0], -origin[1], -origin[2]});
@@ -87,21 +81,21 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
     }
   };
   const auto prolong_into = [&](const OutputView& target) {
-    for_each_halo([&](const CoarseHalo& halo, const auto& shift, const Box& ghosts) {
+    for_each_halo([&](const ReceivedHalo& halo, const auto& shift, const Box& ghosts) {
       const PatchLocation coarse = topology.get_neighbor_location(stage.get_location(), *halo.link);
       const FaceFlags is_known = find_known_faces(topology, field, coarse, halo.link->get_reverse(),
                                                   topology.find_transform(stage.get_location(), *halo.link));
-      prolong_values(field, {halo.values, {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
+      prolong_values(field, {halo.get_view(), {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
     });
   };
   if (!field.prolongs_from_ghosts) return prolong_into(padded);
-  for_each_halo([&](const CoarseHalo& halo, const auto& shift, const Box& ghosts) {
-    prolong_constant(field, halo.values, shift(padded), ghosts);
+  for_each_halo([&](const ReceivedHalo& halo, const auto& shift, const Box& ghosts) {
+    prolong_constant(field, halo.get_view(), shift(padded), ghosts);
   });
   thread_local std::vector<double> buffer;
   const OutputView results = make_scratch_view(buffer, field, field.grow_box(field.owned_box, field.exchange_width));
   prolong_into(results);
-  for_each_halo([&](const CoarseHalo& /*halo*/, const auto& shift, const Box& ghosts) {
+  for_each_halo([&](const ReceivedHalo& /*halo*/, const auto& shift, const Box& ghosts) {
     copy_values(field, make_input_view(shift(results)), shift(padded), ghosts);
   });
 }
@@ -162,24 +156,28 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
   for (const Link& link : stage_.get_links()) {
     if (!is_receiver(link)) continue;
     const Link reverse = link.get_reverse();
+    thread_local constinit std::array<Box, kMaxFieldCount> boxes;
     std::size_t value_count = 0;
-    for (const Field field : fields_) {
-      const FieldSpec& spec = specs_[field.index];
-      value_count += spec.count_values(get_sent_box(program.topology, spec, reverse));
+    for (std::size_t index = 0; index < fields_.size(); ++index) {
+      const FieldSpec& spec = specs_[fields_[index].index];
+      boxes[index] = get_sent_box(program.topology, spec, reverse);
+      value_count += spec.count_values(boxes[index]);
     }
     double* values =
         view_as<double>(task.send(link.id, channel_.get_send_tag(link), value_count * sizeof(double))).data();
     for (std::size_t index = 0; index < fields_.size(); ++index) {
       const FieldSpec& spec = specs_[fields_[index].index];
-      const Box box = get_sent_box(program.topology, spec, reverse);
+      const Box& box = boxes[index];
       if (box.is_empty()) continue;
       if (link.is_finer()) {
         pack_coarse_values(spec,
                            find_known_faces(program.topology, spec, stage_.get_location(), link,
                                             program.topology.find_transform(stage_.get_location(), link)),
                            sources[index], make_view(values, box), box);
+      } else if (link.is_coarser()) {
+        restrict_values(spec, sources[index], make_view(values, box), box);
       } else {
-        (link.is_coarser() ? restrict_values : copy_values)(spec, sources[index], make_view(values, box), box);
+        copy_values(spec, sources[index], make_view(values, box), box);
       }
       values += spec.count_values(box);
     }
@@ -194,41 +192,46 @@ void HaloExchange::send_current_halos(TaskContext& task) const {
   send_halos(task, sources);
 }
 
+std::span<const ReceivedHalo> HaloExchange::list_received_halos(const TaskContext& task) const {
+  thread_local std::vector<ReceivedHalo> halos;
+  halos.clear();
+  for (const Link& link : stage_.get_links()) {
+    if (!uses_link(link)) continue;
+    const double* values = view_as<double>(task.receive(link.id, channel_.get_receive_tag(link))).data();
+    for (std::size_t slot = 0; slot < fields_.size() && values != nullptr; ++slot) {
+      const FieldSpec& field = specs_[fields_[slot].index];
+      const Box box = (link.is_coarser() ? get_sent_box : get_ghost_box)(stage_.program.topology, field, link);
+      if (box.is_empty()) continue;
+      halos.push_back({slot, &link, values, box});
+      values += field.count_values(box);
+    }
+  }
+  return halos;
+}
+
 std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayLayout layout) const {
   if (fields_.empty()) return {};
   const OverheadScope overhead;
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
-  const std::span<const Link> links = stage_.get_links();
-  for (std::size_t index = 0; index < fields_.size(); ++index) {
-    views[index] = view_field(specs_[fields_[index].index], task.read_block(get_current_block(fields_[index])));
-  }
-  std::array<const double*, kMaxLinkCount> unread_values{};
-  for (std::size_t index = 0; index < links.size(); ++index) {
-    if (!uses_link(links[index])) continue;
-    unread_values[index] =
-        view_as<double>(task.receive(links[index].id, channel_.get_receive_tag(links[index]))).data();
-  }
+  const std::span<const ReceivedHalo> halos = list_received_halos(task);
   for (std::size_t field_index = 0; field_index < fields_.size(); ++field_index) {
     const FieldSpec& field = specs_[fields_[field_index].index];
-    const OutputView padded = acquire_padded_array(field, layout, std::span(views).first(field_index));
-    thread_local std::vector<CoarseHalo> coarse_halos;
+    const InputView current = view_field(field, task.read_block(get_current_block(fields_[field_index])));
+    const OutputView padded = acquire_padded_array(field, field.owned_box, layout, std::span(views).first(field_index));
+    thread_local std::vector<ReceivedHalo> coarse_halos;
     coarse_halos.clear();
-    for (std::size_t index = 0; index < links.size(); ++index) {
-      const Link& link = links[index];
-      const Box box = (link.is_coarser() ? get_sent_box : get_ghost_box)(program.topology, field, link);
-      if (box.is_empty()) continue;
-      const InputView values = make_view(unread_values[index], box);
-      unread_values[index] += field.count_values(box);
-      if (link.is_coarser()) {
-        coarse_halos.push_back({&link, values});
+    for (const ReceivedHalo& halo : halos) {
+      if (halo.slot != field_index) continue;
+      if (halo.link->is_coarser()) {
+        coarse_halos.push_back(halo);
         continue;
       }
-      copy_values(field, values, padded, box);
-      if (field.repeats_last_ghost && link.is_finer()) repeat_last_ghost(field, link, box, padded);
+      copy_values(field, halo.get_view(), padded, halo.box);
+      if (field.repeats_last_ghost && halo.link->is_finer()) repeat_last_ghost(field, *halo.link, halo.box, padded);
     }
     // After the halos, so that the patch keeps its own values on the faces that it shares.
-    copy_values(field, views[field_index], padded, field.owned_box);
+    copy_values(field, current, padded, field.owned_box);
     if (!coarse_halos.empty()) prolong_ghosts(stage_, field, coarse_halos, padded);
     if (program.topology.has_transforms()) transform_ghosts(stage_, fields_[field_index], field, padded);
     if (field.wall) fill_walls(stage_, task, fields_[field_index], padded);

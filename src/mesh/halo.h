@@ -27,6 +27,16 @@ template <typename Predicate>
   return selection;
 }
 
+/// The values of one field in one message.
+struct ReceivedHalo {
+  [[nodiscard]] InputView get_view() const { return make_view(values, box); }
+
+  std::size_t slot = 0;  ///< The field's index among those of the exchange.
+  const Link* link = nullptr;
+  const double* values = nullptr;
+  Box box;  ///< The sent box if the neighbor is coarser, and else the ghost box.
+};
+
 class HaloExchange {
  public:
   /// `fields` must outlive the exchange. `specs`, by field index, replaces the program's if it is not empty.
@@ -45,6 +55,8 @@ class HaloExchange {
   void send_halos(TaskContext& task, std::span<const InputView> sources) const;
   /// Sends from the fields' current blocks.
   void send_current_halos(TaskContext& task) const;
+  /// Valid until this thread's next call, or that of receive_halos.
+  [[nodiscard]] std::span<const ReceivedHalo> list_received_halos(const TaskContext& task) const;
   /// Returns one view per field, of a copy of its current block with ghost cells. Valid until this thread's next call.
   [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task,
                                                          ArrayLayout layout = ArrayLayout::kAlignedRows) const;

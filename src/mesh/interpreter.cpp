@@ -69,8 +69,14 @@ void SimulationBase::finish_stage(StageOutcome& outcome) const {
   PatchStage stage(get_compiled_program(), outcome.get_stage());
   count_halo_exchanges(stage);
   do {
-    const int next_operation = stage.get_operation().finish_stage(stage, outcome);
+    const Operation& operation = stage.get_operation();
+    const int next_operation = operation.finish_stage(stage, outcome);
     if (next_operation == kNoOperation) return;
+    // An operation of several stages follows itself.
+    if (next_operation != operation.index) {
+      for (const Field field : operation.dead_fields)
+        outcome.get_patch().resize_block(get_current_block(field), 0, Lifetime::kStep);
+    }
     stage.get_cursor().operation = static_cast<std::uint16_t>(next_operation);
   } while (!stage.get_operation().has_tasks(stage));
   stage.descriptor.store_to(outcome.get_patch());

@@ -1,6 +1,7 @@
 #include "mesh/kernel_operation.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "mesh/halo.h"
 #include "mesh/halo_prefetch.h"
@@ -19,11 +20,14 @@ class FunctionKernel final : public KernelOperation {
       : KernelOperation(std::move(kernel_name)), function_(std::move(function)) {}
 
  private:
-  void update_region(const PatchStage& /*stage*/, TaskContext& /*task*/, TaskRegion& region) const override {
+  void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
+    if (region.get_task_index() == 0) region.set_padded_views(get_exchange(stage).receive_halos(task, layout_));
     function_(region);
+    if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   }
 
   KernelFunction function_;
+  mutable std::atomic<ArrayLayout> layout_ = ArrayLayout::kAlignedRows;  ///< Changes no result.
 };
 
 /// The depth of the boundary task's cells: all those from which any halo is computed.
@@ -45,14 +49,6 @@ Box get_slab(Box box, int axis, std::int64_t index, std::int64_t count) {
   box.lower[axis] = lower + static_cast<int>(extent * index / count);
   box.upper[axis] = lower + static_cast<int>(extent * (index + 1) / count);
   return box;
-}
-
-HaloExchange get_kernel_exchange(const PatchStage& stage) {
-  const Cursor& cursor = stage.get_cursor();
-  // A coarser neighbor has no substep that starts with an odd one of this patch.
-  return {stage, stage.get_operation().accesses.halo_fields,
-          MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
-          cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser)};
 }
 
 /// Where one task of a split kernel leaves its contributions.
@@ -122,6 +118,14 @@ KernelBuilder& KernelBuilder::set_task_kind(TaskKind kind) {
   return *this;
 }
 
+HaloExchange KernelOperation::get_exchange(const PatchStage& stage) {
+  const Cursor& cursor = stage.get_cursor();
+  // A coarser neighbor has no substep that starts with an odd one of this patch.
+  return {stage, stage.get_operation().accesses.halo_fields,
+          MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
+          cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser)};
+}
+
 void KernelOperation::compile(Program& program) {
   if (!payload_windows.empty() && (!accesses.halo_fields.empty() || scope.is_in_retry)) {
     throw Error(
@@ -129,9 +133,8 @@ void KernelOperation::compile(Program& program) {
   }
   split_patch(program);
   compute_task_ = program.add_task_type(name, std::bind_front(&KernelOperation::run_compute_task, this));
-  send_task_ = program.add_task_type("send_halos", [](const PatchStage& stage, TaskContext& task) {
-    get_kernel_exchange(stage).send_current_halos(task);
-  });
+  send_task_ = program.add_task_type(
+      "send_halos", [](const PatchStage& stage, TaskContext& task) { get_exchange(stage).send_current_halos(task); });
   if (interior_task_count == 0 || accesses.contributed_reductions.empty()) return;
   partial_contributions_ = program.reserve_block("partial contributions");
   combine_task_ = program.add_task_type("combine_contributions",
@@ -165,7 +168,7 @@ const Operation* KernelOperation::find_overlapped_agreement(const PatchStage& st
 void KernelOperation::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const Program& program = stage.program;
   if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->declare_tasks(stage, builder);
-  const HaloExchange exchange = get_kernel_exchange(stage);
+  const HaloExchange exchange = get_exchange(stage);
   if (!accesses.halo_fields.empty() && stage.get_cursor().has_prefetched == 0) {
     builder.add_task(send_task_, 0, TaskKind::kCommunication);
     for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
@@ -181,7 +184,7 @@ void KernelOperation::declare_tasks(const PatchStage& stage, StageBuilder& build
   for (int task_index = 1; task_index <= interior_task_count; ++task_index) {
     declare_compute_task(stage, builder, task_index);
   }
-  for (std::size_t slot = 0; slot < accesses.written_fields.size() && !creates_outputs(); ++slot) {
+  for (std::size_t slot = 0; slot < accesses.written_fields.size() && interior_task_count > 0; ++slot) {
     builder.allocate_scratch(program.get_output_block(slot),
                              program.fields[accesses.written_fields[slot].index].get_size_bytes());
   }
@@ -198,7 +201,7 @@ void KernelOperation::declare_compute_task(const PatchStage& stage, StageBuilder
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     const BlockId block = stage.program.get_output_block(slot);
     const FieldSpec& field = stage.program.fields[accesses.written_fields[slot].index];
-    creates_outputs() ? builder.creates(block, field.get_size_bytes()) : builder.writes_disjoint(block);
+    interior_task_count == 0 ? builder.creates(block, field.get_size_bytes()) : builder.writes_disjoint(block);
   }
   if (const std::uint64_t size_bytes = stage.descriptor.header.payload_size_bytes; size_bytes > 0) {
     if (accesses.reads_payload) builder.reads(kPayloadBlock);
@@ -223,20 +226,18 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     shape.interior_box = slab = get_slab(interior_box_, last_axis, shape.task_index - 1, interior_task_count);
     shape.boxes = {&slab, slab.is_empty() ? 0U : 1U};
   }
-  const std::span<const InputView> padded_views =
-      shape.task_index == 0 ? get_kernel_exchange(stage).receive_halos(task, layout_) : std::span<const InputView>{};
   thread_local std::vector<double> contributions;
   const auto run_kernel = [&](std::span<const MutableBytes> outputs, bool is_speculative = false) {
     reset_contributions(stage, contributions);
-    TaskRegion region(stage, *this, task, shape, padded_views, outputs, contributions);
+    TaskRegion region(stage, *this, task, shape, {}, outputs, contributions);
     region.set_speculative(is_speculative);
     update_region(stage, task, region);
-    if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   };
   thread_local std::vector<MutableBytes> outputs;
   outputs.clear();
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     outputs.push_back(task.write_block(stage.program.get_output_block(slot)));
+    if (interior_task_count == 0 && !fills_outputs()) std::memset(outputs.back().data(), 0, outputs.back().size());
   }
   bool has_run = false;
   const auto run_from_zero = [&](bool is_speculative) {

@@ -64,6 +64,7 @@ class Operation {
   /// The next kernel that reads ghost cells if the likely branches are taken, provided that its halos are final after
   /// this operation. They are then sent from this operation's stage.
   int prefetch_target = kNoOperation;
+  std::vector<Field> dead_fields;  ///< The temporary fields whose values no later operation uses.
 };
 
 /// An operation without tasks.

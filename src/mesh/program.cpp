@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "mesh/field_liveness.h"
 #include "mesh/halo_prefetch.h"
 #include "mesh/plotfile_names.h"
 #include "mesh/regrid.h"
@@ -38,6 +39,7 @@ void compile_operations(Program& program) {
   add_regrid_operations(program);
   for (const auto& operation : program.operations) operation->compile(program);
   compile_prefetches(program);
+  compile_field_liveness(program);
 }
 
 }  // namespace

@@ -3,39 +3,67 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <algorithm>
-#include <cmath>
-
 #include "mesh/vector_loops.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// Copies `ChunkSize` values at a time, of which the last may overlap the one before.
-template <int ChunkSize>
-[[gnu::always_inline]] inline void copy_rows(const double* source, std::ptrdiff_t source_stride, double* target,
-                                             std::ptrdiff_t target_stride, int row_size, int row_count) {
+/// Copies each row as `ChunkCount` chunks, or as many as it needs if that is 0. The last may overlap the one before.
+template <int ChunkSize, int ChunkCount>
+[[gnu::always_inline]] inline void copy_chunks(const StridedPointer<const double> source,
+                                               const StridedPointer<double> target, const ArrayExtents extents) {
   using Chunk [[gnu::vector_size(ChunkSize * sizeof(double)), gnu::aligned(alignof(double))]] = double;
-  const int last = row_size - ChunkSize;
-  for (int row = 0; row < row_count; ++row, source += source_stride, target += target_stride) {
-    for (int i = 0; ChunkSize > 1 && i < last; i += ChunkSize) {
-      *reinterpret_cast<Chunk*>(target + i) = *reinterpret_cast<const Chunk*>(source + i);
+  const std::ptrdiff_t last = ChunkCount == 1 ? 0 : extents.row_size - ChunkSize;
+  const std::ptrdiff_t end = ChunkCount == 0 ? last : std::ptrdiff_t{ChunkCount - 1} * ChunkSize;
+  for (int component = 0; component < extents.component_count; ++component) {
+    for (int k = 0; k < extents.plane_count; ++k) {
+      const double* input = source.get_row(0, k, component);
+      double* output = target.get_row(0, k, component);
+      for (int j = 0; j < extents.row_count; ++j, input += source.row_stride, output += target.row_stride) {
+        for (std::ptrdiff_t i = 0; i < end; i += ChunkSize) {
+          *reinterpret_cast<Chunk*>(output + i) = *reinterpret_cast<const Chunk*>(input + i);
+        }
+        *reinterpret_cast<Chunk*>(output + last) = *reinterpret_cast<const Chunk*>(input + last);
+      }
     }
-    *reinterpret_cast<Chunk*>(target + last) = *reinterpret_cast<const Chunk*>(source + last);
   }
 }
 
-/// The rows of patches and halos are too short for memcpy.
-NUDGE_VECTOR_LOOPS void copy_planes(const double* source, const std::ptrdiff_t* source_strides, double* target,
-                                    const std::ptrdiff_t* target_strides, int row_size, int row_count,
-                                    int plane_count) {
-  for (int plane = 0; plane < plane_count; ++plane, source += source_strides[2], target += target_strides[2]) {
-    if (row_size >= 8) {
-      copy_rows<8>(source, source_strides[1], target, target_strides[1], row_size, row_count);
-    } else if (row_size >= 2) {
-      copy_rows<2>(source, source_strides[1], target, target_strides[1], row_size, row_count);
-    } else if (row_size == 1) {
-      copy_rows<1>(source, source_strides[1], target, target_strides[1], 1, row_count);
+/// The rows of patches and halos are too short for memcpy, and most of them for a loop.
+NUDGE_VECTOR_LOOPS void copy_rows(const StridedPointer<const double>& source, const StridedPointer<double>& target,
+                                  const ArrayExtents& extents) {
+  const int row_size = extents.row_size;
+  if (row_size == 1) return copy_chunks<1, 1>(source, target, extents);
+  if (row_size == 2) return copy_chunks<2, 1>(source, target, extents);
+  if (row_size > 32) return copy_chunks<8, 0>(source, target, extents);
+  if (row_size > 24) return copy_chunks<8, 4>(source, target, extents);
+  if (row_size > 16) return copy_chunks<8, 3>(source, target, extents);
+  if (row_size > 8) return copy_chunks<8, 2>(source, target, extents);
+  if (row_size > 4) return copy_chunks<4, 2>(source, target, extents);
+  if (row_size > 2) return copy_chunks<2, 2>(source, target, extents);
+}
+
+/// Averages the fine values at `offsets`. The strides of `fine` lead from one coarse value to the next.
+template <int SampleCount>
+void average_samples(const StridedPointer<const double> fine, std::ptrdiff_t fine_stride,
+                     const std::array<std::ptrdiff_t, 8> offsets, const StridedPointer<double> target,
+                     const ArrayExtents extents) {
+  for (int component = 0; component < extents.component_count; ++component) {
+    for (int k = 0; k < extents.plane_count; ++k) {
+      for (int j = 0; j < extents.row_count; ++j) {
+        const double* input = fine.get_row(j, k, component);
+        double* output = target.get_row(j, k, component);
+        for (int i = 0; i < extents.row_size; ++i, input += fine_stride) {
+          // Summing opposite pairs keeps a constant field exactly constant, and a mirrored one exactly mirrored.
+          const auto add_pair = [&](int index) {
+            return input[offsets[index]] + input[offsets[SampleCount - 1 - index]];
+          };
+          double sum = add_pair(0);
+          if constexpr (SampleCount > 2) sum += add_pair(1);
+          if constexpr (SampleCount > 4) sum += add_pair(2) + add_pair(3);
+          output[i] = (1.0 / SampleCount) * sum;
+        }
+      }
     }
   }
 }
@@ -75,11 +103,9 @@ InputView view_field(const FieldSpec& field, ConstBytes block) { return view_blo
 
 OutputView view_field(const FieldSpec& field, MutableBytes block) { return view_block(field, block); }
 
-void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
-  for (int component = 0; component < field.component_count; ++component) {
-    copy_planes(source.get_address(box.lower, component), source.strides, target.get_address(box.lower, component),
-                target.strides, box.get_extent(0), box.get_extent(1), box.get_extent(2));
-  }
+void copy_array(const StridedPointer<const double>& source, const StridedPointer<double>& target,
+                const ArrayExtents& extents) {
+  copy_rows(source, target, extents);
 }
 
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
@@ -92,31 +118,20 @@ void restrict_values(const FieldSpec& field, const InputView& source, const Outp
     }
     sample_count *= 2;
   }
+  const Index& shifts = field.level_shifts;
+  StridedPointer fine(source, {box.lower[0] << shifts[0], box.lower[1] << shifts[1], box.lower[2] << shifts[2]});
+  fine.row_stride <<= shifts[1];
+  fine.plane_stride <<= shifts[2];
   // A single sample is paired with itself.
-  const double weight = 1.0 / std::max(sample_count, 2);
-  const Index shifts = field.level_shifts;
-  for (int component = 0; component < field.component_count; ++component) {
-    box.for_each_index([&](const Index& coarse) {
-      const double* fine =
-          source.get_address({coarse[0] << shifts[0], coarse[1] << shifts[1], coarse[2] << shifts[2]}, component);
-      // Summing opposite pairs keeps a constant field exactly constant, and a mirrored one exactly mirrored.
-      const auto add_pair = [&](int index) { return fine[offsets[index]] + fine[offsets[sample_count - 1 - index]]; };
-      double sum = add_pair(0);
-      if (sample_count > 2) sum += add_pair(1);
-      if (sample_count > 4) sum += add_pair(2) + add_pair(3);
-      *target.get_address(coarse, component) = weight * sum;
-    });
-  }
+  const auto average = sample_count == 8   ? average_samples<8>
+                       : sample_count == 4 ? average_samples<4>
+                                           : average_samples<2>;
+  average(fine, 1 << shifts[0], offsets, {target, box.lower}, {field, box});
 }
 
-double get_volume_weight(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell) {
-  const Point center = geometry.get_cell_center(cell);
-  const double weight = field.volume_weight(center, geometry.cell_size);
-  if (!(weight > 0) || std::isinf(weight)) {
-    throw Error(fmt::format("the volume_weight of field '{}' is {} at ({}), but must be positive and finite",
-                            field.name, weight, fmt::join(std::span(center).first(field.dimension_count), ", ")));
-  }
-  return weight;
+void throw_weight_error(const FieldSpec& field, const Point& center, double weight) {
+  throw Error(fmt::format("the volume_weight of field '{}' is {} at ({}), but must be positive and finite", field.name,
+                          weight, fmt::join(std::span(center).first(field.dimension_count), ", ")));
 }
 
 }  // namespace nudge::mesh

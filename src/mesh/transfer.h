@@ -1,6 +1,8 @@
 // Views, copies and restricts boxes of field values.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -32,6 +34,11 @@ struct FieldSpec : FieldOptions {
       box.upper[axis] += width;
     }
     return box;
+  }
+  /// The indices within halo_width of `cells`.
+  [[nodiscard]] Box get_stencil_box(Box cells) const {
+    if (face_axis) ++cells.upper[*face_axis];
+    return grow_box(cells, halo_width);
   }
   [[nodiscard]] std::size_t count_values(const Box& box) const { return box.count_indices() * component_count; }
   [[nodiscard]] std::size_t get_size_bytes() const { return count_values(owned_box) * sizeof(double); }
@@ -68,6 +75,14 @@ template <typename Value>
   for (int axis = 0; axis < 3; ++axis) {
     box.lower[axis] += distance[axis];
     box.upper[axis] += distance[axis];
+  }
+  return box;
+}
+
+[[nodiscard]] inline Box intersect_boxes(Box box, const Box& other) {
+  for (int axis = 0; axis < 3; ++axis) {
+    box.lower[axis] = std::max(box.lower[axis], other.lower[axis]);
+    box.upper[axis] = std::min(box.upper[axis], other.upper[axis]);
   }
   return box;
 }
@@ -112,13 +127,58 @@ void for_each_value(const FieldSpec& field, const Function& function) {
   return geometry.get_cell_center(index);
 }
 
+/// A position in an array, without the index limits of a view.
+template <typename Value>
+struct StridedPointer {
+  [[gnu::always_inline]] StridedPointer(const ArrayView<Value>& view, const Index& index)
+      : first(view.get_address(index)),
+        row_stride(view.strides[1]),
+        plane_stride(view.strides[2]),
+        component_stride(view.component_stride) {}
+
+  [[nodiscard, gnu::always_inline]] Value* get_row(int j, int k, int component) const {
+    return first + j * row_stride + k * plane_stride + component * component_stride;
+  }
+
+  Value* first;
+  std::ptrdiff_t row_stride;
+  std::ptrdiff_t plane_stride;
+  std::ptrdiff_t component_stride;
+};
+
+struct ArrayExtents {
+  ArrayExtents(const FieldSpec& field, const Box& box)
+      : row_size(box.get_extent(0)),
+        row_count(box.get_extent(1)),
+        plane_count(box.get_extent(2)),
+        component_count(field.component_count) {}
+
+  int row_size;
+  int row_count;
+  int plane_count;
+  int component_count;
+};
+
+void copy_array(const StridedPointer<const double>& source, const StridedPointer<double>& target,
+                const ArrayExtents& extents);
+
 // Each function fills `box` of `target`. Index 0 of both views is the source patch's lower corner.
 
-void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+inline void copy_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
+  copy_array({source, box.lower}, {target, box.lower}, {field, box});
+}
 /// The target has half the resolution.
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
 
+[[noreturn]] void throw_weight_error(const FieldSpec& field, const Point& center, double weight);
+
 /// Calls the field's volume_weight. Throws Error unless it is positive and finite.
-[[nodiscard]] double get_volume_weight(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell);
+[[nodiscard, gnu::always_inline]] inline double get_volume_weight(const FieldSpec& field, const PatchGeometry& geometry,
+                                                                  const Index& cell) {
+  const Point center = geometry.get_cell_center(cell);
+  const double weight = field.volume_weight(center, geometry.cell_size);
+  if (!(weight > 0) || std::isinf(weight)) throw_weight_error(field, center, weight);
+  return weight;
+}
 
 }  // namespace nudge::mesh

@@ -1,0 +1,95 @@
+// The loops behind for_each_cell and for_each_face. Not for applications. See journal/mesh-data-path.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+
+#include "nudge/mesh_types.h"
+
+namespace nudge::mesh::detail {
+
+/// Memory that the code after a loop will access. The loop prefetches a part per row, so that it arrives meanwhile.
+struct PrefetchQueue {
+  static constexpr int kSegmentBytes = 256;
+
+  void prefetch_segments() {
+    for (int count = 0; count < segments_per_row && next != end; ++count, ++next) {
+      for (int offset = 0; offset < kSegmentBytes; offset += 64) __builtin_prefetch(*next + offset, 0, 2);
+    }
+  }
+
+  const std::byte* const* next = nullptr;
+  const std::byte* const* end = nullptr;
+  int segments_per_row = 0;
+};
+inline thread_local constinit PrefetchQueue prefetch_queue;
+
+/// Calls `function`, and returns the violations of its accesses. See mesh_index_limits.h.
+template <bool IsSpeculative, typename Function>
+std::uint64_t visit_index(Function& function, int kind, int i, int j, int k) {
+  loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}};
+  function(Index{i, j, k});
+  return static_cast<std::uint64_t>(loop_state.violations);
+}
+
+inline void end_loop(std::uint64_t violations) {
+  // No index is a small offset from this one.
+  loop_state = {.i = LoopValue{std::numeric_limits<int>::min()}, .violations = LoopFlags{violations}};
+}
+
+/// Visits `box` in memory order.
+template <bool IsSpeculative, typename Function>
+void run_loop(const Box& box, int kind, Function& function) {
+  const auto [lower_i, lower_j, lower_k] = box.lower;
+  const auto [upper_i, upper_j, upper_k] = box.upper;
+  if (lower_i >= upper_i || lower_j >= upper_j) return;
+  auto violations = static_cast<std::uint64_t>(loop_state.violations);
+  for (int k = lower_k; k < upper_k; ++k) {
+    for (int j = lower_j; j < upper_j; ++j) {
+      for (int i = lower_i; i < upper_i; ++i) violations |= visit_index<IsSpeculative>(function, kind, i, j, k);
+    }
+  }
+  end_loop(violations);
+}
+
+/// A speculative loop whose calls of `function` do not depend on each other. It visits whole vectors of each row, and
+/// then the remaining columns, so no row has a scalar epilogue.
+template <typename Function>
+void run_unordered_loop(const Box& box, int kind, Function& function) {
+#ifdef __AVX512F__
+  constexpr int kLaneCount = 8;
+#else
+  constexpr int kLaneCount = 4;
+#endif
+  const auto [lower_i, lower_j, lower_k] = box.lower;
+  const auto [upper_i, upper_j, upper_k] = box.upper;
+  if (lower_i >= upper_i || lower_j >= upper_j) return;
+  auto violations = static_cast<std::uint64_t>(loop_state.violations);
+  std::uint64_t lane_violations[kLaneCount]{};
+  const int vector_end = lower_i + (upper_i - lower_i) / kLaneCount * kLaneCount;
+  for (int k = lower_k; k < upper_k; ++k) {
+    for (int j = lower_j; j < upper_j; ++j) {
+      prefetch_queue.prefetch_segments();
+      for (int i = lower_i; i < vector_end; i += kLaneCount) {
+#ifndef __clang__
+#pragma GCC ivdep
+#pragma GCC unroll 1
+#endif
+        for (int lane = 0; lane < kLaneCount; ++lane) {
+          lane_violations[lane] |= visit_index<true>(function, kind, i + lane, j, k);
+        }
+      }
+    }
+    for (int i = vector_end; i < upper_i; ++i) {
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+      for (int j = lower_j; j < upper_j; ++j) violations |= visit_index<true>(function, kind, i, j, k);
+    }
+  }
+  for (const std::uint64_t flags : lane_violations) violations |= flags;
+  end_loop(violations);
+}
+
+}  // namespace nudge::mesh::detail

@@ -1,0 +1,89 @@
+#include "mesh/divergence.h"
+
+#include "mesh/vector_loops.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// The arrays start at the lower corner of a box.
+struct DivergenceArrays {
+  ArrayExtents extents;
+  double weight;
+  double y_ratio;  ///< The cell size along axis 0, over that along this axis.
+  double z_ratio;
+  StridedPointer<const double> factors;  ///< dt over the weighted cell size along axis 0.
+  StridedPointer<const double> state;
+  StridedPointer<const double> input;
+  StridedPointer<const double> x_flux;
+  StridedPointer<const double> y_flux;
+  StridedPointer<const double> z_flux;
+  std::ptrdiff_t z_stride;  ///< 0 in 2D.
+  StridedPointer<double> output;
+};
+
+/// Computes `LaneCount` values at a time, of which the last of a row may overlap those before.
+template <int LaneCount>
+[[gnu::always_inline]] inline void apply_in_lanes(const DivergenceArrays arrays) {
+  const std::ptrdiff_t last = arrays.extents.row_size - LaneCount;
+  for (int component = 0; component < arrays.extents.component_count; ++component) {
+    for (int k = 0; k < arrays.extents.plane_count; ++k) {
+      for (int j = 0; j < arrays.extents.row_count; ++j) {
+        const double* factors = arrays.factors.get_row(j, k, 0);
+        const double* state = arrays.state.get_row(j, k, component);
+        const double* input = arrays.input.get_row(j, k, component);
+        const double* x = arrays.x_flux.get_row(j, k, component);
+        const double* y = arrays.y_flux.get_row(j, k, component);
+        const double* z = arrays.z_flux.get_row(j, k, component);
+        double* output = arrays.output.get_row(j, k, component);
+        for (std::ptrdiff_t start = 0; start < arrays.extents.row_size; start += LaneCount) {
+          const std::ptrdiff_t first = start < last ? start : last;
+#ifndef __clang__
+#pragma GCC ivdep
+#pragma GCC unroll 1
+#endif
+          for (int lane = 0; lane < LaneCount; ++lane) {
+            const std::ptrdiff_t i = first + lane;
+            const double inflow = (x[i] - x[i + 1]) + (y[i] - y[i + arrays.y_flux.row_stride]) * arrays.y_ratio +
+                                  (z[i] - z[i + arrays.z_stride]) * arrays.z_ratio;
+            output[i] = (1 - arrays.weight) * state[i] + arrays.weight * (input[i] + factors[i] * inflow);
+          }
+        }
+      }
+    }
+  }
+}
+
+NUDGE_VECTOR_LOOPS void apply_arrays(const DivergenceArrays& arrays) {
+  arrays.extents.row_size >= 8 ? apply_in_lanes<8>(arrays) : apply_in_lanes<1>(arrays);
+}
+
+}  // namespace
+
+void Divergence::apply_fluxes(const Box& box, const InputView& input, const FluxViews& fluxes) const {
+  const Point& size = geometry.cell_size;
+  thread_local std::vector<double> factors;
+  if (field.volume_weight) {
+    factors.clear();
+    box.for_each_index(
+        [&](const Index& cell) { factors.push_back(dt / (size[0] * get_volume_weight(field, geometry, cell))); });
+  } else {
+    factors.assign(box.upper[0], dt / size[0]);
+  }
+  const InputView factor_view =
+      field.volume_weight ? make_view<const double>(factors.data(), box) : InputView{factors.data()};
+  const Index& lower = box.lower;
+  apply_arrays({.extents = {field, box},
+                .weight = weight,
+                .y_ratio = size[0] / size[1],
+                .z_ratio = size[0] / size[2],
+                .factors = {factor_view, lower},
+                .state = {state, lower},
+                .input = {input, lower},
+                .x_flux = {fluxes[0], lower},
+                .y_flux = {fluxes[1], lower},
+                .z_flux = {fluxes[field.dimension_count - 1], lower},
+                .z_stride = fluxes[2].strides[2],
+                .output = {output, lower}});
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,26 @@
+// The arithmetic of a flux update: output = (1 - weight) state + weight (input - dt div flux).
+#pragma once
+
+#include <array>
+
+#include "mesh/transfer.h"
+
+namespace nudge::mesh {
+
+/// By axis.
+using FluxViews = std::array<InputView, 3>;
+
+/// The arrays and factors of one task.
+struct Divergence {
+  /// Sets `box` of the output. `input` and `fluxes` need to cover only that.
+  void apply_fluxes(const Box& box, const InputView& input, const FluxViews& fluxes) const;
+
+  const FieldSpec& field;
+  const PatchGeometry& geometry;
+  double dt = 0;
+  double weight = 1;
+  InputView state;
+  OutputView output;
+};
+
+}  // namespace nudge::mesh

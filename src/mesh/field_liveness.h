@@ -1,0 +1,11 @@
+// Frees a temporary field after its last use in a step. The next patch then reuses the memory while it is in the cache.
+#pragma once
+
+#include "mesh/program.h"
+
+namespace nudge::mesh {
+
+/// Sets the dead_fields of each operation.
+void compile_field_liveness(Program& program);
+
+}  // namespace nudge::mesh
