@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Times the programs of mesh_peers/ against AMReX, alternately. See docs/benchmarks.md."""
+"""Times the programs of mesh_peers/ against AMReX, alternately, and compares the answers. See docs/benchmarks.md."""
 
 import argparse
 import json
+import os
+import re
 import statistics
 import subprocess
 import tempfile
@@ -10,6 +12,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 REFINED = "refined = true\ncells = 96\npatch_cells = 16\n"
+# On refined meshes the two libraries add the flux corrections in different orders.
+ROUND_OFF = 1e-12
 
 
 @dataclass
@@ -19,6 +23,7 @@ class Case:
     nudge_input: str
     amrex_commands: list[str] = field(default_factory=list)
     commit_interval: int = 100
+    max_difference: float = 0
 
 
 CASES = {
@@ -28,11 +33,11 @@ CASES = {
     "euler": Case(100, ["nudge_flux_euler", "nudge_euler"], "patch_cells = 32",
                   ["amrex_explicit problem=euler",
                    "amrex_tuned problem=euler box_x=64 box_y=64 box_z=64 tile_y=8 tile_z=8"]),
-    "refined": Case(30, ["nudge_flux_euler", "nudge_euler"], REFINED, ["amrex_refined"]),
+    "refined": Case(30, ["nudge_flux_euler", "nudge_euler"], REFINED, ["amrex_refined"], max_difference=ROUND_OFF),
     "stored": Case(10, ["nudge_flux_euler"], "patch_cells = 32",
                    ["amrex_explicit problem=euler checkpoint=. copies=3"], commit_interval=1),
     "stiff": Case(18, ["nudge_flux_euler"], REFINED + "stiff = true",
-                  [f"amrex_refined stiff=1 balance={method}" for method in ("knapsack", "sfc")]),
+                  [f"amrex_refined stiff=1 balance={method}" for method in ("knapsack", "sfc")], max_difference=ROUND_OFF),
 }
 
 
@@ -40,19 +45,51 @@ def run_command(argv: list[object], directory: str) -> str:
     return subprocess.run(list(map(str, argv)), cwd=directory, check=True, capture_output=True, text=True).stdout
 
 
-def time_nudge(options: argparse.Namespace, case: Case, program: str, directory: str) -> float:
+def time_nudge(options: argparse.Namespace, case: Case, program: str, directory: str, plotfile: Path) -> float:
+    """Also exports the last step to `plotfile`."""
     Path(directory, "input.toml").write_text(case.nudge_input)
     run_command([options.binaries / program, "run", "input.toml", "--nodes", options.cores // options.workers,
                  "--workers", options.workers, "--pin", "--steps", case.step_count, "--commit-interval",
                  case.commit_interval, "--keep-last", 2, "--data-dir", "data", "--report", "report.json"], directory)
+    run_command([options.binaries / program, "export", "--data-dir", "data", "--step", case.step_count, "--format",
+                 "plotfile", "--output", plotfile], directory)
     return json.loads(Path(directory, "report.json").read_text())["wall_s"]
 
 
-def time_amrex(options: argparse.Namespace, case: Case, command: str, directory: str) -> float:
+def time_amrex(options: argparse.Namespace, case: Case, command: str, directory: str,
+               plotfiles: list[Path]) -> tuple[float, float]:
+    """Returns the time, and the largest difference of any cell from its value in `plotfiles`."""
     program, *arguments = command.split()
-    output = run_command(["mpirun", "--allow-run-as-root", "--bind-to", "core", "-n", options.cores,
-                          options.binaries / program, *arguments, f"steps={case.step_count}"], directory)
-    return next(json.loads(line)["wall_s"] for line in output.splitlines() if line.startswith("{"))
+    processors = ",".join(map(str, sorted(os.sched_getaffinity(0))))
+    output = run_command(["mpirun", "--allow-run-as-root", "--cpu-list", processors, "--bind-to", "cpu-list:ordered",
+                          "-n", options.cores, options.binaries / program, *arguments, f"steps={case.step_count}",
+                          "compare=" + " ".join(f'"{path}"' for path in plotfiles)], directory)
+    differences = [float(text) for text in re.findall(r"max_difference (\S+)", output)]
+    if not all(difference <= case.max_difference for difference in differences):
+        raise SystemExit(f"{command} differs from Nudge by more than {case.max_difference}:\n{output}")
+    return next(json.loads(line)["wall_s"] for line in output.splitlines() if line.startswith("{")), max(differences)
+
+
+def compare_case(options: argparse.Namespace, name: str, case: Case) -> None:
+    times: dict[str, list[float]] = {command: [] for command in case.nudge_programs + case.amrex_commands
+                                     if (options.binaries / command.split()[0]).exists()}
+    differences: dict[str, float] = {}
+    for _ in range(options.repeats):
+        with tempfile.TemporaryDirectory(dir=options.binaries) as plotfile_directory:
+            plotfiles = {program: Path(plotfile_directory, program) for program in case.nudge_programs}
+            for command, samples in times.items():
+                os.sync()
+                with tempfile.TemporaryDirectory(dir=options.binaries) as directory:
+                    if command in plotfiles:
+                        wall_s = time_nudge(options, case, command, directory, plotfiles[command])
+                    else:
+                        wall_s, differences[command] = time_amrex(options, case, command, directory,
+                                                                  list(plotfiles.values()))
+                samples.append(wall_s)
+    for command, samples in times.items():
+        difference = f"; differs from Nudge by at most {differences[command]:.2g}" if command in differences else ""
+        print(f"{name}: {statistics.median(samples):.2f} s ({min(samples):.2f} to {max(samples):.2f}) "
+              f"{command}{difference}", flush=True)
 
 
 def main() -> None:
@@ -64,17 +101,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     for name in options.cases:
-        case = CASES[name]
-        timers = dict.fromkeys(case.nudge_programs, time_nudge)
-        times: dict[str, list[float]] = {command: [] for command in case.nudge_programs + case.amrex_commands
-                                         if (options.binaries / command.split()[0]).exists()}
-        for _ in range(options.repeats):
-            for command, samples in times.items():
-                with tempfile.TemporaryDirectory(dir=options.binaries) as directory:
-                    samples.append(timers.get(command, time_amrex)(options, case, command, directory))
-        for command, samples in times.items():
-            print(f"{name}: {statistics.median(samples):.2f} s ({min(samples):.2f} to {max(samples):.2f}) {command}",
-                  flush=True)
+        compare_case(options, name, CASES[name])
 
 
 if __name__ == "__main__":

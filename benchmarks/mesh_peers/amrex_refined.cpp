@@ -145,13 +145,13 @@ void run_problem() {
     advance_levels(levels, &Level::state, &Level::prediction, dt, 1.0);
     advance_levels(levels, &Level::prediction, &Level::state, dt, 0.5);
     for (int level = 0; is_stiff && level < kLevelCount; ++level) apply_source(levels[level], dt, step);
+    for (int level = kLevelCount - 1; is_stiff && level > 0; --level) restrict_level(levels, level, &Level::state);
     if (step % kernels::kRegridInterval != 0 && step % get_balance_interval() != 0) continue;
     for (int level = is_balanced ? 0 : 1; level < kLevelCount; ++level) rebuild_level(levels, level, step);
   }
   ParallelDescriptor::Barrier();
   Print() << "{\"wall_s\": " << ParallelDescriptor::second() - start_s << "}\n";
-  const auto path = get_option<std::string>("compare", "");
-  for (int level = 0; level < kLevelCount && !path.empty(); ++level) print_difference(path, levels[level].state, level);
+  for (int level = 0; level < kLevelCount; ++level) compare_with_plotfiles(levels[level].state, level);
 }
 
 }  // namespace

@@ -10,9 +10,13 @@ namespace {
 /// Records after each stage whether its one patch still holds the temporary field.
 class LivenessProbe final : public Simulation<2> {
  public:
-  LivenessProbe() : Simulation({.root_patches = {1, 1}, .patch_cells = 4}) { set_initializer([](Region&) {}); }
+  LivenessProbe() : Simulation({.root_patches = {1, 1}, .patch_cells = 4}) {
+    set_initializer([](Region&) {});
+  }
 
-  void add_writer() { add_kernel("write", [](Region&) {}).writes(temporary_); }
+  void add_writer() {
+    add_kernel("write", [](Region&) {}).writes(temporary_);
+  }
   void add_reader() {
     add_kernel("read", [this](Region& region) { static_cast<void>(region.read(temporary_)); }).reads(temporary_);
   }
@@ -44,7 +48,8 @@ TEST(FieldLiveness, FreesAFieldBetweenItsLastReaderAndItsNextWriter) {
 TEST(FieldLiveness, KeepsAFieldThatTheNextIterationMayRead) {
   LivenessProbe simulation;
   simulation.add_writer();
-  simulation.add_do_while([&] { simulation.add_reader(); }, [](Control& control) { return control.get_iteration() < 2; });
+  simulation.add_do_while([&] { simulation.add_reader(); },
+                          [](Control& control) { return control.get_iteration() < 2; });
   EXPECT_THAT(simulation.run_step(), testing::ElementsAre(true, true, true));
 }
 

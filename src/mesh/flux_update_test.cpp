@@ -51,25 +51,31 @@ std::map<Index, std::vector<double>> advect_random_state(const TileCase& test_ca
     for (int component = 0; component + 1 < kTiledComponentCount; ++component) {
       region.for_each_face(axis, [&](const Index& face) {
         const Index upper = shift_index(shift_index(face, axis, 1), (axis + 1) % 3, transverse_distance);
-        flux(face, component) += speeds(shift_index(face, 2, 1)) * values(shift_index(face, axis, -2), component) - values(upper, component);
+        flux(face, component) +=
+            speeds(shift_index(face, 2, 1)) * values(shift_index(face, axis, -2), component) - values(upper, component);
       });
     }
   };
-  simulation.add_flux_update("advect", state, 0.125, compute_flux).reads(speed).set_interior_task_count(test_case.interior_task_count);
+  simulation.add_flux_update("advect", state, 0.125, compute_flux)
+      .reads(speed)
+      .set_interior_task_count(test_case.interior_task_count);
 
   std::map<Index, std::vector<double>> cells;
   const std::vector<StepSnapshot> steps = run_simulation(simulation, 3, false, 3);
   for (const PatchSnapshot& patch : steps.back().patches) {
-    const FieldSpec spec{{.component_count = kTiledComponentCount}, "", 3, {{}, {patch_cells, patch_cells, patch_cells}}};
+    const FieldSpec spec{
+        {.component_count = kTiledComponentCount}, "", 3, {{}, {patch_cells, patch_cells, patch_cells}}};
     for_each_value(spec, [&](std::size_t offset, const Index& cell, int /*component*/) {
-      cells[get_domain_index(patch.get_location().position, patch_cells, cell)].push_back(patch.get_values(state)[offset]);
+      cells[get_domain_index(patch.get_location().position, patch_cells, cell)].push_back(
+          patch.get_values(state)[offset]);
     });
   }
   return cells;
 }
 
 TEST(FluxUpdate, GivesEqualValuesOnPatchesOfOneTileAndOfSeveral) {
-  for (const TileCase& test_case : {TileCase{}, {.corner_ghosts = true}, {.boundary = Boundary::kWall}, {.interior_task_count = 2}}) {
+  for (const TileCase& test_case :
+       {TileCase{}, {.corner_ghosts = true}, {.boundary = Boundary::kWall}, {.interior_task_count = 2}}) {
     const auto expected = advect_random_state(test_case, 6);
     EXPECT_EQ(expected.size(), kTiledDomainCells * kTiledDomainCells * kTiledDomainCells);
     EXPECT_TRUE(advect_random_state(test_case, 18) == expected);
@@ -90,8 +96,9 @@ void run_tiled_flux(const std::function<double(const InputView&, const Index&)>&
 }
 
 TEST(FluxUpdate, RefusesAReadBeyondTheHaloOfItsTile) {
-  EXPECT_THAT([] { run_tiled_flux([](const InputView& values, const Index& /*face*/) { return values(0, 0, 0); }); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("more than halo_width = 1 from the cells of this call")));
+  EXPECT_THAT(
+      [] { run_tiled_flux([](const InputView& values, const Index& /*face*/) { return values(0, 0, 0); }); },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("more than halo_width = 1 from the cells of this call")));
 }
 
 TEST(FluxUpdate, FillsUndeclaredCornerGhostsOfEachTileWithNaN) {
