@@ -116,7 +116,7 @@ def test_checked_loops_vectorize(name: str, min_loop_count: int, tmp_path: Path)
     report = subprocess.run([*arguments, "--param=vect-epilogues-nomask=0", "-fopt-info-vec-optimized", "-c",
                              REPOSITORY / "benchmarks" / "mesh_peers" / f"{name}.cpp", "-o", tmp_path / "kernels.o"],
                             check=True, capture_output=True, text=True).stderr
-    assert len(re.findall(r"mesh_kernel\.h.*loop vectorized", report)) >= min_loop_count, report
+    assert len(re.findall(r"mesh_loops\.h.*loop vectorized", report)) >= min_loop_count, report
 
 
 def test_an_unknown_key_is_refused(tmp_path: Path) -> None:
