@@ -11,6 +11,8 @@
 
 namespace nudge {
 
+class WaitMeter;
+
 struct EngineContext {
   const Platform& platform;
   Messenger& messenger;
@@ -19,6 +21,7 @@ struct EngineContext {
   Storage& storage;
   NodeCounters& counters;
   TraceRecorder& trace;
+  WaitMeter& wait_meter;
   std::uint64_t resident_traffic_bytes = 0;  ///< See RetainedTraffic.
 };
 

@@ -4,6 +4,7 @@
 
 #include "engine/job_error.h"
 #include "graph/task_replay.h"
+#include "health/wait_meter.h"
 
 namespace nudge {
 namespace {
@@ -159,6 +160,7 @@ void Borrower::complete_job(std::size_t worker_index) {
   if (patch->owner == NodeId{}) return on_own_result_(job.result);
   if (!patch->poison && !job.result.error) engine_.get_core().count_tasks({job.get_kernel(), 1, job.result.cpu_time});
   if (patch->has_owner_left) return;
+  context_.wait_meter.add_task_times(patch->owner, to_seconds(job.result.cpu_time), job.work.task.estimated_seconds);
 
   UnsentResults& unsent = unsent_results_[patch->owner];
   unsent.cpu_time += job.result.cpu_time;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "health/wait_meter.h"
+
 namespace nudge {
 namespace {
 
@@ -86,7 +88,7 @@ LentPatch LoanTable::add_group(Loan& loan, const TaskGroup& group) {
 
 LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority) {
   NUDGE_CHECK(activation.running_task_count == 0);
-  const LentTask lent{next_id_++, task, priority};
+  const LentTask lent{next_id_++, task, priority, activation.tasks[task].estimated_seconds};
   const BufferChain encoded = activation.execution.encode_for_tasks({&task, 1});
   loans_[lent.id] = {.thief = thief,
                      .size_bytes = get_size_bytes(encoded),
@@ -161,6 +163,8 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
   if (!std::exchange(source == NodeId{} ? record.is_on_owner : record.is_on_thief, false)) return;
 
   --loan.missing_result_count;
+  if (source == loan.thief)
+    context_.wait_meter.add_task_times(source, record.task.estimated_seconds, to_seconds(result.cpu_time));
   if (!result.is_cancelled) return use_result(loan, record, result);
   count_backup(loan, record);
 }

@@ -171,7 +171,7 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
   EvictionDecision decision = suspicions_.take_decision(now);
   for (const auto& [id, resource] : slow_resources_) {
     const Member* member = head_.find_member(id);
-    if (member != nullptr && member->is_degraded() && resource != Resource::kNone)
+    if (member != nullptr && member->is_degraded() && resource != Resource::kNone && id != messenger_.get_self())
       decision.evictions.emplace(id, "it is too slow to hand over its uncommitted steps");
   }
   std::vector<Member> added;
