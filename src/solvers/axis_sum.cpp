@@ -176,21 +176,22 @@ void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task,
     patch_tiles.push_back(&tiles.add_patch(location, arrays.read_array()));
   }
   tiles.combine_levels();
-  std::vector<double> results(count_elements(get_grid().get_profile_extents()));
-  get_tree(stage).send_replies(task, records, [&](std::size_t record_index, ArrayPacker& reply) {
+  const std::size_t profile_size = count_elements(get_grid().get_profile_extents());
+  std::vector<double> results;
+  for (std::size_t record_index = 0; record_index < records.size(); ++record_index) {
     const ProfileTile& tile = *patch_tiles[record_index];
     const auto get_total = [&](std::size_t position) { return tile.own_and_coarser[position] + tile.finer[position]; };
-    for (std::size_t cell = 0; cell < results.size(); ++cell) {
-      const double weight = sum_.is_average ? get_total(results.size() + cell) : 1;
+    for (std::size_t cell = 0; cell < profile_size; ++cell) {
+      const double weight = sum_.is_average ? get_total(profile_size + cell) : 1;
       if (weight <= 0) {
         throw Error(
             fmt::format("the average '{}' needs a positive integral of the weight, but through patch {} it is {:g}",
                         name, records[record_index].patch.value, weight));
       }
-      results[cell] = get_total(cell) / weight;
+      results.push_back(get_total(cell) / weight);
     }
-    reply.append_array(results);
-  });
+  }
+  get_tree(stage).send_replies(task, records, {}, results);
 }
 
 void AxisSumOperation::write_result(const PatchStage& stage, TaskContext& task) const {

@@ -103,8 +103,8 @@ MessageChannel CollectiveOperation::get_channel(const PatchStage& stage, int exc
   return {index, stage.get_cursor().branch_count << 8U | count / kMaxStageCount, count % kMaxStageCount};
 }
 
-GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index) const {
-  return {stage.id, std::span(stage.descriptor.operation_state).subspan(1),
+GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index, int tree_index) const {
+  return {stage.id, std::span(stage.descriptor.operation_state).subspan(1), tree_index,
           get_channel(stage, round_trip_index).get_tag()};
 }
 

@@ -58,7 +58,11 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] static Progress get_progress(const PatchStage& stage);
   /// `exchange_index` is below 256. `stage_offset` is 1 for messages that the next stage receives.
   [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int exchange_index, int stage_offset = 0) const;
-  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0) const;
+  /// Above 1 only if there is a find_slice_axis.
+  [[nodiscard]] static int count_trees(const PatchStage& stage) {
+    return static_cast<int>(stage.descriptor.operation_state[1]);
+  }
+  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0) const;
 
   void declare_operands(const PatchStage& stage, StageBuilder& builder) const;
   [[nodiscard]] BlockId get_result_block() const { return get_current_block(result_.field); }

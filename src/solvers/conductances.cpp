@@ -130,7 +130,7 @@ EllipticOperation::EllipticOperation(Program& program, std::string operation_nam
     throw Error(
         fmt::format("tolerance of '{}' is {}, but must be at least 1e-14 and below 1", name, problem.tolerance));
   }
-  check_range(name, "max_cycle_count", problem.max_cycle_count, 1, kMaxStageCount - 2);
+  check_range(name, "max_cycle_count", problem.max_cycle_count, 1, kMaxStageCount - 4);
   add_operand(program, "the source", problem.source);
   add_operand(program, "a", problem.a);
   get_grid().for_each_axis([&](int axis) { add_operand(program, "b", get_b(axis), axis); });

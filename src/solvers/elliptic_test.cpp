@@ -235,6 +235,68 @@ TEST(EllipticSolve, MeetsTheToleranceInTheResidualThatAKernelComputes) {
   EXPECT_LT(std::sqrt(sums[0] / sums[1]), 1e-10);
 }
 
+/// Compares the direct solve with the multigrid solve to which a tiny variation of b along `periodic_axis` leads.
+void check_direct_solve(const MeshOptions& options, int line_axis, int periodic_axis) {
+  TestMesh mesh(3, options);
+  const auto get_ghost = [](const WallGhost& ghost) { return get_noise(ghost.coordinates) - ghost.mirror_value; };
+  const Field source = mesh.add_field(get_noise);
+  std::vector<Field> solutions;
+  for (const double variation : {0.0, 1e-13}) {
+    const auto get_b = [=](const Point& point) {
+      return get_smooth_b(shift_point(point, periodic_axis, -point[periodic_axis])) +
+             (point[line_axis] < 0.2 ? variation * point[periodic_axis] : 0);
+    };
+    solutions.push_back(mesh.add_field(get_zero, {.wall = get_ghost}));
+    mesh.simulation.add_elliptic_solve(
+        "solve", {.solution = solutions.back(),
+                  .source = source,
+                  .b = {mesh.add_field(get_b)},
+                  .axes = {line_axis, periodic_axis},
+                  .cycle_count = mesh.simulation.add_reduction(std::to_string(solutions.size()), Max{})});
+  }
+  const auto subtract_solutions = [&](Region& region) {
+    region.for_each_cell(
+        [direct = region.read(solutions[0]), iterated = region.read(solutions[1]),
+         difference = region.write(source)](const Index& cell) { difference(cell) = direct(cell) - iterated(cell); });
+  };
+  mesh.simulation.add_kernel("subtract", subtract_solutions).reads(solutions[0]).reads(solutions[1]).writes(source);
+  mesh.run_steps();
+  EXPECT_EQ(mesh.last_step.commit.reductions[0].values[0], 0);
+  EXPECT_GT(mesh.last_step.commit.reductions[1].values[0], 0);
+  EXPECT_LT(mesh.measure_max_error(source, get_zero), 1e-10);
+  std::cout << "multigrid: " << mesh.last_step.commit.reductions[1].values[0] << " cycles\n";
+}
+
+TEST(EllipticSolve, IsDirectIfTheCoefficientsAreUniformAlongAPeriodicAxisOfOnePatch) {
+  for (int periodic_axis = 0; periodic_axis < 3; ++periodic_axis) {
+    for (const int cell_count : {2, 24, 32}) {
+      SCOPED_TRACE(testing::Message() << "periodic_axis " << periodic_axis << ", cell_count " << cell_count);
+      MeshOptions options{.root_patches = {3, 3, 3}, .max_level = 1, .boundaries = kAllWalls, .patch_shape = {6, 6, 6}};
+      options.root_patches[periodic_axis] = 1;
+      options.boundaries[periodic_axis] = Boundary::kPeriodic;
+      options.patch_shape[periodic_axis] = cell_count;
+      options.refined_axes[periodic_axis] = false;
+      check_direct_solve(options, (periodic_axis + (cell_count == 24 ? 1 : 2)) % 3, periodic_axis);
+    }
+  }
+}
+
+TEST(EllipticSolve, IteratesIfAFourierModeIsSingular) {
+  const auto get_wave = [](const Point& point) { return point[0] < 0.5 ? std::sin(kTwoPi * point[1]) : 0; };
+  for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
+    TestMesh mesh(2, {.root_patches = {4, 1}, .patch_cells = 8, .boundaries = {boundary}});
+    const Field solution = mesh.add_field(get_zero, {.wall = reflect_odd});
+    const Field b = mesh.add_field([](const Point& point) { return point[0] > 0.9 ? 1 : 0; });
+    const Operand source(mesh.add_field(get_wave), 0, std::pow(16 * std::sin(kTwoPi / 16), 2));
+    mesh.simulation.add_elliptic_solve("solve", {.solution = solution,
+                                                 .source = source,
+                                                 .b = {b, 1.0},
+                                                 .cycle_count = mesh.simulation.add_reduction("cycles", Max{})});
+    mesh.run_steps();
+    EXPECT_GT(mesh.last_step.commit.reductions[0].values[0], 0);
+  }
+}
+
 TEST(EllipticSolve, RemovesTheMeansOfSingularPlanesOnly) {
   TestMesh mesh(3, kPeriodicCube);
   const auto get_a = [](const Point& point) { return point[1] < 0.3 ? 1 : 0; };

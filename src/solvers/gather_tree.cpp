@@ -29,13 +29,21 @@ ConstBytes unpack_subtree(ArrayUnpacker& message) {
 
 }  // namespace
 
-TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId tree_root, PatchId patch) {
+TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId first_root, PatchId patch,
+                                  std::size_t max_tree_count) {
   const std::size_t count = members.size();
-  const std::size_t root_index = std::ranges::lower_bound(members, tree_root) - members.begin();
+  const std::size_t root_index = std::ranges::lower_bound(members, first_root) - members.begin();
   const std::size_t rank = (std::ranges::lower_bound(members, patch) - members.begin() + count - root_index) % count;
-  const std::size_t group_size = count <= kMaxDirectMemberCount ? count : static_cast<std::size_t>(std::sqrt(count));
-  TreeNeighbors neighbors;
+  const std::size_t tree_count = std::min(max_tree_count, static_cast<std::size_t>(std::sqrt(count)));
+  TreeNeighbors neighbors{tree_count};
   const auto add_rank = [&](std::size_t other) { neighbors.push_back(members[(root_index + other) % count].value); };
+  if (tree_count > 1) {
+    for (std::size_t tree = 0; tree < tree_count; ++tree) add_rank(count * tree / tree_count);
+    if (std::find(neighbors.begin() + 1, neighbors.end(), patch.value) == neighbors.end()) return neighbors;
+    for (std::size_t distance = 1; distance < count; ++distance) add_rank(rank + distance);
+    return neighbors;
+  }
+  const std::size_t group_size = count <= kMaxDirectMemberCount ? count : static_cast<std::size_t>(std::sqrt(count));
   const bool leads_group = rank % group_size == 0;
   add_rank(leads_group ? 0 : rank - rank % group_size);
   for (std::size_t child = rank + 1; leads_group && child < std::min(count, rank + group_size); ++child)
@@ -69,8 +77,9 @@ std::vector<GatheredRecord> GatherTree::gather_records(TaskContext& task, const 
   return records;
 }
 
-void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord> records,
-                              const std::function<void(std::size_t, ArrayPacker&)>& pack_reply) const {
+void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
+                              std::span<const double> values) const {
+  const std::size_t part_size = values.size() / records.size();
   ArrayPacker reply;
   ArrayPacker message;
   // The root's own reply, and then each child's subtree.
@@ -79,7 +88,8 @@ void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord>
     message.clear();
     for (std::size_t end = index + 1; index < end; ++index) {
       reply.clear();
-      pack_reply(index, reply);
+      reply.append_bytes(common.get_bytes());
+      reply.append_array(take_prefix(values, part_size));
       pack_record({records[index].patch, records[index].child_count, reply.get_bytes()}, message);
       if (index > 0) end += records[index].child_count;
     }

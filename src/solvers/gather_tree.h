@@ -2,7 +2,6 @@
 // It needs no tasks of its own: an inner patch relays within the tasks that produce its record and use its reply.
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -10,11 +9,14 @@
 
 namespace nudge::mesh {
 
-/// The ids of a patch's parent, which for the tree's root is its own, and then of its children.
+/// The number of trees, the id of a patch's parent in each, which for a tree's root is its own, and then those of its
+/// children. It has children in at most one tree.
 using TreeNeighbors = std::vector<std::uint64_t>;
 
-/// The neighbors of `patch` in a tree of depth 1 or 2 over the sorted `members`.
-[[nodiscard]] TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId tree_root, PatchId patch);
+/// The neighbors of `patch` in trees over the sorted `members`: one of depth 1 or 2, or up to `max_tree_count` of depth
+/// 1, whose roots are evenly spaced.
+[[nodiscard]] TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId first_root, PatchId patch,
+                                                std::size_t max_tree_count);
 
 struct GatheredRecord {
   PatchId patch;
@@ -25,18 +27,21 @@ struct GatheredRecord {
 class GatherTree {
  public:
   /// Uses `tag` and `tag` + 1.
-  GatherTree(PatchId patch, std::span<const std::uint64_t> neighbors, MessageTag tag)
-      : patch_(patch), parent_{neighbors.front()}, children_(neighbors.subspan(1)), tag_(tag) {}
+  GatherTree(PatchId patch, std::span<const std::uint64_t> neighbors, int tree_index, MessageTag tag)
+      : patch_(patch), parent_{neighbors[1 + tree_index]}, tag_(tag) {
+    if (neighbors.front() == 1 || is_root()) children_ = neighbors.subspan(1 + neighbors.front());
+  }
 
   [[nodiscard]] bool is_root() const { return parent_ == patch_; }
+  [[nodiscard]] bool is_leaf() const { return !is_root() && children_.empty(); }
 
   /// For the task that calls gather_records and send_replies.
   void declare_gather(StageBuilder& builder) const;
   /// Returns the records of all patches on the root, in an order that depends only on the mesh, and none elsewhere.
   [[nodiscard]] std::vector<GatheredRecord> gather_records(TaskContext& task, const ArrayPacker& record) const;
-  /// Only on the root. Calls pack_reply(index, reply) for each record in order.
-  void send_replies(TaskContext& task, std::span<const GatheredRecord> records,
-                    const std::function<void(std::size_t, ArrayPacker&)>& pack_reply) const;
+  /// Only on the root. A reply has the arrays of `common`, and then its record's equal part of `values`.
+  void send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
+                    std::span<const double> values) const;
 
   /// For the task that calls receive_reply.
   void declare_reply(StageBuilder& builder) const;

@@ -52,6 +52,9 @@ struct GridArray {
             {extents[first], extents[second]},
             {strides[first], strides[second]}};
   }
+  [[nodiscard]] GridArray select_box(const Box& box) const {
+    return {&(*this)[box.lower], {box.get_extent(0), box.get_extent(1), box.get_extent(2)}, strides};
+  }
   // NOLINTNEXTLINE(google-explicit-constructor)
   operator GridArray<const Value>() const { return {origin, extents, strides}; }
 

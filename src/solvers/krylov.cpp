@@ -72,7 +72,7 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticPro
         problem.tolerance));
   } else if (can_start_again_ == 1 && cycle % kStallWindowCycleCount == 0) {
     if (cycle > 0 && recent_norms_.back() > kStallReduction * window_start_norm_)
-      update.step.action = KrylovAction::kStart;
+      update.step.action = KrylovAction::kSurvey;
     window_start_norm_ = recent_norms_.back();
   }
   return update;

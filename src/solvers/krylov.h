@@ -19,8 +19,9 @@ enum KrylovProduct : std::uint8_t { kResidualSquared, kResidualImage, kImageSqua
 
 /// What follows an update.
 enum class KrylovAction : std::uint32_t {  // NOLINT(performance-enum-size): KrylovStep must have no padding.
-  /// The setup. After a cycle it means that the iteration has stalled, and starts again with all cells gathered.
-  kStart,
+  /// After a cycle it means that the iteration has stalled, and starts again with all cells gathered.
+  kSurvey,
+  kTestGuess,
   kFinish,
   kCycleOnResidual,
   /// The residual has hardly changed, so it would give nearly the same direction again.

@@ -1,61 +1,10 @@
 #include "solvers/line_solve.h"
 
-#include <cmath>
-
 namespace nudge::mesh {
 namespace {
 
-LineEquations open_equations(TaskContext& task, BlockId block, const PatchGrid& grid) {
-  std::span<double> storage = resize_values(task, block, 4 * grid.count_cells());
-  const auto take_array = [&] { return view_dense(take_prefix(storage, grid.count_cells()).data(), grid.extents); };
-  return {{take_array(), take_array()}, take_array(), take_array()};
-}
-
-/// Afterwards an inner cell's value is its source, minus its off_diagonals times the values at the ends of its line.
-std::vector<LineEnd> reduce_to_ends(std::string_view name, const LineEquations& equations, int axis) {
-  double* lower = equations.off_diagonals[0].origin;
-  double* upper = equations.off_diagonals[1].origin;
-  double* sources = equations.sources.origin;
-  const double* diagonals = equations.diagonals.origin;
-  const std::ptrdiff_t stride = equations.sources.strides[axis];
-  const int last = equations.sources.extents[axis] - 1;
-  // All lines advance together, so that their divisions overlap.
-  const auto for_each_line = [&](int depth, const auto& function) {
-    const auto layer = equations.sources.get_layer(axis, false, depth);
-    layer.for_each_element([&](int p, int q, int) { function(&layer(p, q) - sources); });
-  };
-  for (int depth = 1; depth < last; ++depth) {
-    for_each_line(depth, [&](std::ptrdiff_t cell) {
-      const double factor = depth == 1 ? 0 : lower[cell];
-      const double inverse =
-          invert_pivot(name, diagonals[cell] - factor * upper[cell - stride], std::abs(diagonals[cell]));
-      lower[cell] = (depth == 1 ? lower[cell] : -factor * lower[cell - stride]) * inverse;
-      sources[cell] = (sources[cell] - factor * sources[cell - stride]) * inverse;
-      upper[cell] *= inverse;
-    });
-  }
-  for (int depth = last - 2; depth > 0; --depth) {
-    for_each_line(depth, [&](std::ptrdiff_t cell) {
-      lower[cell] -= upper[cell] * lower[cell + stride];
-      sources[cell] -= upper[cell] * sources[cell + stride];
-      upper[cell] *= -upper[cell + stride];
-    });
-  }
-  std::vector<LineEnd> ends;
-  const auto add_ends = [&](int depth, std::ptrdiff_t step, const double* outward, const double* inward) {
-    for_each_line(depth, [&](std::ptrdiff_t cell) {
-      LineEnd& end =
-          ends.emplace_back(LineEnd{diagonals[cell] + outward[cell], inward[cell], -outward[cell], sources[cell]});
-      if (last == 1) return;
-      end.diagonal -= inward[cell] * outward[cell + step];
-      end.source -= inward[cell] * sources[cell + step];
-      end.inner *= -inward[cell + step];
-    });
-  };
-  add_ends(0, stride, lower, upper);
-  add_ends(last, -stride, upper, lower);
-  return ends;
-}
+/// The bits of an elimination task's argument. The slice that a patch gathers must not delay those that it only sends.
+enum EliminationFlag : std::uint8_t { kLoadsEquations = 1, kGathersSlice = 2 };
 
 }  // namespace
 
@@ -72,11 +21,35 @@ void LineSolve<Base, Coupling>::compile(Program& program) {
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
-  this->declare_operands(stage, builder.add_task(eliminate_task_).writes(equations_block_));
-  declare_contributions(stage, builder);
-  this->get_tree(stage).declare_gather(builder);
+  const int tree_count = this->count_trees(stage);
+  unsigned load_flag = kLoadsEquations;
+  for (const bool is_leaf : {true, false}) {
+    bool has_task = false;
+    for (int index = 0; index < tree_count; ++index) {
+      const GatherTree tree = this->get_tree(stage, index, index);
+      if (tree.is_leaf() != is_leaf) continue;
+      if (!std::exchange(has_task, true)) {
+        builder.add_task(eliminate_task_, load_flag | (is_leaf ? 0 : kGathersSlice)).writes(equations_block_);
+      }
+      tree.declare_gather(builder);
+      if (std::exchange(load_flag, 0) == 0) continue;
+      this->declare_operands(stage, builder);
+      declare_contributions(stage, builder);
+    }
+  }
   builder.add_task(substitute_task_).writes(equations_block_).writes(this->get_result_block());
-  this->get_tree(stage).declare_reply(builder);
+  for (int index = 0; index < tree_count; ++index) this->get_tree(stage, index, index).declare_reply(builder);
+}
+
+template <typename Base, OuterCoupling Coupling>
+Box LineSolve<Base, Coupling>::get_slice(const PatchStage& stage, int tree_index) const {
+  Box slice{{}, this->get_grid().extents};
+  if (const int tree_count = this->count_trees(stage); tree_count > 1) {
+    const int axis = find_slice_axis(stage.program, this->get_grid().axes).value();
+    slice.lower[axis] = slice.upper[axis] * tree_index / tree_count;
+    slice.upper[axis] = slice.upper[axis] * (tree_index + 1) / tree_count;
+  }
+  return slice;
 }
 
 template <typename Base, OuterCoupling Coupling>
@@ -88,40 +61,34 @@ std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchSta
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskContext& task) const {
-  const LineEquations equations = open_equations(task, equations_block_, this->get_grid());
-  load_equations(stage, task, equations);
-  contribute_cycle_count(stage, task, 0);
-  ArrayPacker record;
-  record.append_array(stage.get_links());
-  record.append_value(stage.get_location().level);
-  record.append_array(reduce_to_ends(this->name, equations, get_axis()));
-  const GatherTree tree = this->get_tree(stage);
-  const std::vector<GatheredRecord> records = tree.gather_records(task, record);
-  if (!tree.is_root()) return;
-  const std::vector<double> values =
-      solve_line_system(this->name, stage.program.topology, this->get_grid(), Coupling, records);
-  const std::size_t end_count = values.size() / records.size();
-  tree.send_replies(task, records, [&](std::size_t record_index, ArrayPacker& reply) {
-    reply.append_array(std::span(values).subspan(record_index * end_count, end_count));
-  });
+  const LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
+  if ((task.get_argument() & kLoadsEquations) != 0) {
+    load_equations(stage, task, equations);
+    contribute_cycle_count(stage, task, 0);
+  }
+  for (int index = 0; index < this->count_trees(stage); ++index) {
+    const GatherTree tree = this->get_tree(stage, index, index);
+    if (tree.is_leaf() == ((task.get_argument() & kGathersSlice) != 0)) continue;
+    const LineEquations slice = equations.select_box(get_slice(stage, index));
+    ArrayPacker record;
+    slice.reduce_to_ends(this->name, stage, record);
+    const std::vector<GatheredRecord> records = tree.gather_records(task, record);
+    if (!tree.is_root()) continue;
+    const std::vector<double> ends =
+        solve_line_system(this->name, stage.program.topology, slice.get_grid(), Coupling, records);
+    tree.send_replies(task, records, {}, ends);
+  }
 }
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskContext& task) const {
-  const PatchGrid& grid = this->get_grid();
-  const LineEquations equations = open_equations(task, equations_block_, grid);
-  const std::span<const double> ends = this->get_tree(stage).receive_reply(task).read_array();
-  const ConstArray first = grid.broadcast_profile(ends.data());
-  const ConstArray last = grid.broadcast_profile(&ends[ends.size() / 2]);
+  const LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
   const MutableArray solution = this->open_result(stage, task);
-  Box{{}, grid.extents}.for_each_index([&](const Index& cell) {
-    solution[cell] = equations.sources[cell] - equations.off_diagonals[0][cell] * first[cell] -
-                     equations.off_diagonals[1][cell] * last[cell];
-  });
-  grid.for_each_side([&](int axis, bool is_upper) {
-    const auto side = solution.get_layer(axis, is_upper);
-    side.for_each_element([&](int p, int q, int line) { side(p, q) = (is_upper ? last : first).origin[line]; });
-  });
+  for (int index = 0; index < this->count_trees(stage); ++index) {
+    const Box slice = get_slice(stage, index);
+    const std::span<const double> ends = this->get_tree(stage, index, index).receive_reply(task).read_array();
+    equations.select_box(slice).substitute_ends(ends, solution.select_box(slice));
+  }
 }
 
 template class LineSolve<CollectiveOperation, OuterCoupling::kToGhost>;
@@ -162,18 +129,7 @@ void EllipticLineSolve::load_equations(const PatchStage& stage, const TaskContex
   const Conductances conductances(grid, false, unused_storage);
   discretize_problem(stage, task, conductances, equations.sources);
   apply_wall_conditions(stage, conductances, equations.sources);
-  const MutableArray& faces = conductances.faces[get_axis()];
-  Box{{}, grid.extents}.for_each_index([&, stride = faces.strides[get_axis()]](const Index& cell) {
-    const double* face = &faces[cell];
-    equations.off_diagonals[0][cell] = -face[0];
-    equations.off_diagonals[1][cell] = -face[stride];
-    equations.diagonals[cell] = conductances.masses[cell] + face[0] + face[stride];
-  });
-  grid.for_each_side([&](int axis, bool is_upper) {
-    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
-    const auto outward = equations.off_diagonals[is_upper ? 1 : 0].get_layer(axis, is_upper);
-    outward.for_each_element([&](int p, int q, int) { outward(p, q) = 0; });
-  });
+  equations.load_conductances(stage, conductances);
 }
 
 }  // namespace nudge::mesh

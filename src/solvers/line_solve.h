@@ -1,21 +1,13 @@
 // Direct solves along one axis, in two tasks per patch and one round trip. A patch eliminates the inner cells of its
-// lines, the root of the gather tree solves for their ends, and the patch substitutes those.
+// lines, the root of the gather tree solves for their ends, and the patch substitutes those. Where a patch has many
+// lines, each slice of them has a tree of its own, so that no node receives the ends of all.
 #pragma once
 
 #include <bit>
 
-#include "solvers/conductances.h"
-#include "solvers/line_system.h"
+#include "solvers/line_equations.h"
 
 namespace nudge::mesh {
-
-/// One equation per cell, as in TridiagonalProblem. On the patch's sides, minus the outward coefficient is
-/// LineEnd::outer, and it is 0 at a wall.
-struct LineEquations {
-  std::array<MutableArray, 2> off_diagonals;  ///< Lower and upper.
-  MutableArray diagonals;
-  MutableArray sources;
-};
 
 /// `Base` is a CollectiveOperation with one axis.
 template <typename Base, OuterCoupling Coupling>
@@ -34,6 +26,7 @@ class LineSolve : public Base {
                               const LineEquations& equations) const = 0;
 
   std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
+  [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
   void eliminate_cells(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 

@@ -47,6 +47,7 @@ class LineSystem {
       const auto start = static_cast<int>(cells_.size());
       line_count_ = static_cast<int>(ends.size() / 2);
       patch_starts_.push_back(start);
+      cells_.reserve(records.size() * ends.size());
       for (int end = 0; end < 2 * line_count_; ++end) {
         const int other_end = (end + line_count_) % (2 * line_count_);
         cells_.push_back({level, ends[end].diagonal, std::abs(ends[end].diagonal) + std::abs(ends[end].outer)});
@@ -202,8 +203,7 @@ class LineSystem {
 
 }  // namespace
 
-double invert_pivot(std::string_view name, double pivot, double magnitude) {
-  if (std::abs(pivot) > 16 * std::numeric_limits<double>::epsilon() * magnitude) return 1 / pivot;
+void throw_pivot_error(std::string_view name, double pivot, double magnitude) {
   throw Error(fmt::format(
       "'{}' has a line that is singular or needs pivoting: a pivot is {:g} where the coefficients are about {:g}; make "
       "its equations diagonally dominant, such as by a positive a",

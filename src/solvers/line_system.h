@@ -4,6 +4,7 @@
 // the finest level to the coarsest never gives a cell more than two neighbors, and takes linear time.
 #pragma once
 
+#include <cmath>
 #include <string_view>
 
 #include "solvers/interfaces.h"
@@ -24,8 +25,13 @@ enum class OuterCoupling : std::uint8_t {
   kToGhost,  ///< In the ghost cell, which is interpolated linearly.
 };
 
+[[noreturn]] void throw_pivot_error(std::string_view name, double pivot, double magnitude);
+
 /// Returns 1 / pivot. Throws Error that names the operation if `pivot` is rounding error of terms of size `magnitude`.
-[[nodiscard]] double invert_pivot(std::string_view name, double pivot, double magnitude);
+[[nodiscard]] inline double invert_pivot(std::string_view name, double pivot, double magnitude) {
+  if (std::abs(pivot) > 16 * std::numeric_limits<double>::epsilon() * magnitude) return 1 / pivot;
+  throw_pivot_error(name, pivot, magnitude);
+}
 
 /// A record has its patch's links, its level, and the LineEnds of its lower and then its upper side. Returns the values
 /// of those cells, for one record after another.

@@ -48,6 +48,11 @@ TEST(TridiagonalSolve, SatisfiesAsymmetricEquationsAlongEachAxis) {
   check_tridiagonal_residual({.root_patches = {300, 1, 1}, .patch_cells = 4}, 0);
 }
 
+TEST(TridiagonalSolve, SatisfiesEquationsThatAreSolvedInSlices) {
+  check_tridiagonal_residual({.root_patches = {1, 10, 1}, .patch_shape = {20, 4, 22}}, 1);
+  check_tridiagonal_residual({.root_patches = {2, 1, 5}, .boundaries = kAllWalls, .patch_shape = {20, 14, 2}}, 2);
+}
+
 TEST(TridiagonalSolve, FollowsConnections) {
   check_tridiagonal_residual(
       {.root_patches = {2, 4, 1},
@@ -71,8 +76,14 @@ TEST(Solvers, RefuseToCoupleCellsAcrossATwistShift) {
 
 TEST(TridiagonalSolve, IsExactForLinearFieldsAcrossLevels) {
   const auto get_linear = [](const Point& point) { return 1 + 2 * point[0] - 3 * point[1] + point[2]; };
-  for (const int axis : {0, 1, 2}) {
-    TestMesh mesh(3, {.root_patches = {3, 3, 3}, .patch_cells = 4, .max_level = 2, .boundaries = kAllWalls});
+  const MeshOptions cube{.root_patches = {3, 3, 3}, .patch_cells = 4, .max_level = 2, .boundaries = kAllWalls};
+  const MeshOptions sliced{.root_patches = {3, 5, 1},
+                           .max_level = 2,
+                           .boundaries = kAllWalls,
+                           .patch_shape = {8, 4, 50},
+                           .refined_axes = {true, true, false}};
+  for (const auto& [options, axis] : {std::pair(cube, 0), {cube, 1}, {cube, 2}, {sliced, 1}}) {
+    TestMesh mesh(3, options);
     const Field solution =
         mesh.add_field(get_zero, {.wall = [&](const WallGhost& ghost) { return get_linear(ghost.coordinates); }});
     mesh.simulation.add_tridiagonal_solve("solve", {solution, axis, 1.0, -2.0, 1.0});

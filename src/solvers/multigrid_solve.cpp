@@ -19,6 +19,15 @@ void accumulate_array(ArrayUnpacker& record, std::vector<double>& sums) {
   add_multiple(1, terms, sums.data());
 }
 
+/// A pivot vanishes where b = 0 isolates a singular region. Multigrid can solve that, or else reports its residuals.
+template <typename Function>
+void try_direct_solve(const Function& function) {
+  try {
+    function();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
 void store_control(TaskContext& task, BlockId block, const KrylovControl& control, std::span<const double> mean_weights,
                    std::span<const double> stored_images) {
   ArrayPacker packer;
@@ -37,21 +46,30 @@ struct MultigridSolve::CycleStatus {
     return has_action(KrylovAction::kCycleOnImage) ? blocks.image : blocks.residual;
   }
 
-  std::uint16_t gathered_index = 0;
-  std::uint8_t action = 0;
-  bool is_nonsingular = false;
+  void store_with_action(TaskContext& task, BlockId block, KrylovAction next_action) {
+    action = static_cast<std::uint32_t>(next_action);
+    store_bytes(task, block, std::as_bytes(std::span(this, 1)));
+  }
+
+  std::uint32_t cycle : 16 = 0;
+  std::uint32_t gathered_index : 8 = 0;
+  std::uint32_t action : 7 = 0;
+  std::uint32_t is_nonsingular : 1 = 0;
 };
 
 void MultigridSolve::compile(Program& program) {
-  for (BlockId* block : {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image,
-                         &blocks_.coarse_vectors, &solution_block_, &history_block_, &coarse_conductances_block_,
-                         &status_block_, &control_block_, &system_block_}) {
+  for (BlockId* block :
+       {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image, &blocks_.coarse_vectors,
+        &solution_block_, &history_block_, &coarse_conductances_block_, &status_block_, &control_block_, &system_block_,
+        &mode_equations_block_, &level_extents_block_}) {
     *block = reserve_work_block(program);
   }
+  modes_ = FourierModes::create_for_grid(program, get_grid());
   const auto add_task_type = [&](const char* suffix, auto method) {
     return program.add_task_type(name + suffix, std::bind_front(method, this));
   };
   survey_task_ = add_task_type(".survey", &MultigridSolve::survey_problem);
+  apply_survey_task_ = add_task_type(".apply_survey", &MultigridSolve::apply_survey);
   coarsen_task_ = add_task_type(".coarsen", &MultigridSolve::coarsen_problem);
   connect_task_ = add_task_type(".connect", &MultigridSolve::connect_problem);
   update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
@@ -66,9 +84,8 @@ std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, 
     return std::nullopt;
   }
   const auto status = view_as<CycleStatus>(patch.read_block(status_block_)).front();
-  if (!status.has_action(KrylovAction::kStart)) return std::bit_cast<std::uint32_t>(status);
-  clear_work_blocks(patch);
-  return 0;
+  if (status.has_action(KrylovAction::kSurvey)) clear_work_blocks(patch);
+  return std::bit_cast<std::uint32_t>(status);
 }
 
 MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) {
@@ -80,7 +97,8 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
     return declare_contributions(stage,
                                  builder.add_task(store_task_).reads(solution_block_).writes(get_result_block()));
   }
-  if (get_status(stage).has_action(KrylovAction::kStart)) {
+  if (get_status(stage).has_action(KrylovAction::kSurvey)) return declare_survey(stage, builder);
+  if (get_status(stage).has_action(KrylovAction::kTestGuess)) {
     declare_setup(stage, builder);
   } else {
     declare_cycle(stage, builder);
@@ -96,17 +114,21 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   declare_sends(stage, builder, get_channel(stage, 0, 1));
 }
 
-void MultigridSolve::declare_setup(const PatchStage& stage, StageBuilder& builder) const {
+void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   declare_operands(stage, builder.add_task(survey_task_));
-  tree.declare_gather(builder.writes(history_block_).writes(blocks_.residual).writes(control_block_));
+  builder.writes(history_block_).writes(blocks_.residual).writes(control_block_).writes(mode_equations_block_);
+  tree.declare_gather(builder);
 
-  builder.add_task(coarsen_task_).writes(status_block_).writes(history_block_).writes(coarse_conductances_block_);
-  tree.declare_reply(builder.writes(blocks_.residual).writes(blocks_.direction).writes(get_result_block()));
-  declare_sends(stage, builder, get_channel(stage, 1));
+  builder.add_task(apply_survey_task_).writes(status_block_).writes(level_extents_block_).writes(mode_equations_block_);
+  tree.declare_reply(builder.writes(blocks_.residual).writes(solution_block_));
+}
 
-  builder.add_task(connect_task_).reads(status_block_).writes(history_block_).writes(coarse_conductances_block_);
-  declare_receives(stage, builder.writes(blocks_.hierarchy), get_channel(stage, 1));
+void MultigridSolve::declare_setup(const PatchStage& stage, StageBuilder& builder) const {
+  builder.add_task(coarsen_task_).reads(level_extents_block_).writes(history_block_).writes(coarse_conductances_block_);
+  declare_sends(stage, builder.writes(blocks_.direction).writes(get_result_block()), get_channel(stage, 0));
+  builder.add_task(connect_task_).reads(level_extents_block_).writes(history_block_).writes(coarse_conductances_block_);
+  declare_receives(stage, builder.writes(blocks_.hierarchy), get_channel(stage, 0));
 }
 
 void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builder) const {
@@ -159,39 +181,77 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   ArrayPacker record;
   record.append_array(survey_patch(stage, conductances, sources, source_square));
   record.append_array(sample_strengths(conductances));
-  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  const std::vector<GatheredRecord> records = tree.gather_records(task, record);
-  if (!tree.is_root()) return;
+  if (modes_ && modes_->are_independent(conductances)) {
+    const LineEquations equations = open_mode_equations(task);
+    modes_->load_equations(stage, conductances, sources, equations);
+    try_direct_solve([&] { equations.reduce_to_ends(name, stage, record); });
+  }
+  std::vector<GatheredRecord> records = get_tree(stage, kSurveyRoundTrip).gather_records(task, record);
+  if (!records.empty()) answer_survey(stage, task, records);
+}
 
+LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
+  return {task, mode_equations_block_, get_grid().extents, modes_.value().get_line_axis()};
+}
+
+/// The reply has the extents of the levels and the means of the source, or no levels and the ends of the modes' lines.
+void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task,
+                                   std::span<GatheredRecord> records) const {
   std::vector<double> sums;
   std::vector<Point> strengths;
-  for (const GatheredRecord& gathered : records) {
+  for (GatheredRecord& gathered : records) {
     ArrayUnpacker arrays(gathered.bytes);
     accumulate_array(arrays, sums);
     std::ranges::copy(arrays.read_array<Point>(), std::back_inserter(strengths));
+    gathered.bytes = arrays.get_unread_bytes();
   }
   const ProblemSurvey survey(name, sums);
-  const auto cycle = static_cast<int>(get_progress(stage).stage_index);
+  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
+  ArrayPacker reply;
+  std::vector<double> ends;
+  if (survey.mean_weights.empty() && std::ranges::none_of(records, &ConstBytes::empty, &GatheredRecord::bytes)) {
+    const PatchGrid lines = open_mode_equations(task).get_grid();
+    try_direct_solve(
+        [&] { ends = solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, records); });
+  }
+  if (!ends.empty()) {
+    reply.append_array(std::span<const Index>());
+    return tree.send_replies(task, records, reply, ends);
+  }
+  const PatchGrid& grid = get_grid();
+  const auto cycle = static_cast<int>(get_status(stage).cycle);
   const std::vector<Index> extents =
       cycle == 0 ? plan_levels(grid, std::move(strengths), records.size()) : std::vector(2, grid.extents);
   const bool can_start_again =
       extents.back() != grid.extents && records.size() * grid.count_cells() <= kMaxEarlyGatheredCellCount;
   store_control(task, control_block_, KrylovControl(survey.source_norm, cycle, can_start_again), survey.mean_weights,
                 {});
-  tree.send_replies(task, records, [&](std::size_t, ArrayPacker& reply) {
-    reply.append_array(extents);
-    reply.append_array(survey.source_means);
-  });
+  reply.append_array(extents);
+  reply.append_array(survey.source_means);
+  tree.send_replies(task, records, reply, {});
+}
+
+void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) const {
+  const PatchGrid& grid = get_grid();
+  ArrayUnpacker reply = get_tree(stage, kSurveyRoundTrip).receive_reply(task);
+  const auto extents = reply.read_array<Index>();
+  get_status(stage).store_with_action(task, status_block_,
+                                      extents.empty() ? KrylovAction::kFinish : KrylovAction::kTestGuess);
+  if (extents.empty()) {
+    const MutableArray amplitudes = view_dense(write_values(task, blocks_.residual).data(), grid.extents);
+    open_mode_equations(task).substitute_ends(reply.read_array(), amplitudes);
+    return modes_.value().transform_values(
+        amplitudes, view_dense(resize_values(task, solution_block_, grid.count_cells()).data(), grid.extents));
+  }
+  resize_values(task, mode_equations_block_, 0);
+  store_bytes(task, level_extents_block_, std::as_bytes(extents));
+  subtract_from_planes(grid, reply.read_array(), stage.get_geometry().get_cell_volume(),
+                       view_dense(write_values(task, blocks_.residual).data(), grid.extents));
 }
 
 void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task) const {
   const PatchGrid& grid = get_grid();
-  ArrayUnpacker reply = get_tree(stage, kSurveyRoundTrip).receive_reply(task);
-  const auto extents = reply.read_array<Index>();
-  store_bytes(task, status_block_, std::as_bytes(extents));
-  subtract_from_planes(grid, reply.read_array(), stage.get_geometry().get_cell_volume(),
-                       view_dense(write_values(task, blocks_.residual).data(), grid.extents));
-  const std::vector<Conductances> levels = open_levels(task, extents);
+  const std::vector<Conductances> levels = open_levels(task, view_as<Index>(task.read_block(level_extents_block_)));
   for (std::size_t level = 1; level < levels.size(); ++level) coarsen_conductances(levels[level - 1], levels[level]);
 
   const MutableArray solution = open_result(stage, task);
@@ -203,18 +263,19 @@ void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task)
     std::vector<double> trace(interface.count_faces());
     interface.compute_trace(guess, trace);
     message.append_array(trace);
-    send_bytes(task, link.id, get_channel(stage, 1).get_send_tag(link), message.get_bytes());
+    send_bytes(task, link.id, get_channel(stage, 0).get_send_tag(link), message.get_bytes());
   });
 }
 
 void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task) const {
   std::vector<ArrayUnpacker> messages;
   for_each_interface(stage, get_grid(), [&](const Link& link, const PatchInterface&) {
-    messages.emplace_back(task.receive(link.id, get_channel(stage, 1).get_receive_tag(link)));
+    messages.emplace_back(task.receive(link.id, get_channel(stage, 0).get_receive_tag(link)));
   });
   ArrayPacker hierarchy;
   ArrayPacker record;
-  pack_hierarchy(stage, open_levels(task, view_as<Index>(task.read_block(status_block_))), messages, hierarchy, record);
+  pack_hierarchy(stage, open_levels(task, view_as<Index>(task.read_block(level_extents_block_))), messages, hierarchy,
+                 record);
   resize_values(task, history_block_, 0);
   resize_values(task, coarse_conductances_block_, 0);
   store_bytes(task, blocks_.hierarchy, hierarchy.get_bytes());
@@ -250,7 +311,7 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   hierarchy.get_level(0).stencil.apply_operator(direction, view_dense(image.data(), get_grid().extents));
   std::vector<double> products{compute_inner_product(residual, residual), compute_inner_product(residual, image),
                                compute_inner_product(image, image), 0};
-  if (get_status(stage).has_action(KrylovAction::kStart)) {
+  if (get_status(stage).has_action(KrylovAction::kTestGuess)) {
     std::vector<double> difference(residual.begin(), residual.end());
     add_multiple(-1, image, difference.data());
     products[kGuessResidual] = compute_inner_product(difference, difference);
@@ -276,9 +337,9 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
 
 void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
                                     std::span<GatheredRecord> records) const {
-  const auto cycle = static_cast<int>(get_progress(stage).stage_index);
+  const auto cycle = static_cast<int>(get_status(stage).cycle);
   const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
-  if (get_status(stage).has_action(KrylovAction::kStart)) {
+  if (get_status(stage).has_action(KrylovAction::kTestGuess)) {
     ArrayPacker system;
     gathered_level.pack_system(records, system);
     store_bytes(task, system_block_, system.get_bytes());
@@ -312,13 +373,11 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, 
     corrections = gathered_level.solve_system(ArrayUnpacker(task.read_block(system_block_)),
                                               update.step.action == KrylovAction::kCycleOnImage ? new_image : residual);
   }
-  const std::size_t patch_size = corrections.size() / records.size();
-  get_tree(stage, kCycleRoundTrip).send_replies(task, records, [&](std::size_t record_index, ArrayPacker& reply) {
-    reply.append_value(update.step);
-    reply.append_array(update.projections);
-    reply.append_array(direction_means);
-    reply.append_array(std::span(corrections).subspan(record_index * patch_size, patch_size));
-  });
+  ArrayPacker reply;
+  reply.append_value(update.step);
+  reply.append_array(update.projections);
+  reply.append_array(direction_means);
+  get_tree(stage, kCycleRoundTrip).send_replies(task, records, reply, corrections);
 }
 
 void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) const {
@@ -351,10 +410,10 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   resize_values(task, history_block_, update.step.stored_count * stride);
 
   const int gathered_index = vectors.get_hierarchy().get_gathered_index();
-  const CycleStatus status{static_cast<std::uint16_t>(gathered_index), static_cast<std::uint8_t>(update.step.action),
-                           direction_means.empty()};
-  store_bytes(task, status_block_, std::as_bytes(std::span(&status, 1)));
-  if (status.has_action(KrylovAction::kFinish) || status.has_action(KrylovAction::kStart)) return;
+  CycleStatus status{get_status(stage).cycle + 1U, static_cast<std::uint32_t>(gathered_index), 0,
+                     direction_means.empty()};
+  status.store_with_action(task, status_block_, update.step.action);
+  if (status.has_action(KrylovAction::kFinish) || status.has_action(KrylovAction::kSurvey)) return;
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
   std::ranges::copy(reply.read_array(), vectors.get_padded_correction(gathered_index).begin());
   vectors.run_segment(get_cycle_segment(gathered_index, 0), status.get_source_block(blocks_), get_channel(stage, 0, 1));
@@ -364,7 +423,7 @@ void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) 
   const MutableArray result = open_result(stage, task);
   const ConstArray solution = view_dense(read_values(task, solution_block_).data(), result.extents);
   for_each_row(result.extents, [&](const Index& row) { std::copy_n(&solution[row], result.extents[0], &result[row]); });
-  contribute_cycle_count(stage, task, get_progress(stage).stage_index - 1);
+  contribute_cycle_count(stage, task, std::max<std::uint32_t>(get_status(stage).cycle, 1) - 1);
 }
 
 }  // namespace nudge::mesh

@@ -7,6 +7,8 @@ namespace nudge::mesh {
 namespace {
 
 constexpr std::size_t kMinClusterRootCount = 64;
+/// In units of 1 / 65536. Any number of its consecutive multiples is spread evenly.
+constexpr std::size_t kGoldenRatioFraction = 40503;
 
 /// Numbers the connected components of a graph without its edges between different `colors`.
 std::vector<std::size_t> label_components(const std::vector<std::vector<std::size_t>>& neighbors,
@@ -54,7 +56,8 @@ RootPartition::RootPartition(const Topology& topology, AxisSet axes, bool is_ada
     }
   }
   const std::vector<std::size_t> components = label_components(neighbors, std::vector<std::size_t>(roots_.size()));
-  cluster_indices_ = is_adaptive ? label_components(neighbors, assign_id_ranges(components)) : components;
+  cluster_indices_ =
+      is_adaptive && axes.count() > 1 ? label_components(neighbors, assign_id_ranges(components)) : components;
   clusters_.resize(std::ranges::max(cluster_indices_) + 1);
   components_.resize(std::ranges::max(components) + 1);
   for (std::size_t root = 0; root < roots_.size(); ++root) {
@@ -64,7 +67,8 @@ RootPartition::RootPartition(const Topology& topology, AxisSet axes, bool is_ada
   for (std::size_t index = 0; index < clusters_.size(); ++index) {
     RootCluster& cluster = clusters_[index];
     // The leaders of parallel lines would otherwise all lie on one side of the domain, and so on few nodes.
-    cluster.leading_root = cluster.roots[cluster.component % cluster.roots.size()];
+    cluster.leading_root =
+        cluster.roots[cluster.component * kGoldenRatioFraction % 65536 * cluster.roots.size() / 65536];
     components_[cluster.component].push_back(index);
   }
 }

@@ -8,7 +8,7 @@
 
 namespace nudge::mesh {
 
-/// Connected roots of one component. A component has one cluster unless the mesh is adaptive.
+/// Connected roots of one component. A line has one cluster, and so has any component unless the mesh is adaptive.
 struct RootCluster {
   std::vector<PatchId> roots;  ///< Sorted.
   PatchId leading_root;        ///< Its first patch leads the cluster.

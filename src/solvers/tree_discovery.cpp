@@ -5,11 +5,26 @@
 namespace nudge::mesh {
 namespace {
 
+/// The ends of this many lines are 8 KiB, below which a message's fixed cost exceeds that of its bytes.
+constexpr std::size_t kMinSliceLineCount = 128;
+constexpr int kMaxSliceCount = 64;
+
+std::uint64_t count_regrids(const PatchStage& stage) {
+  return (stage.step.value - 1) / stage.program.topology.get_options().regrid_interval;
+}
+
 std::span<const std::uint64_t> get_peers(const PatchStage& stage) {
   return std::span(stage.descriptor.operation_state).subspan(1);
 }
 
 }  // namespace
+
+std::optional<int> find_slice_axis(const Program& program, AxisSet axes) {
+  for (int axis = program.topology.get_dimension_count() - 1; axes.count() == 1 && axis >= 0; --axis) {
+    if (!axes[axis] && !(program.is_adaptive() && get_refined_axes(program.topology)[axis])) return axis;
+  }
+  return std::nullopt;
+}
 
 void TreeDiscovery::compile(Program& program) {
   for (int earlier = 0; earlier < index && !partition_; ++earlier) {
@@ -18,12 +33,18 @@ void TreeDiscovery::compile(Program& program) {
   }
   if (!partition_) partition_ = std::make_shared<RootPartition>(program.topology, axes_, program.is_adaptive());
   task_type_ = program.add_task_type(name, std::bind_front(&TreeDiscovery::run_phase, this));
-  block_ = program.reserve_block("gather tree " + axes_.to_string());
+  neighbors_block_ = program.reserve_block("gather tree " + axes_.to_string());
+  search_block_ = program.reserve_block("gather tree search");
+  if (const std::optional<int> axis = find_slice_axis(program, axes_)) {
+    const Index extents = PatchGrid{program.topology.get_cell_box().upper, axes_}.get_profile_extents();
+    max_tree_count_ = std::clamp<std::size_t>(count_elements(extents) / kMinSliceLineCount, 1,
+                                              std::min(extents[*axis], kMaxSliceCount));
+  }
 }
 
 void TreeDiscovery::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const std::uint64_t phase = stage.descriptor.operation_state.front();
-  builder.add_task(task_type_, phase, TaskKind::kCommunication).writes(block_);
+  builder.add_task(task_type_, phase, TaskKind::kCommunication).writes(search_block_);
   for (const std::uint64_t peer : get_peers(stage)) {
     if (phase == kReceiveLinks) {
       builder.receives({peer}, get_tag());
@@ -35,10 +56,10 @@ void TreeDiscovery::declare_tasks(const PatchStage& stage, StageBuilder& builder
     builder.contributes(get_election_key(stage).round, ReductionOperator::kMin, Lifetime::kStep);
     builder.add_task(stage.program.await_task, 0, TaskKind::kCommunication).awaits(get_election_key(stage));
   } else if (phase == kSendLinks) {
-    builder.add_task(task_type_, kReceiveNeighbors, TaskKind::kCommunication).writes(block_);
+    builder.add_task(task_type_, kReceiveNeighbors, TaskKind::kCommunication).writes(neighbors_block_);
     builder.receives({get_peers(stage).front()}, get_tag());
   } else if (phase == kSendNeighbors) {
-    builder.awaits(get_election_key(stage));
+    builder.writes(neighbors_block_).awaits(get_election_key(stage));
   }
 }
 
@@ -51,8 +72,11 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
     }
     return index;
   };
-  const ConstBytes block = outcome.get_patch().read_block(block_);
-  if (state.empty()) return stage.program.is_adaptive() && block.empty() ? start_phase(kElectLeaders, {}) : index + 1;
+  if (state.empty()) {
+    const auto stored = view_as<std::uint64_t>(outcome.get_patch().read_block(neighbors_block_));
+    const bool is_known = !stage.program.is_adaptive() || (!stored.empty() && stored.front() == count_regrids(stage));
+    return is_known ? index + 1 : start_phase(kElectLeaders, {});
+  }
   if (state.front() == kElectLeaders) {
     const PatchId leader =
         get_leader(outcome.get_reduction(get_election_key(stage)), partition_->find_cluster_index(stage.id));
@@ -60,7 +84,7 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
     return start_phase(kSendLinks, {&leader, 1});
   }
   if (state.front() == kReceiveLinks) {
-    ArrayUnpacker search(block);
+    ArrayUnpacker search(outcome.get_patch().read_block(search_block_));
     const auto members = search.read_array<PatchId>();
     const auto frontier = search.read_array<PatchId>();
     return frontier.empty() ? start_phase(kSendNeighbors, members) : start_phase(kReceiveLinks, frontier);
@@ -71,11 +95,11 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
 
 TreeNeighbors TreeDiscovery::get_neighbors(const PatchStage& stage, const PatchEditor& patch) const {
   if (stage.program.is_adaptive()) {
-    const auto neighbors = view_as<std::uint64_t>(patch.read_block(block_));
+    const auto neighbors = view_as<std::uint64_t>(patch.read_block(neighbors_block_)).subspan(1);
     return {neighbors.begin(), neighbors.end()};
   }
   const RootCluster& cluster = partition_->get_cluster(partition_->find_cluster_index(stage.id));
-  return list_tree_neighbors(cluster.roots, cluster.leading_root, stage.id);
+  return list_tree_neighbors(cluster.roots, cluster.leading_root, stage.id, max_tree_count_);
 }
 
 /// The round that reduction 0 would have if this operation contributed to it.
@@ -111,7 +135,7 @@ void TreeDiscovery::run_phase(const PatchStage& stage, TaskContext& task) const 
       return send_bytes(task, {get_peers(stage).front()}, get_tag(), std::as_bytes(std::span(patches)));
     }
     case kReceiveNeighbors:
-      return store_bytes(task, block_, task.receive({get_peers(stage).front()}, get_tag()));
+      return store_neighbors(stage, task, view_as<std::uint64_t>(task.receive({get_peers(stage).front()}, get_tag())));
     case kReceiveLinks:
       return receive_links(stage, task);
     case kSendNeighbors:
@@ -121,7 +145,7 @@ void TreeDiscovery::run_phase(const PatchStage& stage, TaskContext& task) const 
 
 void TreeDiscovery::receive_links(const PatchStage& stage, TaskContext& task) const {
   std::vector<PatchId> members;
-  if (const ConstBytes block = task.read_block(block_); block.empty()) {
+  if (const ConstBytes block = task.read_block(search_block_); block.empty()) {
     members = list_cluster_links(stage);
     add_handle(members, stage.id);
     std::ranges::sort(members);
@@ -138,24 +162,33 @@ void TreeDiscovery::receive_links(const PatchStage& stage, TaskContext& task) co
   ArrayPacker search;
   search.append_array(members);
   search.append_array(std::vector(frontier.begin(), frontier.end()));
-  store_bytes(task, block_, search.get_bytes());
+  store_bytes(task, search_block_, search.get_bytes());
 }
 
 void TreeDiscovery::send_neighbors(const PatchStage& stage, TaskContext& task) const {
-  const auto members = ArrayUnpacker(task.read_block(block_)).read_array<PatchId>();
+  const auto members = ArrayUnpacker(task.read_block(search_block_)).read_array<PatchId>();
   for (const std::uint64_t peer : get_peers(stage)) {
-    const TreeNeighbors neighbors = list_tree_neighbors(members, stage.id, {peer});
+    const TreeNeighbors neighbors = list_tree_neighbors(members, stage.id, {peer}, max_tree_count_);
     send_bytes(task, {peer}, get_tag(), std::as_bytes(std::span(neighbors)));
   }
   const std::span<const double> election = task.get_reduction(get_election_key(stage));
   const std::size_t component = partition_->get_cluster(partition_->find_cluster_index(stage.id)).component;
   const std::span<const std::size_t> clusters = partition_->get_cluster_indices(component);
-  TreeNeighbors neighbors = list_tree_neighbors(members, stage.id, stage.id);
-  neighbors.front() = get_leader(election, clusters.front()).value;
-  if (neighbors.front() == stage.id.value) {
+  TreeNeighbors neighbors = list_tree_neighbors(members, stage.id, stage.id, max_tree_count_);
+  neighbors[1] = get_leader(election, clusters.front()).value;
+  if (neighbors[1] == stage.id.value) {
     for (const std::size_t cluster : clusters.subspan(1)) neighbors.push_back(get_leader(election, cluster).value);
   }
-  store_bytes(task, block_, std::as_bytes(std::span(neighbors)));
+  store_neighbors(stage, task, neighbors);
+  store_bytes(task, search_block_, {});
+}
+
+void TreeDiscovery::store_neighbors(const PatchStage& stage, TaskContext& task,
+                                    std::span<const std::uint64_t> neighbors) const {
+  const auto stored = view_as<std::uint64_t>(
+      task.resize_block(neighbors_block_, sizeof(std::uint64_t) + neighbors.size_bytes(), Lifetime::kPersistent));
+  stored.front() = count_regrids(stage);
+  std::ranges::copy(neighbors, stored.begin() + 1);
 }
 
 }  // namespace nudge::mesh

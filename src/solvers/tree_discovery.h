@@ -1,4 +1,4 @@
-// Finds each patch's neighbors in the gather tree of its component, once per step.
+// Finds each patch's neighbors in the gather trees of its component, once after each regrid.
 //
 // Without refinement they follow from the roots. Otherwise a patch knows only its links, and a receiver must name its
 // senders, so:
@@ -14,6 +14,9 @@
 #include "solvers/root_partition.h"
 
 namespace nudge::mesh {
+
+/// If `axes` is one axis, the other one along which its lines can be cut into slices that no interpolation couples.
+[[nodiscard]] std::optional<int> find_slice_axis(const Program& program, AxisSet axes);
 
 class TreeDiscovery final : public Operation {
  public:
@@ -40,13 +43,15 @@ class TreeDiscovery final : public Operation {
   [[nodiscard]] std::vector<PatchId> list_cluster_links(const PatchStage& stage) const;
   void run_phase(const PatchStage& stage, TaskContext& task) const;
   void receive_links(const PatchStage& stage, TaskContext& task) const;
+  void store_neighbors(const PatchStage& stage, TaskContext& task, std::span<const std::uint64_t> neighbors) const;
   void send_neighbors(const PatchStage& stage, TaskContext& task) const;
 
   AxisSet axes_;
   std::shared_ptr<const RootPartition> partition_;
   TaskType task_type_ = 0;
-  /// The TreeNeighbors. During a leader's search: the sorted patches found, and those whose links it has not received.
-  BlockId block_ = 0;
+  std::size_t max_tree_count_ = 1;
+  BlockId neighbors_block_ = 0;  ///< Persistent: the number of regrids before the discovery, and the TreeNeighbors.
+  BlockId search_block_ = 0;     ///< On a leader: the sorted patches found, and those whose links it has not received.
 };
 
 }  // namespace nudge::mesh

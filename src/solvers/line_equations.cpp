@@ -1,0 +1,102 @@
+#include "solvers/line_equations.h"
+
+#include <cmath>
+
+namespace nudge::mesh {
+
+LineEquations::LineEquations(TaskContext& task, BlockId block, const Index& extents, int line_axis) : axis(line_axis) {
+  std::span<double> storage = resize_values(task, block, 4 * count_elements(extents));
+  for (MutableArray* array : {&off_diagonals.front(), &off_diagonals.back(), &diagonals, &sources}) {
+    *array = view_dense(take_prefix(storage, count_elements(extents)).data(), extents);
+  }
+}
+
+LineEquations LineEquations::select_box(const Box& box) const {
+  LineEquations part = *this;
+  for (MutableArray* array :
+       {&part.off_diagonals.front(), &part.off_diagonals.back(), &part.diagonals, &part.sources}) {
+    *array = array->select_box(box);
+  }
+  return part;
+}
+
+void LineEquations::load_conductances(const PatchStage& stage, const Conductances& conductances) const {
+  const MutableArray& faces = conductances.faces[axis];
+  for_each_row(sources.extents, [&](const Index& row) {
+    const double* lower_faces = &faces[row];
+    const double* upper_faces = lower_faces + faces.strides[axis];
+    const double* masses = &conductances.masses[row];
+    double* center = &diagonals[row];
+    const int size = sources.extents[0];
+    std::transform(lower_faces, lower_faces + size, &off_diagonals[0][row], std::negate{});
+    std::transform(upper_faces, upper_faces + size, &off_diagonals[1][row], std::negate{});
+    for (int i = 0; i < size; ++i) center[i] = masses[i] + lower_faces[i] + upper_faces[i];
+  });
+  for (const bool is_upper : {false, true}) {
+    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
+    const auto outward = off_diagonals[is_upper ? 1 : 0].get_layer(axis, is_upper);
+    outward.for_each_element([&](int p, int q, int) { outward(p, q) = 0; });
+  }
+}
+
+/// Afterwards an inner cell's value is its source, minus its off_diagonals times the values at the ends of its line.
+void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stage, ArrayPacker& record) const {
+  double* lower = off_diagonals[0].origin;
+  double* upper = off_diagonals[1].origin;
+  double* values = sources.origin;
+  const double* center = diagonals.origin;
+  const std::ptrdiff_t stride = sources.strides[axis];
+  const int last = sources.extents[axis] - 1;
+  // All lines advance together, so that their divisions overlap.
+  const auto for_each_line = [&](int depth, const auto& function) {
+    const auto layer = sources.get_layer(axis, false, depth);
+    layer.for_each_element([&](int p, int q, int) { function(&layer(p, q) - values); });
+  };
+  for (int depth = 1; depth < last; ++depth) {
+    for_each_line(depth, [&](std::ptrdiff_t cell) {
+      const double factor = depth == 1 ? 0 : lower[cell];
+      const double inverse = invert_pivot(name, center[cell] - factor * upper[cell - stride], std::abs(center[cell]));
+      lower[cell] = (depth == 1 ? lower[cell] : -factor * lower[cell - stride]) * inverse;
+      values[cell] = (values[cell] - factor * values[cell - stride]) * inverse;
+      upper[cell] *= inverse;
+    });
+  }
+  for (int depth = last - 2; depth > 0; --depth) {
+    for_each_line(depth, [&](std::ptrdiff_t cell) {
+      lower[cell] -= upper[cell] * lower[cell + stride];
+      values[cell] -= upper[cell] * values[cell + stride];
+      upper[cell] *= -upper[cell + stride];
+    });
+  }
+  std::vector<LineEnd> ends;
+  ends.reserve(2 * get_grid().count_layer_cells(axis));
+  const auto add_ends = [&](int depth, std::ptrdiff_t step, const double* outward, const double* inward) {
+    for_each_line(depth, [&](std::ptrdiff_t cell) {
+      LineEnd& end =
+          ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell]});
+      if (last == 1) return;
+      end.diagonal -= inward[cell] * outward[cell + step];
+      end.source -= inward[cell] * values[cell + step];
+      end.inner *= -inward[cell + step];
+    });
+  };
+  add_ends(0, stride, lower, upper);
+  add_ends(last, -stride, upper, lower);
+  record.append_array(stage.get_links());
+  record.append_value(stage.get_location().level);
+  record.append_array(ends);
+}
+
+void LineEquations::substitute_ends(std::span<const double> ends, const MutableArray& solution) const {
+  const ConstArray first = get_grid().broadcast_profile(ends.data());
+  const ConstArray last = get_grid().broadcast_profile(&ends[ends.size() / 2]);
+  Box{{}, sources.extents}.for_each_index([&](const Index& cell) {
+    solution[cell] = sources[cell] - off_diagonals[0][cell] * first[cell] - off_diagonals[1][cell] * last[cell];
+  });
+  for (const bool is_upper : {false, true}) {
+    const auto side = solution.get_layer(axis, is_upper);
+    side.for_each_element([&](int p, int q, int line) { side(p, q) = (is_upper ? last : first).origin[line]; });
+  }
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,33 @@
+// One patch's part of a direct solve along an axis.
+#pragma once
+
+#include "solvers/conductances.h"
+#include "solvers/line_system.h"
+
+namespace nudge::mesh {
+
+/// A view of one equation per cell, as in TridiagonalProblem. On the patch's sides, minus the outward coefficient is
+/// LineEnd::outer, and it is 0 at a wall.
+struct LineEquations {
+  /// Views `block`, which gets the size for `extents`.
+  LineEquations(TaskContext& task, BlockId block, const Index& extents, int line_axis);
+
+  /// The lines in `box`, which spans the patch along the axis.
+  [[nodiscard]] LineEquations select_box(const Box& box) const;
+  [[nodiscard]] PatchGrid get_grid() const { return {sources.extents, 1U << axis}; }
+
+  /// Sets the coefficients from the masses and the conductances along the axis, which include the wall conditions.
+  void load_conductances(const PatchStage& stage, const Conductances& conductances) const;
+  /// Eliminates the inner cells of the lines, and appends the patch's record for solve_line_system. Throws Error that
+  /// names the operation `name` if a pivot vanishes.
+  void reduce_to_ends(std::string_view name, const PatchStage& stage, ArrayPacker& record) const;
+  /// After reduce_to_ends. `ends` is the patch's part of the result of solve_line_system.
+  void substitute_ends(std::span<const double> ends, const MutableArray& solution) const;
+
+  int axis;
+  std::array<MutableArray, 2> off_diagonals;  ///< Lower and upper.
+  MutableArray diagonals;
+  MutableArray sources;
+};
+
+}  // namespace nudge::mesh
