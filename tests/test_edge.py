@@ -19,7 +19,7 @@ def input_path(tmp_path: Path) -> Path:
     subprocess.run([sys.executable, REPOSITORY / "examples/edge/create_grid.py", tmp_path / "grid.h5"], check=True)
     path = tmp_path / "input.toml"
     path.write_text(f'[mesh]\ngrid_file = "{tmp_path}/grid.h5"\nx_patch_cells = 6\nz_cells = 8\n'
-                    "refinement_threshold = 0.012\n[solver]\ntolerance = 1e-2\n")
+                    "refinement_threshold = 0.012\n")
     return path
 
 

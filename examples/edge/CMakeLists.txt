@@ -6,5 +6,6 @@ if(NOT TARGET nudge::nudge)
 endif()
 find_package(HDF5 REQUIRED COMPONENTS C HL)
 
-add_executable(edge edge.cpp grid_file.cpp main.cpp)
+add_executable(edge edge.cpp grid_file.cpp main.cpp single_null.cpp)
+set_source_files_properties(edge.cpp PROPERTIES COMPILE_OPTIONS "$<$<CONFIG:Release>:-O3>;-fno-math-errno")
 target_link_libraries(edge PRIVATE nudge::nudge hdf5::hdf5 hdf5::hdf5_hl)

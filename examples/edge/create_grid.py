@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Writes a single-null grid whose flux surfaces are those of two parallel currents.
 
-The scalar datasets are width, separatrix_fraction, leg_fraction and twist_shift. The others are indexed [x, y], and
-are sampled at the centers of uniform cells: line_length and curvature, and R and Z for plots. See edge.h.
+The scalar datasets are width, separatrix_fraction, leg_fraction, twist_shift and shear. The others are indexed [x, y],
+and are sampled at the centers of uniform cells: line_length and curvature, and R and Z for plots. See edge.h.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import numpy as np
 
 SEPARATRIX_FRACTION = 0.5
 LEG_FRACTION = 0.125
+MAGNETIC_SHEAR = 0.5  # (r / q) dq/dr
 SHAPE = (256, 1024)
 
 
@@ -33,6 +34,7 @@ def write_grid(path: Path, width: float = 40, line_length: float = 2000) -> None
             "line_length": line_length * (1 + 0.5 * np.exp(-abs(position / 0.4) ** 2)),
             "curvature": 0.04 * outward.imag / abs(outward),
             "twist_shift": 10.3,
+            "shear": 2 * np.pi * MAGNETIC_SHEAR,
             "R": 1.6 + position.imag,
             "Z": position.real,
         }.items():

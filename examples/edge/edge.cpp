@@ -11,42 +11,12 @@ using namespace nudge::mesh;
 using nudge::Lifetime;
 
 enum MetricComponent : int { kLength, kCurvature };
-constexpr int kParallelAxis = 1;
+enum ConductionComponent : int { kImplicitConductance, kExplicitFlux };
 constexpr double kMinTemperature = 0.1;
 
 /// The strong-stability-preserving RK3: each stage's weight against the old state, and its share in the whole step.
 constexpr std::array kStageWeights{1.0, 1.0 / 4, 2.0 / 3};
 constexpr std::array kStageShares{1.0 / 6, 1.0 / 6, 2.0 / 3};
-
-int convert_to_patches(const char* name, double fraction, int patch_count) {
-  const double count = fraction * patch_count;
-  if (std::abs(count - std::round(count)) < 1e-9) return static_cast<int>(std::lround(count));
-  throw nudge::Error(std::string("the grid's ") + name + " of " + std::to_string(fraction) +
-                     " is not a whole number of the " + std::to_string(patch_count) +
-                     " patches along its axis; change mesh.x_patches or mesh.y_patches");
-}
-
-MeshOptions create_mesh_options(const Settings& settings) {
-  const Grid& grid = settings.grid;
-  const int separatrix = convert_to_patches("separatrix_fraction", grid.separatrix_fraction, settings.root_patches[0]);
-  const int core_start = convert_to_patches("leg_fraction", grid.leg_fraction, settings.root_patches[1]);
-  const int core_end = settings.root_patches[1] - core_start;
-  const TwistShift twist{2, [distance = grid.twist_shift](const Point&) { return distance; }};
-  std::vector<Connection> connections{
-      {kParallelAxis, {{0, core_end - 1, 0}, {separatrix, core_end, 1}}, {0, core_start, 0}, twist}};
-  if (core_start > 0) {
-    // The private flux region joins the two legs.
-    connections.push_back({kParallelAxis, {{0, core_start - 1, 0}, {separatrix, core_start, 1}}, {0, core_end, 0}});
-  }
-  return {.root_patches = settings.root_patches,
-          .max_level = settings.max_level,
-          .regrid_interval = 5,
-          .boundaries = {Boundary::kWall, Boundary::kWall, Boundary::kPeriodic},
-          .upper = {grid.width, 1, settings.period},
-          .patch_shape = settings.patch_shape,
-          .refined_axes = {true, true, false},
-          .connections = connections};
-}
 
 double get_sound_speed(double temperature) { return std::sqrt(std::max(temperature, kMinTemperature)); }
 
@@ -69,6 +39,14 @@ struct Face {
   }
   [[nodiscard]] double get_mean_pressure(const InputView& u) const {
     return 0.5 * (get_pressure(u, lower) + get_pressure(u, upper));
+  }
+  /// The mean difference per cell along the other perpendicular axis. z wraps around, as there are no corner ghosts.
+  [[nodiscard]] double get_cross_difference(const InputView& u, int component, int z_count) const {
+    const auto get_value = [&](const Index& cell, int distance) {
+      const auto [i, j, k] = shift_index(cell, 2 - axis, distance);
+      return *u.get_address({i, j, (k + z_count) % z_count}, component);
+    };
+    return (get_value(lower, 1) - get_value(lower, -1) + get_value(upper, 1) - get_value(upper, -1)) / 4;
   }
   /// What third-order upwinding adds to a centered flux, per unit of speed.
   [[nodiscard]] double get_dissipation(const InputView& u, int component) const {
@@ -114,7 +92,8 @@ struct Model {
                                            .prolongation = Prolongation::kQuadratic,
                                            .wall = reflect_odd_in_x});
     heat = simulation.add_field("heat", {.lifetime = Lifetime::kStep});
-    conductance = simulation.add_field("conductance", {.face_axis = kParallelAxis, .lifetime = Lifetime::kStep});
+    conductance = simulation.add_field("conductance",
+                                       {.component_count = 2, .face_axis = kParallelAxis, .lifetime = Lifetime::kStep});
     particles = simulation.add_reduction("particles", nudge::Sum{});
     particles_added = simulation.add_reduction("particles_added", nudge::Sum{});
     dt = simulation.add_reduction("dt", nudge::Min{});
@@ -150,6 +129,14 @@ struct Model {
     });
   }
 
+  /// Converts to (direction -1) or from (1) the coordinates of each plane in which the Laplacian is Cartesian.
+  void shift_to_potential(FieldComponent source, double direction, Region& region) const {
+    const auto get_distance = [&grid = settings.grid, direction](const Point& point) {
+      return direction * grid.get_tilt(point[1]) * grid.get_separatrix_distance(point);
+    };
+    shift_along_axis(region, source, potential, {2, get_distance});
+  }
+
   /// The E x B velocity along x and z, times the Jacobian. Its means on a cell's faces have no divergence.
   void compute_drift(Region& region) const {
     const InputView phi = region.read(potential), g = region.read(metric);
@@ -171,8 +158,8 @@ struct Model {
     // The electrons' wave and the sheath act fastest on the longest radial wavelength.
     const double radial_scale = settings.grid.width / std::numbers::pi;
     const double wave_speed = std::hypot(1, radial_scale) / std::sqrt(settings.electron_mass);
-    const double damping_rate =
-        settings.collision_rate + 4 * settings.diffusivity * (1 / (size[0] * size[0]) + 1 / (size[2] * size[2]));
+    const double wave_number = 2 * std::hypot(1 / size[0] + std::abs(settings.grid.get_tilt(0)) / size[2], 1 / size[2]);
+    const double damping_rate = settings.collision_rate + settings.diffusivity * wave_number * wave_number;
     const double max_rate = region.reduce_cells(nudge::Max{}, [&](const Index& cell) {
       const double sheath_speed =
           radial_scale * radial_scale * u(cell, kDensity) / get_sound_speed(u(cell, kTemperature));
@@ -184,13 +171,11 @@ struct Model {
     region.contribute(dt, std::min(settings.max_dt, settings.cfl_number / (max_rate + damping_rate)));
   }
 
-  /// True for the faces along y at which closed field lines have their twist-shift.
+  /// True for the faces along y that have a twist-shift.
   [[nodiscard]] bool is_on_branch_cut(const PatchGeometry& geometry, const Index& face) const {
-    const Point first_cell = geometry.get_cell_center({});
-    const double half_core = 0.5 - settings.grid.leg_fraction;
     const double y = geometry.lower[1] + face[1] * geometry.cell_size[1];
-    return first_cell[0] < settings.grid.separatrix_fraction * settings.grid.width &&
-           std::abs(first_cell[1] - 0.5) < half_core && std::abs(y - 0.5) > half_core - 0.5 * geometry.cell_size[1];
+    return settings.grid.get_separatrix_distance(geometry.get_cell_center({})) < 0 &&
+           std::abs(std::min(y, 1 - y) - settings.grid.leg_fraction) < 0.5 * geometry.cell_size[1];
   }
 
   /// The Spitzer heat flux per unit of dT/dy.
@@ -203,13 +188,18 @@ struct Model {
   void compute_perpendicular_flux(Field input, Region& region, const OutputView& flux) const {
     const InputView u = region.read(input), phi = region.read(potential), g = region.read(metric),
                     velocity = region.read(drift);
-    const double diffusion_speed = settings.diffusivity / region.get_geometry().cell_size[Axis];
+    const PatchGeometry geometry = region.get_geometry();
     const double gradient = settings.background_gradient;
+    const double normal_speed = settings.diffusivity / geometry.cell_size[Axis],
+                 cross_speed = settings.diffusivity / geometry.cell_size[2 - Axis];
     for (int component = 0; component < kComponentCount; ++component) {
       region.for_each_face(Axis, [&](const Index& index) {
         const Face face(index, Axis);
-        flux(index, component) = face.get_upwind_flux(u, component, face.get_mean(velocity, Axis / 2)) -
-                                 diffusion_speed * face.get_mean(g, kLength) * face.get_difference(u, component);
+        const double tilt = settings.grid.get_tilt(geometry.get_cell_center(index)[1]);
+        const double diffusion = tilt * cross_speed * face.get_cross_difference(u, component, geometry.patch_shape[2]) -
+                                 (Axis == 0 ? 1 : 1 + tilt * tilt) * normal_speed * face.get_difference(u, component);
+        flux(index, component) = face.get_upwind_flux(u, component, face.get_mean(velocity, Axis / 2)) +
+                                 face.get_mean(g, kLength) * diffusion;
       });
     }
     if (Axis == 0) return;
@@ -259,30 +249,29 @@ struct Model {
     region.contribute(particles_added, kStageShares[stage] * step_length * particle_rate * geometry.get_cell_volume());
   }
 
+  /// A line solve cannot cross a twist-shift, so that face conducts explicitly, at most until its cells are equal.
   void prepare_conduction(Region& region) const {
     const InputView u = region.read(state), g = region.read(metric);
     const OutputView cells = region.write(heat), faces = region.write(conductance);
     const PatchGeometry& geometry = region.get_geometry();
-    const double step_length = region.get_reduction(dt);
+    const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
     region.for_each_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * u(cell, kTemperature); });
     region.for_each_face(kParallelAxis, [&](const Index& index) {
-      faces(index) =
-          is_on_branch_cut(geometry, index) ? 0 : step_length * get_conductivity(u, g, Face(index, kParallelAxis));
+      const Face face(index, kParallelAxis);
+      if (is_on_branch_cut(geometry, index)) {
+        const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
+        faces(index, kExplicitFlux) =
+            -std::min(get_conductivity(u, g, face) / dy, max_speed) * face.get_difference(u, kTemperature);
+      } else {
+        faces(index, kImplicitConductance) = step_length * get_conductivity(u, g, face);
+      }
     });
   }
 
-  /// A line solve cannot cross the twist-shift, so that face conducts explicitly, at most until its cells are equal.
-  void compute_branch_cut_flux(Region& region, int axis, const OutputView& flux) const {
+  void copy_branch_cut_flux(Region& region, int axis, const OutputView& flux) const {
     if (axis != kParallelAxis) return;
-    const InputView u = region.read(state), g = region.read(metric);
-    const PatchGeometry& geometry = region.get_geometry();
-    const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
-    region.for_each_face(axis, [&](const Index& index) {
-      if (!is_on_branch_cut(geometry, index)) return;
-      const Face face(index, kParallelAxis);
-      const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
-      flux(index) = -std::min(get_conductivity(u, g, face) / dy, max_speed) * face.get_difference(u, kTemperature);
-    });
+    const InputView faces = region.read(conductance);
+    region.for_each_face(axis, [&](const Index& index) { flux(index) = faces(index, kExplicitFlux); });
   }
 
   /// The solve has replaced `heat` by the new temperature.
@@ -319,10 +308,14 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   const Field potential = model->potential, metric = model->metric, drift = model->drift;
   simulation.set_boundary_kernel(input, kParallelAxis, {potential},
                                  std::bind_front(&Model::apply_sheath, model, input));
-  simulation.add_elliptic_solve("potential", {.solution = potential,
-                                              .source = {input, kVorticity, -1.0},
-                                              .axes = {0, 2},
-                                              .tolerance = model->settings.solver_tolerance});
+  const auto add_shift = [&](FieldComponent source, double direction) {
+    simulation.add_kernel("shift", std::bind_front(&Model::shift_to_potential, model, source, direction))
+        .reads_local(source.field)
+        .writes(potential);
+  };
+  add_shift({input, kVorticity}, -1);
+  simulation.add_elliptic_solve("potential", {.solution = potential, .source = {potential, 0, -1.0}, .axes = {0, 2}});
+  add_shift(potential, 1);
   simulation.add_kernel("drift", std::bind_front(&Model::compute_drift, model))
       .reads(potential)
       .reads(metric)
@@ -365,10 +358,8 @@ SimulationBase create_simulation(const Settings& settings) {
       .writes(model->conductance)
       .awaits(model->dt);
   simulation
-      .add_flux_update("branch_cut_conduction", heat, model->dt,
-                       std::bind_front(&Model::compute_branch_cut_flux, model))
-      .reads(state)
-      .reads(metric);
+      .add_flux_update("branch_cut_conduction", heat, model->dt, std::bind_front(&Model::copy_branch_cut_flux, model))
+      .reads_local(model->conductance);
   simulation.add_elliptic_solve(
       "conduction",
       {.solution = heat, .source = heat, .a = {metric, kLength}, .b = {model->conductance}, .axes = {kParallelAxis}});

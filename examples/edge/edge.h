@@ -15,15 +15,22 @@ using Plasma = std::array<double, kComponentCount>;
 using PlasmaFunction = std::function<Plasma(const nudge::mesh::Point&)>;
 using GridFunction = std::function<double(const nudge::mesh::Point&)>;
 
+inline constexpr int kParallelAxis = 1;
+
 struct Grid {
+  [[nodiscard]] double get_separatrix_distance(const nudge::mesh::Point& point) const {
+    return point[0] - separatrix_fraction * width;
+  }
+  /// The integral of the shear from the middle of the core to `y`. The radial direction is d/dx - tilt d/dz.
+  [[nodiscard]] double get_tilt(double y) const { return shear * (y - 0.5) / (1 - 2 * leg_fraction); }
+
   double width = 1;                ///< Along x.
   double separatrix_fraction = 1;  ///< Of the width.
   double leg_fraction = 0;         ///< The range of y in each divertor leg.
   GridFunction line_length;        ///< The length of a field line per unit of y, which is also the Jacobian.
   GridFunction curvature;          ///< Positive where it drives the plasma outward.
-  /// The displacement along z of a closed field line in one poloidal turn. One that varies with x would need the mixed
-  /// derivative of magnetic shear in the Laplacian.
-  double twist_shift = 0;
+  double twist_shift = 0;          ///< The displacement along z of a field line on the separatrix in one poloidal turn.
+  double shear = 0;                ///< The derivative of that displacement along x.
 };
 
 struct Settings {
@@ -40,13 +47,14 @@ struct Settings {
   double background_gradient = 0;  ///< Of the density, in addition to that of the state.
   double cfl_number = 1.4;
   double max_dt = 0.2;
-  double solver_tolerance = 1e-5;
   PlasmaFunction initial_state;
   PlasmaFunction source;
 };
 
 /// Reads a file in the format of create_grid.py. Throws nudge::Error if it is invalid.
 [[nodiscard]] Grid read_grid(const std::filesystem::path& path);
+
+[[nodiscard]] nudge::mesh::MeshOptions create_mesh_options(const Settings& settings);
 
 /// The fields start with "state" and "potential", and the reductions with "particles" and "particles_added".
 [[nodiscard]] nudge::mesh::SimulationBase create_simulation(const Settings& settings);

@@ -9,6 +9,9 @@
 namespace edge {
 namespace {
 
+/// Several times faster than std::lerp, which matters because the volume_weight is evaluated in every flux update.
+double interpolate_linearly(double lower, double upper, double fraction) { return lower + fraction * (upper - lower); }
+
 class GridFile {
  public:
   explicit GridFile(const std::filesystem::path& path)
@@ -47,10 +50,11 @@ class GridFile {
       const double y = find_position(point[1], static_cast<double>(shape[1]));
       const auto i = static_cast<hsize_t>(x), j = static_cast<hsize_t>(y);
       const auto interpolate_row = [&](hsize_t row) {
-        return std::lerp(values[row * shape[1] + j], values[row * shape[1] + std::min(j + 1, shape[1] - 1)],
-                         y - static_cast<double>(j));
+        return interpolate_linearly(values[row * shape[1] + j], values[row * shape[1] + std::min(j + 1, shape[1] - 1)],
+                                    y - static_cast<double>(j));
       };
-      return std::lerp(interpolate_row(i), interpolate_row(std::min(i + 1, shape[0] - 1)), x - static_cast<double>(i));
+      return interpolate_linearly(interpolate_row(i), interpolate_row(std::min(i + 1, shape[0] - 1)),
+                                  x - static_cast<double>(i));
     };
   }
 
@@ -78,7 +82,8 @@ Grid read_grid(const std::filesystem::path& path) {
           file.read_number("leg_fraction", 0, 0.49),
           file.read_function("line_length", width),
           file.read_function("curvature", width),
-          file.read_number("twist_shift", -1e9, 1e9)};
+          file.read_number("twist_shift", -1e9, 1e9),
+          file.read_number("shear", -100, 100)};
 }
 
 }  // namespace edge

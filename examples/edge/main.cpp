@@ -53,7 +53,6 @@ int main(int argc, char** argv) {
         .background_gradient = input.get_number("plasma.background_gradient", defaults.background_gradient),
         .cfl_number = input.get_number("time.cfl_number", defaults.cfl_number, 0.01, 1.7),
         .max_dt = input.get_number("time.max_dt", defaults.max_dt, 1e-12),
-        .solver_tolerance = input.get_number("solver.tolerance", defaults.solver_tolerance, 1e-12, 0.1),
     };
     const double perturbation = input.get_number("plasma.perturbation", 0.1, 0, 0.2);
     set_profiles(settings, perturbation, input.get_number("plasma.source_rate", 0.004, 0));

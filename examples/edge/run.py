@@ -42,6 +42,8 @@ def draw_step(client: nudge.Client, step: int, grid: h5py.File, output_path: Pat
     x, y = np.meshgrid(*((np.arange(count) + 0.5) / count for count in radius.shape), indexing="ij")
     i, j = (x * x_count).astype(int), (y * y_count).astype(int)
     z = -(grid["twist_shift"][()] / period + PERIODS_PER_TURN) * (y - leg) / (1 - 2 * leg) * z_count
+    tilt = grid["shear"][()] * (y - 0.5) / (1 - 2 * leg)
+    z -= tilt * (x - grid["separatrix_fraction"][()]) * width / period * z_count
     k = np.floor(z).astype(int)
     section = (k + 1 - z) * density[i, j, k % z_count] + (z - k) * density[i, j, (k + 1) % z_count]
 

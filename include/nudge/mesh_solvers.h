@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "nudge/mesh_kernel.h"
+#include "nudge/mesh_options.h"
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
@@ -70,5 +71,9 @@ struct AxisSum {
   Operand weight = 1.0;
   bool is_average = false;  ///< Divides by the integral of `weight`.
 };
+
+/// For a kernel without interior tasks. Sets each cell of `result` to the value of `source` at shift.distance further
+/// along shift.axis, over which the patch must be one period. The interpolation is that of a Connection.
+void shift_along_axis(Region& region, FieldComponent source, FieldComponent result, const TwistShift& shift);
 
 }  // namespace nudge::mesh

@@ -5,6 +5,8 @@
 
 #include <cmath>
 
+#include "nudge/mesh_solvers.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -17,7 +19,10 @@ void shift_periodic_line(double* line, std::ptrdiff_t stride, int cell_count, do
                            (t + 1) * t * (t - 1) / 6};
   thread_local std::vector<double> values;
   values.resize(cell_count + 3);
-  for (int i = 0; i < cell_count + 3; ++i) values[i] = line[(first + i) % cell_count * stride];
+  for (int index = first % cell_count; double& value : values) {
+    value = line[index * stride];
+    if (++index == cell_count) index = 0;
+  }
   for (int i = 0; i < cell_count; ++i) {
     line[i * stride] = std::inner_product(weights.begin(), weights.end(), values.begin() + i, 0.0);
   }
@@ -36,7 +41,30 @@ Point project_to_connection(const MeshOptions& options, const Connection& connec
   return point;
 }
 
+double compute_distance_in_cells(const TwistShift& twist, const PatchGeometry& geometry, const Point& point) {
+  const double distance = twist.distance(point) / geometry.cell_size[twist.axis];
+  if (std::isfinite(distance)) return distance;
+  throw Error(
+      fmt::format("the distance of a twist_shift is {} at ({}), but must be finite", distance, fmt::join(point, ", ")));
+}
+
 }  // namespace
+
+void shift_along_axis(Region& region, FieldComponent source, FieldComponent result, const TwistShift& shift) {
+  const PatchGeometry& geometry = region.get_geometry();
+  check_range("shift_along_axis", "the axis", shift.axis, 0, geometry.dimension_count - 1);
+  const InputView input = region.read(source.field);
+  const OutputView output = region.write(result.field);
+  const Box cells{{}, geometry.patch_shape};
+  if (!std::ranges::equal(region.get_boxes(), std::array{cells})) {
+    throw Error("shift_along_axis needs the whole patch; call it in an add_kernel with set_interior_task_count(0)");
+  }
+  region.for_each_cell([&](const Index& cell) { output(cell, result.component) = input(cell, source.component); });
+  get_layer(cells, shift.axis, 0).for_each_index([&](const Index& start) {
+    shift_periodic_line(&output(start, result.component), output.strides[shift.axis], cells.upper[shift.axis],
+                        compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start)));
+  });
+}
 
 void apply_transform(const Topology& topology, const Connection& connection, const FieldSpec& spec,
                      const ConnectionValues& crossing) {
@@ -48,11 +76,7 @@ void apply_transform(const Topology& topology, const Connection& connection, con
       Point point = project_to_connection(topology.get_options(), connection, crossing.is_upper,
                                           get_coordinates(spec, crossing.geometry, start));
       point[twist.axis] = topology.get_options().lower[twist.axis];
-      const double distance = twist.distance(point) / crossing.geometry.cell_size[twist.axis];
-      if (!std::isfinite(distance)) {
-        throw Error(fmt::format("the distance of a twist_shift is {} at ({}), but must be finite", distance,
-                                fmt::join(point, ", ")));
-      }
+      const double distance = compute_distance_in_cells(twist, crossing.geometry, point);
       for (int component = 0; component < spec.component_count; ++component) {
         double* line = crossing.values.get_address(start, component);
         shift_periodic_line(line, stride, cell_count, crossing.is_upper ? distance : -distance);

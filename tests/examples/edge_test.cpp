@@ -43,31 +43,42 @@ double compute_derivative(const GridFunction& function, Point point, int axis) {
   return (upper - function(point)) / (2 * kDelta);
 }
 
-// A steady manufactured solution in the unit cube, on closed field lines with a twist-shift.
+// A steady manufactured solution in the unit cube, on closed field lines with a sheared twist-shift.
 
 constexpr double kTwist = 0.3;
+constexpr double kShear = 0.8;
 
 double get_length(const Point& point) { return 2 + 0.3 * std::cos(kPi * point[0]) * std::sin(2 * kPi * point[1]); }
 double get_curvature(const Point& point) { return std::cos(2 * kPi * point[1]); }
-double get_phase(const Point& point) { return 2 * kPi * (point[2] + kTwist * point[1]); }
+double get_phase(const Point& point) {
+  return 2 * kPi * (point[2] + (kTwist + kShear * (point[0] - 1)) * (point[1] - 0.5));
+}
+/// The phase depends on x, so a wave's amplitude must vanish at the walls to give the symmetries that they impose.
+double get_amplitude(const Point& point) { return std::pow(std::sin(kPi * point[0]), 5); }
 double get_potential(const Point& point) {
-  return 0.05 * std::sin(kPi * point[0]) * std::sin(get_phase(point)) + 0.02 * std::sin(2 * kPi * point[0]);
+  return 0.05 * get_amplitude(point) * std::sin(get_phase(point)) + 0.02 * std::sin(2 * kPi * point[0]);
+}
+
+/// The contravariant component along `axis` of the gradient, which the shear tilts.
+double compute_gradient(const GridFunction& function, int axis, const Point& point) {
+  if (axis == 1) return compute_derivative(function, point, 1);
+  const double tilt = kShear * (point[1] - 0.5), along_z = compute_derivative(function, point, 2);
+  const double radial = compute_derivative(function, point, 0) - tilt * along_z;
+  return axis == 0 ? radial : along_z - tilt * radial;
 }
 
 double get_exact_value(int component, const Point& point) {
-  if (component != kVorticity) return 1 + 0.3 * std::cos(kPi * point[0]) * std::cos(get_phase(point) + component);
-  double laplacian = 0;
-  for (const int axis : {0, 2}) {
-    laplacian += compute_derivative([=](const Point& near) { return compute_derivative(get_potential, near, axis); },
-                                    point, axis);
+  if (component != kVorticity) {
+    return 1 + 0.1 * std::cos(kPi * point[0]) + 0.3 * get_amplitude(point) * std::cos(get_phase(point) + component);
   }
-  return laplacian;
+  return compute_derivative(std::bind_front(compute_gradient, get_potential, 0), point, 0) +
+         compute_derivative(std::bind_front(compute_gradient, get_potential, 2), point, 2);
 }
 
 double get_exact_flux(const Settings& settings, int component, int axis, const Point& point) {
   const double n = get_exact_value(kDensity, point), t = get_exact_value(kTemperature, point),
                length = get_length(point);
-  const double gradient = compute_derivative(std::bind_front(get_exact_value, component), point, axis);
+  const double gradient = compute_gradient(std::bind_front(get_exact_value, component), axis, point);
   if (axis == 1) {
     const double v = get_exact_value(kVelocity, point), j = get_exact_value(kCurrent, point);
     return Plasma{n * v - j, -j, v * v / 2 + n * t,
@@ -82,15 +93,14 @@ double get_exact_flux(const Settings& settings, int component, int axis, const P
 
 /// Returns the L1 errors at a fixed time. The split conduction is of first order, so dt follows the squared cell size.
 Plasma measure_manufactured_errors(int resolution) {
-  Settings settings{.grid = {1, 1, 0, get_length, get_curvature, kTwist},
+  Settings settings{.grid = {1, 1, 0, get_length, get_curvature, kTwist, kShear},
                     .period = 1,
                     .root_patches = {2, 2, 1},
                     .patch_shape = {6 * resolution, 6 * resolution, 16 * resolution},
                     .max_level = 0,
                     .conductivity = 0.3,
                     .electron_mass = 1,
-                    .max_dt = 0.005 / (resolution * resolution),
-                    .solver_tolerance = 1e-9};
+                    .max_dt = 0.005 / (resolution * resolution)};
   settings.initial_state = [](const Point& point) {
     Plasma plasma{};
     for (int index = 0; index < kComponentCount; ++index) plasma[index] = get_exact_value(index, point);
@@ -185,7 +195,7 @@ TEST(Edge, BalancesParticlesOnAnAdaptiveSingleNull) {
                   get_exact_value(kVorticity, point), 0, 1, 0};
   };
   const std::vector<StepSnapshot> steps =
-      run_simulation(create_simulation({.grid = {1, 0.5, 0.125, get_length, get_curvature, kTwist},
+      run_simulation(create_simulation({.grid = {1, 0.5, 0.125, get_length, get_curvature, kTwist, kShear},
                                         .period = 1,
                                         .patch_shape = {4, 4, 8},
                                         .refinement_threshold = 1,
