@@ -2,6 +2,9 @@
 
 #include <cmath>
 
+#include "mesh/vector_loops.h"
+#include "solvers/krylov.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -22,6 +25,11 @@ void combine_cells_at_faces(const ConstArray& cells, int axis, const MutableArra
     const auto output = faces.get_layer(axis, is_upper);
     output.for_each_element([&](int p, int q, int) { output(p, q) = combine_side(output(p, q), input(p, q)); });
   }
+}
+
+NUDGE_VECTOR_LOOPS void add_pairs(std::span<const double> values, double* __restrict sums) {
+  for (std::size_t i = 0; i < values.size() / 2; ++i) sums[i] += values[2 * i] + values[2 * i + 1];
+  if (values.size() % 2 == 1) sums[values.size() / 2] += values.back();
 }
 
 void coarsen_faces(const ConstArray& fine, int axis, const MutableArray& coarse, const MutableArray& resistances) {
@@ -86,20 +94,12 @@ std::size_t Conductances::count_values(const PatchGrid& grid, bool is_coarse) {
 
 void sum_children(const ConstArray& fine, const MutableArray& coarse) {
   const Index shifts = get_coarsening_shifts(fine.extents, coarse.extents);
-  const std::ptrdiff_t row_size = fine.extents[0];
+  const std::size_t row_size = fine.extents[0];
   for_each_row(fine.extents, [&](const Index& row) {
-    const double* __restrict input = &fine[row];
-    double* __restrict output = &coarse[{0, row[1] >> shifts[1], row[2] >> shifts[2]}];
-    const bool is_first_child = (row[1] & shifts[1]) == 0 && (row[2] & shifts[2]) == 0;
-    const auto add_value = [&](std::ptrdiff_t i, double value) {
-      output[i] = is_first_child ? value : output[i] + value;
-    };
-    if (shifts[0] == 0) {
-      for (std::ptrdiff_t i = 0; i < row_size; ++i) add_value(i, input[i]);
-      return;
-    }
-    for (std::ptrdiff_t i = 0; i < row_size / 2; ++i) add_value(i, input[2 * i] + input[2 * i + 1]);
-    if (row_size % 2 == 1) add_value(row_size / 2, input[row_size - 1]);
+    double* output = &coarse[{0, row[1] >> shifts[1], row[2] >> shifts[2]}];
+    if ((row[1] & shifts[1]) == 0 && (row[2] & shifts[2]) == 0) std::fill_n(output, coarse.extents[0], 0.0);
+    if (shifts[0] == 0) return add_multiple(1, {&fine[row], row_size}, output);
+    add_pairs({&fine[row], row_size}, output);
   });
 }
 

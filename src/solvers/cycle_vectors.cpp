@@ -65,7 +65,7 @@ void CycleVectors::run_segment(const CycleSegment& segment, BlockId source_block
   const ConstArray sources = segment.level == 0
                                  ? view_dense(read_values(task_, source_block).data(), level.grid.extents)
                                  : get_coarse_source(segment.level);
-  for (int sweep = 0; sweep < segment.sweep_count; ++sweep) level.stencil.smooth_values(sources, correction);
+  level.stencil.smooth_values(sources, correction, segment.sweep_count);
   for_each_interface(stage_, level.grid, [&](const Link& link, const PatchInterface& interface) {
     const MutableBytes message =
         task_.send(link.id, channel.get_send_tag(link), interface.count_faces() * sizeof(double));

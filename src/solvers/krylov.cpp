@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "mesh/vector_loops.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -20,9 +22,15 @@ constexpr double kMinOrthogonalShare = 1e-8;
 /// Bounds the relative rounding error of an inner product.
 constexpr double kProductError = 1e-13;
 
+NUDGE_VECTOR_LOOPS void replace_stored_values(double scale, double projection, std::span<const double> values,
+                                              double* __restrict stored) {
+  for (std::size_t index = 0; index < values.size(); ++index)
+    stored[index] = scale * (values[index] - projection * stored[index]);
+}
+
 }  // namespace
 
-double compute_inner_product(std::span<const double> left, std::span<const double> right) {
+NUDGE_VECTOR_LOOPS double compute_inner_product(std::span<const double> left, std::span<const double> right) {
   // A fixed number of partial sums lets the loop vectorize, with the same result for every vector width.
   std::array<double, 8> sums{};
   std::size_t index = 0;
@@ -33,25 +41,31 @@ double compute_inner_product(std::span<const double> left, std::span<const doubl
   return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
-void add_multiple(double factor, std::span<const double> values, double* __restrict target) {
+NUDGE_VECTOR_LOOPS void add_multiple(double factor, std::span<const double> values, double* __restrict target) {
   for (std::size_t index = 0; index < values.size(); ++index) target[index] += factor * values[index];
 }
 
-std::span<const double> KrylovUpdate::orthonormalize_values(std::span<const double> values, std::span<double> history,
-                                                            std::size_t offset, std::size_t stride) const {
-  if (step.stored_count == 0) return values;
-  const auto get_slot = [&](std::size_t slot) { return history.subspan(slot * stride + offset, values.size()); };
+std::span<const double> KrylovUpdate::apply_values(std::span<const double> values, std::span<double> history,
+                                                   std::size_t offset, std::size_t stride, double sign,
+                                                   double* target) const {
+  if (step.stored_count == 0) {
+    // A rejected initial guess need not be finite.
+    if (step.length != 0) add_multiple(sign * step.length, values, target);
+    return values;
+  }
   const std::size_t own_slot = step.stored_count - 1;
-  const std::span<double> stored = get_slot(own_slot);
-  const double scale = step.scale;
-  const double replaced_projection = own_slot < projections.size() ? projections[own_slot] : 0;
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    stored[index] = scale * (values[index] - replaced_projection * stored[index]);
+  for (std::size_t start = 0; start < values.size(); start += kStripValueCount) {
+    const std::size_t count = std::min(kStripValueCount, values.size() - start);
+    const auto get_strip = [&](std::size_t slot) { return history.subspan(slot * stride + offset + start, count); };
+    const std::span<double> stored = get_strip(own_slot);
+    replace_stored_values(step.scale, own_slot < projections.size() ? projections[own_slot] : 0,
+                          values.subspan(start, count), stored.data());
+    for (std::size_t slot = 0; slot < projections.size(); ++slot) {
+      if (slot != own_slot) add_multiple(-step.scale * projections[slot], get_strip(slot), stored.data());
+    }
+    add_multiple(sign * step.length, stored, target + start);
   }
-  for (std::size_t slot = 0; slot < projections.size(); ++slot) {
-    if (slot != own_slot) add_multiple(-scale * projections[slot], get_slot(slot), stored.data());
-  }
-  return stored;
+  return history.subspan(own_slot * stride + offset, values.size());
 }
 
 KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticProblem& problem, int cycle,

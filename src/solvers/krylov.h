@@ -13,6 +13,8 @@
 namespace nudge::mesh {
 
 inline constexpr std::size_t kMaxDirectionCount = 16;
+/// Several passes over vectors go strip by strip, so that all but the first hit the L1 cache.
+inline constexpr std::size_t kStripValueCount = 512;
 
 /// r.r, r.w, w.w, |r - w|^2 for the initial guess, and then w times each stored image.
 enum KrylovProduct : std::uint8_t { kResidualSquared, kResidualImage, kImageSquared, kGuessResidual, kFirstProjection };
@@ -37,10 +39,11 @@ struct KrylovStep {
 };
 
 struct KrylovUpdate {
-  /// Returns the orthonormalized form of `values`, which start at `offset` in their vector, and stores it. `history`
-  /// holds the stored vectors at intervals of `stride`, and has room for this one.
-  [[nodiscard]] std::span<const double> orthonormalize_values(std::span<const double> values, std::span<double> history,
-                                                              std::size_t offset, std::size_t stride) const;
+  /// Stores and returns the orthonormalized form of `values`, which start at `offset` in their vector, and adds it to
+  /// `target` with `sign` times the step's length. `history` holds the stored vectors at intervals of `stride`, and has
+  /// room for this one.
+  std::span<const double> apply_values(std::span<const double> values, std::span<double> history, std::size_t offset,
+                                       std::size_t stride, double sign, double* target) const;
   /// The size that `history` needs during the update.
   [[nodiscard]] std::size_t count_slots() const { return std::max<std::size_t>(projections.size(), step.stored_count); }
 

@@ -309,20 +309,28 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   const MutableArray direction = vectors.get_correction(0);
   const PatchHierarchy& hierarchy = vectors.get_hierarchy();
   hierarchy.get_level(0).stencil.apply_operator(direction, view_dense(image.data(), get_grid().extents));
-  std::vector<double> products{compute_inner_product(residual, residual), compute_inner_product(residual, image),
-                               compute_inner_product(image, image), 0};
-  if (get_status(stage).has_action(KrylovAction::kTestGuess)) {
-    std::vector<double> difference(residual.begin(), residual.end());
-    add_multiple(-1, image, difference.data());
-    products[kGuessResidual] = compute_inner_product(difference, difference);
-  }
-  for (std::span<const double> history = read_values(task, history_block_); !history.empty();) {
-    products.push_back(compute_inner_product(image, take_prefix(history, 2 * image.size())));
+  const std::span<const double> history = read_values(task, history_block_);
+  const CycleStatus status = get_status(stage);
+  std::vector<double> products(kFirstProjection + history.size() / (2 * image.size()));
+  for (std::size_t start = 0; start < image.size(); start += kStripValueCount) {
+    const std::size_t count = std::min(kStripValueCount, image.size() - start);
+    const std::span<const double> residual_strip = residual.subspan(start, count);
+    const std::span<const double> image_strip = image.subspan(start, count);
+    products[kResidualSquared] += compute_inner_product(residual_strip, residual_strip);
+    products[kResidualImage] += compute_inner_product(residual_strip, image_strip);
+    products[kImageSquared] += compute_inner_product(image_strip, image_strip);
+    for (std::size_t slot = 0; kFirstProjection + slot < products.size(); ++slot) {
+      products[kFirstProjection + slot] +=
+          compute_inner_product(image_strip, history.subspan(2 * image.size() * slot + start));
+    }
+    if (!status.has_action(KrylovAction::kTestGuess)) continue;
+    std::vector<double> difference(residual_strip.begin(), residual_strip.end());
+    add_multiple(-1, image_strip, difference.data());
+    products[kGuessResidual] += compute_inner_product(difference, difference);
   }
   const double cell_volume = stage.get_geometry().get_cell_volume();
   for (double& product : products) product /= cell_volume;
   record.append_array(products);
-  const CycleStatus status = get_status(stage);
   std::vector<double> direction_integrals;
   if (!status.is_nonsingular) direction_integrals = sum_planes(get_grid(), direction);
   for (double& integral : direction_integrals) integral *= cell_volume;
@@ -364,8 +372,8 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, 
   std::vector<double> stored_images;
   append_values(stored_images, state.read_array());
   stored_images.resize(update.count_slots() * image.size());
-  const std::span<const double> new_image = update.orthonormalize_values(image, stored_images, 0, image.size());
-  if (update.step.length != 0) add_multiple(-update.step.length, new_image, residual.data());
+  const std::span<const double> new_image =
+      update.apply_values(image, stored_images, 0, image.size(), -1, residual.data());
   store_control(task, control_block_, control, mean_weights, stored_images);
 
   std::vector<double> corrections;
@@ -394,16 +402,12 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   const std::size_t stride = 2 * image.size();
   const std::span<double> history = resize_values(task, history_block_, update.count_slots() * stride);
   const std::span<double> solution = resize_values(task, solution_block_, image.size());
-  // A rejected initial guess need not be finite.
-  const bool is_applied = update.step.length != 0;
-  const std::span<const double> new_image = update.orthonormalize_values(image, history, 0, stride);
-  if (is_applied) add_multiple(-update.step.length, new_image, residual.data());
+  const std::span<const double> new_image = update.apply_values(image, history, 0, stride, -1, residual.data());
   std::size_t offset = 0;
   for_each_row(grid.extents, [&](const Index& row) {
-    const std::span<const double> values = update.orthonormalize_values(std::span(&direction[row], grid.extents[0]),
-                                                                        history, image.size() + offset, stride);
-    if (is_applied) add_multiple(update.step.length, values, &solution[offset]);
-    offset += values.size();
+    update.apply_values(std::span(&direction[row], grid.extents[0]), history, image.size() + offset, stride, 1,
+                        &solution[offset]);
+    offset += grid.extents[0];
   });
   // new_image lies in the history, which the resize may move.
   if (update.step.action == KrylovAction::kCycleOnImage) std::ranges::copy(new_image, image.begin());

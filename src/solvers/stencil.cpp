@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "mesh/vector_loops.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -85,7 +87,8 @@ void pack_rows(const Conductances& conductances, ArrayPacker& packer) {
 }
 
 template <typename Row>
-void smooth_row(const Row row, int first, const double* __restrict sources, double* __restrict values) {
+[[gnu::flatten]] NUDGE_VECTOR_LOOPS void smooth_row(const Row& row, int first, const double* __restrict sources,
+                                                    double* __restrict values) {
   for (std::ptrdiff_t i = first; i < row.pitch - 1; i += 2) {
     double sum = sources[i] + (row.get_row_faces()[i] * values[i - 1] + row.get_row_faces()[i + 1] * values[i + 1]);
     for (int cross = 0; cross < Row::kCrossCount; ++cross) {
@@ -98,7 +101,7 @@ void smooth_row(const Row row, int first, const double* __restrict sources, doub
 
 /// Differences come first, so that the rounding error is relative to the fluxes and a constant has exactly none.
 template <typename Row>
-void apply_row(const Row row, const double* values, double* __restrict image) {
+[[gnu::flatten]] NUDGE_VECTOR_LOOPS void apply_row(const Row& row, const double* values, double* __restrict image) {
   for (std::ptrdiff_t i = 0; i < row.pitch - 1; ++i) {
     const double value = values[i];
     double sum =
@@ -113,8 +116,8 @@ void apply_row(const Row row, const double* values, double* __restrict image) {
 
 /// `sides` selects the lower or upper children along each cross axis.
 template <typename Row>
-void prolong_row(const Row row, const double* values, std::array<int, 2> sides, std::ptrdiff_t fine_size,
-                 double* __restrict fine) {
+[[gnu::flatten]] NUDGE_VECTOR_LOOPS void prolong_row(const Row& row, const double* values, std::array<int, 2> sides,
+                                                     std::ptrdiff_t fine_size, double* __restrict fine) {
   const std::array offsets{(2 * sides[0] - 1) * row.cross_strides[0], (2 * sides[1] - 1) * row.cross_strides[1]};
   const auto interpolate_across = [&](std::ptrdiff_t i) {
     double value = values[i];
@@ -161,10 +164,18 @@ void Stencil::visit_rows(const ConstArray& values, Function&& function) const {
   visit_all(StencilRow<1>{nullptr, grid_.extents[0] + 1, strides});
 }
 
-void Stencil::smooth_values(const ConstArray& sources, const MutableArray& values) const {
-  for (const int color : {0, 1}) {
-    visit_rows(values, [&](const auto& row, const Index& start) {
-      smooth_row(row, (color + start[1] + start[2]) % 2, &sources[start], &values[start]);
+void Stencil::smooth_values(const ConstArray& sources, const MutableArray& values, int sweep_count) const {
+  // The second color follows the first at a distance of one row or plane, so a sweep passes through memory once.
+  const int outer_axis = grid_.axes[2] ? 2 : 1;
+  for (int sweep = 0; sweep < sweep_count; ++sweep) {
+    visit_rows(values, [&](auto row, const Index& start) {
+      const auto smooth_color = [&](int color, const Index& first) {
+        row.values = &coefficients_[row_offsets_[first[1] + first[2] * grid_.extents[1]]];
+        smooth_row(row, (color + first[1] + first[2]) % 2, &sources[first], &values[first]);
+      };
+      smooth_color(0, start);
+      if (start[outer_axis] > 0) smooth_color(1, shift_index(start, outer_axis, -1));
+      if (start[outer_axis] == grid_.extents[outer_axis] - 1) smooth_color(1, start);
     });
   }
 }

@@ -12,8 +12,8 @@ class Stencil {
   static void pack_stencil(const Conductances& conductances, ArrayPacker& packer);
   Stencil(const PatchGrid& grid, ArrayUnpacker& unpacker);
 
-  /// One red-black Gauss-Seidel sweep, which leaves the ghost cells of `values` as they are.
-  void smooth_values(const ConstArray& sources, const MutableArray& values) const;
+  /// Red-black Gauss-Seidel sweeps, which leave the ghost cells of `values` as they are.
+  void smooth_values(const ConstArray& sources, const MutableArray& values, int sweep_count) const;
   /// `values` has ghost cells.
   void apply_operator(const ConstArray& values, const MutableArray& image) const;
   /// Interpolates `values` of this coarse level, with ghost cells, so that the flux through each face is continuous.
