@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "engine/activation.h"
-#include "engine/record_compressor.h"
+#include "storage/record_compressor.h"
 
 namespace nudge {
 

@@ -15,26 +15,28 @@ constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 constexpr std::size_t kChunkWordCount = kChunkSizeBytes / kWordBytes;
 /// The content is padded with zeros to whole groups of this many words.
 constexpr std::size_t kGroupWordCount = 16;
+constexpr std::size_t kAxisCount = 3;
 
 using ByteVector [[gnu::vector_size(kGroupWordCount)]] = std::uint8_t;
 using WordPair [[gnu::vector_size(2 * kWordBytes)]] = std::uint64_t;
 using ChunkWords = std::array<std::uint64_t, kChunkWordCount>;
 
+/// Follows the checksum.
 struct FrameHeader {
-  std::uint64_t checksum;  ///< Of the rest of the frame.
-  std::uint32_t content_bytes;
-  std::uint32_t codec;
-  DifferenceStrides strides;
-  /// The stored size of each byte plane. A plane of its full size is not compressed.
-  std::array<std::uint16_t, kWordBytes> plane_bytes;
+  std::uint16_t last_content_offset;
+  std::uint8_t difference_order;
+  std::uint8_t zstd_plane_mask;
+  ChunkLayout layout;
+  std::array<std::uint16_t, kBytePlaneCount> plane_bytes;  ///< A plane of its full size is not compressed.
 };
 static_assert(std::has_unique_object_representations_v<FrameHeader>);
+constexpr std::size_t kFrameChecksumBytes = sizeof(std::uint64_t);
+constexpr std::size_t kFirstPlaneOffset = kFrameChecksumBytes + sizeof(FrameHeader);
 
 struct CodecWorkspace {
   alignas(64) ChunkWords words;
-  alignas(64) ChunkWords other_words;
   alignas(64) std::array<char, kChunkSizeBytes> planes;
-  std::array<char, sizeof(FrameHeader) + 2 * kChunkSizeBytes> frame;
+  std::array<char, kFirstPlaneOffset + 2 * kChunkSizeBytes> frame;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor{ZSTD_createCCtx(), ZSTD_freeCCtx};
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
@@ -80,14 +82,14 @@ template <int RoundCount>
   for (std::size_t index = 0; index < kWordBytes; ++index) vectors[index] = result[index];
 }
 
-/// Zigzag-encodes the words, so that small negative ones have leading zeros too, and stores byte k of each in plane k.
-void split_planes(const std::uint64_t* words, std::size_t word_count, char* planes) {
+/// Signed words are zigzag-encoded, so that small negative ones have leading zeros too.
+void split_planes(const std::uint64_t* words, std::size_t word_count, bool is_signed, char* planes) {
   for (std::size_t first = 0; first < word_count; first += kGroupWordCount) {
     ByteVector vectors[kWordBytes];
 #pragma GCC unroll 8
     for (std::size_t index = 0; index < kWordBytes; ++index) {
       const auto pair = load_value<WordPair>(words + first + 2 * index);
-      vectors[index] = std::bit_cast<ByteVector>(pair << 1U ^ -(pair >> 63U));
+      vectors[index] = std::bit_cast<ByteVector>(is_signed ? pair << 1U ^ -(pair >> 63U) : pair);
     }
     interleave_bytes<4>(vectors);
 #pragma GCC unroll 8
@@ -96,7 +98,7 @@ void split_planes(const std::uint64_t* words, std::size_t word_count, char* plan
   }
 }
 
-void join_planes(const char* planes, std::size_t word_count, std::uint64_t* words) {
+void join_planes(const char* planes, std::size_t word_count, bool is_signed, std::uint64_t* words) {
   for (std::size_t first = 0; first < word_count; first += kGroupWordCount) {
     ByteVector vectors[kWordBytes];
 #pragma GCC unroll 8
@@ -106,56 +108,69 @@ void join_planes(const char* planes, std::size_t word_count, std::uint64_t* word
 #pragma GCC unroll 8
     for (std::size_t index = 0; index < kWordBytes; ++index) {
       const auto pair = std::bit_cast<WordPair>(vectors[index]);
-      store_value<WordPair>(words + first + 2 * index, pair >> 1U ^ -(pair & 1U));
+      store_value<WordPair>(words + first + 2 * index, is_signed ? pair >> 1U ^ -(pair & 1U) : pair);
     }
   }
 }
 
-void subtract_neighbors(const std::uint64_t* words, std::size_t word_count, std::size_t stride, std::uint64_t* output) {
-  std::size_t index = std::min(stride, word_count);
-  std::copy_n(words, index, output);
-#pragma GCC unroll 4
-  for (; index + 2 <= word_count; index += 2) {
-    store_value<WordPair>(output + index,
-                          load_value<WordPair>(words + index) - load_value<WordPair>(words + index - stride));
-  }
-  if (index < word_count) output[index] = words[index] - words[index - stride];
+/// Replaces the words by their differences of `Order` at `stride`, or the inverse. The first layer stays as it is, and
+/// the second gets first differences.
+template <int Order, bool IsInverse>
+void transform_run(std::uint64_t* words, std::size_t word_count, std::size_t stride) {
+  const auto transform_line = [&]<typename Value>(std::size_t index, Value previous) {
+    Value slope{};
+    for (index += stride; index + sizeof(Value) / kWordBytes <= word_count; index += stride) {
+      const auto input = load_value<Value>(words + index);
+      const Value difference = IsInverse ? input + slope : input - previous;
+      previous = IsInverse ? previous + difference : input;
+      store_value<Value>(words + index, IsInverse ? previous : difference - slope);
+      if constexpr (Order == 2) slope = difference;
+    }
+  };
+  // Two lines share a vector only if they have the same length.
+  const bool has_pairs = stride % 2 == 0 && word_count % 2 == 0;
+  for (std::size_t index = 0; index < std::min(stride, word_count); index += has_pairs ? 2 : 1)
+    has_pairs ? transform_line(index, load_value<WordPair>(words + index)) : transform_line(index, words[index]);
 }
 
-void add_neighbors(std::uint64_t* words, std::size_t word_count, std::size_t stride) {
-  if (stride == 1) {
-    std::partial_sum(words, words + word_count, words);
-    return;
+/// No difference crosses the end of an axis, where the values jump.
+template <bool IsInverse>
+void transform_axes(std::span<std::uint64_t> words, const ChunkLayout& layout, int order) {
+  const std::array<std::size_t, kAxisCount + 1> strides{1, layout.row_stride, layout.plane_stride, 0};
+  for (std::size_t count = 0; count < kAxisCount && order > 0; ++count) {
+    const std::size_t axis = IsInverse ? kAxisCount - 1 - count : count;
+    const std::size_t period = strides[axis + 1];
+    std::size_t end = period == 0 ? words.size() : period - layout.first_index % period;
+    for (std::size_t begin = 0; begin < words.size(); begin = std::exchange(end, end + period)) {
+      const std::size_t word_count = std::min(end, words.size()) - begin;
+      order == 1 ? transform_run<1, IsInverse>(&words[begin], word_count, strides[axis])
+                 : transform_run<2, IsInverse>(&words[begin], word_count, strides[axis]);
+    }
   }
-  std::size_t index = stride;
-#pragma GCC unroll 4
-  for (; index + 2 <= word_count; index += 2) {
-    store_value<WordPair>(words + index,
-                          load_value<WordPair>(words + index) + load_value<WordPair>(words + index - stride));
-  }
-  if (index < word_count) words[index] += words[index - stride];
 }
 
 /// `output` has room for ZSTD_compressBound, which exceeds LZ4's. Returns the stored size.
-std::size_t compress_plane(ChunkCodec codec, std::span<const char> plane, char* output, CodecWorkspace& workspace) {
+std::size_t compress_plane(PlaneCodec codec, std::span<const char> plane, char* output, CodecWorkspace& workspace) {
   const std::size_t capacity = ZSTD_compressBound(plane.size());
-  const std::size_t size_bytes =
-      codec == ChunkCodec::kLz4
-          ? LZ4_compress_default(plane.data(), output, static_cast<int>(plane.size()), static_cast<int>(capacity))
-          : ZSTD_compressCCtx(workspace.compressor.get(), output, capacity, plane.data(), plane.size(), 1);
+  std::size_t size_bytes = 0;
+  if (codec == PlaneCodec::kLz4) {
+    size_bytes = LZ4_compress_default(plane.data(), output, static_cast<int>(plane.size()), static_cast<int>(capacity));
+  } else if (codec == PlaneCodec::kZstd) {
+    size_bytes = ZSTD_compressCCtx(workspace.compressor.get(), output, capacity, plane.data(), plane.size(), 1);
+  }
   // LZ4 reports an error as zero, and Zstandard as a very large size.
   if (size_bytes > 0 && size_bytes < plane.size()) return size_bytes;
   std::ranges::copy(plane, output);
   return plane.size();
 }
 
-bool decompress_plane(ChunkCodec codec, ConstBytes stored, std::span<char> plane, CodecWorkspace& workspace) {
+bool decompress_plane(bool is_zstd, ConstBytes stored, std::span<char> plane, CodecWorkspace& workspace) {
   const auto* input = reinterpret_cast<const char*>(stored.data());
   if (stored.size() == plane.size()) {
     std::copy_n(input, plane.size(), plane.data());
     return true;
   }
-  if (codec == ChunkCodec::kLz4) {
+  if (!is_zstd) {
     const auto size_bytes = static_cast<int>(plane.size());
     return LZ4_decompress_safe(input, plane.data(), static_cast<int>(stored.size()), size_bytes) == size_bytes;
   }
@@ -165,65 +180,70 @@ bool decompress_plane(ChunkCodec codec, ConstBytes stored, std::span<char> plane
 
 /// The result lies in `workspace`. It is empty unless it has `hash`.
 ConstBytes decode_frame(ConstBytes frame, const Hash128& hash, CodecWorkspace& workspace) {
-  if (frame.size() < sizeof(FrameHeader)) return {};
-  const auto header = load_value<FrameHeader>(frame.data());
-  if (header.content_bytes > kChunkSizeBytes || header.codec >= kChunkCodecs.size()) return {};
-  const std::size_t word_count = count_padded_words(header.content_bytes);
-  ConstBytes rest = frame.subspan(sizeof header);
-  char* plane = workspace.planes.data();
-  for (const std::size_t size_bytes : header.plane_bytes) {
+  if (frame.size() < kFirstPlaneOffset) return {};
+  const auto header = load_value<FrameHeader>(&frame[kFrameChecksumBytes]);
+  if (header.difference_order > kMaxDifferenceOrder) return {};
+  const std::size_t content_bytes = header.last_content_offset + 1;
+  const std::span words(workspace.words.data(), count_padded_words(content_bytes));
+  ConstBytes rest = frame.subspan(kFirstPlaneOffset);
+  for (std::size_t index = 0; index < kBytePlaneCount; ++index) {
+    const std::size_t size_bytes = header.plane_bytes[index];
     if (size_bytes > rest.size() ||
-        !decompress_plane(kChunkCodecs[header.codec], rest.first(size_bytes), {plane, word_count}, workspace)) {
+        !decompress_plane((header.zstd_plane_mask >> index & 1U) != 0, rest.first(size_bytes),
+                          {&workspace.planes[index * words.size()], words.size()}, workspace)) {
       return {};
     }
     rest = rest.subspan(size_bytes);
-    plane += word_count;
   }
-  join_planes(workspace.planes.data(), word_count, workspace.words.data());
-  for (const std::size_t stride : header.strides) {
-    if (stride != 0) add_neighbors(workspace.words.data(), word_count, stride);
-  }
-  const ConstBytes content = std::as_bytes(std::span(workspace.words)).first(header.content_bytes);
+  join_planes(workspace.planes.data(), words.size(), header.difference_order > 0, words.data());
+  transform_axes<true>(words, header.layout, header.difference_order);
+  const ConstBytes content = std::as_bytes(words).first(content_bytes);
   return hash_bytes(content) == hash ? content : ConstBytes();
 }
 
 std::uint64_t compute_frame_checksum(ConstBytes frame, const Hash128& hash) {
-  return hash_bytes(frame.subspan(sizeof(FrameHeader::checksum)), hash.low).low;
+  return hash_bytes(frame.subspan(kFrameChecksumBytes), hash.low).low;
 }
 
 }  // namespace
 
-Buffer compress_chunk(ConstBytes content, const Hash128& hash, ChunkCodec codec, const DifferenceStrides& strides) {
+ChunkEncoding create_uniform_encoding(std::uint8_t difference_order, PlaneCodec codec) {
+  ChunkEncoding encoding{difference_order};
+  encoding.codecs.fill(codec);
+  return encoding;
+}
+
+Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncoding& encoding,
+                      const ChunkLayout& layout) {
   NUDGE_CHECK(!content.empty() && content.size() <= kChunkSizeBytes);
   CodecWorkspace& workspace = get_codec_workspace();
-  const std::size_t word_count = count_padded_words(content.size());
-  std::uint64_t* words = workspace.words.data();
-  std::uint64_t* other_words = workspace.other_words.data();
-  std::fill_n(words + word_count - kGroupWordCount, kGroupWordCount, 0);
-  std::memcpy(words, content.data(), content.size());
-  for (const std::size_t stride : strides) {
-    if (stride == 0) continue;
-    subtract_neighbors(words, word_count, stride, other_words);
-    std::swap(words, other_words);
-  }
-  split_planes(words, word_count, workspace.planes.data());
+  const std::span words(workspace.words.data(), count_padded_words(content.size()));
+  std::ranges::fill(words.last(kGroupWordCount), 0);
+  std::memcpy(words.data(), content.data(), content.size());
+  transform_axes<false>(words, layout, encoding.difference_order);
+  split_planes(words.data(), words.size(), encoding.difference_order > 0, workspace.planes.data());
 
-  FrameHeader header{0, static_cast<std::uint32_t>(content.size()), static_cast<std::uint32_t>(codec), strides};
-  std::size_t size_bytes = sizeof header;
-  for (std::size_t index = 0; index < kWordBytes; ++index) {
+  FrameHeader header{static_cast<std::uint16_t>(content.size() - 1), encoding.difference_order, 0, layout};
+  std::size_t size_bytes = kFirstPlaneOffset;
+  for (std::size_t index = 0; index < kBytePlaneCount; ++index) {
+    const PlaneCodec codec = encoding.codecs[index];
+    if (codec == PlaneCodec::kZstd) header.zstd_plane_mask |= 1U << index;
     header.plane_bytes[index] = static_cast<std::uint16_t>(compress_plane(
-        codec, {workspace.planes.data() + index * word_count, word_count}, &workspace.frame[size_bytes], workspace));
+        codec, {&workspace.planes[index * words.size()], words.size()}, &workspace.frame[size_bytes], workspace));
     size_bytes += header.plane_bytes[index];
   }
-  if (size_bytes >= content.size()) return {};
   const ConstBytes frame = std::as_bytes(std::span(workspace.frame)).first(size_bytes);
-  store_value(workspace.frame.data(), header);
+  store_value(&workspace.frame[kFrameChecksumBytes], header);
   store_value(workspace.frame.data(), compute_frame_checksum(frame, hash));
   return decode_frame(frame, hash, workspace).empty() ? Buffer() : Buffer::copy_from(frame);
 }
 
+std::array<std::uint16_t, kBytePlaneCount> get_plane_sizes(ConstBytes frame) {
+  return load_value<FrameHeader>(&frame[kFrameChecksumBytes]).plane_bytes;
+}
+
 bool is_frame_intact(ConstBytes frame, const Hash128& hash) {
-  return frame.size() >= sizeof(FrameHeader) &&
+  return frame.size() >= kFirstPlaneOffset &&
          load_value<std::uint64_t>(frame.data()) == compute_frame_checksum(frame, hash);
 }
 

@@ -7,17 +7,34 @@
 
 namespace nudge {
 
-enum class ChunkCodec : std::uint8_t { kLz4, kZstd };
-inline constexpr std::array kChunkCodecs{ChunkCodec::kLz4, ChunkCodec::kZstd};
+/// A chunk is read as 64-bit words, and byte plane k has byte k of each.
+inline constexpr std::size_t kBytePlaneCount = sizeof(std::uint64_t);
+inline constexpr std::uint8_t kMaxDifferenceOrder = 2;
 
-/// The distances, in 64-bit words, at which neighboring values are subtracted before compression. Zeros are skipped.
-using DifferenceStrides = std::array<std::uint16_t, 8>;
+enum class PlaneCodec : std::uint8_t { kNone, kLz4, kZstd };
 
-/// Returns the compressed frame of `content`, whose hash_bytes is `hash`. The frame has been decompressed and compared
-/// with `hash`, so is_frame_intact suffices to verify a copy. Returns no bytes if that failed or the frame is not
-/// smaller than `content`.
-[[nodiscard]] Buffer compress_chunk(ConstBytes content, const Hash128& hash, ChunkCodec codec,
-                                    const DifferenceStrides& strides);
+/// The position of a chunk in its array, in words. A zero stride stands for a missing axis.
+struct ChunkLayout {
+  std::uint16_t row_stride = 0;
+  std::uint16_t plane_stride = 0;
+  std::uint16_t first_index = 0;  ///< Modulo the larger stride.
+};
+
+struct ChunkEncoding {
+  std::uint8_t difference_order = 0;  ///< Along each axis.
+  std::array<PlaneCodec, kBytePlaneCount> codecs{};
+};
+
+/// Uses `codec` for every byte plane.
+[[nodiscard]] ChunkEncoding create_uniform_encoding(std::uint8_t difference_order, PlaneCodec codec);
+
+/// Returns the frame of `content`, whose hash_bytes is `hash`. It may be larger than `content`. The frame has been
+/// decompressed and compared with `hash`, so is_frame_intact suffices to verify a copy. Returns no bytes if that
+/// failed.
+[[nodiscard]] Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncoding& encoding,
+                                    const ChunkLayout& layout = {});
+/// The stored size of each byte plane of a result of compress_chunk.
+[[nodiscard]] std::array<std::uint16_t, kBytePlaneCount> get_plane_sizes(ConstBytes frame);
 /// Checks the frame's checksum, which also binds it to the `hash` of its content.
 [[nodiscard]] bool is_frame_intact(ConstBytes frame, const Hash128& hash);
 /// Returns no bytes unless the content has `hash`.

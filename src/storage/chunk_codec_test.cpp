@@ -10,7 +10,12 @@
 namespace nudge {
 namespace {
 
-constexpr DifferenceStrides kCubeStrides{1, 1, 16, 16, 256, 256};
+constexpr ChunkLayout kCubeLayout{16, 256};
+
+ChunkEncoding create_mixed_encoding(std::uint8_t difference_order) {
+  using enum PlaneCodec;
+  return {difference_order, {kNone, kLz4, kZstd, kNone, kLz4, kZstd, kLz4, kZstd}};
+}
 
 Buffer create_smooth_cubes() {
   std::vector<double> values;
@@ -22,14 +27,14 @@ Buffer create_smooth_cubes() {
   return Buffer::copy_from(std::as_bytes(std::span(values)));
 }
 
-TEST(ChunkCodec, RestoresEverySizeWithAnyStrides) {
+TEST(ChunkCodec, RestoresEverySizeWithAnyLayout) {
   const Buffer cubes = create_smooth_cubes();
-  for (const ChunkCodec codec : kChunkCodecs) {
-    for (const std::size_t size_bytes : {2047, 2048, 4099, 65535, 65536}) {
-      for (const DifferenceStrides& strides : {DifferenceStrides{}, {2, 17, 65535}, kCubeStrides}) {
+  for (std::uint8_t order = 0; order <= kMaxDifferenceOrder; ++order) {
+    for (const std::size_t size_bytes : {1, 2047, 2048, 4099, 65535, 65536}) {
+      for (const ChunkLayout& layout : {ChunkLayout{}, {1, 1}, {3, 17, 11}, {0, 5}, {17, 65535, 60000}, kCubeLayout}) {
         const Buffer content = cubes.slice(0, size_bytes);
         const Hash128 hash = hash_bytes(content.get_bytes());
-        const Buffer frame = compress_chunk(content.get_bytes(), hash, codec, strides);
+        const Buffer frame = compress_chunk(content.get_bytes(), hash, create_mixed_encoding(order), layout);
         EXPECT_TRUE(is_frame_intact(frame.get_bytes(), hash));
         EXPECT_EQ(decompress_chunk(frame.get_bytes(), hash), content);
       }
@@ -38,29 +43,25 @@ TEST(ChunkCodec, RestoresEverySizeWithAnyStrides) {
 }
 
 TEST(ChunkCodec, LayoutMakesSmoothValuesSmaller) {
-  const Buffer cubes = create_smooth_cubes();
-  const auto count_frame_bytes = [&](const DifferenceStrides& strides) {
-    return compress_chunk(cubes.get_bytes(), hash_bytes(cubes.get_bytes()), ChunkCodec::kLz4, strides).size();
+  const Buffer cubes = create_smooth_cubes().slice(7 * sizeof(double), 60'000);
+  const auto count_frame_bytes = [&](const ChunkLayout& layout) {
+    const ChunkEncoding encoding = create_uniform_encoding(2, PlaneCodec::kLz4);
+    return compress_chunk(cubes.get_bytes(), hash_bytes(cubes.get_bytes()), encoding, layout).size();
   };
-  EXPECT_LT(count_frame_bytes(kCubeStrides), count_frame_bytes({1, 1}) * 3 / 4);
+  EXPECT_LT(count_frame_bytes({16, 256, 7}), count_frame_bytes({}) * 3 / 4);
+  EXPECT_LT(count_frame_bytes({16, 256, 7}), count_frame_bytes(kCubeLayout));
 }
 
-TEST(ChunkCodec, RefusesRandomBytesAndContentWithAnotherHash) {
-  std::vector<std::uint64_t> words(1000);
-  std::ranges::generate(words, std::mt19937_64(1));
-  const ConstBytes noise = std::as_bytes(std::span(words));
-  for (const ChunkCodec codec : kChunkCodecs) {
-    EXPECT_TRUE(compress_chunk(noise, hash_bytes(noise), codec, {1}).empty());
-    EXPECT_TRUE(compress_chunk(create_smooth_cubes().get_bytes(), hash_bytes(noise), codec, {1}).empty());
-  }
+TEST(ChunkCodec, RefusesContentWithAnotherHash) {
+  EXPECT_TRUE(compress_chunk(create_smooth_cubes().get_bytes(), hash_bytes({}), create_mixed_encoding(1)).empty());
 }
 
 TEST(ChunkCodec, FuzzedFrameNeverYieldsWrongBytes) {
   const Buffer content = create_smooth_cubes().slice(0, 2048);
   const Hash128 hash = hash_bytes(content.get_bytes());
   std::mt19937_64 random(3);
-  for (const ChunkCodec codec : kChunkCodecs) {
-    const Buffer frame = compress_chunk(content.get_bytes(), hash, codec, kCubeStrides);
+  for (const PlaneCodec codec : {PlaneCodec::kLz4, PlaneCodec::kZstd}) {
+    const Buffer frame = compress_chunk(content.get_bytes(), hash, create_uniform_encoding(2, codec), kCubeLayout);
     EXPECT_FALSE(is_frame_intact(frame.get_bytes(), hash_bytes({})));
     for (int trial = 0; trial < 5000; ++trial) {
       const Buffer mutant =

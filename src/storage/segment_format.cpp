@@ -1,5 +1,7 @@
 #include "storage/segment_format.h"
 
+#include <lz4.h>
+
 #include <algorithm>
 
 #include "storage/chunk_codec.h"
@@ -12,6 +14,8 @@ constexpr std::uint64_t kChecksumBytes = sizeof(Hash128);
 constexpr std::uint64_t kMaxSectionBytes = std::uint64_t{1} << 32U;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 60U;
 constexpr std::uint32_t kCompressedSizeBit = 1U << 31U;
+constexpr std::uint64_t kCompressedMetadataBit = std::uint64_t{1} << 63U;
+constexpr std::uint64_t kMaxLz4Ratio = 255;
 constexpr const char* kSegmentSuffix = ".segment";
 /// Beyond this, a segment stores further repeated chunks every time.
 constexpr std::uint64_t kMaxCopiedBytes = 256 << 20;
@@ -38,6 +42,32 @@ Buffer append_checksum(const BufferChain& body, std::uint64_t seed, std::uint64_
   std::memcpy(output, &checksum, kChecksumBytes);
   std::memset(output + kChecksumBytes, 0, padding_bytes);
   return result;
+}
+
+/// With small patches the metadata is up to a tenth of a batch, and their descriptors are nearly equal.
+BufferChain compress_metadata(const Buffer& body) {
+  if (body.size() < kBatchAlignmentBytes) return {body};
+  Buffer output = Buffer::allocate(body.size());
+  const int size_bytes = LZ4_compress_default(reinterpret_cast<const char*>(body.data()),
+                                              reinterpret_cast<char*>(output.get_mutable_bytes().data()),
+                                              static_cast<int>(body.size()), static_cast<int>(output.size()));
+  if (size_bytes == 0) return {body};
+  return {flatten_chain(encode(body.size() | kCompressedMetadataBit)), output.slice(0, size_bytes)};
+}
+
+/// Throws Error.
+Buffer decompress_metadata(const Buffer& stored) {
+  std::uint64_t first_word = 0;
+  const BufferChain chain{stored};
+  Decoder{chain}(first_word);
+  if (first_word < kCompressedMetadataBit) return stored;
+  const ConstBytes input = stored.get_bytes().subspan(sizeof first_word);
+  Buffer body = Buffer::allocate(
+      std::min<std::uint64_t>({first_word - kCompressedMetadataBit, kMaxLz4Ratio * input.size(), LZ4_MAX_INPUT_SIZE}));
+  const int size_bytes = LZ4_decompress_safe(reinterpret_cast<const char*>(input.data()),
+                                             reinterpret_cast<char*>(body.get_mutable_bytes().data()),
+                                             static_cast<int>(input.size()), static_cast<int>(body.size()));
+  return body.slice(0, std::max(size_bytes, 0));
 }
 
 bool lies_within(const ChunkExtent& chunk, std::uint64_t begin_offset, std::uint64_t end_offset) {
@@ -119,7 +149,7 @@ std::optional<BatchMetadata> decode_batch_metadata(const SegmentId& segment, con
                                                    const Buffer& bytes) {
   if (!has_valid_checksum(bytes, compute_metadata_seed(segment, location))) return std::nullopt;
   try {
-    auto metadata = decode<BatchMetadata>({bytes.slice(0, bytes.size() - kChecksumBytes)});
+    auto metadata = decode<BatchMetadata>({decompress_metadata(bytes.slice(0, bytes.size() - kChecksumBytes))});
     if (!has_valid_extents(metadata, location)) return std::nullopt;
     return metadata;
   } catch (const Error&) {
@@ -218,7 +248,7 @@ ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
 
 EncodedBatch SegmentEncoder::finish_batch() {
   BatchLocation& location = header_.location;
-  const BufferChain metadata = encode(metadata_);
+  const BufferChain metadata = compress_metadata(flatten_chain(encode(metadata_)));
   location.record_count = metadata_.records.size();
   location.metadata_bytes = get_size_bytes(metadata) + kChecksumBytes;
   const std::uint64_t padding_bytes =

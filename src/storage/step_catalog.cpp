@@ -89,8 +89,13 @@ Buffer extract_verified_chunk(const Buffer& run_bytes, std::uint64_t run_offset,
   return chunk.is_compressed ? decompress_chunk(data.get_bytes(), chunk.hash) : data;
 }
 
-StepCatalog::StepCatalog(Step step, std::vector<SegmentFile> files, ReadFunction read, CorruptionHandler on_corruption)
-    : step_(step), files_(std::move(files)), read_(std::move(read)), on_corruption_(std::move(on_corruption)) {}
+StepCatalog::StepCatalog(Step step, std::vector<SegmentFile> files, ReadFunction read, CorruptionHandler on_corruption,
+                         bool keeps_frames)
+    : step_(step),
+      files_(std::move(files)),
+      read_(std::move(read)),
+      on_corruption_(std::move(on_corruption)),
+      keeps_frames_(keeps_frames) {}
 
 void StepCatalog::load_catalog(std::shared_ptr<StepCatalog> catalog, std::function<void(CatalogPointer)> callback) {
   std::size_t batch_count = 0;
@@ -174,9 +179,11 @@ void StepCatalog::read_entry(std::size_t index, PatchId patch, RecordCallback ca
   for (const std::span<const ChunkExtent> run : runs) {
     const Extent extent = get_run_extent(run);
     Chunk* const outputs = record->chunks.data() + (run.data() - entry.record.chunks.data());
-    read_(entry.file->name, extent.begin, extent.end - extent.begin, [run, outputs, join](const Buffer& bytes) {
-      for (std::size_t i = 0; i < run.size(); ++i)
-        outputs[i].data = extract_verified_chunk(bytes, run[0].offset, run[i]);
+    read_(entry.file->name, extent.begin, extent.end - extent.begin, [this, run, outputs, join](const Buffer& bytes) {
+      for (std::size_t i = 0; i < run.size(); ++i) {
+        outputs[i].data = (keeps_frames_ ? extract_stored_chunk : extract_verified_chunk)(bytes, run[0].offset, run[i]);
+        outputs[i].is_compressed = keeps_frames_ && run[i].is_compressed;
+      }
       join();
     });
   }

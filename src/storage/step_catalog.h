@@ -53,7 +53,9 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   using CorruptionHandler = std::function<void(const SegmentId&)>;
   using RecordCallback = std::function<void(std::optional<PatchRecord>)>;
 
-  StepCatalog(Step step, std::vector<SegmentFile> files, ReadFunction read, CorruptionHandler on_corruption);
+  /// With `keeps_frames`, the records have their chunks as they are stored, for another segment.
+  StepCatalog(Step step, std::vector<SegmentFile> files, ReadFunction read, CorruptionHandler on_corruption,
+              bool keeps_frames = false);
 
   /// Reads the metadata of the batches. Those that are corrupt are left out.
   static void load_catalog(std::shared_ptr<StepCatalog> catalog, std::function<void(CatalogPointer)> callback);
@@ -80,6 +82,7 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   std::vector<SegmentFile> files_;
   ReadFunction read_;
   CorruptionHandler on_corruption_;
+  bool keeps_frames_;
   std::vector<Entry> entries_;  ///< By patch, then by copy index.
 };
 

@@ -176,10 +176,11 @@ void StorageCluster::write_patch(TestNode& node, Step step, std::uint64_t patch_
     }
   }
   for (Chunk& chunk : record.chunks) {
-    const std::uint64_t codec_index = chunk.hash.low % (kChunkCodecs.size() + 1);
-    chunk.is_compressed = layout_.is_compressed && !chunk.data.empty() && codec_index < kChunkCodecs.size();
-    if (chunk.is_compressed)
-      chunk.data = compress_chunk(chunk.data.get_bytes(), chunk.hash, kChunkCodecs[codec_index], {1});
+    if (!layout_.is_compressed || chunk.data.empty()) continue;
+    const ChunkEncoding encoding = create_uniform_encoding(1, static_cast<PlaneCodec>(chunk.hash.low % 3));
+    const Buffer frame = compress_chunk(chunk.data.get_bytes(), chunk.hash, encoding);
+    chunk.is_compressed = frame.size() < chunk.data.size();
+    if (chunk.is_compressed) chunk.data = frame;
   }
   node.storage->write_record(std::move(record));
 }

@@ -1,4 +1,4 @@
-#include "engine/record_compressor.h"
+#include "storage/record_compressor.h"
 
 #include <gtest/gtest.h>
 
@@ -40,6 +40,19 @@ TEST(RecordCompressor, CompressesOnlyTheBlocksForWhichItPaysAtTheCurrentCost) {
     EXPECT_NEAR(integer_count, stored_byte_seconds > 2e-9 ? 500 : 0, 20);
     EXPECT_EQ(random_count, 0);
   }
+}
+
+TEST(RecordCompressor, TakesNoDifferencesOfNoise) {
+  RecordCompressor compressor([](BlockId) { return BlockLayout{16, 256}; });
+  compressor.set_stored_byte_seconds(20e-9);
+  const SimulatedTimeScope simulated_time;
+  std::mt19937_64 random(1);
+  PatchState state;
+  for (auto& word : view_as<std::uint64_t>(state.resize_block(0, kChunkSizeBytes, Lifetime::kPersistent)))
+    word = random() >> 16U;
+  PatchRecord record = state.create_record({1});
+  compressor.compress_record(record);
+  EXPECT_NEAR(record.chunks[0].data.size(), kChunkSizeBytes * 0.75, 200);
 }
 
 }  // namespace

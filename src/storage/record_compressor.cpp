@@ -1,0 +1,134 @@
+#include "storage/record_compressor.h"
+
+#include "platform/cpu_clock.h"
+#include "storage/segment_format.h"
+
+namespace nudge {
+namespace {
+
+/// A frame's header and the fixed time of a codec outweigh the gain on a smaller chunk.
+constexpr std::uint64_t kMinCompressedChunkBytes = 1024;
+/// The interval between samples grows to this prime, so that they fall on all chunks of a block. A sample takes as long
+/// as compressing 15 chunks.
+constexpr std::uint64_t kMaxChunksPerSample = 2039;
+/// About this many samples of a block decide.
+constexpr std::uint64_t kDecidingSampleCount = 8;
+/// What the simulator charges for a byte of a plane, by codec.
+constexpr std::array kSimulatedSecondsPerByte{0.4e-9, 1e-9, 2e-9};
+
+struct TimedFrame {
+  Buffer frame;
+  Duration cpu_time;
+};
+
+TimedFrame compress_and_measure(const Chunk& chunk, const ChunkEncoding& encoding, const ChunkLayout& layout,
+                                bool is_measured) {
+  const Duration start_time = is_measured ? read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) : Duration();
+  Buffer frame = compress_chunk(chunk.data.get_bytes(), chunk.hash, encoding, layout);
+  double word_seconds = 0;
+  for (const PlaneCodec codec : encoding.codecs)
+    word_seconds += kSimulatedSecondsPerByte.at(static_cast<std::size_t>(codec));
+  const Duration simulated_time = from_seconds(word_seconds * static_cast<double>(chunk.data.size()) / kBytePlaneCount);
+  if (charge_simulated_time(simulated_time) || !is_measured) return {std::move(frame), simulated_time};
+  return {std::move(frame), read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time};
+}
+
+ChunkLayout compute_chunk_layout(const BlockLayout& layout, std::uint64_t chunk_index) {
+  constexpr std::uint64_t kWordCount = kChunkSizeBytes / sizeof(double);
+  const auto limit_stride = [](std::uint64_t stride) {
+    return static_cast<std::uint16_t>(stride < kWordCount ? stride : 0);
+  };
+  ChunkLayout result{limit_stride(layout.row_stride), limit_stride(layout.plane_stride)};
+  result.first_index = chunk_index * kWordCount % std::max<std::uint16_t>({result.row_stride, result.plane_stride, 1});
+  return result;
+}
+
+}  // namespace
+
+double estimate_copied_byte_seconds(const Platform& platform) {
+  const LinkEstimate link = platform.network.get_link_estimate();
+  const double cpu_seconds = 2 * link.cpu_seconds_per_byte / static_cast<double>(platform.executor.get_worker_count());
+  // A link sends and receives at the same time.
+  return (kReplicaCount - 1) * std::max(cpu_seconds, link.bytes_per_second > 0 ? 1 / link.bytes_per_second : 0);
+}
+
+double estimate_stored_byte_seconds(const Platform& platform) {
+  return static_cast<double>(platform.executor.get_worker_count()) *
+         (estimate_copied_byte_seconds(platform) + kReplicaCount * platform.disk.get_write_seconds_per_byte());
+}
+
+void RecordCompressor::set_stored_byte_seconds(double seconds) {
+  const std::lock_guard guard(mutex_);
+  stored_byte_seconds_ = seconds;
+  for (auto& [block, statistics] : statistics_) choose_encoding(statistics);
+}
+
+void RecordCompressor::compress_record(PatchRecord& record) {
+  auto chunk = record.chunks.begin();
+  for (BlockId block = 0; block < record.block_sizes.size(); ++block) {
+    for (std::uint64_t index = 0; index < count_chunks(record.block_sizes[block]); ++index, ++chunk) {
+      if (chunk->is_compressed || chunk->data.size() < kMinCompressedChunkBytes) continue;
+      Buffer frame = create_frame(*chunk, block, index);
+      chunk->is_compressed = !frame.empty() && frame.size() < chunk->data.size();
+      if (chunk->is_compressed) chunk->data = std::move(frame);
+    }
+  }
+}
+
+Buffer RecordCompressor::create_frame(const Chunk& chunk, BlockId block, std::uint64_t chunk_index) {
+  const auto compute_layout = [&] { return compute_chunk_layout(get_block_layout_(block), chunk_index); };
+  std::unique_lock guard(mutex_);
+  BlockStatistics& statistics = statistics_[block];
+  if (statistics.chunk_count++ == statistics.next_sample_index) {
+    statistics.next_sample_index += std::min(1 + statistics.chunk_count / 2, kMaxChunksPerSample);
+    guard.unlock();
+    sample_encodings(chunk, compute_layout(), statistics);
+    guard.lock();
+  }
+  const std::optional<ChunkEncoding> encoding = statistics.encoding;
+  guard.unlock();
+  return encoding ? compress_and_measure(chunk, *encoding, compute_layout(), false).frame : Buffer();
+}
+
+void RecordCompressor::sample_encodings(const Chunk& chunk, const ChunkLayout& layout, BlockStatistics& statistics) {
+  constexpr double kDecay = 1 - 1.0 / kDecidingSampleCount;
+  for (std::uint8_t order = 0; order <= kMaxDifferenceOrder; ++order) {
+    for (std::size_t index = 0; index < kCodecs.size(); ++index) {
+      const auto [frame, cpu_time] =
+          compress_and_measure(chunk, create_uniform_encoding(order, kCodecs[index]), layout, true);
+      if (frame.empty()) return;
+      const auto plane_sizes = get_plane_sizes(frame.get_bytes());
+      const std::lock_guard guard(mutex_);
+      CodecTotals& totals = statistics.totals[order][index];
+      totals.cpu_seconds = kDecay * totals.cpu_seconds + to_seconds(cpu_time);
+      for (std::size_t plane = 0; plane < kBytePlaneCount; ++plane) {
+        totals.saved_bytes[plane] = kDecay * totals.saved_bytes[plane] +
+                                    static_cast<double>(chunk.data.size()) / kBytePlaneCount - plane_sizes[plane];
+      }
+    }
+  }
+  const std::lock_guard guard(mutex_);
+  choose_encoding(statistics);
+}
+
+void RecordCompressor::choose_encoding(BlockStatistics& statistics) const {
+  statistics.encoding.reset();
+  double best_gain_seconds = 0;
+  for (std::uint8_t order = 0; order <= kMaxDifferenceOrder; ++order) {
+    ChunkEncoding encoding{order};
+    double gain_seconds = 0;
+    for (std::size_t plane = 0; plane < kBytePlaneCount; ++plane) {
+      const auto compute_gain = [&](const CodecTotals& totals) {
+        return totals.saved_bytes[plane] * stored_byte_seconds_ - totals.cpu_seconds / kBytePlaneCount;
+      };
+      const auto* const best = std::ranges::max_element(statistics.totals[order], {}, compute_gain);
+      encoding.codecs[plane] = kCodecs[best - statistics.totals[order].data()];
+      gain_seconds += compute_gain(*best);
+    }
+    if (gain_seconds <= best_gain_seconds) continue;
+    best_gain_seconds = gain_seconds;
+    statistics.encoding = encoding;
+  }
+}
+
+}  // namespace nudge
