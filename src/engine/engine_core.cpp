@@ -98,9 +98,11 @@ void EngineCore::update_load(Activation& activation, Duration task_time) {
 
 bool EngineCore::deliver_message(PatchMessage& message) {
   Activation* activation = table_.find_predecessor(message.destination, Step{});
-  // A new epoch repeats the messages to finished activations, which drop them.
+  // A new epoch repeats the messages to finished activations and stages, which drop them.
   if (activation == nullptr) return table_.find_admitted(message.destination).has_value();
-  add_message(*activation, message);
+  const bool may_be_repeated =
+      activation->phase == Activation::Phase::kInStage && !activation->mailbox.may_await(message);
+  if (!may_be_repeated || !activation->execution.is_repeated(message)) add_message(*activation, message);
   return true;
 }
 

@@ -30,6 +30,7 @@ class Mailbox {
   }
 
   [[nodiscard]] const std::vector<PatchMessage>& get_messages() const { return messages_; }
+  [[nodiscard]] bool may_await(const PatchMessage& message) const { return wait_.may_include(message); }
   /// True if the messages may make a task ready.
   [[nodiscard]] bool is_wait_over() const { return awaited_count_ >= wait_.message_count; }
   [[nodiscard]] std::size_t count_early_messages() const { return messages_.size() - awaited_count_; }

@@ -116,7 +116,15 @@ bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<Ta
           message.source, step_, state_.get_id(), message.tag, message.source);
     }
   });
-  return is_received;
+  return is_received || declarations_.has_receive(message.source, message.tag);
+}
+
+bool PatchExecution::is_repeated(const PatchMessage& message) const {
+  if (message.destination.step != step_ || !declarations_.has_receive(message.source, message.tag)) return false;
+  bool is_of_current_stage = false;
+  graph_.get_receive_table().visit_ports(message.source, message.tag,
+                                         [&](std::uint32_t) { is_of_current_stage = true; });
+  return !is_of_current_stage;
 }
 
 void PatchExecution::mark_as_arrived(const PatchMessage& message) {

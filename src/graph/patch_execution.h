@@ -75,6 +75,8 @@ class PatchExecution {
   /// Returns false if no task of this stage receives `message`. Appends the tasks that become ready.
   /// A duplicate is ignored, but throws Error if it differs from an original that is still held.
   bool deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks);
+  /// True if an earlier stage of this step has received `message`. deliver_message accepts and ignores such a one.
+  [[nodiscard]] bool is_repeated(const PatchMessage& message) const;
   /// Only for describing the inputs that are still missing.
   void mark_as_arrived(const PatchMessage& message);
   [[nodiscard]] MessageWait get_message_wait() const;

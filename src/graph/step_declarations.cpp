@@ -6,26 +6,9 @@
 
 namespace nudge {
 
-const StageGraph::Port* StepDeclarations::MessageSet::add_ports(std::span<const StageGraph::Port> ports) {
-  if (ports.empty()) return nullptr;
-  if (sorted_count < names.size()) {
-    auto* const unsorted = names.begin() + std::exchange(sorted_count, names.size());
-    std::sort(unsorted, names.end());
-    std::inplace_merge(std::upper_bound(names.begin(), unsorted, *unsorted), unsorted, names.end());
-  }
-  for (const StageGraph::Port& port : ports) {
-    const MessageName name{port.tag, port.peer};
-    if (std::binary_search(names.begin(), names.begin() + sorted_count, name)) return &port;
-    names.push_back(name);
-  }
-  return nullptr;
-}
-
 void StepDeclarations::clear() {
-  for (MessageSet* messages : {&sends_, &receives_}) {
-    erase_all(messages->names);
-    messages->sorted_count = 0;
-  }
+  sends_.clear();
+  receives_.clear();
   erase_all(rounds_);
   merge_edges_.clear();
 }
@@ -62,10 +45,10 @@ void StepDeclarations::add_to_summary(ActivationId id, const Token& token, StepS
   thread_local absl::flat_hash_set<PatchId> known_peers;
   known_peers.clear();
   known_peers.insert(id.patch);
-  for (const auto& [tag, source] : receives_.names) known_peers.insert(source);
-  for (const auto& [tag, destination] : sends_.names) {
+  receives_.visit_peers([](PatchId source) { known_peers.insert(source); });
+  sends_.visit_peers([&](PatchId destination) {
     if (known_peers.insert(destination).second) summary.add_destination(destination, id.patch);
-  }
+  });
 }
 
 }  // namespace nudge

@@ -88,7 +88,7 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
   EngineCore& core = engine_.get_core();
   Activity activity{.is_busy = core.count_queued_jobs() > 0 || !dispatcher_.are_all_workers_idle() ||
-                               engine_.is_recovering() || engine_.get_router().is_waiting_for_disk(),
+                               engine_.is_recovering() || engine_.get_router().has_background_work(),
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};
   for (const Protocol protocol :

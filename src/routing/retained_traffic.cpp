@@ -5,7 +5,7 @@
 namespace nudge {
 namespace {
 
-constexpr std::uint64_t kPartsPerResidentLimit = 32;
+constexpr std::uint64_t kPartsPerResidentLimit = 16;
 constexpr std::size_t kMaxUnfinishedSpillCount = 8;
 /// A disk that finishes no write for this long no longer holds up the computation.
 constexpr Duration kSpillStallTimeout = std::chrono::seconds(2);
@@ -57,10 +57,7 @@ void RetainedTraffic::extend_open_part(Step step, std::uint64_t size_bytes) {
   open_part_.size_bytes += size_bytes;
   if (open_part_.size_bytes < base_resident_bytes_ / kPartsPerResidentLimit) return;
   close_open_part();
-  if (resident_bytes_ > base_resident_bytes_ &&
-      resident_bytes_ - base_resident_bytes_ > callbacks_.count_state_bytes()) {
-    spill_part(last_serial_);
-  }
+  if (resident_bytes_ > get_resident_limit()) spill_part(last_serial_);
 }
 
 void RetainedTraffic::close_open_part() {
@@ -79,29 +76,18 @@ void RetainedTraffic::drop_steps_through(Step step) {
   });
 }
 
-std::vector<std::shared_ptr<const SentTraffic>> RetainedTraffic::list_resident_parts() {
+std::vector<RetainedTraffic::PartSummary> RetainedTraffic::list_parts() {
   close_open_part();
-  std::vector<std::shared_ptr<const SentTraffic>> resident_parts;
-  for (const auto& [serial, part] : parts_) {
-    if (part.traffic) resident_parts.push_back(part.traffic);
-  }
-  return resident_parts;
+  std::vector<PartSummary> summaries;
+  for (const auto& [serial, part] : parts_) summaries.push_back({part.first_step, serial, part.size_bytes});
+  std::ranges::sort(summaries);
+  return summaries;
 }
 
-std::vector<RetainedTraffic::SpilledPart> RetainedTraffic::list_spilled_parts() const {
-  std::vector<SpilledPart> spilled_parts;
-  for (const auto& [serial, part] : parts_) {
-    if (!part.traffic) spilled_parts.push_back({part.first_step, serial});
-  }
-  std::ranges::sort(spilled_parts);
-  return spilled_parts;
-}
-
-void RetainedTraffic::read_spilled_part(std::uint64_t serial, const std::function<void(const SentTraffic&)>& callback) {
-  if (!parts_.contains(serial)) {
-    platform_.clock.start_timer({}, [callback] { callback({}); });
-    return;
-  }
+std::shared_ptr<const SentTraffic> RetainedTraffic::read_part(std::uint64_t serial,
+                                                              const std::function<void(const SentTraffic&)>& callback) {
+  if (!parts_.contains(serial)) return std::make_shared<SentTraffic>();
+  if (parts_.at(serial).traffic) return parts_.at(serial).traffic;
   const std::string name = format_spill_name(parts_.at(serial).file_index);
   platform_.disk.read(
       name, 0, std::numeric_limits<std::int64_t>::max(), [=, this](std::error_code error, const Buffer& file) {
@@ -111,6 +97,7 @@ void RetainedTraffic::read_spilled_part(std::uint64_t serial, const std::functio
                                                               name, error ? error.message() : "the file is corrupt"));
         platform_.process.restart();
       });
+  return nullptr;
 }
 
 bool RetainedTraffic::is_congested() const {

@@ -10,7 +10,7 @@
 
 namespace nudge {
 
-inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 32 << 20;
+inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 16 << 20;
 
 struct SentState {
   ActivationId id;
@@ -33,13 +33,13 @@ class RetainedTraffic {
     std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
     std::function<void()> on_congestion_end;
   };
-  struct SpilledPart {
+  struct PartSummary {
     Step first_step;
     std::uint64_t serial = 0;
-    friend auto operator<=>(const SpilledPart&, const SpilledPart&) = default;
+    std::uint64_t size_bytes = 0;
+    friend auto operator<=>(const PartSummary&, const PartSummary&) = default;
   };
 
-  /// The limit is `base_resident_bytes` plus the size of the node's patches.
   RetainedTraffic(const Platform& platform, std::uint64_t base_resident_bytes, Callbacks callbacks);
 
   void add_message(const PatchMessage& message);
@@ -47,12 +47,15 @@ class RetainedTraffic {
   /// A part that has a later step too is kept whole.
   void drop_steps_through(Step step);
 
-  [[nodiscard]] std::vector<std::shared_ptr<const SentTraffic>> list_resident_parts();
-  /// The others, by first step.
-  [[nodiscard]] std::vector<SpilledPart> list_spilled_parts() const;
-  /// Passes no traffic if the part has been dropped. The callback never runs inside the call.
-  void read_spilled_part(std::uint64_t serial, const std::function<void(const SentTraffic&)>& callback);
+  /// By first step.
+  [[nodiscard]] std::vector<PartSummary> list_parts();
+  /// Returns null if the part is spilled, and later passes it to `callback`. A dropped part is empty.
+  [[nodiscard]] std::shared_ptr<const SentTraffic> read_part(std::uint64_t serial,
+                                                             const std::function<void(const SentTraffic&)>& callback);
 
+  [[nodiscard]] std::uint64_t get_resident_limit() const {
+    return base_resident_bytes_ + callbacks_.count_state_bytes();
+  }
   /// True while the disk is behind, but makes progress. The node should then produce no more traffic.
   [[nodiscard]] bool is_congested() const;
 

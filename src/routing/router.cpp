@@ -17,11 +17,9 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
       callbacks_(std::move(callbacks)),
       batcher_(platform, messenger),
       retained_(platform, resident_traffic_bytes, callbacks_.retention),
-      replayer_(messenger, retained_, [this](const SentTraffic& traffic) {
-        std::set<NodeId> recipients = resend_traffic(traffic);
-        flush_all();
-        return recipients;
-      }) {
+      replayer_(platform.clock, messenger, retained_,
+                {std::bind_front(&Router::route_traffic, this), std::bind_front(&Router::receive_batch, this),
+                 [this] { return is_idle_; }}) {
   messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
 }
 
@@ -58,7 +56,6 @@ void Router::set_table(TileTable table) {
   if (!is_first_of_epoch) return;
   cached_owners_.clear();
   replayer_.start_replay();
-  for (const auto& traffic : retained_.list_resident_parts()) resend_traffic(*traffic);
 }
 
 NodeId Router::find_owner(ActivationId id) const {
@@ -127,22 +124,18 @@ void Router::receive_message(PatchMessage message) {
   traffic_[step].early_messages[patch].push_back(std::move(message));
 }
 
-std::set<NodeId> Router::resend_traffic(const SentTraffic& traffic) {
-  std::set<NodeId> recipients;
-  RouteBatch own_batch;  // For the tiles that this node has taken over.
+std::map<NodeId, RouteBatch> Router::route_traffic(const SentTraffic& traffic) const {
+  std::map<NodeId, RouteBatch> batches;
   for (const SentState& sent : traffic.states) {
     if (sent.id.step <= committed_step_) continue;
-    const RoutedState state{sent.encoded_state, view_->find_rank(sent.recipient) ? Step{} : interrupted_step_};
-    const NodeId owner = *recipients.insert(find_owner(sent.id)).first;
-    owner == self_ ? own_batch.states.push_back(state) : batcher_.add_state(owner, state);
+    batches[find_owner(sent.id)].states.push_back(
+        {sent.encoded_state, view_->find_rank(sent.recipient) ? Step{} : interrupted_step_});
   }
   for (const PatchMessage& message : traffic.messages) {
-    if (message.destination.step <= committed_step_) continue;
-    const NodeId owner = *recipients.insert(find_owner(message.destination)).first;
-    owner == self_ ? own_batch.messages.push_back(message) : batcher_.add_message(owner, message, false);
+    if (message.destination.step > committed_step_)
+      batches[find_owner(message.destination)].messages.push_back(message);
   }
-  receive_batch(std::move(own_batch));
-  return recipients;
+  return batches;
 }
 
 }  // namespace nudge

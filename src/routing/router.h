@@ -10,8 +10,8 @@
 
 #include "collective/view.h"
 #include "routing/route_batcher.h"
-#include "routing/spill_replayer.h"
 #include "routing/tile_table.h"
+#include "routing/traffic_replayer.h"
 
 namespace nudge {
 
@@ -74,11 +74,11 @@ class Router {
   void begin_stage(StagePosition stage) { batcher_.begin_stage(stage); }
   /// The last step that had begun here when the epoch began. A lost node is taken to have come as far.
   [[nodiscard]] Step get_interrupted_step() const { return interrupted_step_; }
-  /// See SpillReplayer.
+  /// See TrafficReplayer.
   void set_oldest_step(Step step) { replayer_.set_oldest_step(step); }
   /// See RetainedTraffic.
   [[nodiscard]] bool is_congested() const { return retained_.is_congested(); }
-  [[nodiscard]] bool is_waiting_for_disk() const { return is_congested() || replayer_.is_reading(); }
+  [[nodiscard]] bool has_background_work() const { return is_congested() || replayer_.is_active(); }
   /// Call after a series of the calls above.
   void flush();
   void flush_all() { batcher_.flush_all(); }
@@ -91,15 +91,14 @@ class Router {
 
   [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
   void receive_batch(RouteBatch batch);
-  /// Returns the recipients.
-  std::set<NodeId> resend_traffic(const SentTraffic& traffic);
+  [[nodiscard]] std::map<NodeId, RouteBatch> route_traffic(const SentTraffic& traffic) const;
 
   const Application& application_;
   NodeId self_;
   Callbacks callbacks_;
   RouteBatcher batcher_;
   RetainedTraffic retained_;
-  SpillReplayer replayer_;
+  TrafficReplayer replayer_;
   ViewPointer view_;
   TileTable table_;
   /// By patch and the first step of the map, because the application may compute tile positions slowly.

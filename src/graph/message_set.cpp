@@ -1,0 +1,65 @@
+#include "graph/message_set.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kMinNamesPerRun = 64;
+
+}  // namespace
+
+void MessageSet::clear() {
+  erase_all(names_);
+  sorted_count_ = 0;
+  runs_.clear();
+  patterns_.clear();
+}
+
+const StageGraph::Port* MessageSet::add_ports(std::span<const StageGraph::Port> ports) {
+  if (ports.empty()) return nullptr;
+  if (!names_.empty()) prepare_lookup(std::ranges::min(ports, {}, &StageGraph::Port::tag).tag);
+  for (const StageGraph::Port& port : ports) {
+    const MessageName name{port.tag, port.peer};
+    if (std::binary_search(names_.begin(), names_.begin() + sorted_count_, name)) return &port;
+    names_.push_back(name);
+  }
+  return nullptr;
+}
+
+void MessageSet::prepare_lookup(MessageTag min_tag) {
+  if (auto* const unsorted = names_.begin() + sorted_count_; unsorted != names_.end()) {
+    std::sort(unsorted, names_.end());
+    std::inplace_merge(std::upper_bound(names_.begin(), unsorted, *unsorted), unsorted, names_.end());
+  }
+  if (names_.size() >= kMinNamesPerRun && names_.back().first < min_tag) {
+    const MessageTag first_tag = names_.front().first;
+    for (MessageName& name : names_) name.first -= first_tag;
+    const auto found =
+        std::ranges::find_if(patterns_, [this](const Pattern& pattern) { return std::ranges::equal(pattern, names_); });
+    runs_.push_back({first_tag, static_cast<std::uint64_t>(found - patterns_.begin())});
+    if (found == patterns_.end()) patterns_.emplace_back(names_.begin(), names_.end());
+    erase_all(names_);
+  }
+  const auto first_run = std::ranges::partition_point(
+      runs_, [&](const Run& run) { return run.first_tag + patterns_[run.pattern_index].back().first < min_tag; });
+  Pattern reopened_names;
+  for (const Run& run : std::span(first_run, runs_.end())) {
+    for (const auto& [tag, peer] : patterns_[run.pattern_index]) reopened_names.emplace_back(run.first_tag + tag, peer);
+  }
+  runs_.erase(first_run, runs_.end());
+  names_.insert(names_.begin(), reopened_names.begin(), reopened_names.end());
+  sorted_count_ = names_.size();
+}
+
+bool MessageSet::contains(PatchId peer, MessageTag tag) const {
+  const MessageName name{tag, peer};
+  const auto* const unsorted = names_.begin() + sorted_count_;
+  if (std::binary_search(names_.begin(), unsorted, name) || std::find(unsorted, names_.end(), name) != names_.end())
+    return true;
+  const auto next_run = std::ranges::upper_bound(runs_, tag, {}, &Run::first_tag);
+  return next_run != runs_.begin() && std::ranges::binary_search(patterns_[next_run[-1].pattern_index],
+                                                                 MessageName{tag - next_run[-1].first_tag, peer});
+}
+
+}  // namespace nudge
