@@ -73,10 +73,11 @@ void receive_halos(const Application& application, PatchExecution& execution, Pa
     if (index == application.get_initial_patch_count()) continue;
     TaskOutputs outputs;
     if (auto neighbor = begin_first_stage(application, index)) run_ready_tasks(application, *neighbor, false, outputs);
-    for (const PatchMessage& message : outputs.messages) {
+    for (PatchMessage& message : outputs.messages) {
+      const std::size_t size_bytes = message.payload.size();
       if (message.destination != execution.get_id() || !execution.deliver_message(message, ready_tasks)) continue;
       ++sample.message_count;
-      sample.halo_bytes += message.payload.size();
+      sample.halo_bytes += size_bytes;
     }
   }
 }

@@ -28,7 +28,7 @@ void load(Decoder& decoder, SmallVector<T, kInlineCount>& elements) {
 /// Unlike clear, keeps a heap allocation for reuse.
 template <typename T, std::size_t kInlineCount>
 void erase_all(SmallVector<T, kInlineCount>& elements) {
-  elements.erase(elements.begin(), elements.end());
+  if (!elements.empty()) elements.erase(elements.begin(), elements.end());
 }
 
 }  // namespace nudge

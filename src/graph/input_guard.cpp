@@ -1,12 +1,12 @@
 #include "graph/input_guard.h"
 
+#include <array>
 #include <cstring>
 #include <optional>
 #include <vector>
 
 #include "base/check.h"
 #include "base/hash.h"
-#include "base/prefetch.h"
 
 namespace nudge {
 namespace {
@@ -30,8 +30,20 @@ std::string describe_input(const Application& application, InputName name) {
 }  // namespace
 
 struct InputGuard::Snapshot {
-  std::vector<std::pair<InputName, ConstBytes>> slices;
-  std::vector<std::byte> copies;  ///< Of the slices, concatenated.
+  /// Its fixed size lets the compiler inline the copy.
+  struct Slice {
+    Slice(InputName input_name, const std::byte* address) : name(input_name), source(address) {
+      std::memcpy(copy.data(), source, kSliceBytes);
+    }
+
+    InputName name;
+    const std::byte* source;
+    std::array<std::byte, kSliceBytes> copy;
+  };
+
+  std::vector<Slice> slices;
+  std::vector<std::pair<InputName, ConstBytes>> whole_inputs;
+  std::vector<std::byte> copies;  ///< Of the whole inputs, concatenated.
 };
 
 InputGuard::Snapshot& InputGuard::get_thread_snapshot() {
@@ -40,40 +52,43 @@ InputGuard::Snapshot& InputGuard::get_thread_snapshot() {
 }
 
 InputGuard::InputGuard(bool is_exhaustive, std::uint64_t sample_seed)
-    : snapshot_(get_thread_snapshot()), is_exhaustive_(is_exhaustive), sample_seed_(sample_seed) {
+    : snapshot_(get_thread_snapshot()), is_exhaustive_(is_exhaustive), sample_seed_(mix_bits(sample_seed)) {
+  snapshot_.whole_inputs.clear();
   snapshot_.slices.clear();
   snapshot_.copies.clear();
 }
 
 void InputGuard::add_input(InputName name, ConstBytes bytes) const {
-  const auto add_slice = [&](ConstBytes slice) {
-    snapshot_.slices.emplace_back(name, slice);
-    snapshot_.copies.insert(snapshot_.copies.end(), slice.begin(), slice.end());
-  };
   if (bytes.empty()) return;
   const bool is_message = name.kind == InputName::Kind::kMessage;
-  if (is_exhaustive_ || bytes.size() <= (is_message ? kSliceBytes : kMaxWholeInputBytes)) return add_slice(bytes);
-  const std::size_t slice_count = is_message ? 1 : kSliceCount;
-  const std::size_t stride_bytes = bytes.size() / slice_count;
-  const std::size_t max_first_offset = bytes.size() - (slice_count - 1) * stride_bytes - kSliceBytes;
-  const std::size_t first_offset = mix_bits(sample_seed_) % (max_first_offset + 1);
-  for (std::size_t index = 1; index < slice_count; ++index) {
-    prefetch_bytes(bytes.subspan(first_offset + index * stride_bytes, kSliceBytes));
+  if (is_exhaustive_ || bytes.size() <= (is_message ? kSliceBytes - 1 : kMaxWholeInputBytes)) {
+    snapshot_.whole_inputs.emplace_back(name, bytes);
+    snapshot_.copies.insert(snapshot_.copies.end(), bytes.begin(), bytes.end());
+    return;
   }
+  const std::size_t slice_count = is_message ? 1 : kSliceCount;
+  const std::size_t stride_bytes = bytes.size() / kSliceCount;
+  const std::size_t max_first_offset = bytes.size() - (slice_count - 1) * stride_bytes - kSliceBytes;
+  const std::byte* first_slice = bytes.data() + sample_seed_ % (max_first_offset + 1);
   for (std::size_t index = 0; index < slice_count; ++index) {
-    add_slice(bytes.subspan(first_offset + index * stride_bytes, kSliceBytes));
+    snapshot_.slices.emplace_back(name, first_slice + index * stride_bytes);
   }
 }
 
 void InputGuard::verify_inputs(const Application& application) const {
   std::optional<InputName> changed_input;
+  const auto restore_bytes = [&](InputName name, ConstBytes bytes, const std::byte* copy) {
+    if (std::memcmp(bytes.data(), copy, bytes.size()) == 0) return;
+    std::memcpy(const_cast<std::byte*>(bytes.data()), copy, bytes.size());
+    if (!changed_input) changed_input = name;
+  };
   const std::byte* copy = snapshot_.copies.data();
-  for (const auto& [name, slice] : snapshot_.slices) {
-    if (std::memcmp(slice.data(), copy, slice.size()) != 0) {
-      std::memcpy(const_cast<std::byte*>(slice.data()), copy, slice.size());
-      if (!changed_input) changed_input = name;
-    }
-    copy += slice.size();
+  for (const auto& [name, bytes] : snapshot_.whole_inputs) {
+    restore_bytes(name, bytes, copy);
+    copy += bytes.size();
+  }
+  for (const Snapshot::Slice& slice : snapshot_.slices) {
+    restore_bytes(slice.name, {slice.source, kSliceBytes}, slice.copy.data());
   }
   if (!changed_input) return;
   throw_error(

@@ -31,10 +31,6 @@ ByteRange resolve_range(BlockId block, ByteRange range, std::uint64_t size_bytes
   return range;
 }
 
-void align_buffer(Buffer& buffer, std::size_t alignment) {
-  if (reinterpret_cast<std::uintptr_t>(buffer.data()) % alignment != 0) buffer = Buffer::copy_from(buffer.get_bytes());
-}
-
 PatchState::PatchState(const PatchRecord& record)
     : id_(record.patch), token_(record.token), descriptor_(Buffer::copy_from(record.descriptor.get_bytes())) {
   auto chunk = record.chunks.begin();
@@ -72,10 +68,6 @@ void PatchState::set_descriptor(ConstBytes descriptor) {
   } else {
     descriptor_ = Buffer::copy_from(descriptor);
   }
-}
-
-ConstBytes PatchState::read_block(BlockId block) const {
-  return block < blocks_.size() ? blocks_[block].data.get_bytes() : ConstBytes{};
 }
 
 MutableBytes PatchState::write_block(BlockId block, ByteRange range) {
@@ -125,9 +117,9 @@ std::uint64_t PatchState::count_stored_bytes() const {
   return size_bytes;
 }
 
-void PatchState::reserve_block(BlockId block) {
+void PatchState::add_blocks_through(BlockId block) {
   if (block >= kMaxBlockCount) throw_error("block id {} is not below kMaxBlockCount, {}", block, kMaxBlockCount);
-  if (block >= blocks_.size()) blocks_.resize(block + 1);
+  blocks_.resize(block + 1);
 }
 
 void PatchState::prepare_write(BlockId block_id, ByteRange range) {
@@ -150,7 +142,7 @@ MutableBytes PatchState::get_prepared_bytes(BlockId block, ByteRange range) {
 
 void PatchState::clear_block(BlockId block) {
   blocks_[block].data = {};
-  blocks_[block].chunks.clear();
+  erase_all(blocks_[block].chunks);
 }
 
 void PatchState::discard_step_blocks() {

@@ -24,7 +24,9 @@ class PatchState final : public PatchEditor {
 
   [[nodiscard]] PatchId get_id() const override { return id_; }
   void set_descriptor(ConstBytes descriptor) override;
-  [[nodiscard]] ConstBytes read_block(BlockId block) const override;
+  [[nodiscard]] ConstBytes read_block(BlockId block) const override {
+    return block < blocks_.size() ? blocks_[block].data.get_bytes() : ConstBytes{};
+  }
   [[nodiscard]] MutableBytes write_block(BlockId block, ByteRange range) override;
   MutableBytes resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) override;
   void move_block(BlockId block, Lifetime lifetime, PatchEditor& source, BlockId source_block) override;
@@ -37,7 +39,9 @@ class PatchState final : public PatchEditor {
   [[nodiscard]] std::uint64_t count_stored_bytes() const;
 
   /// After this, tasks may use different blocks up to `block` concurrently.
-  void reserve_block(BlockId block);
+  void reserve_block(BlockId block) {
+    if (block >= blocks_.size()) add_blocks_through(block);
+  }
   /// Unshares the block and marks the part of `range` that lies within it as changed.
   void prepare_write(BlockId block, ByteRange range);
   /// For a range on which prepare_write was called. Changes no bookkeeping, so tasks may call it concurrently.
@@ -81,6 +85,7 @@ class PatchState final : public PatchEditor {
     NUDGE_FIELDS(data, lifetime, chunks)
   };
 
+  void add_blocks_through(BlockId block);
   static void append_chunks(Block& block, std::vector<Chunk>& chunks);
 
   PatchId id_;
@@ -96,6 +101,8 @@ class PatchState final : public PatchEditor {
 [[nodiscard]] ByteRange resolve_range(BlockId block, ByteRange range, std::uint64_t size_bytes);
 
 /// Copies `buffer` if its address is not a multiple of `alignment`.
-void align_buffer(Buffer& buffer, std::size_t alignment);
+inline void align_buffer(Buffer& buffer, std::size_t alignment) {
+  if (reinterpret_cast<std::uintptr_t>(buffer.data()) % alignment != 0) buffer = Buffer::copy_from(buffer.get_bytes());
+}
 
 }  // namespace nudge

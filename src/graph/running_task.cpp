@@ -12,7 +12,9 @@ RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs&
       task_(execution.graph_.get_tasks()[task]),
       accesses_(execution.graph_.get_accesses(task)),
       stage_(execution.get_stage_info()),
-      poison_(poison) {
+      poison_(poison),
+      next_receive_index_(task_.receives.begin),
+      next_send_index_(task_.sends.begin) {
   for (const StageGraph::Scratch& scratch : execution.graph_.get_scratch_blocks()) {
     if (poison && scratch.creator == task)
       std::ranges::fill(execution.state_.get_prepared_bytes(scratch.block, {}), *poison);
@@ -68,14 +70,18 @@ MutableBytes RunningTask::resize_block(BlockId block, std::uint64_t size_bytes, 
 }
 
 ConstBytes RunningTask::receive(PatchId source, MessageTag tag) const {
-  if (const auto index = execution_.graph_.get_receive_table().find_port(source, tag, task_.receives)) {
+  if (const auto index =
+          execution_.graph_.get_receive_table().find_port(source, tag, task_.receives, next_receive_index_)) {
+    next_receive_index_ = *index + 1;
     return execution_.messages_[*index].payload.get_bytes();
   }
   throw_error("undeclared access: the message with tag {} from patch {} was not declared with receives", tag, source);
 }
 
 MutableBytes RunningTask::send(PatchId destination, MessageTag tag, std::uint64_t size_bytes) {
-  if (const auto index = execution_.graph_.get_send_table().find_port(destination, tag, task_.sends)) {
+  if (const auto index =
+          execution_.graph_.get_send_table().find_port(destination, tag, task_.sends, next_send_index_)) {
+    next_send_index_ = *index + 1;
     PatchMessage& message = messages_[*index - task_.sends.begin];
     if (!message.payload.empty())
       throw_error("it calls send twice for the message with tag {} to patch {}", tag, destination);

@@ -42,6 +42,9 @@ class RunningTask final : public TaskContext {
   std::span<PatchMessage> messages_;
   std::span<Contribution> contributions_;
   std::optional<std::byte> poison_;
+  // A task usually takes its ports in the order of their declaration.
+  mutable std::uint32_t next_receive_index_;
+  std::uint32_t next_send_index_;
 };
 
 }  // namespace nudge

@@ -115,7 +115,7 @@ class ReferenceRun {
         execution.begin_stage(application_);
         patch.disjoint_writes = {};
       }
-      std::erase_if(patch.inbox, [&](const auto& message) { return execution.deliver_message(message, ready_tasks); });
+      std::erase_if(patch.inbox, [&](auto& message) { return execution.deliver_message(message, ready_tasks); });
       const std::span<const StageGraph::Await> awaits = execution.get_graph().get_awaits();
       for (std::size_t index = 0; index < awaits.size(); ++index) {
         const auto result = results_.find(awaits[index].key);
@@ -142,10 +142,11 @@ class ReferenceRun {
     if (checker_) patch.disjoint_writes.begin_task(execution, task);
     const bool is_compute = execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
     take_overhead_time();  // Discards that of replays and communication tasks.
-    const Duration start_time = is_compute ? read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) : Duration{};
+    thread_local ThreadCpuClock cpu_clock;
+    const Duration start_time = is_compute ? cpu_clock.get_time() : Duration{};
     execution.run_task(application_, task, patch.outputs);
     if (is_compute) {
-      const Duration cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time - take_overhead_time();
+      const Duration cpu_time = cpu_clock.get_time() - start_time - take_overhead_time();
       patch.work += {.task_count = 1, .task_cpu_time = std::max(cpu_time, Duration{})};
     }
     if (checker_) patch.disjoint_writes.finish_task(application_, execution, task);
@@ -180,19 +181,20 @@ class ReferenceRun {
   }
 
   void replace_patches() {
-    std::vector<ReferencePatch> successors;
-    successors.reserve(patches_.size());
-    Token token_sum;
+    std::vector<PatchState> children;
     for (ReferencePatch& patch : patches_) {
-      work_ += patch.work;
-      for (PatchState& child : patch.step_end->spawned) successors.push_back({PatchExecution(std::move(child))});
-      if (patch.step_end->continues) successors.push_back({std::move(patch.execution)});
+      work_ += std::exchange(patch.work, {});
+      patch.inbox.clear();
+      std::ranges::move(patch.step_end->spawned, std::back_inserter(children));
+      if (patch.step_end->continues) patch.step_end.reset();
     }
+    std::erase_if(patches_, [](const ReferencePatch& patch) { return patch.step_end.has_value(); });
+    for (PatchState& child : children) patches_.push_back({PatchExecution(std::move(child))});
     const auto get_id = [](const ReferencePatch& patch) { return patch.execution.get_id().patch; };
-    if (!std::ranges::is_sorted(successors, {}, get_id)) std::ranges::sort(successors, {}, get_id);
-    for (const ReferencePatch& patch : successors) token_sum += patch.execution.get_state().get_token();
+    if (!std::ranges::is_sorted(patches_, {}, get_id)) std::ranges::sort(patches_, {}, get_id);
+    Token token_sum;
+    for (const ReferencePatch& patch : patches_) token_sum += patch.execution.get_state().get_token();
     NUDGE_CHECK(token_sum == kTotalToken);
-    patches_ = std::move(successors);
   }
 
   void report_step(Step step) {
