@@ -32,6 +32,8 @@ class Borrower {
 
   /// Of the task that start_job would start. Nothing if none can start.
   [[nodiscard]] std::optional<TaskPriority> find_next_priority() const;
+  /// The estimate of that task's patch.
+  [[nodiscard]] float get_next_patch_seconds() const { return find_next_task()->first.second; }
   /// Returns the job, and its estimated seconds if it is work for another node.
   [[nodiscard]] std::pair<Job*, double> start_job(std::size_t worker_index);
   /// Does nothing unless the worker has a job from start_job.

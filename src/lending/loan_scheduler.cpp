@@ -115,7 +115,8 @@ Job* LoanScheduler::acquire_job(std::size_t worker_index) {
   const bool has_loan = borrower_.get_queued_seconds() > 0;
   // A cost that jumps must be known while there is time to lend other work.
   const bool is_probe_next =
-      core_.get_queue().find_next_priority() && CostModel::is_probe(core_.get_queue().get_next_order());
+      borrowed_priority && core_.get_queue().find_next_priority() &&
+      core_.get_queue().get_next_order() < CostModel::get_probe_order(borrower_.get_next_patch_seconds());
   bool is_copy_next = borrowed_priority && (!own_priority || borrowed_priority < own_priority ||
                                             (borrowed_priority == own_priority && !is_probe_next));
   if (auto backup = loans_.take_backup_task(is_copy_next && has_loan ? borrowed_priority : own_priority)) {
@@ -173,6 +174,14 @@ void LoanScheduler::receive_request(NodeId thief, const StealRequest& request) {
   partner->received_request = busy_seconds == 0 ? request.end_stage : 0;
   partner->request_time = now;
   serve_request(*partner, request.end_stage, busy_seconds, now);
+
+  // A much busier thief becomes the victim.
+  const double own_seconds = std::max(estimate_busy_seconds(now), 2 * requests_.get_resolution_seconds());
+  if (busy_seconds > 1.4 * own_seconds + 2 * costs_.get_min_loan_seconds() && is_active_ && !engine_.is_recovering() &&
+      core_.get_visits().get_size() == 0 && is_busy_time_known() && partner->has_lendable_tasks &&
+      partner->sent_request < blocked_stage_) {
+    send_request(*partner, own_seconds);
+  }
 }
 
 void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
@@ -233,7 +242,7 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
       std::clamp(std::max(thief_busy_seconds / thief_rate, kEfficientLoanInMessages * costs_.get_message_seconds()),
                  kMinServedShare * equalizing_seconds, equalizing_seconds);
   // A single longer task still shortens the longer of the two busy times.
-  const double first_task_seconds = gap_seconds / thief.slowdown;
+  const double first_task_seconds = 1 * gap_seconds / thief.slowdown;
   if (lend_tasks(thief, {.seconds = seconds, .first_task_seconds = first_task_seconds, .end_stage = end_stage},
                  thief_busy_seconds) > 0) {
     return true;
@@ -268,17 +277,10 @@ void LoanScheduler::request_tasks(TimePoint now) {
   requests_.set_busy_seconds(busy_seconds);
   const Duration tolerance = from_seconds(requests_.get_resolution_seconds() / 2);
   if (requests_.find_request_time(now) <= now + tolerance) {
-    if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
-    const bool is_standing = requests_.is_nearly_idle();
-    // The busy time is too low while tasks of the current stage await their inputs.
-    if (1 && !is_standing && *blocked_stage_ <= (core_.get_queue().find_next_priority().value_or(0) & kMaxStageKey))
-      return;
+    if (!is_busy_time_known()) return;
     Partner* victim = find_next_victim();
     if (victim == nullptr) return;
-    victim->sent_request = is_standing ? requested_stage_ : 0;
-    context_.messenger.send(victim->id, StealRequest{requested_stage_, CompactFloat(is_standing ? 0 : busy_seconds),
-                                                     CompactFloat(meter_.get_slowdown())});
-    context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
+    send_request(*victim, requests_.is_nearly_idle() ? 0 : busy_seconds);
     requests_.count_request(now);
   }
   // The next dispatch calls this function too, so most tasks need no timer.
@@ -287,6 +289,19 @@ void LoanScheduler::request_tasks(TimePoint now) {
       delay + tolerance < from_seconds(meter_.get_slowdown() * meter_.estimate_running_seconds(now))) {
     request_timer_.start(delay);
   }
+}
+
+bool LoanScheduler::is_busy_time_known() {
+  if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
+  return requests_.is_nearly_idle() ||
+         *blocked_stage_ > (core_.get_queue().find_next_priority().value_or(0) & kMaxStageKey);
+}
+
+void LoanScheduler::send_request(Partner& victim, double busy_seconds) {
+  victim.sent_request = busy_seconds == 0 ? blocked_stage_.value() : 0;
+  context_.messenger.send(
+      victim.id, StealRequest{blocked_stage_.value(), CompactFloat(busy_seconds), CompactFloat(meter_.get_slowdown())});
+  context_.counters.steal_cpu_time += from_seconds(costs_.get_message_seconds());
 }
 
 LoanScheduler::Partner* LoanScheduler::find_next_victim() {

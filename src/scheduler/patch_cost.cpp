@@ -146,19 +146,18 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
   const std::uint32_t cost_key = std::bit_cast<std::uint32_t>(seconds) << 1U;
   const bool is_cheap =
       seconds < cheap_seconds_per_byte_ * task.transfer_bytes * static_cast<float>(cost.stage_tasks.size());
-  const bool may_increase = is_cheap || seconds < longest_task_seconds_ || task.sample_count == 0;
-  if (may_increase && !cost.is_measured && task_index == cost.probe_index) {
-    // An increase must be found early. Within a factor of 4 the order is random, so that the first measurements sample
-    // the whole node.
-    return make_order(OrderClass::kProbe, (cost_key & 0xfe000000U) | random_key >> 7U);
-  }
+  // Within a factor of 4 the order of probes is random, so that the first measurements sample the whole node.
+  if (!cost.is_measured && task_index == cost.probe_index && (cost.stage_tasks.size() > 1 || is_cheap || 1))
+    return get_probe_order(seconds) | random_key >> 10U;
   if (is_cheap) return make_order(OrderClass::kCheap, (cost_key & 0xffff0000U) | random_key >> 16U);
   const std::uint32_t task_key = std::bit_cast<std::uint32_t>(estimate_stage_task_seconds(cost, task_index)) << 1U;
   return make_order(task.sample_count > 0 ? OrderClass::kLendable : OrderClass::kUnknown,
                     (~task_key & 0xffff0000U) | random_key >> 16U);
 }
 
-bool CostModel::is_probe(std::uint32_t order) { return order < make_order(OrderClass::kCheap, 0); }
+std::uint32_t CostModel::get_probe_order(float patch_seconds) {
+  return make_order(OrderClass::kProbe, (std::bit_cast<std::uint32_t>(patch_seconds) << 1U) & 0xfe000000U);
+}
 
 float CostModel::estimate_stage_task_seconds(const PatchCost& cost, std::size_t task_index) const {
   const TaskHistory& task = cost.history.at(cost.stage_tasks.at(task_index).history_index);

@@ -93,8 +93,8 @@ class CostModel {
   /// Orders the ready tasks of equal step, stage and urgency: the lowest runs first. Cheap patches precede the others,
   /// so that what is left at the end of a stage can be lent.
   [[nodiscard]] std::uint32_t get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const;
-  /// True for the order of a task that measures whether its patch's cost has jumped.
-  [[nodiscard]] static bool is_probe(std::uint32_t order);
+  /// A patch's first task in a step shows whether its cost has jumped. The probes of shorter patches have lower orders.
+  [[nodiscard]] static std::uint32_t get_probe_order(float patch_seconds);
 
   [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
   /// Includes any change that is measured for the patch in this step.
