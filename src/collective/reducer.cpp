@@ -5,16 +5,6 @@
 namespace nudge {
 namespace {
 
-/// How long a partial result waits for a child that may have lost its last patch.
-constexpr Duration kChildTimeout = std::chrono::milliseconds(20);
-
-struct PartialsMessage {
-  static constexpr MessageTraits kTraits{Protocol::kReduction, 1};
-  std::vector<PartialReduction> partials;
-  RankedLoads loads;
-  NUDGE_FIELDS(partials, loads)
-};
-
 struct ResultsMessage {
   static constexpr MessageTraits kTraits{Protocol::kReduction, 2};
   std::vector<ResolvedReduction> results;
@@ -27,20 +17,15 @@ Buffer copy_doubles(const std::vector<double>& values) { return Buffer::copy_fro
 }  // namespace
 
 Reducer::Reducer(const Platform& platform, Messenger& messenger, Callbacks callbacks)
-    : platform_(platform),
-      messenger_(messenger),
+    : messenger_(messenger),
       callbacks_(std::move(callbacks)),
-      forward_timer_(platform.clock, [this] { forward_partials(); }) {
-  messenger.subscribe<PartialsMessage>([this](NodeId child, const PartialsMessage& message) {
-    add_loads(message.loads);
-    for (const PartialReduction& partial : message.partials) {
-      update_partial(partial.get_key(), partial, [&](OpenReduction& reduction) {
-        reduction.unsent->merge_partial(partial);
-        reduction.reported_children.insert(child);
-      });
-    }
-    forward_partials();
-  });
+      reports_(
+          messenger, tree_,
+          {.on_root_update = [this](ReductionKey) { resolve_complete_reductions(); },
+           .accept_report = [this](ReductionKey key, NodeId, const Report&) { return is_open(key); },
+           .may_forward = [this](ReductionKey key) { return !tree_.parent || callbacks_.is_locally_complete(key); },
+           .merge_reports = std::bind_front(&Reducer::merge_reports, this)},
+          &platform.clock) {
   messenger.subscribe<ResultsMessage>([this](NodeId source, ResultsMessage message) {
     for (ResolvedReduction& result : message.results) result.values = Buffer::copy_from(result.values.get_bytes());
     spread_results(std::move(message.results), std::move(message.loads), source);
@@ -49,11 +34,10 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, Callbacks callb
 
 void Reducer::on_view(const View& view) {
   tree_ = find_tree_position(view, messenger_.get_self());
-  open_reductions_.clear();
-  load_position_ = {view.get_base_step(), true};
-  unsent_loads_.clear();
+  own_reports_.clear();
+  reports_.on_view();
+  reported_load_position_ = spread_load_position_ = {view.get_base_step(), true};
   loads_.assign(tree_.parent ? 0 : view.get_size(), {});
-  expected_children_ = {tree_.children.begin(), tree_.children.end()};
 
   // A result may have reached only some survivors, and those no longer contribute to it.
   ResultsMessage known;
@@ -72,37 +56,37 @@ void Reducer::on_commit(const CommitRecord& commit) {
     if (!results_.contains(key)) store_result({key, Lifetime::kPersistent, copy_doubles(values)});
   }
   if (results_.size() > known_count) callbacks_.on_results();
-  std::erase_if(open_reductions_, [&](const auto& entry) { return entry.first.step <= commit.step; });
+  std::erase_if(own_reports_, [this](const auto& entry) { return !is_open(entry.first); });
+  reports_.close_rounds_if([this](ReductionKey key) { return !is_open(key); });
   std::erase_if(results_, [&](const auto& entry) {
     return entry.first.step + (entry.second.lifetime == Lifetime::kPersistent ? kMaxReductionLag : 0) <= commit.step;
   });
 }
 
 void Reducer::add_contribution(const Contribution& contribution, const Token& token) {
-  update_partial(contribution.key, PartialReduction(contribution),
-                 [&](OpenReduction& reduction) { reduction.unsent->add_contribution(contribution, token); });
+  if (!is_open(contribution.key)) return;
+  const auto [entry, is_new] = own_reports_.try_emplace(contribution.key);
+  auto& [report, is_reported] = entry->second;
+  if (is_new) report.partial = PartialReduction(contribution);
+  is_reported = false;
+  try {
+    report.partial.add_contribution(contribution, token);
+    report.token_sum += token;
+  } catch (const Error& error) {
+    callbacks_.on_error(contribution.key.step, error.what());
+  }
 }
 
 void Reducer::forward_partials() {
-  if (!tree_.parent) return resolve_complete_reductions();
-  const TimePoint now = platform_.clock.get_time();
-  TimePoint next_send_time = TimePoint::max();
-  PartialsMessage message;
-  for (auto& [key, reduction] : open_reductions_) {
-    if (!reduction.unsent || !callbacks_.is_locally_complete(key)) continue;
-    if (const TimePoint send_time = get_send_time(reduction); send_time > now) {
-      next_send_time = std::min(next_send_time, send_time);
-      continue;
+  for (auto& [key, own] : own_reports_) {
+    if (own.is_reported || !callbacks_.is_locally_complete(key)) continue;
+    own.is_reported = true;
+    if (advance_load_position(reported_load_position_, own.report.partial)) {
+      own.report.loads = {{tree_.rank, callbacks_.predict_load()}};
     }
-    if (advance_load_position(key, reduction.unsent->get_lifetime()))
-      add_loads({{tree_.rank, callbacks_.predict_load()}});
-    message.partials.push_back(*std::exchange(reduction.unsent, std::nullopt));
+    reports_.set_own_report(key, own.report);
   }
-  if (!message.partials.empty()) {
-    message.loads = std::exchange(unsent_loads_, {});
-    messenger_.send(*tree_.parent, message);
-  }
-  if (next_send_time != TimePoint::max()) forward_timer_.start(next_send_time - now);
+  reports_.forward_reports();
 }
 
 const ResolvedReduction* Reducer::find_result(ReductionKey key) const {
@@ -110,52 +94,46 @@ const ResolvedReduction* Reducer::find_result(ReductionKey key) const {
   return found == results_.end() ? nullptr : &found->second;
 }
 
-template <typename Update>
-void Reducer::update_partial(ReductionKey key, const PartialReduction& prototype, Update update) {
-  if (key.step <= committed_step_ || results_.contains(key)) return;
-  OpenReduction& reduction = open_reductions_[key];
-  if (!reduction.unsent) {
-    reduction.unsent = prototype.create_empty();
-    reduction.unsent_since = platform_.clock.get_time();
-  }
-  try {
-    update(reduction);
-  } catch (const Error& error) {
-    callbacks_.on_error(key.step, error.what());
-  }
+bool Reducer::advance_load_position(LoadPosition& position, const PartialReduction& partial) {
+  const LoadPosition next =
+      std::max(position, {partial.get_key().step, partial.get_lifetime() == Lifetime::kPersistent});
+  return std::exchange(position, next) != next;
 }
 
-TimePoint Reducer::get_send_time(const OpenReduction& reduction) const {
-  const bool has_all_children = std::ranges::includes(reduction.reported_children, expected_children_);
-  return has_all_children ? TimePoint::min() : reduction.unsent_since + kChildTimeout;
-}
-
-bool Reducer::advance_load_position(ReductionKey key, Lifetime lifetime) {
-  const LoadPosition position = std::max(load_position_, {key.step, lifetime == Lifetime::kPersistent});
-  return std::exchange(load_position_, position) != position;
-}
-
-void Reducer::add_loads(const RankedLoads& loads) {
-  if (tree_.parent) unsent_loads_.insert(unsent_loads_.end(), loads.begin(), loads.end());
-  for (const auto& [rank, load] : loads) {
-    if (rank < loads_.size()) loads_[rank] = {load, load_position_.first};
+Reducer::Report Reducer::merge_reports(ReductionKey key, const std::map<NodeId, Report>& reports) const {
+  Report total{reports.begin()->second.partial.create_empty()};
+  for (const auto& [source, report] : reports) {
+    total.loads.insert(total.loads.end(), report.loads.begin(), report.loads.end());
+    try {
+      total.partial.merge_partial(report.partial);
+      total.token_sum += report.token_sum;
+    } catch (const Error& error) {
+      callbacks_.on_error(key.step, error.what());
+    }
   }
+  return total;
 }
 
 void Reducer::resolve_complete_reductions() {
   std::vector<ResolvedReduction> results;
   bool has_loads = false;
-  for (const auto& [key, reduction] : open_reductions_) {
-    if (!reduction.unsent || !reduction.unsent->is_complete()) continue;
-    results.push_back({key, reduction.unsent->get_lifetime(), copy_doubles(reduction.unsent->compute_values())});
-    has_loads |= advance_load_position(key, results.back().lifetime);
+  for (const ReductionKey key : reports_.list_keys()) {
+    Token token_sum;
+    for (const auto& [source, report] : *reports_.find_reports(key)) token_sum += report.token_sum;
+    if (token_sum != kTotalToken) continue;
+    const Report total = reports_.merge_reports(key);
+    if (!total.partial.is_complete()) continue;  // The declarations conflict.
+    results.push_back({key, total.partial.get_lifetime(), copy_doubles(total.partial.compute_values())});
+    has_loads |= advance_load_position(spread_load_position_, total.partial);
+    for (const auto& [rank, load] : total.loads) {
+      if (rank < loads_.size()) loads_[rank] = {load, key.step};
+    }
   }
   std::vector<PredictedLoad> loads;
   if (has_loads) {
-    add_loads({{tree_.rank, callbacks_.predict_load()}});
     // A member without patches sends nothing.
     for (const auto& [load, step] : loads_)
-      loads.push_back(step + kMaxReductionLag < load_position_.first ? PredictedLoad{} : load);
+      loads.push_back(step + kMaxReductionLag < spread_load_position_.first ? PredictedLoad{} : load);
   }
   spread_results(std::move(results), std::move(loads), messenger_.get_self());
 }
@@ -177,9 +155,8 @@ void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector
 }
 
 void Reducer::store_result(const ResolvedReduction& result) {
-  if (auto reduction = open_reductions_.extract(result.key)) {
-    expected_children_ = std::move(reduction.mapped().reported_children);
-  }
+  own_reports_.erase(result.key);
+  reports_.close_round(result.key);
   results_[result.key] = result;
 }
 

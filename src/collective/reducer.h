@@ -9,7 +9,7 @@
 #include "base/commit_record.h"
 #include "base/partial_reduction.h"
 #include "collective/predicted_load.h"
-#include "collective/tree.h"
+#include "collective/tree_aggregator.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -50,40 +50,39 @@ class Reducer {
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const;
 
  private:
-  struct OpenReduction {
-    std::optional<PartialReduction> unsent;  ///< On the root, everything received.
-    std::set<NodeId> reported_children;
-    TimePoint unsent_since;
+  struct Report {
+    PartialReduction partial;
+    Token token_sum;  ///< Of `partial`.
+    RankedLoads loads;
+    NUDGE_FIELDS(partial, token_sum, loads)
+  };
+  struct OwnReport {
+    Report report;
+    bool is_reported = false;
   };
   /// A step, and whether a persistent reduction of it has carried loads.
   using LoadPosition = std::pair<Step, bool>;
 
-  template <typename Update>
-  void update_partial(ReductionKey key, const PartialReduction& prototype, Update update);
-  /// Returns when `reduction`'s unsent part is due.
-  [[nodiscard]] TimePoint get_send_time(const OpenReduction& reduction) const;
+  [[nodiscard]] bool is_open(ReductionKey key) const { return key.step > committed_step_ && !results_.contains(key); }
   /// Returns true if the reduction is one that carries loads.
-  bool advance_load_position(ReductionKey key, Lifetime lifetime);
-  void add_loads(const RankedLoads& loads);
+  static bool advance_load_position(LoadPosition& position, const PartialReduction& partial);
+  [[nodiscard]] Report merge_reports(ReductionKey key, const std::map<NodeId, Report>& reports) const;
   void resolve_complete_reductions();
   /// Stores the new ones of `results`, and passes them to every tree neighbor except `source`.
   void spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source);
   void store_result(const ResolvedReduction& result);
 
-  const Platform& platform_;
   Messenger& messenger_;
   Callbacks callbacks_;
   TreePosition tree_;
   Step committed_step_;
-  std::map<ReductionKey, OpenReduction> open_reductions_;
+  std::map<ReductionKey, OwnReport> own_reports_;
+  TreeAggregator<ReductionKey, Report, MessageTraits{Protocol::kReduction, 1}> reports_;
   std::map<ReductionKey, ResolvedReduction> results_;
-  /// The children that took part in the last reduction. A subtree without patches is not waited for.
-  std::set<NodeId> expected_children_;
-  LoadPosition load_position_;
-  RankedLoads unsent_loads_;
-  /// On the root, by rank: the newest load, and the step of load_position_ at its arrival.
-  std::vector<std::pair<PredictedLoad, Step>> loads_;
-  Timer forward_timer_;
+  LoadPosition reported_load_position_;
+  // On the root.
+  LoadPosition spread_load_position_;
+  std::vector<std::pair<PredictedLoad, Step>> loads_;  ///< By rank: the newest load, and the step that carried it.
 };
 
 }  // namespace nudge

@@ -3,9 +3,9 @@
 
 #include <functional>
 #include <utility>
+#include <variant>
 
-#include "collective/tree.h"
-#include "transport/messenger.h"
+#include "collective/tree_aggregator.h"
 
 namespace nudge {
 
@@ -23,10 +23,12 @@ class TreeWave {
   /// `tree` is this node's position in the current view, and must stay valid. Without `splitter`, every member gets
   /// the same request.
   TreeWave(Messenger& messenger, const TreePosition& tree, Handler handler, Splitter splitter = {})
-      : messenger_(messenger), tree_(tree), handler_(std::move(handler)), splitter_(std::move(splitter)) {
+      : messenger_(messenger),
+        tree_(tree),
+        handler_(std::move(handler)),
+        splitter_(std::move(splitter)),
+        results_(messenger, tree, {.on_root_update = [this](std::monostate) { finish_wave(); }}) {
     messenger.subscribe<RequestMessage>([this](NodeId, const RequestMessage& message) { run_request(message); });
-    messenger.subscribe<ResultMessage>(
-        [this](NodeId, ResultMessage message) { add_result(std::move(message.result)); });
   }
 
   /// On the root.
@@ -41,15 +43,9 @@ class TreeWave {
     Request request;
     NUDGE_FIELDS(request)
   };
-  struct ResultMessage {
-    static constexpr MessageTraits kTraits{kRequestTraits.protocol, kRequestTraits.index + 1};
-    Result result;
-    NUDGE_FIELDS(result)
-  };
 
   void run_request(const RequestMessage& message) {
-    result_ = {};
-    missing_count_ = tree_.children.size() + 1;
+    results_.close_round({});
     if (splitter_) {
       for (const NodeId child : tree_.children) {
         messenger_.send(child, RequestMessage{splitter_(message.request, child)});
@@ -58,15 +54,16 @@ class TreeWave {
       messenger_.send_to_all(tree_.children, message);
     }
     handler_(message.request, [this, epoch = messenger_.get_epoch()](Result result) {
-      if (messenger_.get_epoch() == epoch) add_result(std::move(result));
+      if (messenger_.get_epoch() != epoch) return;
+      results_.set_own_report({}, std::move(result));
+      results_.forward_reports();
     });
   }
 
-  void add_result(Result result) {
-    result_.merge_result(std::move(result));
-    if (--missing_count_ != 0) return;
-    if (!tree_.parent) return std::exchange(on_result_, {})(std::move(result_));
-    messenger_.send(*tree_.parent, ResultMessage{std::move(result_)});
+  void finish_wave() {
+    Result result = results_.merge_reports({});
+    results_.close_round({});
+    std::exchange(on_result_, {})(std::move(result));
   }
 
   Messenger& messenger_;
@@ -74,8 +71,7 @@ class TreeWave {
   Handler handler_;
   Splitter splitter_;
   ResultCallback on_result_;
-  Result result_;
-  std::size_t missing_count_ = 0;
+  TreeAggregator<std::monostate, Result, MessageTraits{kRequestTraits.protocol, kRequestTraits.index + 1}> results_;
 };
 
 }  // namespace nudge

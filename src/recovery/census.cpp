@@ -70,6 +70,7 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
              [&dispatcher](auto run, auto complete) {
                dispatcher.submit_job({std::move(run), std::move(complete)});
              }),
+      reports_(context.messenger, tree_, {.on_root_update = [this](std::monostate) { assign_tiles(); }}),
       order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
                   std::bind_front(&Census::select_child_result, this)),
       listing_wave_(context.messenger, tree_, [this](std::monostate, const auto& callback) {
@@ -77,7 +78,6 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
         callback(CensusListing{{activations.begin(), activations.end()}});
       }) {
   Messenger& messenger = context.messenger;
-  messenger.subscribe<CensusReport>([this](NodeId, CensusReport report) { add_report(std::move(report)); });
   messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
   messenger.subscribe<CensusComplete>([this](NodeId, const CensusComplete&) { complete_census(); });
 }
@@ -88,9 +88,8 @@ void Census::on_view(const ViewPointer& view) {
   base_step_ = std::max(view->get_base_step(), last_commit_.step);
   tree_ = find_tree_position(*view, self);
   loader_.on_view(base_step_ > view->get_base_step());
-  report_ = {};
+  reports_.on_view();
   own_activations_.clear();
-  missing_report_count_ = tree_.children.size() + 1;
   missing_order_count_ = 1;
   has_paused_run_ = false;
   trial_.cancel_trial();
@@ -141,15 +140,13 @@ void Census::report_records(CensusReport report) {
 }
 
 void Census::add_report(CensusReport report) {
-  NUDGE_CHECK(missing_report_count_ > 0);  // Each child reports once per epoch.
-  if (report.table.is_newer_than(report_.table)) report_.table = std::move(report.table);
-  report_.newest_step = std::max(report_.newest_step, report.newest_step);
-  std::ranges::move(report.entries, std::back_inserter(report_.entries));
-  report_.trial.merge_result(report.trial);
-  if (--missing_report_count_ > 0) return;
-  if (tree_.parent) return context_.messenger.send(*tree_.parent, std::exchange(report_, {}));
+  reports_.set_own_report({}, std::move(report));
+  reports_.forward_reports();
+}
+
+void Census::assign_tiles() {
   const PlannerContext planner_context{context_.platform, context_.application, view_};
-  order_wave_.start_wave(recover_tiles(planner_context, base_step_, std::exchange(report_, {}), allows_lattice_),
+  order_wave_.start_wave(recover_tiles(planner_context, base_step_, reports_.merge_reports({}), allows_lattice_),
                          [this](const CensusTally& tally) {
                            tally_ = tally;
                            check_tally();
@@ -178,7 +175,8 @@ std::vector<CensusEntry> Census::list_own_entries(const CensusResult& result) co
 }
 
 void Census::order_reruns(const CensusResult& result, OrderWave::ResultCallback on_tally) {
-  NUDGE_CHECK(missing_report_count_ == 0 && missing_order_count_ == 1);
+  NUDGE_CHECK(reports_.find_reports({}) != nullptr && missing_order_count_ == 1);
+  reports_.close_round({});
   callbacks_.on_table(result.table);
   std::map<NodeId, std::vector<CensusEntry>> lost_entries;
   for (const CensusEntry& entry : list_own_entries(result)) {

@@ -37,8 +37,9 @@ class Census {
   using ListingWave = TreeWave<std::monostate, CensusListing, MessageTraits{Protocol::kRecovery, 8}>;
 
   void report_records(CensusReport report);
-  /// Takes the report of this node or of a child's subtree, and sends their union up once it has all.
   void add_report(CensusReport report);
+  /// On the root, once all members have reported.
+  void assign_tiles();
   [[nodiscard]] CensusResult select_child_result(const CensusResult& result, NodeId child) const;
   [[nodiscard]] std::vector<CensusEntry> list_own_entries(const CensusResult& result) const;
   void order_reruns(const CensusResult& result, OrderWave::ResultCallback on_tally);
@@ -61,11 +62,10 @@ class Census {
 
   ViewPointer view_;
   TreePosition tree_;
+  TreeAggregator<std::monostate, CensusReport, MessageTraits{Protocol::kRecovery, 3, Lane::kHalo}> reports_;
   OrderWave order_wave_;
   ListingWave listing_wave_;
-  CensusReport report_;
   std::map<PatchId, ActivationSummary> own_activations_;  ///< Of the base step's successor.
-  std::size_t missing_report_count_ = 0;                  ///< Of the children and this node.
   std::size_t missing_order_count_ = 0;                   ///< Acknowledgements, plus one until all orders are sent.
   std::function<void()> on_orders_done_;
   CensusTally tally_;  ///< On the root.

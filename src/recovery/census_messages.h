@@ -29,12 +29,18 @@ struct CensusEntry {
 
 /// Up the tree, once per member, for its subtree. It omits the activations that their owners hold.
 struct CensusReport {
-  static constexpr MessageTraits kTraits{Protocol::kRecovery, 3, Lane::kHalo};
   TileTable table;   ///< The newest.
   Step newest_step;  ///< Of any activation. Zero when a run starts or resumes.
   std::vector<CensusEntry> entries;
   TrialResult trial;
   NUDGE_FIELDS(table, newest_step, entries, trial)
+
+  void merge_result(const CensusReport& other) {
+    if (other.table.is_newer_than(table)) table = other.table;
+    newest_step = std::max(newest_step, other.newest_step);
+    entries.insert(entries.end(), other.entries.begin(), other.entries.end());
+    trial.merge_result(other.trial);
+  }
 };
 
 /// Down the tree, once per member, for its subtree.

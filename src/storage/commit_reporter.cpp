@@ -3,20 +3,6 @@
 namespace nudge {
 namespace {
 
-/// A node without patches may never report, so a parent does not wait longer than this for all of its children.
-constexpr Duration kForwardTimeout = std::chrono::milliseconds(20);
-
-StepReport merge_reports(Step step, const std::map<NodeId, StepReport>& reports) {
-  StepReport total{step};
-  for (const auto& [source, report] : reports) {
-    total.tally += report.tally;
-    total.work += report.work;
-    total.domain_count = std::min(total.domain_count, report.domain_count);
-    if (!total.reductions) total.reductions = report.reductions;
-  }
-  return total;
-}
-
 bool is_report_complete(const StepReport& total) {
   return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reductions;
 }
@@ -31,23 +17,26 @@ void prepend_checkpoint(const CommitRecord& checkpoint, CommitRecord& commit) {
 
 }  // namespace
 
+void StepReport::merge_result(const StepReport& other) {
+  step = other.step;
+  tally += other.tally;
+  work += other.work;
+  domain_count = std::min(domain_count, other.domain_count);
+  if (!reductions) reductions = other.reductions;
+}
+
 CommitReporter::CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal)
     : context_(context),
       on_proposal_(std::move(on_proposal)),
       validator_(context, [this] { propose_complete_steps(); }),
-      forward_timer_(context.platform.clock, [this] {
-        for (auto& [step, aggregate] : aggregates_) {
-          if (!aggregate.is_forwarded) forward_report(step, aggregate);
-        }
-      }) {
-  context.messenger.subscribe<StepReport>(
-      [this](NodeId source, StepReport report) { add_report(source, std::move(report)); });
-}
+      reports_(context.messenger, context.tree,
+               {.on_root_update = std::bind_front(&CommitReporter::validate_step, this),
+                .accept_report = std::bind_front(&CommitReporter::accept_report, this)},
+               &context.platform.clock) {}
 
 void CommitReporter::on_view() {
-  aggregates_.clear();
+  reports_.on_view();
   validator_.on_view();
-  forward_timer_.cancel();
   proposed_step_ = context_.durable_step;
   proposed_checkpoint_ = logged_checkpoint_;
   on_commit();
@@ -56,7 +45,7 @@ void CommitReporter::on_view() {
 
 void CommitReporter::on_commit() {
   local_steps_.erase(local_steps_.begin(), local_steps_.upper_bound(context_.durable_step));
-  aggregates_.erase(aggregates_.begin(), aggregates_.upper_bound(context_.durable_step));
+  reports_.close_rounds_if([this](Step step) { return step <= context_.durable_step; });
   validator_.on_commit();
   if (context_.is_root()) propose_complete_steps();
 }
@@ -94,38 +83,30 @@ void CommitReporter::report_synced_steps(
     local.is_reported = true;
     local.report.step = step;
     local.report.work.summaries = validator_.create_local_report(step);
-    add_report(context_.messenger.get_self(), local.report);
+    reports_.set_own_report(step, local.report);
   }
+  reports_.forward_reports();
 }
 
-void CommitReporter::add_report(NodeId source, StepReport report) {
-  const Step step = report.step;
+bool CommitReporter::accept_report(Step step, NodeId child, const StepReport& report) {
+  if (step <= context_.durable_step) return false;
+  validator_.set_child_report(step, child, report.work.summaries);
+  return true;
+}
+
+void CommitReporter::validate_step(Step step) {
   if (step <= context_.durable_step) return;
-  Aggregate& aggregate = aggregates_[step];
-  if (source != context_.messenger.get_self()) validator_.set_child_report(step, source, report.work.summaries);
-  aggregate.reports[source] = std::move(report);
-  if (context_.is_root()) {
-    const StepReport total = merge_reports(step, aggregate.reports);
-    validator_.validate_total(step, total.work.summaries, is_report_complete(total));
-    return propose_complete_steps();
-  }
-  aggregate.is_forwarded = false;
-  if (aggregate.reports.size() > context_.tree.children.size()) return forward_report(step, aggregate);
-  forward_timer_.start_unless_pending(kForwardTimeout);
-}
-
-void CommitReporter::forward_report(Step step, Aggregate& aggregate) {
-  aggregate.is_forwarded = true;
-  if (!context_.tree.parent) return;
-  context_.messenger.send(*context_.tree.parent, merge_reports(step, aggregate.reports));
+  const StepReport total = reports_.merge_reports(step);
+  validator_.validate_total(step, total.work.summaries, is_report_complete(total));
+  propose_complete_steps();
 }
 
 void CommitReporter::propose_complete_steps() {
   report_violation();
   while (proposed_step_ < context_.control.get_settings().final_step) {
-    const auto next = aggregates_.find(context_.stored_steps.find_next(proposed_step_));
-    if (next == aggregates_.end() || !validator_.is_valid(next->first)) return;
-    StepReport total = merge_reports(next->first, next->second.reports);
+    const Step step = context_.stored_steps.find_next(proposed_step_);
+    if (reports_.find_reports(step) == nullptr || !validator_.is_valid(step)) return;
+    StepReport total = reports_.merge_reports(step);
     if (!is_report_complete(total)) return;
     const bool is_checkpoint = context_.stored_steps.is_checkpoint(total.step);
     // Members read the checkpoint when they begin an epoch, and must all get the same one for their census.

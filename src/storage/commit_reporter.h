@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "collective/tree_aggregator.h"
 #include "storage/context.h"
 #include "storage/messages.h"
 #include "storage/record_tally.h"
@@ -12,13 +13,14 @@ namespace nudge {
 
 /// All that a subtree has stored of a step so far. It replaces the subtree's previous report.
 struct StepReport {
-  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kStepReport);
   Step step;
   RecordTally tally;
   FinishedWork work;
   std::optional<std::vector<ReductionResult>> reductions;
   std::uint32_t domain_count = kReplicaCount;  ///< The fewest failure domains that hold one of the records.
   NUDGE_FIELDS(step, tally, work, reductions, domain_count)
+
+  void merge_result(const StepReport& other);
 };
 
 class CommitReporter {
@@ -45,13 +47,10 @@ class CommitReporter {
     bool is_finished = false;
     bool is_reported = false;
   };
-  struct Aggregate {
-    std::map<NodeId, StepReport> reports;  ///< Of the children and this node.
-    bool is_forwarded = false;
-  };
 
-  void add_report(NodeId source, StepReport report);
-  void forward_report(Step step, Aggregate& aggregate);
+  [[nodiscard]] bool accept_report(Step step, NodeId child, const StepReport& report);
+  /// On the root.
+  void validate_step(Step step);
   /// Fails the run if the next commit is invalid. So the commits before it are kept.
   void report_violation();
 
@@ -59,11 +58,10 @@ class CommitReporter {
   std::function<void(const StepReport&)> on_proposal_;
   StepValidator validator_;
   std::map<Step, LocalStep> local_steps_;
-  std::map<Step, Aggregate> aggregates_;
+  TreeAggregator<Step, StepReport, create_traits(StorageMessage::kStepReport)> reports_;
   Step proposed_step_;
   CommitRecord logged_checkpoint_;
   CommitRecord proposed_checkpoint_;
-  Timer forward_timer_;
 };
 
 }  // namespace nudge

@@ -1,0 +1,153 @@
+// Merges the members' reports on their way up the tree.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <ranges>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "collective/tree.h"
+#include "transport/messenger.h"
+
+namespace nudge {
+
+/// Each `Key` names a round. A source, which is this node or a child, reports all that its subtree has so far, and a
+/// later report replaces the earlier one. A node forwards the merged report once every awaited source has reported, and
+/// again after each change. Rounds last for one epoch.
+template <typename Key, typename Report, MessageTraits kReportTraits>
+class TreeAggregator {
+ public:
+  using Reports = std::map<NodeId, Report>;  ///< By source.
+
+  struct Callbacks {
+    /// On the root: the round has a new report. merge_reports gives the total so far.
+    std::function<void(const Key&)> on_root_update;
+    /// Returns false to drop a child's report. Optional.
+    std::function<bool(const Key&, NodeId child, const Report&)> accept_report;
+    /// Returns false to hold the round back, also beyond the timeout, until forward_reports is called. Optional.
+    std::function<bool(const Key&)> may_forward;
+    /// Optional if `Report` has merge_result(Report).
+    std::function<Report(const Key&, const Reports&)> merge_reports;
+  };
+
+  /// `tree` is this node's position in the current view, and must stay valid. Pass `clock` if members without patches
+  /// do not report: the root then gets every update, and the other nodes wait for at most kSourceTimeout of silence.
+  TreeAggregator(Messenger& messenger, const TreePosition& tree, Callbacks callbacks, Clock* clock = nullptr)
+      : messenger_(messenger), tree_(tree), callbacks_(std::move(callbacks)), clock_(clock) {
+    if (clock != nullptr) timer_.emplace(*clock, [this] { forward_reports(); });
+    messenger.subscribe<Message>([this](NodeId child, Message message) {
+      for (auto& [key, report] : message.reports) {
+        if (!callbacks_.accept_report || callbacks_.accept_report(key, child, report)) {
+          store_report(key, child, std::move(report));
+        }
+      }
+      forward_reports();
+    });
+  }
+
+  void on_view() {
+    rounds_.clear();
+    silent_sources_.clear();
+  }
+  /// Takes effect with the next forward_reports, so that several rounds can share a message.
+  void set_own_report(const Key& key, Report report) { store_report(key, messenger_.get_self(), std::move(report)); }
+
+  void forward_reports() {
+    std::vector<Key> due_keys;
+    for (auto& [key, round] : rounds_) {
+      if (!round.has_changed || (callbacks_.may_forward && !callbacks_.may_forward(key)) || !check_due(round)) continue;
+      round.has_changed = false;
+      due_keys.push_back(key);
+    }
+    if (due_keys.empty()) return;
+    if (!tree_.parent) return static_cast<void>(std::ranges::for_each(due_keys, std::ref(callbacks_.on_root_update)));
+    Message message;
+    for (const Key& key : due_keys) message.reports.emplace_back(key, merge_reports(key));
+    messenger_.send(*tree_.parent, message);
+  }
+
+  [[nodiscard]] auto list_keys() const { return std::views::keys(rounds_); }
+  /// Null if the round has no report.
+  [[nodiscard]] const Reports* find_reports(const Key& key) const {
+    const auto found = rounds_.find(key);
+    return found == rounds_.end() ? nullptr : &found->second.reports;
+  }
+  /// The round has a report.
+  [[nodiscard]] Report merge_reports(const Key& key) const {
+    const Reports& reports = rounds_.at(key).reports;
+    if constexpr (requires(Report total) { total.merge_result(total); }) {
+      Report total{};
+      for (const auto& [source, report] : reports) total.merge_result(report);
+      return total;
+    } else {
+      return callbacks_.merge_reports(key, reports);
+    }
+  }
+
+  /// `source` is no longer awaited. With a clock, that lasts only until it reports again.
+  void mark_silent(NodeId source) { silent_sources_.insert(source); }
+  /// For rounds that are over. The sources that had no part in them are marked silent.
+  void close_rounds_if(const std::function<bool(const Key&)>& predicate) {
+    std::erase_if(rounds_, [&](const auto& entry) {
+      if (!predicate(entry.first)) return false;
+      while (const std::optional<NodeId> source = timer_ ? find_awaited_source(entry.second) : std::nullopt) {
+        mark_silent(*source);
+      }
+      return true;
+    });
+  }
+  void close_round(const Key& key) {
+    close_rounds_if([&](const Key& other) { return other == key; });
+  }
+
+ private:
+  static constexpr Duration kSourceTimeout = std::chrono::milliseconds(20);
+
+  struct Message {
+    static constexpr MessageTraits kTraits = kReportTraits;
+    std::vector<std::pair<Key, Report>> reports;
+    NUDGE_FIELDS(reports)
+  };
+  struct Round {
+    Reports reports;
+    TimePoint timeout_time;
+    bool has_changed = false;
+  };
+
+  void store_report(const Key& key, NodeId source, Report report) {
+    if (timer_) silent_sources_.erase(source);
+    Round& round = rounds_[key];
+    round.reports.insert_or_assign(source, std::move(report));
+    round.has_changed = true;
+    if (timer_) round.timeout_time = clock_->get_time() + kSourceTimeout;
+  }
+
+  [[nodiscard]] std::optional<NodeId> find_awaited_source(const Round& round) const {
+    const auto is_awaited = [&](NodeId id) { return !round.reports.contains(id) && !silent_sources_.contains(id); };
+    if (is_awaited(messenger_.get_self())) return messenger_.get_self();
+    const auto child = std::ranges::find_if(tree_.children, is_awaited);
+    return child == tree_.children.end() ? std::nullopt : std::optional(*child);
+  }
+
+  /// Starts the timer if the round is not due yet.
+  bool check_due(const Round& round) {
+    if ((timer_ && !tree_.parent) || !find_awaited_source(round)) return true;
+    if (!timer_) return false;
+    const Duration delay = round.timeout_time - clock_->get_time();
+    if (delay > Duration::zero()) timer_->start_unless_pending(delay);
+    return delay <= Duration::zero();
+  }
+
+  Messenger& messenger_;
+  const TreePosition& tree_;
+  Callbacks callbacks_;
+  Clock* clock_;
+  std::optional<Timer> timer_;
+  std::map<Key, Round> rounds_;
+  std::set<NodeId> silent_sources_;
+};
+
+}  // namespace nudge
