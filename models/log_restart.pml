@@ -13,7 +13,10 @@
  *   MACHINE_COUNT, VOTER_COUNT   the machines, at most 6, and how many of them are the first voters
  *   MAX_ENTRY_COUNT              of all generations, with the first entry of each, at most 7
  *   MAX_FAULT_COUNT              of disk faults in one history
- *   LOST_DISKS, CORRUPT_LOGS     the kinds of disk faults
+ *   LOST_DISKS, CORRUPT_LOGS     kinds of disk faults
+ *   MAX_BACKUP_COUNT             how many of the faults may be a restored backup, which is known to be a copy
+ *   MAX_FAILED_VOTER_COUNT       adds the fault of an undetectable rollback to a snapshot, and allows a restart only if at
+ *                                most this many voters of the acknowledged or a later entry are absent or faulty
  *   RULE_OF_0_1                  counts the disks as release 0.1 did
  *   FIND_RESTART                 reports a restart that acknowledges an entry although MAX_FAULT_COUNT logs are lost
  */
@@ -25,6 +28,8 @@
 #define INTACT 0
 #define EMPTY 1
 #define CORRUPT 2
+#define BACKUP 3
+#define SNAPSHOT 4
 
 typedef Machine {
   byte last_entry;
@@ -44,6 +49,7 @@ byte entry_count;
 byte head[MAX_GENERATION_COUNT];
 byte generation_count;
 byte fault_count;
+byte backup_count;
 byte acknowledged_entry;
 bool has_restarted_after_faults;
 
@@ -66,7 +72,11 @@ hidden byte cursor, pass, entry, has_quorum, swapped;
 #define WAS_VOTER(m) CONTAINS(machines[m].voter_entries, entry)
 #define IS_PRESENT_VOTER(m) (WAS_VOTER(m) && CONTAINS(present, m))
 #define HAS_VOTER_DISK(m) (IS_PRESENT_VOTER(m) && machines[m].disk != EMPTY)
-#define HAS_INTACT_LOG(m) (IS_PRESENT_VOTER(m) && machines[m].disk == INTACT)
+#define HAS_ORIGINAL_LOG(m) (IS_PRESENT_VOTER(m) && (machines[m].disk == INTACT || machines[m].disk == SNAPSHOT))
+#define HAS_COPIED_LOG(m) (IS_PRESENT_VOTER(m) && machines[m].disk == BACKUP)
+#define HAS_INTACT_LOG(m) (HAS_ORIGINAL_LOG(m) || HAS_COPIED_LOG(m))
+#define IS_FAILED_VOTER(m) \
+  ((machines[m].voter_entries >> acknowledged_entry) != 0 && (!CONTAINS(present, m) || machines[m].disk != INTACT))
 
 #ifdef RULE_OF_0_1
 /* A corrupt log counted by its disk id, and up to 2 empty disks counted by their names. */
@@ -76,7 +86,9 @@ hidden byte cursor, pass, entry, has_quorum, swapped;
    (entry != 0 && COUNT(IS_PRESENT_VOTER) == COUNT(WAS_VOTER) && COUNT(HAS_VOTER_DISK) + 2 >= COUNT(WAS_VOTER)))
 #else
 #define IS_SUCCESSOR HAS_INTACT_LOG
-#define HAS_QUORUM (2 * COUNT(HAS_INTACT_LOG) > COUNT(WAS_VOTER))
+#define HAS_QUORUM \
+  (2 * COUNT(HAS_ORIGINAL_LOG) > COUNT(WAS_VOTER) || 2 * COUNT(HAS_COPIED_LOG) > COUNT(WAS_VOTER) || \
+   (entry != 0 && COUNT(HAS_INTACT_LOG) == COUNT(WAS_VOTER)))
 #endif
 
 inline append_entry(generation, parent) {
@@ -95,6 +107,14 @@ inline write_log(last, state, generation) {
   machines[machine].last_entry = last;
   machines[machine].disk = state;
   machines[machine].served_generation = generation
+}
+
+/* A disk fault that leaves any prefix of the log. */
+#define CAN_SHORTEN_LOG (group == 0 && fault_count < MAX_FAULT_COUNT && machines[machine].last_entry != 0)
+inline shorten_log(fault) {
+  select (prefix : 0 .. machines[machine].last_entry - 1);
+  prefix = (CONTAINS(ancestors[machines[machine].last_entry], prefix) -> prefix : 0);
+  d_step { write_log(prefix, fault, NO_GENERATION); fault_count++; backup_count = backup_count + (fault == BACKUP) }
 }
 
 /* An entry is acknowledged once all of its voters have synced it. */
@@ -126,6 +146,9 @@ inline restart_log() {
     fi
   }
   has_quorum = HAS_QUORUM;
+#ifdef MAX_FAILED_VOTER_COUNT
+  has_quorum = has_quorum && COUNT(IS_FAILED_VOTER) <= MAX_FAILED_VOTER_COUNT;
+#endif
   if
   :: has_quorum ->
     assert(CONTAINS(ancestors[entry], acknowledged_entry));
@@ -145,8 +168,8 @@ inline restart_log() {
 }
 
 #define SORT_KEY(m) \
-  (machines[m].voter_entries << 12 | machines[m].last_entry << 8 | machines[m].synced_generations << 4 | \
-   machines[m].served_generation << 2 | machines[m].disk)
+  (machines[m].voter_entries << 12 | machines[m].last_entry << 8 | machines[m].synced_generations << 5 | \
+   machines[m].served_generation << 3 | machines[m].disk)
 #define SWAP(field) \
   swapped = machines[cursor].field; \
   machines[cursor].field = machines[cursor - 1].field; \
@@ -197,11 +220,13 @@ init {
     :: group == 0 && fault_count < MAX_FAULT_COUNT -> d_step { write_log(0, EMPTY, NO_GENERATION); fault_count++ }
 #endif
 #ifdef CORRUPT_LOGS
-    /* Any prefix of the log stays readable. */
-    :: group == 0 && fault_count < MAX_FAULT_COUNT && machines[machine].last_entry != 0 ->
-      select (prefix : 0 .. machines[machine].last_entry - 1);
-      prefix = (CONTAINS(ancestors[machines[machine].last_entry], prefix) -> prefix : 0);
-      d_step { write_log(prefix, CORRUPT, NO_GENERATION); fault_count++ }
+    :: CAN_SHORTEN_LOG -> shorten_log(CORRUPT)
+#endif
+#ifdef MAX_BACKUP_COUNT
+    :: CAN_SHORTEN_LOG && backup_count < MAX_BACKUP_COUNT -> shorten_log(BACKUP)
+#endif
+#ifdef MAX_FAILED_VOTER_COUNT
+    :: CAN_SHORTEN_LOG -> shorten_log(SNAPSHOT)
 #endif
     :: machine == 0 && group == 0 && entry_count < MAX_ENTRY_COUNT && generation_count < MAX_GENERATION_COUNT ->
       select (present : 1 .. BIT(MACHINE_COUNT) - 1);

@@ -38,5 +38,18 @@ def test_one_surviving_disk_continues_on_new_nodes(start_cluster: Callable[..., 
     assert len(get_status(*connect_arguments)["nodes"]) == 3
 
 
+def test_restored_backup_does_not_complete_a_majority(start_cluster: Callable[..., LocalCluster],
+                                                      tmp_path: Path) -> None:
+    cluster = start_cluster(3, "--cost-scale", 8)
+    cluster.run.wait_for_lines(5)
+    cluster.stop_run()
+    restored_directory, lost_directory = (Path(node["data_dir"]) for node in cluster.nodes[1:])
+    shutil.copytree(restored_directory.rename(tmp_path / "backup"), restored_directory)
+    shutil.rmtree(lost_directory)
+    for index in range(3):
+        cluster.restart_node(index)
+    wait_until(lambda: "Copied, and possibly outdated: n01." in cluster.get_status()["reason"], "the run pauses")
+
+
 def test_directory_without_a_run_is_refused(tmp_path: Path) -> None:
     assert "holds no run" in run_recover(tmp_path, expected_code=1).stderr

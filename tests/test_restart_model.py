@@ -27,6 +27,16 @@ def test_no_history_lacks_an_acknowledged_entry(machine_count, voter_count, tmp_
     assert search_model(tmp_path, machine_count, voter_count, 2, "LOST_DISKS", "CORRUPT_LOGS") is None
 
 
+@pytest.mark.parametrize("machine_count, voter_count, fault_count", [(4, 3, 2), (5, 5, 1)])
+def test_one_restored_backup_never_rolls_the_log_back(machine_count, voter_count, fault_count, tmp_path):
+    assert search_model(tmp_path, machine_count, voter_count, fault_count, "LOST_DISKS", "MAX_BACKUP_COUNT=1") is None
+
+
+def test_snapshots_roll_the_log_back_only_if_three_voters_have_failed(tmp_path):
+    assert search_model(tmp_path, 4, 3, 2, "MAX_FAILED_VOTER_COUNT=2") is None
+    assert "acknowledged_entry" in search_model(tmp_path, 4, 3, 1, "MAX_FAILED_VOTER_COUNT=3")
+
+
 def test_five_voters_restart_without_two_disks(tmp_path):
     assert "has_restarted_after_faults" in search_model(tmp_path, 5, 5, 2, "LOST_DISKS", "FIND_RESTART")
 

@@ -102,6 +102,7 @@ void LogFile::replace_contents(const BufferChain& state, const BufferChain& reco
                   file->has_failed = static_cast<bool>(error);
                   file->synced_bytes = error ? 0 : size_bytes;
                   is_intact_ |= !error;
+                  is_copy_ &= file->has_failed;
                   for (const auto& append : std::exchange(file->deferred_appends, {})) append();
                   callback(!error);
                 });

@@ -35,7 +35,8 @@ class LogFile {
   using Callback = std::function<void(bool is_synced)>;
 
   /// `position` and `is_intact` describe the existing file.
-  LogFile(Disk& disk, LogPosition position, bool is_intact) : disk_(disk), position_(position), is_intact_(is_intact) {}
+  LogFile(Disk& disk, LogPosition position, bool is_intact)
+      : disk_(disk), position_(position), is_intact_(is_intact), is_copy_(disk.is_copy(kControlLogFileName)) {}
 
   /// Replaces the file with an encoded state, which may be empty, and the records after it, which end at `position`.
   /// Appends that still wait for the previous replacement are dropped, with their callbacks.
@@ -49,6 +50,8 @@ class LogFile {
   /// False until this incarnation has replaced the file, and after a failed write.
   [[nodiscard]] bool can_append() const { return replacement_ && !replacement_->has_failed; }
   [[nodiscard]] bool is_intact() const { return is_intact_; }
+  /// True until this incarnation has replaced a file that was copied here, and may therefore be outdated.
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
   /// Of the last write that was issued.
   [[nodiscard]] const LogPosition& get_position() const { return position_; }
 
@@ -69,6 +72,7 @@ class LogFile {
   Disk& disk_;
   LogPosition position_;
   bool is_intact_;
+  bool is_copy_;
   std::shared_ptr<Replacement> replacement_;
 };
 

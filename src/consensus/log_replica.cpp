@@ -186,7 +186,7 @@ void LogReplica::save_state(const ReplicatedState& state, std::function<void()> 
   // A state that has this incarnation as a member has all that was committed before the incarnation started.
   const bool is_member = state.find_member(messenger_.get_self()) != nullptr;
   const bool is_newer = state.position >= file_.get_position();
-  if (!(is_member ? is_newer || !core_ : is_newer && file_.is_intact())) return callback();
+  if (!(is_member ? is_newer || !core_ : is_newer && file_.is_intact() && !file_.is_copy())) return callback();
   is_file_of_server_ = false;
   file_.replace_contents(encode_state(state, false), {}, state.position,
                          [callback = std::move(callback)](bool /*is_synced*/) { callback(); });

@@ -55,6 +55,10 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
       survey_(messenger, options.join_addresses, std::move(has_run)),
       founding_time_(platform.clock.get_time() + (options.is_new_run ? Duration{} : 7 * options_.timeouts.tick / 5)) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
+  messenger.subscribe<RunNotice>([this](NodeId /*source*/, RunNotice notice) {
+    notice_address_ = std::move(notice.address);
+    notice_expiry_time_ = platform_.clock.get_time() + options_.timeouts.startup;
+  });
 }
 
 RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
@@ -186,6 +190,8 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
                     "when it returns. To found a new run instead, restart {}.",
                     *run_holder_name_, options_.name));
   }
+  if (platform_.clock.get_time() < notice_expiry_time_)
+    return announce_formation(fmt::format("{} is a voter of an existing run, and has not joined", notice_address_));
   const std::size_t expected_count = options_.expected_node_count;
   // No disk held a run when the nodes started, but those behind a partition may have founded one since.
   const bool has_node_quorum =
@@ -222,7 +228,7 @@ Bootstrapper::Delay Bootstrapper::check_restart(Joiners joiners, Joiners candida
   if (is_abandoned(joiners)) return std::nullopt;
   const VoterQuorum quorum = match_voters(latest.log, candidates);
   if (!quorum.is_sufficient()) return announce_pause(describe_lost_quorum(quorum, latest.holder.name));
-  // A directory that was restored from a backup looks intact, and only the absent nodes can reveal it.
+  // A file system that was rolled back to a snapshot looks intact, and only the absent nodes can reveal it.
   if (!quorum.is_complete() && 2 * joiners.size() < latest.log.member_count) {
     return announce_pause(fmt::format(
         "{} of the last epoch's {} nodes are reachable, and a restart without all voters needs half. {}",

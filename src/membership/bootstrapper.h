@@ -80,6 +80,8 @@ class Bootstrapper {
   std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out.
   /// The last joiner that had commits. It prevents a founding even after its join request has expired.
   std::optional<std::string> run_holder_name_;
+  Address notice_address_;  ///< Of the last RunNotice, which prevents a founding until it expires.
+  TimePoint notice_expiry_time_;
 };
 
 }  // namespace nudge

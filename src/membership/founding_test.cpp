@@ -1,6 +1,9 @@
 // A new run is founded when the nodes can tell that none exists, and never beside an existing one.
 #include <gmock/gmock.h>
 
+#include <array>
+#include <set>
+
 #include "consensus/stored_run.h"
 #include "membership/testing/control_cluster.h"
 
@@ -121,6 +124,38 @@ TEST(FoundingTest, TwoWipedSeedsAndAnyNumberOfNewNodesWaitForTheRun) {
     for (MachineIndex index = 2; index < node_count; ++index) cluster.start_node(index);
     EXPECT_EQ(cluster.recover_if_voters_are_lost(), node_count < 5);
     EXPECT_TRUE(cluster.wait_until_running(2 * node_count));
+  }
+}
+
+/// The seeds were replaced one at a time, so they are no failures, but all that a first start needs.
+TEST(FoundingTest, ReplacedSeedsReturnEmptyWhileAnyTwoMembersFail) {
+  constexpr MachineIndex kSeedCount = 3;
+  constexpr std::array kFailures{&Machine::kill, &Machine::cut_power, &Machine::pause};
+  for (const std::size_t member_count : {3, 5}) {
+    for (std::uint64_t seed = 0; seed < member_count * member_count * kFailures.size(); ++seed) {
+      SCOPED_TRACE(fmt::format("{} members, seed {}", member_count, seed));
+      ControlCluster cluster(
+          {.node_count = kSeedCount + member_count, .seed = seed, .step_interval = 200ms, .seed_count = kSeedCount});
+      cluster.get_node_options().expected_node_count = kSeedCount;
+      cluster.start_all_nodes();
+      for (MachineIndex index = 0; index < kSeedCount; ++index) {
+        ASSERT_TRUE(cluster.wait_until_running(kSeedCount + member_count - index));
+        cluster.get_machine(index).kill();
+        cluster.get_machine(index).get_volume().files.clear();
+      }
+      ASSERT_TRUE(cluster.wait_until_running(member_count));
+      cluster.get_simulator().run_for(5s + seed * 37ms);
+      const std::set<MachineIndex> failed_indexes{
+          static_cast<MachineIndex>(kSeedCount + seed % member_count),
+          static_cast<MachineIndex>(kSeedCount + seed / member_count % member_count)};
+      for (const MachineIndex index : failed_indexes)
+        std::invoke(kFailures.at(seed / member_count / member_count), cluster.get_machine(index));
+      cluster.start_nodes({0, 1, 2});
+      cluster.get_simulator().run_for(40s);
+      ASSERT_FALSE(HasFailure());
+      cluster.start_nodes({failed_indexes.begin(), failed_indexes.end()});
+      ASSERT_TRUE(cluster.wait_until_running(kSeedCount + member_count));
+    }
   }
 }
 

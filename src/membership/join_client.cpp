@@ -82,7 +82,8 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                       .known_epoch = state_ ? state_->epoch : Epoch{},
                       .member_epoch = member_epoch_,
                       .promised_generation = std::max(label_.promised_generation, replica_.get_generation()),
-                      .is_log_intact = replica_.is_log_intact()};
+                      .is_log_intact = replica_.is_log_intact(),
+                      .is_log_copied = replica_.is_log_copied()};
   // The history beside an intact log without a run is a copy of the archive's, from an interrupted founding.
   request.has_commits =
       latest ? latest->committed_step > Step{} : !request.is_log_intact && history_.get_last_step() > Step{};

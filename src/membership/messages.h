@@ -155,8 +155,10 @@ struct JoinRequest {
   Generation promised_generation;
   std::optional<LogSummary> log;  ///< Sent only while there is no coordinator.
   bool is_log_intact = false;     ///< The disk has every entry and promise that it has synced under its id.
+  bool is_log_copied = false;     ///< The log may be from a backup, and then only appears to be intact.
   bool has_commits = false;       ///< Also if only its commit history is readable.
-  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact, has_commits)
+  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact, is_log_copied,
+               has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.
@@ -222,6 +224,13 @@ struct SeedAnswer {
   std::uint32_t seed_index = 0;
   bool has_run = false;
   NUDGE_FIELDS(seed_index, has_run)
+};
+
+/// From each voter to the first seed, on every tick.
+struct RunNotice {
+  static constexpr MessageTraits kTraits = make_membership_traits(21);
+  Address address;  ///< Of the voter.
+  NUDGE_FIELDS(address)
 };
 
 struct Prepare {

@@ -44,12 +44,15 @@ std::string describe_quorum_remedy(const std::vector<Server>& absent_voters, con
 }
 
 std::string describe_lost_quorum(const VoterQuorum& quorum, const std::string& survivor_name) {
-  return fmt::format("the log has no quorum: a restart needs the intact logs of {} of its {} voters, and has {}.{} {}",
-                     quorum.get_majority_count(), quorum.configuration.size(), quorum.intact_ids.size(),
-                     quorum.lost_voters.empty()
-                         ? ""
-                         : fmt::format(" Empty, damaged or inconsistent: {}.", format_server_names(quorum.lost_voters)),
-                     describe_quorum_remedy(quorum.absent_voters, survivor_name));
+  const auto format_group = [](const char* label, const std::vector<Server>& voters) {
+    return voters.empty() ? "" : fmt::format(" {}: {}.", label, format_server_names(voters));
+  };
+  return fmt::format(
+      "the log has no quorum: a restart needs the intact logs of {} of its {} voters, and has {}.{}{} {}",
+      quorum.get_majority_count(), quorum.configuration.size(), quorum.intact_ids.size() - quorum.copied_voters.size(),
+      format_group("Empty, damaged or inconsistent", quorum.lost_voters),
+      format_group("Copied, and possibly outdated", quorum.copied_voters),
+      describe_quorum_remedy(quorum.absent_voters, survivor_name));
 }
 
 std::string describe_diverged_logs(const std::string& name, Step step, const std::string& latest_name,

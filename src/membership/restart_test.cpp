@@ -89,7 +89,41 @@ TEST(RestartTest, CommitHistoryDoesNotReviveTheConfigurationOfADamagedLog) {
   EXPECT_TRUE(cluster.wait_until_running(5));
 }
 
-TEST(RestartTest, TwoReplacedVotersAndARestoredDirectoryWaitForHalfOfTheMembers) {
+TEST(RestartTest, ReplacedVotersAndARestoredBackupWaitForTheNewestVoters) {
+  for (const MachineIndex node_count : {3, 5}) {
+    ControlCluster cluster({.node_count = node_count, .seed_count = node_count});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(node_count));
+    const MachineIndex replaced_count = node_count / 2;
+    Volume backup = cluster.get_machine(replaced_count).get_volume();
+    backup.files.at(kControlLogFileName).mark_as_copy();
+    for (MachineIndex index = 0; index < replaced_count; ++index) cluster.get_machine(index).kill();
+    cluster.start_nodes({node_count, node_count + 1, node_count + 2});
+    ASSERT_TRUE(cluster.wait_until_running(node_count + 3 - replaced_count));
+    cluster.get_simulator().run_for(3s);
+    cluster.cut_all_power();
+    cluster.get_machine(2).get_volume().files.clear();
+    cluster.get_machine(replaced_count).get_volume() = backup;
+    cluster.start_nodes({0, 1, 2});
+    cluster.get_simulator().run_for(100s);
+    EXPECT_THAT(cluster.get_status(0).reason, HasSubstr(fmt::format("possibly outdated: n0{}.", replaced_count)));
+    cluster.start_all_nodes();
+    EXPECT_TRUE(cluster.wait_until_running(node_count + 3));
+  }
+}
+
+TEST(RestartTest, CopiedClusterRestartsWithoutTwoOfFiveDirectories) {
+  ControlCluster cluster({.node_count = 5});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.cut_all_power();
+  for (const MachineIndex index : {0, 1, 2})
+    cluster.get_machine(index).get_volume().files.at(kControlLogFileName).mark_as_copy();
+  cluster.start_nodes({0, 1, 2});
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
+TEST(RestartTest, TwoReplacedVotersAndASnapshotWaitForHalfOfTheMembers) {
   ControlCluster cluster({.node_count = 7, .seed_count = 7});
   cluster.start_all_nodes();
   ASSERT_TRUE(cluster.wait_until_running(7));

@@ -28,6 +28,7 @@ class RootRole {
  private:
   void update_announcement();
   void advertise_coordinator(bool is_new);
+  void send_run_notice();
 
   Platform platform_;
   Messenger& messenger_;

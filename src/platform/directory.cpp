@@ -10,6 +10,8 @@
 #include <optional>
 #include <random>
 
+#include "platform/file_origin.h"
+
 namespace nudge {
 namespace {
 
@@ -160,6 +162,7 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   const std::filesystem::path temporary_path = directory_ / temporary_name;
   try {
     OpenFile file{create_file(directory_, temporary_name, access_)};
+    if (access_ == FileAccess::kPrivate) mark_file_as_original(file.handle.get_descriptor());
     write_chain(file, 0, data);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
     std::filesystem::rename(temporary_path, path);

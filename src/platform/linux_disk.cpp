@@ -8,6 +8,7 @@
 
 #include "platform/blocking_call.h"
 #include "platform/disk_thread.h"
+#include "platform/file_origin.h"
 #include "platform/file_system_info.h"
 #include "platform/host_lock.h"
 
@@ -45,6 +46,8 @@ class ReadOnlyDisk : public Disk {
       throw_error("cannot read {}: {}", (directory_ / name).string(), error.code().message());
     }
   }
+
+  bool is_copy(const std::string& name) override { return is_copied_file(directory_ / name); }
 
   void read(const std::string&, std::uint64_t, std::uint64_t, ReadCallback) override { refuse_operation(); }
   void write(const std::string&, std::uint64_t, BufferChain, WriteCallback) override { refuse_operation(); }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <fstream>
 
@@ -20,6 +21,23 @@ Buffer create_pattern(std::size_t size_bytes, unsigned seed) {
 }
 
 void expect_success(std::error_code error) { EXPECT_FALSE(error) << error.message(); }
+
+TEST(LinuxDisk, RecognizesCopiesOfAReplacedFile) {
+  const TemporaryDirectory directory;
+  if (::setxattr(directory.get_path().c_str(), "user.probe", "", 0, 0) != 0) GTEST_SKIP() << "needs user attributes";
+  EventLoop loop;
+  const auto disk = open_data_directory(loop, directory.get_path());
+  disk->replace("original", {create_pattern(10, 1)}, [&](std::error_code) { loop.stop(); });
+  loop.run();
+  const std::string command =
+      fmt::format("cd '{}' && cp original plain && cp --archive original exact && mv original moved",
+                  directory.get_path().string());
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  EXPECT_TRUE(disk->is_copy("plain"));
+  EXPECT_TRUE(disk->is_copy("exact"));
+  EXPECT_FALSE(disk->is_copy("moved"));
+  EXPECT_FALSE(disk->is_copy("missing"));
+}
 
 TEST(LinuxDisk, AppliesAlignedAndUnalignedOperationsInOrder) {
   const TemporaryDirectory directory;

@@ -42,6 +42,8 @@ class SimulationRun {
   [[nodiscard]] RunTotals collect_totals();
 
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
+  /// Call before a fault removes stored records from the disk of `machine`.
+  void record_data_loss(Machine& machine) { inspector_->record_data_loss(machine); }
   [[nodiscard]] FaultInjector& get_fault_injector() { return injector_; }
   [[nodiscard]] Disruptions get_disruptions() const { return recorder_.get_disruptions(); }
 

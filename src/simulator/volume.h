@@ -20,12 +20,16 @@ class SimulatedFile {
   void write(std::uint64_t offset, const BufferChain& data);
   /// Inverts the byte at `offset`, which is below the file's size.
   void corrupt_byte(std::uint64_t offset);
+  /// As a restore from a backup does, unlike the rollback of a snapshot. See Disk::is_copy.
+  void mark_as_copy() { is_copy_ = true; }
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
 
  private:
   /// Makes `offset` the start of an extent if it lies inside one.
   void split_extent(std::uint64_t offset);
 
   std::map<std::uint64_t, Buffer> extents_;
+  bool is_copy_ = false;
 };
 
 /// Copy `files` for a snapshot, assign it for a stale disk and clear it for an empty one.

@@ -23,6 +23,9 @@ class VolumeReader : public Disk {
     if (file == volume_.files.end()) throw_error("cannot read {}: no such file", name);
     return file->second.read(offset, size);
   }
+  [[nodiscard]] bool is_copy(const std::string& name) override {
+    return volume_.files.contains(name) && volume_.files.at(name).is_copy();
+  }
   [[nodiscard]] std::uint64_t get_free_bytes() const override { return volume_.get_free_bytes(); }
 
   void read(const std::string& name, std::uint64_t /*offset*/, std::uint64_t /*size*/,

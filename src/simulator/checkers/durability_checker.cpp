@@ -70,7 +70,7 @@ void DurabilityChecker::check_export(Step step) {
   Simulator& simulator = cluster_.get_simulator();
   std::set<MachineIndex> excluded;
   for (MachineIndex index = 0; index < simulator.get_machine_count(); ++index) {
-    if (inspector_.has_lost_data(index)) excluded.insert(index);
+    if (inspector_.has_lost_data(index) && excluded.size() < kRequiredCopyCount - 1) excluded.insert(index);
   }
   SeededRandom random(step.value);
   while (excluded.size() < kRequiredCopyCount - 1) excluded.insert(random.draw_index(simulator.get_machine_count()));

@@ -28,6 +28,9 @@ class MachineTurnover {
   void run_events(std::size_t event_count) {
     wait_until_repaired();
     for (; event_count > 0 && !is_finished(); --event_count) {
+      for (Machine* machine : active_) {
+        if (!backups_.contains(machine) || random_.draw_boolean(0.2)) back_up_directory(*machine);
+      }
       const double choice = random_.draw_fraction();
       if (choice < 0.7) {
         retire_machines();
@@ -96,12 +99,23 @@ class MachineTurnover {
     const bool cuts_power = random_.draw_boolean(0.5);
     simulator_.log(LogLevel::kWarning, simulator_.get_time(), "turnover", "all machines stop");
     for (Machine* machine : active_) cuts_power ? machine->cut_power() : machine->kill();
-    for (Machine* machine : damaged) damage_log(*machine);
+    for (Machine* machine : damaged)
+      machine == damaged.front() && random_.draw_boolean(0.5) ? restore_directory(*machine) : damage_log(*machine);
     start_machines(draw_machines(active_, random_.draw_boolean(0.6) ? 0 : random_.draw_index(active_.size())));
     start_machines(damaged);
     start_machines(retired_);
     run_.run_for(random_.draw_log_uniform(3s, kMaxWaveGap));
     start_machines(active_);
+  }
+
+  void back_up_directory(Machine& machine) {
+    for (auto& [name, file] : (backups_[&machine] = machine.get_volume()).files) file.mark_as_copy();
+  }
+
+  void restore_directory(Machine& machine) {
+    log_event("is restored from a backup", machine);
+    run_.record_data_loss(machine);
+    machine.get_volume().files = backups_.at(&machine).files;
   }
 
   void damage_log(Machine& machine) {
@@ -176,6 +190,7 @@ class MachineTurnover {
   SeededRandom random_;
   Machines active_;
   Machines retired_;
+  std::map<const Machine*, Volume> backups_;
 };
 
 }  // namespace

@@ -1,0 +1,39 @@
+#include "platform/file_origin.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <optional>
+
+namespace nudge {
+namespace {
+
+constexpr const char* kBirthTimeAttribute = "user.nudge.birth_time";
+
+std::optional<std::int64_t> read_birth_time_ns(int descriptor, const char* path) {
+  struct statx status {};
+  if (::statx(descriptor, path, AT_EMPTY_PATH, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return std::nullopt;
+  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
+
+}  // namespace
+
+void mark_file_as_original(int descriptor) {
+  if (const std::optional<std::int64_t> time_ns = read_birth_time_ns(descriptor, ""))
+    ::fsetxattr(descriptor, kBirthTimeAttribute, &*time_ns, sizeof *time_ns, 0);
+}
+
+bool is_copied_file(const std::filesystem::path& path) {
+  const std::optional<std::int64_t> time_ns = read_birth_time_ns(AT_FDCWD, path.c_str());
+  if (!time_ns) return false;
+  std::int64_t marked_time_ns = 0;
+  if (::getxattr(path.c_str(), kBirthTimeAttribute, &marked_time_ns, sizeof marked_time_ns) < 0)
+    return errno != ENOTSUP;
+  return marked_time_ns != *time_ns;
+}
+
+}  // namespace nudge

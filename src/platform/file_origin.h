@@ -1,0 +1,14 @@
+// Distinguishes a file from its copies. An extended attribute holds the file's birth time, which no copy shares.
+#pragma once
+
+#include <filesystem>
+
+namespace nudge {
+
+/// Has no effect on a file system without birth times or user attributes.
+void mark_file_as_original(int descriptor);
+
+/// True if the file was never marked, or has the mark of another. False if it is missing or the file system can't tell.
+[[nodiscard]] bool is_copied_file(const std::filesystem::path& path);
+
+}  // namespace nudge
