@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// The throughput without repair is measured over this many steps, on the remaining nodes.
-constexpr double kBaselineStepCount = 20;
+constexpr double kBaselineStepCount = 40;
 
 struct RepairOptions {
   std::filesystem::path workload_path;
@@ -76,16 +76,30 @@ void measure_repair(const RepairOptions& options) {
   for (Machine* machine : find_closest_pair(cluster.list_running_machines())) machine->kill();
   wait_until(
       [&] { return cluster.get_newest_view()->get_size() == options.node_count - 2 && get_min_copies(cluster) == 0; });
-  const double two_copies_seconds = wait_until([&] { return get_min_copies(cluster) >= 2; }) - loss_time;
+  std::optional<double> two_copies_time;
+  const auto has_two_copies = [&] {
+    if (!two_copies_time && get_min_copies(cluster) >= 2) two_copies_time = to_seconds(simulator.get_time());
+    return two_copies_time.has_value();
+  };
+  const double recovered_time = wait_until([&] {
+    has_two_copies();
+    return cluster.get_acknowledged_step() > cluster.get_newest_view()->get_base_step();
+  });
+  const double recovered_step = get_step();
+  wait_until(has_two_copies);
   const double three_copies_seconds = wait_until([&] { return get_min_copies(cluster) == 3; }) - loss_time;
   const double repaired_time = wait_for_step(get_step() + 1);
   const double repaired_step = get_step();
   const double baseline_seconds = wait_for_step(repaired_step + kBaselineStepCount) - repaired_time;
+  const double step_seconds = baseline_seconds / (get_step() - repaired_step);
+  const auto compute_cost_percent = [&](double first_step, double first_time) {
+    return 100 * (1 - (repaired_step - first_step) * step_seconds / (repaired_time - first_time));
+  };
   fmt::print(
-      "simulated: 2 copies after {:.2f} s, 3 after {:.2f} s; steps/s: {:.3f} before the loss, {:.3f} during repair, "
-      "{:.3f} after it\n",
-      two_copies_seconds, three_copies_seconds, loss_step / loss_time,
-      (repaired_step - loss_step) / (repaired_time - loss_time), kBaselineStepCount / baseline_seconds);
+      "simulated: 2 copies after {:.2f} s, 3 after {:.2f} s; {:.0f} steps; repair costs {:.1f}% of the throughput, "
+      "and {:.1f}% with the recovery\n",
+      two_copies_time.value_or(0) - loss_time, three_copies_seconds, repaired_step - loss_step,
+      compute_cost_percent(recovered_step, recovered_time), compute_cost_percent(loss_step, loss_time));
 }
 
 }  // namespace

@@ -8,16 +8,39 @@ import os
 import signal
 import subprocess
 import tempfile
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from nudge_program import REPOSITORY, add_program_options, print_header, print_row, run_nudge
 
 TIMEOUT_S = 600
 # The throughput without repair is measured for this long, on the remaining nodes.
-BASELINE_DURATION_S = 5
+BASELINE_DURATION_S = 10
+# Steps that arrive closer together belong to one group of commits.
+MIN_COMMIT_GAP_S = 0.05
+
+
+class Commit(NamedTuple):
+    time_s: float
+    step: int
+
+
+def record_commits(step_lines: Iterable[str], commits: list[Commit]) -> None:
+    for line in step_lines:
+        commits.append(Commit(time.monotonic(), int(line.split()[1])))
+
+
+def find_next_commit(commits: list[Commit], time_s: float) -> Commit:
+    """Returns the first commit from `time_s` on that ends a group."""
+    return next(commit for commit, later in itertools.pairwise(commits)
+                if time_s <= commit.time_s < later.time_s - MIN_COMMIT_GAP_S)
+
+
+def compute_step_rate(first: Commit, last: Commit) -> float:
+    return (last.step - first.step) / (last.time_s - first.time_s)
 
 
 def list_segment_sizes(directory: Path) -> dict[str, int]:
@@ -32,8 +55,8 @@ def wait_until(condition: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
-def measure_repair(options: argparse.Namespace, directory: Path) -> list[float]:
-    """Returns the seconds to 2 and to 3 copies, and the steps per second during and after the repair."""
+def measure_repair(options: argparse.Namespace, directory: Path, commits: list[Commit]) -> dict[str, float]:
+    """`commits` grows while the cluster runs. The recovery ends with the first commit of the remaining nodes."""
 
     def get_status() -> dict[str, Any]:
         return dict(json.loads(run_nudge(options, "status", "--data-dir", directory, "--json")))
@@ -47,16 +70,25 @@ def measure_repair(options: argparse.Namespace, directory: Path) -> list[float]:
     sizes = {node["pid"]: list_segment_sizes(directory / node["name"]) for node in nodes}
     closest_pids = max(itertools.combinations(sizes, 2),
                        key=lambda pids: sum(size for name, size in sizes[pids[0]].items() if name in sizes[pids[1]]))
-    loss_step, loss_time = get_status()["committed_step"], time.monotonic()
+    commit_count = len(commits)
+    wait_until(lambda: len(commits) > commit_count and time.monotonic() - commits[-1].time_s > MIN_COMMIT_GAP_S)
+    last_healthy, loss_time = commits[-1], time.monotonic()
     for pid in closest_pids:
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: has_copies(2))
     two_copies_s = time.monotonic() - loss_time
     wait_until(lambda: has_copies(3))
-    repaired_step, three_copies_s = get_status()["committed_step"], time.monotonic() - loss_time
+    three_copies_s = time.monotonic() - loss_time
     time.sleep(BASELINE_DURATION_S)
-    return [two_copies_s, three_copies_s, (repaired_step - loss_step) / three_copies_s,
-            (get_status()["committed_step"] - repaired_step) / BASELINE_DURATION_S]
+    commit_count = len(commits)
+    wait_until(lambda: len(commits) > commit_count + 8)
+    recovered, repaired, last = (find_next_commit(commits, loss_time + delay_s)
+                                 for delay_s in (MIN_COMMIT_GAP_S, three_copies_s, three_copies_s + BASELINE_DURATION_S))
+    baseline_rate = compute_step_rate(repaired, last)
+    return {"s to 2 copies": two_copies_s, "s to 3 copies": three_copies_s, "steps": repaired.step - last_healthy.step,
+            "cost of repair, %": 100 * (1 - compute_step_rate(recovered, repaired) / baseline_rate),
+            "with recovery, %": 100 * (1 - compute_step_rate(last_healthy, repaired) / baseline_rate),
+            "steps/s afterwards": baseline_rate}
 
 
 def main() -> None:
@@ -70,13 +102,17 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.scratch_dir) as scratch:
         command = [options.program, "run", options.workload, "--nodes", str(options.nodes), "--steps", "1000000",
                    "--cost-scale", options.cost_scale, "--data-dir", scratch]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as run:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as run:
+            commits: list[Commit] = []
+            reader = threading.Thread(target=record_commits, args=(run.stdout, commits))
+            reader.start()
             try:
-                results = measure_repair(options, Path(scratch))
+                results = measure_repair(options, Path(scratch), commits)
             finally:
                 run.terminate()
-    print_header(["s to 2 copies", "s to 3 copies", "steps/s during repair", "steps/s after it"])
-    print_row([f"{value:.2f}" for value in results])
+                reader.join()
+    print_header(list(results))
+    print_row([f"{value:.2f}" for value in results.values()])
 
 
 if __name__ == "__main__":

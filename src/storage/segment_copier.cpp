@@ -7,16 +7,18 @@ namespace {
 
 /// The share of a node's core time that it spends on sending repairs. It receives about as much.
 constexpr double kRepairCpuFraction = 0.04;
-constexpr double kMinRepairBytesPerSecond = 12 << 20;
+/// Reading, verifying and writing a byte take about this long, however cheap the link is.
+constexpr double kMinRepairCpuSecondsPerByte = 1.2e-9;
+constexpr double kMinRepairBytesPerSecond = 10 << 20;
 constexpr double kMaxRepairBytesPerSecond = 128 << 20;
 
 /// Data with one copy is worth more than throughput, and is a small part of a lost disk.
 double choose_bytes_per_second(const Platform& platform, RepairPriority priority) {
   if (priority == RepairPriority::kSecondCopy) return kMaxRepairBytesPerSecond;
-  const LinkEstimate link = platform.network.get_link_estimate();
+  const double cpu_seconds_per_byte =
+      std::max(platform.network.get_link_estimate().cpu_seconds_per_byte, kMinRepairCpuSecondsPerByte);
   const double core_count = kRepairCpuFraction * static_cast<double>(platform.executor.get_worker_count());
-  const double seconds_per_byte = link.cpu_seconds_per_byte / core_count;
-  return 1 / std::clamp(seconds_per_byte, 1 / kMaxRepairBytesPerSecond, 1 / kMinRepairBytesPerSecond);
+  return std::clamp(core_count / cpu_seconds_per_byte, kMinRepairBytesPerSecond, kMaxRepairBytesPerSecond);
 }
 
 }  // namespace
@@ -52,7 +54,7 @@ void SegmentCopier::copy_next_window() {
     next_offset_ = 0;
   }
   unfinished_batch_count_ = batches.size();
-  next_window_time_ = context_.platform.clock.get_time();
+  window_delay_ = {};
   const CopySegment& order = current_order_.value();
   const double bytes_per_second = choose_bytes_per_second(context_.platform, order.priority);
   const auto send_batch = [this, segment = order.segment, target = order.target](Buffer bytes) {
@@ -61,7 +63,7 @@ void SegmentCopier::copy_next_window() {
     finish_batch(false);
   };
   for (const BatchLocation& batch : batches) {
-    next_window_time_ += from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / bytes_per_second);
+    window_delay_ += from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / bytes_per_second);
     store_.read_verified_batch(order.segment, batch, context_.bind_to_epoch(send_batch));
   }
 }
@@ -81,9 +83,7 @@ std::vector<BatchLocation> SegmentCopier::take_window() {
 void SegmentCopier::finish_batch(bool is_stored) {
   if (unfinished_batch_count_ == 0) return;
   if (!is_stored) current_order_.reset();
-  if (--unfinished_batch_count_ == 0) {
-    window_timer_.start(std::max<Duration>(next_window_time_ - context_.platform.clock.get_time(), {}));
-  }
+  if (--unfinished_batch_count_ == 0) window_timer_.start(window_delay_);
 }
 
 }  // namespace nudge

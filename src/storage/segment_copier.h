@@ -32,7 +32,8 @@ class SegmentCopier {
   std::optional<CopySegment> current_order_;
   std::uint64_t next_offset_ = 0;
   std::size_t unfinished_batch_count_ = 0;
-  TimePoint next_window_time_;
+  /// Follows the acknowledgement of a window, so that slow or busy disks and links lower the rate further.
+  Duration window_delay_{};
   Timer window_timer_;
 };
 
