@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -69,9 +70,13 @@ class OfflineReader::Source {
   explicit Source(Disk& disk) : disk_(disk), archived_steps_(list_archived_steps(disk)) {
     for (const FileInfo& file : disk.list_files()) {
       if (!is_segment_name(file.name) || file.name.find('/') != std::string::npos) continue;
-      unindexed_files_.push_back(file);
+      segment_files_.push_back(file);
     }
+    unindexed_files_ = segment_files_;
   }
+
+  [[nodiscard]] Disk& get_disk() const { return disk_; }
+  [[nodiscard]] const std::vector<FileInfo>& get_segment_files() const { return segment_files_; }
 
   /// Returns false if all were indexed already.
   bool index_all_segments() {
@@ -160,6 +165,7 @@ class OfflineReader::Source {
 
   Disk& disk_;
   std::vector<Step> archived_steps_;
+  std::vector<FileInfo> segment_files_;
   std::vector<FileInfo> unindexed_files_;
   std::vector<SegmentIndex> segments_;
   std::map<std::size_t, bool> is_intact_by_segment_;
@@ -243,7 +249,43 @@ StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
   return verification;
 }
 
+std::map<Step, OfflineReader::BatchTally> OfflineReader::tally_batches() const {
+  using SegmentCopies = std::vector<std::pair<Disk*, FileInfo>>;
+  std::map<std::string, SegmentCopies> copies_by_name;
+  for (const auto& source : sources_) {
+    for (const FileInfo& file : source->get_segment_files())
+      copies_by_name[file.name].emplace_back(&source->get_disk(), file);
+  }
+  const std::vector<std::pair<std::string, SegmentCopies>> segments(copies_by_name.begin(), copies_by_name.end());
+  std::map<Step, BatchTally> tallies;
+  std::mutex mutex;
+  run_in_parallel(std::thread::hardware_concurrency(), segments.size(), [&](std::size_t segment_index) {
+    std::map<std::tuple<std::uint64_t, Step, RecordSum>, std::uint32_t> copy_counts;  // By batch.
+    for (const auto& [disk, file] : segments[segment_index].second) {
+      std::optional<SegmentIndex> index = scan_segment(*disk, file);
+      if (!index) continue;
+      index->read_digests(*disk);
+      for (const BatchLocation& batch : index->get_batches()) {
+        if (batch.record_count > 0 &&
+            covers_extent(index->get_intact_extents(), {batch.offset, batch.get_end_offset()}))
+          ++copy_counts[{batch.offset, batch.step, {batch.record_count, batch.digest}}];
+      }
+    }
+    const std::scoped_lock lock(mutex);
+    for (const auto& [batch, copy_count] : copy_counts) {
+      BatchTally& tally = tallies[std::get<Step>(batch)];
+      tally.sum += std::get<RecordSum>(batch);
+      tally.min_copies = std::min(tally.min_copies, copy_count);
+    }
+  });
+  return tallies;
+}
+
 std::uint32_t OfflineReader::count_listed_copies(const CommitRecord& commit) {
+  if (!batch_tallies_) batch_tallies_ = tally_batches();
+  const BatchTally& tally = (*batch_tallies_)[commit.step];
+  if (tally.sum == RecordSum{commit.patch_count, commit.digest.low}) return tally.min_copies;
+  // Records are missing, were computed twice or are in an archive.
   index_all_segments();
   std::vector<CatalogPointer> catalogs;
   absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.

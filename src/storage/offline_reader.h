@@ -2,11 +2,13 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "storage/repair_plan.h"
 #include "storage/step_catalog.h"
 
 namespace nudge {
@@ -61,12 +63,19 @@ class OfflineReader {
 
  private:
   class Source;
+  /// Over the distinct batches of one step that have an intact listing on some disk.
+  struct BatchTally {
+    RecordSum sum;
+    std::uint32_t min_copies = std::numeric_limits<std::uint32_t>::max();
+  };
 
   /// Returns false if all were indexed already.
   bool index_all_segments();
   [[nodiscard]] OfflineStep load_step(Step step, const PatchRange& range);
+  [[nodiscard]] std::map<Step, BatchTally> tally_batches() const;
 
   std::vector<std::unique_ptr<Source>> sources_;
+  std::optional<std::map<Step, BatchTally>> batch_tallies_;
 };
 
 }  // namespace nudge

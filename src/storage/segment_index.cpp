@@ -3,6 +3,36 @@
 #include <algorithm>
 
 namespace nudge {
+namespace {
+
+/// Reads one file from front to back. If the ranges are close, as with small batches, one read serves many of them.
+class ReadAheadFile {
+ public:
+  ReadAheadFile(Disk& disk, const std::string& name) : disk_(disk), name_(name) {}
+
+  /// As read_or_return_empty.
+  [[nodiscard]] Buffer read_range(std::uint64_t offset, std::uint64_t size_bytes) {
+    const auto is_in_window = [&] { return offset + size_bytes <= window_offset_ + window_.size(); };
+    const std::uint64_t gap_bytes = offset - std::exchange(last_offset_, offset);
+    if (!is_in_window() && gap_bytes > 0 && 4 * gap_bytes <= kWindowBytes) {
+      window_offset_ = offset;
+      window_ = read_or_return_empty(disk_, name_, offset, size_bytes + kWindowBytes);
+    }
+    return is_in_window() ? window_.slice(offset - window_offset_, size_bytes)
+                          : read_or_return_empty(disk_, name_, offset, size_bytes);
+  }
+
+ private:
+  static constexpr std::uint64_t kWindowBytes = 96 << 10;
+
+  Disk& disk_;
+  const std::string& name_;
+  std::uint64_t last_offset_ = 0;
+  std::uint64_t window_offset_ = 0;
+  Buffer window_;
+};
+
+}  // namespace
 
 bool covers_extent(const std::vector<Extent>& extents, const Extent& extent) {
   return std::ranges::any_of(
@@ -47,9 +77,10 @@ void SegmentIndex::add_batch(const BatchLocation& batch) {
 }
 
 void SegmentIndex::read_digests(Disk& disk) {
+  ReadAheadFile reader(disk, file_name_);
   for (BatchLocation& batch : batches_) {
     if (batch.record_count == 0) continue;
-    const Buffer bytes = read_or_return_empty(disk, file_name_, batch.get_metadata_offset(), batch.metadata_bytes);
+    const Buffer bytes = reader.read_range(batch.get_metadata_offset(), batch.metadata_bytes);
     if (const std::optional<BatchMetadata> metadata = decode_batch_metadata(id_, batch, bytes)) {
       batch.digest = metadata->compute_digest();
     } else {
@@ -89,9 +120,9 @@ void SegmentIndex::rebuild_intact_extents() {
 
 std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file) {
   std::optional<SegmentIndex> index;
+  ReadAheadFile reader(disk, file.name);
   for (std::uint64_t offset = 0; offset < file.size_bytes;) {
-    const std::optional<BatchHeader> header =
-        decode_batch_header({read_or_return_empty(disk, file.name, offset, kBatchHeaderBytes)});
+    const std::optional<BatchHeader> header = decode_batch_header({reader.read_range(offset, kBatchHeaderBytes)});
     if (!header || header->location.offset != offset || header->location.get_end_offset() > file.size_bytes ||
         !file.name.ends_with(format_segment_name(header->segment))) {
       offset += kBatchAlignmentBytes;
