@@ -34,6 +34,7 @@ fi
 if [[ $(srun --help) == *--oom-kill-step* ]]; then step_options+=(--oom-kill-step=0); fi
 exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 "${step_options[@]}" "$program" node "$@" \
+  --default-scale "${SLURM_NTASKS:-$((SLURM_JOB_NUM_NODES * ${SLURM_NTASKS_PER_NODE:-1}))}" \
   --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" || exit_code=$?
 
 # srun returns the worst exit code of its tasks, so one killed task hides the outcome. A job that advanced the archive

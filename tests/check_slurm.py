@@ -10,16 +10,17 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, ProcessGroup, compute_reference,
-                             get_status, run_nudge, wait_until)
+from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, ProcessGroup,
+                             compute_reference, get_status, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
-from slurm_cluster import SlurmCluster
+from slurm_cluster import MAY_CREATE_CGROUPS, SlurmCluster
 
 
-def serve_slurm(processes: ProcessGroup, network: IsolatedNetwork | None = None) -> Iterator[SlurmCluster]:
+def serve_slurm(processes: ProcessGroup, network: IsolatedNetwork | None = None,
+                limits_memory: bool = False) -> Iterator[SlurmCluster]:
     with tempfile.TemporaryDirectory(prefix="nudge-slurm-") as directory:
         os.chmod(directory, 0o711)
-        cluster = SlurmCluster(processes, Path(directory), network)
+        cluster = SlurmCluster(processes, Path(directory), network, limits_memory)
         yield cluster
         cluster.cancel_jobs()
         processes.close()
@@ -31,7 +32,7 @@ def slurm(processes: ProcessGroup) -> Iterator[SlurmCluster]:
 
 
 @pytest.fixture
-def four_hosts(processes: ProcessGroup) -> Iterator[SlurmCluster]:
+def four_hosts(processes: ProcessGroup, request: pytest.FixtureRequest) -> Iterator[SlurmCluster]:
     """Hosts of 4 CPUs whose names do not resolve. Each has a second address, 10.214.0.(index + 1)."""
     if os.geteuid() != 0:
         pytest.skip("slurmd in a network namespace needs root")
@@ -39,8 +40,16 @@ def four_hosts(processes: ProcessGroup) -> Iterator[SlurmCluster]:
     for index, namespace in enumerate([*network.hosts, network.bridge]):
         namespace.run_ip_commands("link set lo up",
                                   f"address add 10.214.0.{index + 1}/24 dev {'eth0' if index < 4 else 'bridge0'}")
-    yield from serve_slurm(processes, network)
+    yield from serve_slurm(processes, network, **getattr(request, "param", {}))
     network.close()
+
+
+@pytest.fixture
+def secret_file(tmp_path: Path) -> Path:
+    path = tmp_path / "secret"
+    path.touch(mode=0o600)
+    path.write_text("0123456789abcdef" * 2)
+    return path
 
 
 def start_campaign(slurm: SlurmCluster, directory: Path, program: Path, *options: str) -> list[dict]:
@@ -59,6 +68,8 @@ def test_exclusive_hosts_get_one_node_each(four_hosts: SlurmCluster, options: li
     nodes = start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4", "--exclusive", *options)
     assert [(node["failure_domain"], node["address"].partition(":")[0]) for node in nodes] == [
         (f"h{index}", IsolatedNetwork.get_ip_address(index)) for index in range(4)]
+    lines = run_nudge("watch", "--archive", tmp_path / "archive").stdout.splitlines()
+    assert lines[:12] == compute_reference(SMALL_WORKLOAD, 4)
 
 
 def test_tasks_use_the_advertised_network_and_their_own_cores(four_hosts: SlurmCluster, tmp_path: Path) -> None:
@@ -72,12 +83,50 @@ def test_tasks_use_the_advertised_network_and_their_own_cores(four_hosts: SlurmC
     assert first_cores.isdisjoint(second_cores)
 
 
-def test_a_host_name_that_does_not_resolve_is_refused(four_hosts: SlurmCluster, tmp_path: Path) -> None:
-    (tmp_path / "secret").touch(mode=0o600)
-    (tmp_path / "secret").write_text("0123456789abcdef" * 2)
+def test_a_host_name_that_does_not_resolve_is_refused(four_hosts: SlurmCluster, secret_file: Path,
+                                                      tmp_path: Path) -> None:
     with pytest.raises(AssertionError, match="the name 'h0-ib' of the Slurm node h0 does not resolve"):
         four_hosts.run_command("srun", "--nodes=4", NUDGE, "node", SMALL_WORKLOAD, "--advertise", "%h-ib",
-                               "--data-dir", tmp_path, "--secret-file", tmp_path / "secret")
+                               "--data-dir", tmp_path, "--secret-file", secret_file)
+
+
+def test_bare_srun_does_not_take_the_scale_from_its_tasks(four_hosts: SlurmCluster, secret_file: Path,
+                                                          tmp_path: Path) -> None:
+    node = [NUDGE, "node", SMALL_WORKLOAD, "--archive", tmp_path / "archive", "--secret-file", secret_file]
+    with pytest.raises(AssertionError, match="a new run under srun needs --scale"):
+        four_hosts.run_command("srun", "--ntasks=8", *node, "--data-dir", tmp_path / "first")
+    four_hosts.run_command("srun", "--ntasks=8", *node, "--data-dir", tmp_path / "first", "--scale", 2, "--steps", 5)
+    four_hosts.run_command("srun", "--nodes=4", *node, "--data-dir", tmp_path / "second", "--steps", 12)
+    assert run_nudge("watch", "--archive", tmp_path / "archive").stdout.splitlines() == compute_reference(
+        SMALL_WORKLOAD, 2)
+
+
+def test_bare_srun_runs_a_program_that_ignores_the_scale(four_hosts: SlurmCluster, secret_file: Path,
+                                                         tmp_path: Path) -> None:
+    heat = BINARY_DIRECTORY / "heat"
+    four_hosts.run_command("srun", "--nodes=4", heat, "node", "--steps", 3, "--data-dir", tmp_path / "data",
+                           "--secret-file", secret_file)
+    expected = run_program(heat, "reference", "--steps", 3).stdout
+    assert run_nudge("watch", "--data-dir", tmp_path / "data").stdout == expected
+
+
+@pytest.mark.skipif(not MAY_CREATE_CGROUPS, reason="needs Slurm 24.11 or later and NUDGE_SLURM_CGROUPS=1")
+@pytest.mark.parametrize("four_hosts", [{"limits_memory": True}], indirect=True)
+def test_oom_kill_ends_only_one_node(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    # The last task ends up as a process whose memory grows until the kernel kills it.
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1$SLURM_PROCID" = node7 ] || exec {NUDGE} "$@"\n'
+                       f'setpriv --pdeathsig KILL {NUDGE} "$@" &\n'
+                       f'until [ -e {tmp_path}/trigger ]; do sleep 1; done\nexec tail /dev/zero\n')
+    wrapper.chmod(0o755)
+    assert len(start_campaign(four_hosts, tmp_path, wrapper, "--nodes=4", "--ntasks-per-node=2", "--mem=500M")) == 8
+    (tmp_path / "trigger").touch()
+    wait_until(lambda: "task 7: Out Of Memory" in (tmp_path / "job.log").read_text(), "srun reports the OOM kill")
+    archived_step = get_status("--archive", tmp_path / "archive")["committed_step"]
+    wait_until(lambda: get_status("--archive", tmp_path / "archive")["committed_step"] > archived_step + 20,
+               "the other nodes archive further steps")
+    status = four_hosts.run_command(NUDGE, "status", "--json", "--data-dir", *tmp_path.glob("scratch/*"))
+    assert [node["name"] for node in json.loads(status)["nodes"]] == [f"n0{rank}" for rank in range(7)]
 
 
 def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:

@@ -24,27 +24,32 @@ SlurmdSpoolDir={directory}/spool-%n
 SlurmctldPidFile={directory}/slurmctld.pid
 SlurmdPidFile={directory}/slurmd-%n.pid
 ProctrackType=proctrack/linuxproc
-TaskPlugin=task/none
+{task_settings}
 MpiDefault=none
 MailProg=/bin/true
 SelectType=select/cons_tres
-SelectTypeParameters=CR_CPU
 SchedulerParameters=sched_interval=1,batch_sched_delay=0
 SlurmdParameters=config_overrides
 ReturnToService=2
 {hosts}
 PartitionName=test Nodes=ALL Default=YES State=UP
 """
+UNLIMITED_TASKS = "TaskPlugin=task/none\nSelectTypeParameters=CR_CPU"
+MEMORY_LIMITED_TASKS = "TaskPlugin=task/cgroup\nTaskPluginParam=OOMKillStep\nSelectTypeParameters=CR_CPU_Memory"
+# Of an installation with bin/ and sbin/.
+SLURM_PREFIX = Path(os.environ.get("NUDGE_SLURM_PREFIX", "/usr"))
+MAY_CREATE_CGROUPS = "NUDGE_SLURM_CGROUPS" in os.environ
 
 
 class SlurmCluster:
-    def __init__(self, processes: ProcessGroup, directory: Path, network: IsolatedNetwork | None = None) -> None:
+    def __init__(self, processes: ProcessGroup, directory: Path, network: IsolatedNetwork | None = None,
+                 limits_memory: bool = False) -> None:
         """`directory` has a short path, for the socket, and all users may traverse it, as munged requires."""
         controller_port, daemon_port = (processes.reserve_address().rpartition(":")[2] for _ in range(2))
         self.command_prefix = network.bridge.get_command_prefix() if network else []
         if network:
             prefixes = {f"h{index}": host.get_command_prefix() for index, host in enumerate(network.hosts)}
-            hosts = [f"NodeName={name} NodeAddr={network.get_ip_address(index)} CPUs=4"
+            hosts = [f"NodeName={name} NodeAddr={network.get_ip_address(index)} CPUs=4 RealMemory=1024"
                      for index, name in enumerate(prefixes)]
         else:
             prefixes = {"localhost": []}
@@ -54,9 +59,12 @@ class SlurmCluster:
         configuration_path.write_text(CONFIGURATION.format(
             directory=directory, user=getpass.getuser(), controller_port=controller_port, daemon_port=daemon_port,
             controller_address=network.get_ip_address(len(prefixes)) if network else "127.0.0.1",
-            hosts="\n".join(hosts)))
+            hosts="\n".join(hosts), task_settings=MEMORY_LIMITED_TASKS if limits_memory else UNLIMITED_TASKS))
+        if MAY_CREATE_CGROUPS:
+            (directory / "cgroup.conf").write_text("IgnoreSystemd=yes\nConstrainRAMSpace=yes\nConstrainSwapSpace=yes\n")
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("SLURM")}
         self.environment["SLURM_CONF"] = str(configuration_path)
+        self.environment["PATH"] = f"{SLURM_PREFIX}/bin:{os.environ['PATH']}"
         for name in ("state", *(f"spool-{name}" for name in prefixes)):
             (directory / name).mkdir()
 
@@ -67,9 +75,10 @@ class SlurmCluster:
             "/usr/sbin/munged", "--foreground", f"--key-file={key_path}", f"--socket={directory}/munge.socket",
             f"--pid-file={directory}/munged.pid", f"--seed-file={directory}/munged.seed")
         munged.wait_for_output((directory / "munge.socket").exists, "munged listens")
-        processes.start_process(*self.command_prefix, "/usr/sbin/slurmctld", "-D", environment=self.environment)
+        processes.start_process(*self.command_prefix, SLURM_PREFIX / "sbin/slurmctld", "-D",
+                                environment=self.environment)
         for name, prefix in prefixes.items():
-            slurmd = processes.start_process(*prefix, "/usr/sbin/slurmd", "-D", "-N", name,
+            slurmd = processes.start_process(*prefix, SLURM_PREFIX / "sbin/slurmd", "-D", "-N", name,
                                              environment=self.environment)
         slurmd.wait_for_output(lambda: self.run_command("sinfo", "--noheader", "--format=%T") == "idle",
                                "the Slurm node is idle")

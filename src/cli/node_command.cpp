@@ -45,6 +45,8 @@ void bind_options(CLI::App& command, NodeConfig& config) {
   add_source_options(command, config.run.source);
   command.get_option("--nodes")->description("The number of nodes to wait for; by default the length of --join");
   command.get_option("--workers")->each([&config](const std::string&) { config.has_worker_count = true; });
+  command.add_option("--default-scale", config.default_scale, "The --scale of a new run; a resume ignores it")
+      ->check(require_integer(1));
   CLI::Option* listen = command.add_option("--listen", config.listen_address, "HOST:PORT; not needed under srun");
   listen->needs(command.add_option("--join", config.join_addresses, "HOST:PORT of some nodes, separated by commas")
                     ->delimiter(',')
@@ -121,7 +123,7 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
   }
   if (options.workload.scale) return true;
   const std::optional<RunIdentity> stored = find_stored_identity({config.data_directory, options.archive_directory});
-  options.workload.scale = stored ? find_scale(*stored) : options.node_count;
+  options.workload.scale = stored ? find_scale(*stored) : config.default_scale.value_or(options.node_count);
   return true;
 }
 
@@ -274,6 +276,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   // A bad workload is reported before any wait for other nodes.
   Workload workload = load_workload(workload_options, std::max<std::uint32_t>(kMinNodeCount, config.run.node_count),
                                     create_application);
+  if (arguments.listen_address.empty()) choose_slurm_scale(config, workload, create_application);
   const Buffer given_options = encode_shared_options(config.run);
   if (!complete_options(config, secret, state.signal_latch)) {
     fmt::print(stderr, "{}: stopped by a signal before a node of --join answered\n", config.name);

@@ -30,6 +30,7 @@ struct ProcessOptions {
 struct NodeConfig {
   RunOptions run;
   ProcessOptions process;
+  std::optional<std::uint64_t> default_scale;  ///< Of a new run without --scale. By default the node count.
   bool has_worker_count = false;
   Address listen_address;
   Address advertised_address;  ///< Where the other nodes reach this one. By default from listen_address.

@@ -12,6 +12,7 @@
 
 #include "base/hash.h"
 #include "cli/addresses.h"
+#include "client/stored_cluster.h"
 #include "membership/join_list.h"
 #include "platform/process_tuning.h"
 
@@ -150,6 +151,21 @@ void apply_slurm_environment(NodeConfig& config) {
   }
   // The remainder is zero where Slurm has bound each task to its own cores.
   config.first_core += get_number("SLURM_LOCALID") * config.run.worker_count % count_allowed_cores();
+}
+
+void choose_slurm_scale(NodeConfig& config, const Workload& workload, const ApplicationFactory& create_application) {
+  if (config.run.workload.scale || config.default_scale) return;
+  config.default_scale = 1;
+  if (find_stored_identity({config.data_directory, config.run.archive_directory})) return;
+  const auto describe_problem = [](const Workload& scaled) {
+    const Application& application = *scaled.application;
+    return std::tuple(application.get_initial_patch_count(), application.get_configuration(), scaled.final_step);
+  };
+  if (describe_problem(workload) == describe_problem(load_workload(config.run.workload, 1, create_application))) return;
+  throw_error(
+      "a new run under srun needs --scale, because the size of this problem depends on it and must not follow the "
+      "allocation. --scale {} matches the present task count",
+      config.run.node_count);
 }
 
 }  // namespace nudge
