@@ -6,7 +6,7 @@ UNITY_BUILD ?= ON
 DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
 DEMO_DIRECTORY = build/demo
 
-.PHONY: build run edge test lint test-asan test-tsan test-packaging test-planted-faults package benchmark
+.PHONY: build run edge test lint test-asan test-tsan test-packaging test-rootless test-planted-faults package benchmark
 
 # $(call build_preset,PRESET,BUILD_DIRECTORY,TARGET)
 build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) && \
@@ -56,8 +56,12 @@ test-tsan:
 # script under Slurm, whose Debian packages enable system services.
 test-packaging:
 	scripts/install-dependencies ci
-	$(call build_preset,release,build,nudge_program)
+	$(call build_preset,release,build,nudge_program heat)
 	$(call run_pytest,build) tests/outside_project/check_packages.py tests/check_slurm.py
+
+# Builds and checks the program without root, for glibc 2.28. RAFT_PREFIX has libraft. See docs/packaging.md.
+test-rootless:
+	scripts/check-rootless-build "$(RAFT_PREFIX)" $(JOBS)
 
 # Plants one-line faults in a copy of the tree, and checks that each fails its test. See docs/testing.md.
 test-planted-faults:

@@ -11,6 +11,8 @@ import pytest
 from cluster_harness import BINARY_DIRECTORY, REPOSITORY
 
 BUILD_TIMEOUT_S = 3600
+FLANG = "flang-new-19"
+NEEDS_FLANG = pytest.mark.skipif(not shutil.which(FLANG), reason="needs the packages flang-19 and libflang-19-dev")
 OUTSIDE_PROJECT = Path(__file__).resolve().parent
 EXAMPLE_NAMES = sorted(path.parent.name for path in REPOSITORY.glob("examples/*/CMakeLists.txt"))
 
@@ -63,6 +65,23 @@ def sdk_option(tmp_path: Path) -> str:
 
 def test_c_and_fortran_build_from_the_cpack_archive(sdk_option: str, tmp_path: Path) -> None:
     check_ring_programs(build_project(OUTSIDE_PROJECT, tmp_path, sdk_option))
+
+
+@NEEDS_FLANG
+def test_c_and_fortran_build_with_flang(sdk_option: str, tmp_path: Path) -> None:
+    check_ring_programs(build_project(OUTSIDE_PROJECT, tmp_path, sdk_option, f"-DCMAKE_Fortran_COMPILER={FLANG}"))
+
+
+@NEEDS_FLANG
+@pytest.mark.parametrize("name", ["fortran_wave", "particles"])
+def test_flang_shares_no_local_array_and_contracts_nothing(name: str, sdk_option: str, tmp_path: Path) -> None:
+    build_directory = build_project(REPOSITORY / "examples" / name, tmp_path, sdk_option,
+                                    f"-DCMAKE_Fortran_COMPILER={FLANG}", "-DCMAKE_Fortran_FLAGS=-O2 -march=native")
+    objects = list(build_directory.glob(f"CMakeFiles/{name}.dir/*.f*.o"))
+    assert "fmadd" not in run_command("objdump", "--disassemble", *objects).stdout
+    program, arguments = build_directory / name, [*tmp_path.glob(f"source/{name}.toml"), "--steps", 10]
+    cluster = run_command(program, "run", *arguments, "--nodes", 3, "--workers", 4, "--data-dir", tmp_path / "data")
+    assert cluster.stdout == run_command(program, "reference", *arguments).stdout != ""
 
 
 def test_c_and_fortran_build_from_a_git_url(tmp_path: Path) -> None:
