@@ -54,9 +54,14 @@ void PartialReduction::add_extrema(std::span<const double> values) {
   }
 }
 
+std::string describe_reduction(ReductionKey key) {
+  if (key.round == std::numeric_limits<std::uint64_t>::max())
+    return fmt::format("the reduction of the scalars of step {}", key.step);
+  return fmt::format("reduction round {} of step {}", key.round, key.step);
+}
+
 std::string describe_declaration_conflict(ReductionKey key) {
-  return fmt::format("patches declare different operators or lifetimes for reduction round {} of step {}", key.round,
-                     key.step);
+  return fmt::format("patches declare different operators or lifetimes for {}", describe_reduction(key));
 }
 
 }  // namespace nudge

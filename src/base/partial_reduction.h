@@ -64,6 +64,8 @@ class PartialReduction {
   std::vector<double> extrema_;
 };
 
+/// As in "reduction round 2 of step 7". The highest round is that of the scalars of a mesh program.
+[[nodiscard]] std::string describe_reduction(ReductionKey key);
 [[nodiscard]] std::string describe_declaration_conflict(ReductionKey key);
 
 }  // namespace nudge

@@ -120,9 +120,8 @@ std::string describe_duplicate_id(ActivationId id) {
 }
 
 std::string describe_missing_contribution(PatchId patch, ReductionKey key) {
-  return fmt::format(
-      "patch {} has not contributed to reduction round {} of step {}, which needs one contribution from every patch",
-      patch, key.round, key.step);
+  return fmt::format("patch {} has not contributed to {}, which needs one contribution from every patch", patch,
+                     describe_reduction(key));
 }
 
 }  // namespace nudge
