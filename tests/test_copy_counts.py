@@ -36,6 +36,7 @@ def test_status_counts_failure_domains_and_warns_of_a_shared_file_system(process
     status = start_nodes_in_domains(processes, tmp_path, domains)
     domain_count = len(set(domains))
     assert status["min_failure_domains"] == domain_count
+    assert status["copies_verified_within_s"] > 0
     warnings = "\n".join(status["warnings"])
     assert ("independent copies need 3" in warnings) == (domain_count < 3)
     assert ("n0, n1, n2 are on a file system shared between failure domains" in warnings) == (domain_count > 1)

@@ -200,6 +200,7 @@ def test_report_of_run_agrees_with_the_json_report(browser: webdriver.Chrome, da
         assert get_text(browser, "state") == "finished"
         assert [get_summary(browser, label) for label in ("Committed", "Fewest copies", "Nodes")] == ["40", "3", "3"]
         assert get_summary(browser, "Steals") == f"{report['migrations']:,}"
+        assert get_summary(browser, "Steals: tasks lent") == f"{report['tasks_lent']:,}"
         assert len(get_text(browser, "worst-nodes").splitlines()) == 1 + 3
 
 

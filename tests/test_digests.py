@@ -14,6 +14,7 @@ REPORT_KEYS = {
     "wall_s", "startup_s", "steps_committed", "steps_per_hour", "task_cpu_s", "lost_fraction", "idle_fraction",
     "overhead_fraction", "tasks_applied", "tasks_reexecuted", "steal_cpu_fraction_max", "migrations", "migrated_bytes",
     "kernels", "unprofitable_migrations", "remote_halo_fraction", "halo_task_wait_ms_p99", "commit_gap_s_median",
+    "tasks_lent",
     "commit_gap_s_max", "peak_rss_bytes_max", "peer_count_max", "is_storage_bottleneck",
 }
 

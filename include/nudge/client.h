@@ -42,6 +42,8 @@ struct ClusterStatus {
   std::map<std::string, std::uint64_t> consumers;    ///< The last step that each has read.
   std::string waiting_tasks;                         ///< What a stuck run's oldest tasks wait for.
   std::optional<std::uint32_t> min_failure_domains;  ///< That hold the copies of any saved step, if known.
+  /// Each copy that min_copies counts has been checked against its hashes within this time, if known.
+  std::optional<double> copies_verified_within_s;
 };
 
 struct CommittedStep {

@@ -82,12 +82,13 @@ struct BasicCounters {
   std::uint64_t migrations = 0;
   Bytes migrated_bytes = 0;
   std::uint64_t unprofitable_migrations = 0;
+  std::uint64_t tasks_lent = 0;
   Bytes stored_bytes = 0;  ///< Written to this node's disk.
   DurationHistogram halo_task_wait;
   Step computed_step;  ///< The newest step of which this node has finished an activation.
   std::map<std::string, KernelTime<Time>> kernel_times;  ///< The tasks_executed by kernel name.
   NUDGE_FIELDS(tasks_executed, tasks_reexecuted, task_cpu_time, steal_cpu_time, idle_times, migrations, migrated_bytes,
-               unprofitable_migrations, stored_bytes, halo_task_wait, computed_step, kernel_times)
+               unprofitable_migrations, tasks_lent, stored_bytes, halo_task_wait, computed_step, kernel_times)
 };
 using NodeCounters = BasicCounters<Duration, std::uint64_t>;
 

@@ -1,4 +1,6 @@
 // `status`: the state of a running or stopped cluster.
+#include <cmath>
+
 #include "cli/commands.h"
 #include "cli/run_identity.h"
 #include "cli/setting_options.h"
@@ -42,6 +44,7 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
       {"nodes", nodes},
       {"min_copies", status.min_copies ? Json(*status.min_copies) : Json()},
       {"min_failure_domains", status.min_failure_domains ? Json(*status.min_failure_domains) : Json()},
+      {"copies_verified_within_s", status.copies_verified_within_s ? Json(*status.copies_verified_within_s) : Json()},
       {"settings", format_settings_json(reply.settings)},
       {"origin", reply.variables.contains(kOriginVariable) ? Json::parse(reply.variables.at(kOriginVariable)) : Json()},
       {"consumers", status.consumers},
@@ -50,6 +53,12 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
       {"configuration", extract_configuration(reply.identity)},
       {"report", reply.epoch == Epoch{} ? Json() : build_report(reply.totals)}};
   fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+std::string describe_verification(const ClusterStatus& status) {
+  if (status.copies_verified_within_s)
+    return fmt::format("within the last {:.0f} s", std::ceil(*status.copies_verified_within_s));
+  return status.nodes.empty() ? "no; `nudge verify` reads them" : "not all since their nodes started";
 }
 
 void print_text(const ClusterStatus& status, const StatusReply& reply) {
@@ -68,6 +77,7 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   fmt::print("min_copies: {}\n", status.min_copies ? std::to_string(*status.min_copies) : "unknown");
   fmt::print("min_failure_domains: {}\n",
              status.min_failure_domains ? std::to_string(*status.min_failure_domains) : "unknown");
+  fmt::print("copies_verified: {}\n", describe_verification(status));
   if (reply.totals.step_count > 0) {
     fmt::print("steps_per_hour: {:.0f}\nlost_fraction: {:.3f}\n", compute_steps_per_hour(reply.totals),
                compute_lost_fraction(reply.totals));

@@ -124,6 +124,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   if (const std::optional<Redundancy> redundancy = node_.get_storage().get_redundancy()) {
     reply.min_copies = redundancy->min_copies;
     reply.min_failure_domains = redundancy->min_failure_domains;
+    if (redundancy->verification_age) reply.copies_verified_within_s = to_seconds(*redundancy->verification_age);
     reply.copy_warnings = redundancy->warnings;
   }
   if (!has_ended(reply.status.state)) {

@@ -196,6 +196,7 @@ StatusReply Cluster::get_status() {
       if (root_reply && root_reply->epoch == reply->epoch) {
         reply->min_copies = root_reply->min_copies;
         reply->min_failure_domains = root_reply->min_failure_domains;
+        reply->copies_verified_within_s = root_reply->copies_verified_within_s;
         reply->copy_warnings = root_reply->copy_warnings;
       }
     }

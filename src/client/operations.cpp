@@ -83,7 +83,8 @@ ClusterStatus describe_cluster(const StatusReply& reply) {
                        .min_copies = reply.min_copies,
                        .consumers = reply.consumers,
                        .waiting_tasks = reply.waiting_tasks,
-                       .min_failure_domains = reply.min_failure_domains};
+                       .min_failure_domains = reply.min_failure_domains,
+                       .copies_verified_within_s = reply.copies_verified_within_s};
   for (const Member& member : reply.members) {
     status.nodes.push_back(
         {member.name, member.address, member.failure_domain, member.worker_count, member.is_draining});

@@ -44,6 +44,10 @@ void write_status(MetricWriter& writer, const StatusReply& reply) {
     writer.add_metric("min_failure_domains", *reply.min_failure_domains,
                       "The fewest failure domains that hold any saved step.");
   }
+  if (reply.copies_verified_within_s) {
+    writer.add_metric("copies_verified_within_seconds", *reply.copies_verified_within_s,
+                      "Each counted copy has been checked against its hashes within this time.");
+  }
   writer.declare_metric("consumer_step", "The last step that a registered consumer has read.");
   for (const auto& [name, step] : reply.consumers) writer.add_sample("consumer", name, step);
 }
@@ -58,6 +62,7 @@ void write_totals(MetricWriter& writer, const RunTotals& totals) {
   writer.add_metric("process_cpu_seconds_total", to_seconds(totals.usage.process_cpu_time), "CPU time of all threads.");
   writer.add_metric("tasks_applied_total", totals.work.task_count, "Tasks whose effect is in the output.");
   writer.add_metric("tasks_reexecuted_total", counters.tasks_reexecuted, "Tasks run again after a failure.");
+  writer.add_metric("tasks_lent_total", counters.tasks_lent, "Tasks lent to idle nodes.");
   writer.add_metric("migrations_total", counters.migrations, "Patches moved between nodes.");
   writer.add_metric("migrated_bytes_total", counters.migrated_bytes, "Bytes of moved patches.");
   writer.add_metric("stored_bytes_total", counters.stored_bytes, "Bytes written to the nodes' disks.");

@@ -30,8 +30,9 @@ struct StatusReply {
   Step final_step;
   std::uint64_t member_count = 0;
   std::vector<Member> members;              ///< In rank order, up to the requested count.
-  std::optional<std::uint32_t> min_copies;  ///< Only the first member knows it, and the next two.
+  std::optional<std::uint32_t> min_copies;  ///< Only the first member knows it, and the next three.
   std::optional<std::uint32_t> min_failure_domains;
+  std::optional<double> copies_verified_within_s;
   std::vector<std::string> copy_warnings;
   std::vector<std::string> archive_warnings;
   std::vector<std::string> task_warnings;
@@ -47,8 +48,8 @@ struct StatusReply {
   Buffer shared_options;            ///< See ClientService.
   DiskId disk_id;                   ///< Of the answering node.
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
-               copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks, totals, identity, settings,
-               run_settings, variables, drained_ids, shared_options, disk_id)
+               copies_verified_within_s, copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks,
+               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id)
 };
 
 struct StatusRequest {

@@ -42,6 +42,7 @@ struct IntervalUsage {
   double worker_time_s = 0;
   std::array<double, kCauseCount> lost_times_s{};
   double migration_count = 0;
+  double lent_task_count = 0;
   Step computed_step;
   Step committed_step;
 
@@ -49,6 +50,7 @@ struct IntervalUsage {
     worker_time_s += other.worker_time_s;
     for (std::size_t cause = 0; cause < kCauseCount; ++cause) lost_times_s[cause] += other.lost_times_s[cause];
     migration_count += other.migration_count;
+    lent_task_count += other.lent_task_count;
     computed_step = std::max(computed_step, other.computed_step);
     committed_step = std::max(committed_step, other.committed_step);
     return *this;
@@ -62,7 +64,8 @@ struct IntervalUsage {
 IntervalUsage compute_usage(const CounterReading& earlier, const CounterReading& later, std::uint32_t worker_count,
                             double share) {
   IntervalUsage usage{.worker_time_s = share * worker_count * to_seconds(later.time - earlier.time),
-                      .migration_count = share * static_cast<double>(later.migrations - earlier.migrations)};
+                      .migration_count = share * static_cast<double>(later.migrations - earlier.migrations),
+                      .lent_task_count = share * static_cast<double>(later.tasks_lent - earlier.tasks_lent)};
   usage.lost_times_s.back() = usage.worker_time_s - share * to_seconds(later.task_cpu_time - earlier.task_cpu_time);
   for (std::size_t cause = 0; cause < kWaitCauses<Duration>.size(); ++cause) {
     const auto field = kWaitCauses<Duration>[cause].second;
@@ -160,6 +163,7 @@ Json build_window(const std::vector<NodeRow>& rows, const MemberCounts& counts, 
     column_list.push_back(
         {{"lost_fractions", list_cluster_fractions(column, counts, begin + index * width, begin + (index + 1) * width)},
          {"migrations_per_s", column.migration_count / to_seconds(width)},
+         {"lent_tasks_per_s", column.lent_task_count / to_seconds(width)},
          {"computed_step", total.computed_step.value},
          {"committed_step", total.committed_step.value}});
   }
@@ -251,27 +255,29 @@ Json build_dashboard_data(const DashboardSnapshot& snapshot) {
   for (const auto& [time, kind, name] : members.events) {
     events.push_back({{"time_s", to_seconds(time)}, {"kind", kEventNames.at(static_cast<int>(kind))}, {"name", name}});
   }
-  return {{"state", describe_run_state(snapshot)},
-          {"reason", cluster.status.reason},
-          {"waiting_tasks", cluster.waiting_tasks},
-          {"warnings", list_warnings(describe_cluster(cluster), cluster)},
-          {"is_simulated", snapshot.is_simulated},
-          {"snapshot_date_s", snapshot.is_simulated ? Json() : Json(to_unix_seconds(std::chrono::system_clock::now()))},
-          {"end_date_s", snapshot.end_date ? Json(to_unix_seconds(*snapshot.end_date)) : Json()},
-          {"elapsed_s", to_seconds(members.elapsed_time)},
-          {"committed_step", cluster.status.committed_step.value},
-          {"computed_step", computed_step.value},
-          {"final_step", cluster.final_step.value},
-          {"node_count", members.node_count - std::min(members.node_count, snapshot.silent_names.size())},
-          {"expected_node_count", members.node_count + members.missing_count},
-          {"missing_names", members.list_missing_names()},
-          {"silent_names", snapshot.silent_names},
-          {"events", std::move(events)},
-          {"min_copies", cluster.min_copies ? Json(*cluster.min_copies) : Json()},
-          {"report", build_report(cluster.totals)},
-          {"lost_time", divide_lost_time(cluster.totals)},
-          {"node_names", std::move(names)},
-          {"windows", build_windows(snapshot, rows)}};
+  return {
+      {"state", describe_run_state(snapshot)},
+      {"reason", cluster.status.reason},
+      {"waiting_tasks", cluster.waiting_tasks},
+      {"warnings", list_warnings(describe_cluster(cluster), cluster)},
+      {"is_simulated", snapshot.is_simulated},
+      {"snapshot_date_s", snapshot.is_simulated ? Json() : Json(to_unix_seconds(std::chrono::system_clock::now()))},
+      {"end_date_s", snapshot.end_date ? Json(to_unix_seconds(*snapshot.end_date)) : Json()},
+      {"elapsed_s", to_seconds(members.elapsed_time)},
+      {"committed_step", cluster.status.committed_step.value},
+      {"computed_step", computed_step.value},
+      {"final_step", cluster.final_step.value},
+      {"node_count", members.node_count - std::min(members.node_count, snapshot.silent_names.size())},
+      {"expected_node_count", members.node_count + members.missing_count},
+      {"missing_names", members.list_missing_names()},
+      {"silent_names", snapshot.silent_names},
+      {"events", std::move(events)},
+      {"copies_verified_within_s", cluster.copies_verified_within_s ? Json(*cluster.copies_verified_within_s) : Json()},
+      {"min_copies", cluster.min_copies ? Json(*cluster.min_copies) : Json()},
+      {"report", build_report(cluster.totals)},
+      {"lost_time", divide_lost_time(cluster.totals)},
+      {"node_names", std::move(names)},
+      {"windows", build_windows(snapshot, rows)}};
 }
 
 std::string format_dashboard_json(const Json& data) {

@@ -22,7 +22,8 @@ NodeTimeline record_timeline(const std::string& name, std::int64_t first_second,
                           .idle_times = {.halo_wait = second * 600ms},
                           .migrations = 3 * count,
                           .computed_step = Step{count + 2},
-                          .committed_step = Step{count}});
+                          .committed_step = Step{count},
+                          .tasks_lent = 5 * count});
   }
   return {name, 2, recorder.list_readings()};
 }
@@ -52,6 +53,7 @@ TEST(DashboardTest, KeepsThirtyDaysInBoundedMemoryWithoutLosingTime) {
       EXPECT_NEAR(column["lost_fractions"].front().get<double>(), 0.3, 1e-9);
       EXPECT_NEAR(column["lost_fractions"].back().get<double>(), 0.2, 1e-9);
       EXPECT_NEAR(column["migrations_per_s"].get<double>(), 3, 1e-9);
+      EXPECT_NEAR(column["lent_tasks_per_s"].get<double>(), 5, 1e-9);
     }
   }
 }

@@ -37,6 +37,8 @@ enum class StorageMessage : std::uint8_t {
   kListingWaveReply,
   kLookupRequest,
   kLookupReply,
+  kScrubWave,
+  kScrubWaveReply,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,

@@ -77,6 +77,38 @@ TEST(Repair, ScrubbingFindsAndRepairsCorruptHeaderAndData) {
   EXPECT_TRUE(cluster.commit_steps(1));
 }
 
+TEST(Repair, CorruptCopyIsNeverReportedAsVerifiedAfterItsCorruption) {
+  for (Duration delay = 1s; delay < 70s; delay += 7s) {
+    StorageCluster cluster(3, kRepairLayout);
+    Simulator& simulator = cluster.get_simulator();
+    simulator.run_for(delay / 3);
+    ASSERT_TRUE(cluster.commit_steps(3));
+    simulator.run_for(delay);
+    corrupt_segments(cluster.get_machine(1), 200);
+    // The repair fails, so the copy stays corrupt.
+    cluster.get_machine(1).get_volume().is_failing = true;
+    Redundancy redundancy;
+    for (Duration corruption_age{}; corruption_age < 100s; corruption_age += 100ms) {
+      redundancy = cluster.get_redundancy().value_or(Redundancy{});
+      ASSERT_TRUE(redundancy.min_copies < 3 || redundancy.verification_age >= corruption_age);
+      simulator.run_for(100ms);
+    }
+    EXPECT_EQ(redundancy.min_copies, 2);
+    EXPECT_LT(redundancy.verification_age.value_or(1h), 60s);
+  }
+}
+
+TEST(Repair, CopiesOfARestartedNodeAreUnverifiedUntilItHasScrubbedThem) {
+  StorageCluster cluster(3, kRepairLayout);
+  ASSERT_TRUE(cluster.commit_steps(3));
+  cluster.restart_node(1);
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.wait_for_min_copies(3));
+  const auto is_verified = [&] { return cluster.get_redundancy().value_or(Redundancy{}).verification_age.has_value(); };
+  EXPECT_FALSE(is_verified());
+  EXPECT_TRUE(cluster.get_simulator().run_until(is_verified, 60s));
+}
+
 TEST(Repair, CorruptRecordIsReadFromAnotherCopy) {
   StorageCluster cluster(6, kRepairLayout);
   ASSERT_TRUE(cluster.commit_steps(1));

@@ -23,9 +23,11 @@ Scrubber::Scrubber(Clock& clock, ReplicaStore& store, std::function<void()> on_c
     : clock_(clock),
       store_(store),
       on_corruption_(std::move(on_corruption)),
+      next_listing_time_(clock.get_time()),
       batch_timer_(clock, [this] { check_next_batch(); }),
       pass_timer_(clock, [this] { start_pass(); }) {
   for (const auto& [id, segment] : store.get_segments()) next_pass_[id] = 0;
+  if (next_pass_.empty()) verification_time_ = listing_time_ = next_listing_time_;
   pass_timer_.start(kFirstPassDelay);
 }
 
@@ -35,6 +37,7 @@ void Scrubber::prioritize_segment(const SegmentId& id) {
 
 void Scrubber::start_pass() {
   pass_ = std::exchange(next_pass_, {});
+  listing_time_ = std::exchange(next_listing_time_, clock_.get_time());
   double total_bytes = 0;
   for (const auto& [id, segment] : store_.get_segments()) {
     next_pass_[id] = 0;
@@ -74,6 +77,7 @@ void Scrubber::check_next_batch() {
       batch_timer_.start(delay);
     });
   }
+  verification_time_ = listing_time_;
   pass_timer_.start_unless_pending(kPassInterval);
 }
 

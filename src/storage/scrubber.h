@@ -14,6 +14,9 @@ class Scrubber {
 
   /// Checks the segment next, and faster, because a read of it has failed.
   void prioritize_segment(const SegmentId& id);
+  /// Every batch has been verified at or after this time: when it was written, or by a pass. Nothing until a pass has
+  /// read the segments that the disk had at the start.
+  [[nodiscard]] std::optional<TimePoint> get_verification_time() const { return verification_time_; }
 
  private:
   /// The offset at which the check of each segment continues.
@@ -32,6 +35,10 @@ class Scrubber {
   double pass_bytes_per_second_ = 0;
   /// A pass takes the segments that existed before the previous one, and so skips those that retention drops soon.
   Queue next_pass_;
+  /// When the segments of the next and of the current pass were listed.
+  TimePoint next_listing_time_;
+  std::optional<TimePoint> listing_time_;
+  std::optional<TimePoint> verification_time_;
   bool is_reading_ = false;
   Timer batch_timer_;
   Timer pass_timer_;

@@ -11,7 +11,7 @@
 #include "storage/pruner.h"
 #include "storage/record_source.h"
 #include "storage/record_writer.h"
-#include "storage/scrubber.h"
+#include "storage/scrub_survey.h"
 #include "storage/segment_copier.h"
 #include "storage/timeout_disk.h"
 
@@ -56,6 +56,7 @@ class NodeStorage final : public Storage {
     source_.on_view();
     copier_.on_view();
     auditor_.on_view();
+    scrub_survey_.on_view();
     archiver_.on_view();
     store_.delete_dropped_segments();
     flush_scheduler_.on_view();
@@ -114,7 +115,11 @@ class NodeStorage final : public Storage {
     source_.read_record(step, patch, callback);
   }
 
-  [[nodiscard]] std::optional<Redundancy> get_redundancy() const override { return auditor_.get_redundancy(); }
+  [[nodiscard]] std::optional<Redundancy> get_redundancy() const override {
+    std::optional<Redundancy> redundancy = auditor_.get_redundancy();
+    if (redundancy) redundancy->verification_age = scrub_survey_.get_verification_age();
+    return redundancy;
+  }
 
   void set_archive_deadline(TimePoint deadline) override { archiver_.set_retry_deadline(deadline); }
 
@@ -201,6 +206,7 @@ class NodeStorage final : public Storage {
   Auditor auditor_{context_, store_, [this] { copier_.discard_queued_orders(); }};
   PlacementRotator rotator_{context_, store_};
   Scrubber scrubber_{context_.platform.clock, store_, [this] { auditor_.request_audit(); }};
+  ScrubSurvey scrub_survey_{context_, scrubber_};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
   Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },
                  [this] { auditor_.request_audit(); }};

@@ -51,6 +51,8 @@ struct Redundancy {
   std::uint32_t min_copies = 0;
   std::uint32_t min_failure_domains = 0;
   std::vector<std::string> warnings;
+  /// Every counted copy was written or read back at most this long ago. Nothing while some are from an earlier process.
+  std::optional<Duration> verification_age;
 };
 
 /// A block of a record, or else its descriptor, has changed since it was hashed. The record's step never commits.

@@ -109,6 +109,7 @@ Json build_report(const RunTotals& totals) {
       {"stored_bytes_per_node_day", divide_or_zero(kSecondsPerDay * counters.stored_bytes, wall_s * totals.node_count)},
       {"tasks_applied", totals.work.task_count},
       {"tasks_reexecuted", counters.tasks_reexecuted},
+      {"tasks_lent", counters.tasks_lent},
       {"steal_cpu_fraction_max", divide_or_zero(to_seconds(totals.usage.steal_cpu_time_max), wall_s)},
       {"migrations", counters.migrations},
       {"migrated_bytes", convert_byte_count(counters.migrated_bytes)},

@@ -20,6 +20,7 @@ void combine_counters(BasicCounters<Time, Bytes>& target, const BasicCounters<So
   combine_field(target.migrations, source.migrations);
   combine_field(target.migrated_bytes, source.migrated_bytes);
   combine_field(target.unprofitable_migrations, source.unprofitable_migrations);
+  combine_field(target.tasks_lent, source.tasks_lent);
   combine_field(target.stored_bytes, source.stored_bytes);
   for (std::size_t index = 0; index < kWaitCauses<Time>.size(); ++index) {
     combine_field(target.idle_times.*kWaitCauses<Time>[index].second,

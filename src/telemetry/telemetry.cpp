@@ -180,9 +180,14 @@ void Telemetry::sample_usage() {
 
 void Telemetry::record_reading() {
   const NodeCounters& counters = sampled_counters_;
-  timeline_->add_reading({sources_.platform.clock.get_time().time_since_epoch(), counters.task_cpu_time,
-                          counters.idle_times, counters.migrations, std::max(counters.computed_step, committed_step_),
-                          committed_step_});
+  timeline_->add_reading({sources_.platform.clock.get_time().time_since_epoch(),
+                          counters.task_cpu_time,
+                          counters.idle_times,
+                          counters.migrations,
+                          std::max(counters.computed_step, committed_step_),
+                          committed_step_,
+                          {},
+                          counters.tasks_lent});
 }
 
 void Telemetry::flush_usage(bool is_last) {

@@ -21,6 +21,7 @@ CounterReading TimelineRecorder::accumulate_counters(const CounterReading& count
   }
   reading.task_cpu_time += counters.task_cpu_time - earlier->task_cpu_time;
   reading.migrations += counters.migrations - earlier->migrations;
+  reading.tasks_lent += counters.tasks_lent - earlier->tasks_lent;
   for (const auto& [cause, field] : kWaitCauses<Duration>) {
     reading.idle_times.*field += counters.idle_times.*field - earlier->idle_times.*field;
   }

@@ -19,7 +19,8 @@ struct CounterReading {
   Step computed_step;
   Step committed_step;
   Duration absent_time{};  ///< During which the node was frozen or no member.
-  NUDGE_FIELDS(time, task_cpu_time, idle_times, migrations, computed_step, committed_step, absent_time)
+  std::uint64_t tasks_lent = 0;
+  NUDGE_FIELDS(time, task_cpu_time, idle_times, migrations, computed_step, committed_step, absent_time, tasks_lent)
 };
 
 struct NodeTimeline {

@@ -130,12 +130,12 @@ function drawCauseChart(period) {
   attachTooltip(plot, column => describeCauses(period.columns[column].lost_fractions));
 }
 
-function drawStealChart(period) {
-  const plot = createPlot("steal-chart", period, CHART_HEIGHT / 2);
-  const rates = period.columns.map(column => column.migrations_per_s);
+function drawRateChart(id, period, key, unit) {
+  const plot = createPlot(id, period, CHART_HEIGHT / 2);
+  const rates = period.columns.map(column => column[key]);
   const getY = drawValueAxis(plot, 0, roundUp(Math.max(1, ...rates)), value => value.toLocaleString("en"));
   rates.forEach((rate, column) => plot.fillColumn(column, getY(rate), getY(0), "#7c5cbf"));
-  attachTooltip(plot, column => [`${rates[column].toFixed(1)} patches/s`]);
+  attachTooltip(plot, column => [`${rates[column].toFixed(1)} ${unit}/s`]);
 }
 
 function drawStepChart(period) {

@@ -68,14 +68,17 @@ function renderSummary() {
   const {report, node_count: nodeCount, expected_node_count: expectedCount} = data;
   const hasCommits = report.steps_committed > 0;
   const rate = hasCommits ? formatCount(report.steps_per_hour) : "–";
+  const ageSeconds = data.copies_verified_within_s;
+  const verification = ageSeconds === null ? "unverified" : `verified within ${Math.ceil(ageSeconds / 60)} min`;
   const entries = [
     [`Committed step, of ${formatCount(data.final_step)}`, formatCount(data.committed_step)],
     ["Computed step", formatCount(data.computed_step)],
     data.state === "paused" ? [`Steps per hour (mean ${rate})`, "0"] : ["Steps per hour, mean", rate],
     describeEnd(),
     ["Lost time", hasCommits ? formatPercent(report.lost_fraction) : "–"],
-    [`Steals (${formatCount(report.migrated_bytes / 1e6)} MB)`, formatCount(report.migrations)],
-    ["Fewest copies of a step", data.min_copies ?? "unknown"],
+    [`Steals: patches moved (${formatCount(report.migrated_bytes / 1e6)} MB)`, formatCount(report.migrations)],
+    ["Steals: tasks lent", formatCount(report.tasks_lent)],
+    [`Fewest copies of a step, ${verification}`, data.min_copies ?? "unknown"],
     ["Nodes", formatCount(nodeCount) + (nodeCount < expectedCount ? ` of ${formatCount(expectedCount)}` : "")],
   ];
   getElement("summary").replaceChildren(
@@ -131,7 +134,8 @@ function renderPage() {
   getElement("window").parentElement.hidden = data.windows.length < 2;
   renderNodes(period);
   drawCauseChart(period);
-  drawStealChart(period);
+  drawRateChart("steal-chart", period, "migrations_per_s", "patches");
+  drawRateChart("loan-chart", period, "lent_tasks_per_s", "tasks");
   drawStepChart(period);
   const isWholeRun = period === data.windows[0] && data.report.steps_committed > 0;
   const fractions = isWholeRun ? groupLostTime(data.lost_time) : period.lost_fractions;

@@ -1,0 +1,43 @@
+#include "storage/scrub_survey.h"
+
+#include <algorithm>
+
+namespace nudge {
+namespace {
+
+constexpr Duration kScrubSurveyInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+void ScrubSurvey::VerificationAge::merge_result(const VerificationAge& other) {
+  max_age = max_age && other.max_age ? std::max(max_age, other.max_age) : std::nullopt;
+}
+
+ScrubSurvey::ScrubSurvey(StorageContext& context, const Scrubber& scrubber)
+    : context_(context),
+      wave_(context.messenger, context.tree,
+            [this, &scrubber](bool /*request*/, auto callback) {
+              callback(VerificationAge{compute_age(scrubber.get_verification_time())});
+            }),
+      survey_timer_(context.platform.clock, [this] { start_survey(); }) {}
+
+void ScrubSurvey::on_view() {
+  verification_time_.reset();
+  survey_timer_.cancel();
+  if (context_.is_root()) start_survey();
+}
+
+std::optional<Duration> ScrubSurvey::get_verification_age() const { return compute_age(verification_time_); }
+
+void ScrubSurvey::start_survey() {
+  wave_.start_wave({}, [this, start_time = context_.platform.clock.get_time()](const VerificationAge& result) {
+    if (result.max_age) verification_time_ = start_time - *result.max_age;
+    survey_timer_.start(kScrubSurveyInterval);
+  });
+}
+
+std::optional<Duration> ScrubSurvey::compute_age(std::optional<TimePoint> time) const {
+  return time ? std::optional(context_.platform.clock.get_time() - *time) : std::nullopt;
+}
+
+}  // namespace nudge
