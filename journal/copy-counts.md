@@ -39,3 +39,6 @@ It still replaces only those behind the commit index: without a majority it coul
 
 A flipped bit counts as a copy until somebody reads it. At 2 MiB/s a pass over 60 GB took 8 hours, and every invocation began at the
 same segment, so short jobs never reached the rest. A pass now aims at an hour and starts at a random segment.
+
+`min_copies` still claimed more than anybody had checked. Counting only scrubbed copies would make it 0 for an hour after each resume, and would still be out of
+date a moment later. So the report now has the age of its evidence. Audit rounds run only after events, so a separate wave of one number collects it.

@@ -38,4 +38,7 @@ and indexes the rest only if the listing does not match the commit. Python's rea
 20,000 takes 0.44-0.84 s. Segments have no index of their own, so those few are still scanned whole.
 
 Python also ran `status` to learn the field names, which counts the copies of every step: 3.1 s on the long run. It now uses
-`status --configuration`. `status` itself is still that slow on a stopped run that kept 30,000 steps.
+`status --configuration`. `status` itself opened a file for each of 372,000 small reads, and merged every
+step's listings on one thread. It now reads ahead where batches are small, sums each distinct batch's record count and digest with a thread per
+segment, and lists only the steps whose sums differ from their commit. With 30,000 kept steps on a busy machine, a development build fell from
+9.3 s of CPU time to 1.6 s, and answers in 0.25 s. Counting from the headers alone would halve that, but duplicates could then hide a loss.

@@ -99,3 +99,27 @@ Voters with *newer* logs were counted for it. Raft's rule for votes was missing,
 |---|---|
 | 2 replaced voters and 1 restored directory look like 3 survivors of 5. | A restart without all voters needs half of the last epoch's nodes, which excludes this from 7 nodes on. "All but 2 nodes" would also cover 6, but then a lost rack needs an operator. |
 | Empty seeds that reach nobody look like a first start. | With one `--join` address, 2 lost disks and 2 new nodes founded a run before the survivor had noticed. Short lists now listen for 5 s. The coordinator announces itself to every seed that could found a run, and a second run that is behind fails when it hears of the first. |
+
+## Both cases were partly decidable
+
+We had called them undecidable without counting their failures. Counting gave one restored directory and a late start for the first. For the second it gave a single
+failure: only the coordinator announced the run, so three replaced seeds that returned empty in the second after its death founded a
+second run, with every survivor in reach. `ReplacedSeedsReturnEmptyWhileAnyTwoMembersFail` found that in its third case.
+
+| option for the founding | verdict |
+|---|---|
+| Always listen for 5 s | It removes a special case, but adds 4 s to every first start. Not built. |
+| Every voter sends a notice to the first seed | Chosen. One survives any 2 failures, and other seeds wait 10 s anyway. It costs that seed 10 small messages a second. |
+
+A log can't show that it is outdated, but the file system can show that it is a copy.
+
+| option for backups | verdict |
+|---|---|
+| The inode number in `control.id` | ext4 reuses numbers, and `rsync` leaves that unchanged file alone. |
+| The change time against a time in the log | It detects an overwrite in place too, but needs a tolerance for clocks and queued writes. |
+| The log's birth time in the log | It is known only after the file exists, so each replacement needs another sync. |
+| The log's birth time in an extended attribute | Chosen. It is set before the existing sync, and changes no format. |
+
+Ignoring copies would make every moved cluster need `recover`. So they count among themselves, or when no voter is missing. The model holds with one
+backup and a lost disk. With undetected snapshots it first seemed to fail at 2 failed voters, but the property had not counted a voter that was being added.
+The turnover campaign now restores a backup at some restarts. Of 200 simulated seeds, 2 resumed from an old step without the detection, and none with it.
