@@ -26,7 +26,7 @@ HardwareProfile get_medium_profile() {
 HardwareProfile get_slow_profile(std::size_t machine_count) {
   HardwareProfile profile = get_medium_profile();
   profile.packet_cpu_time = 350us;
-  profile.link_cpu_seconds_per_byte = 5e-9;
+  profile.link_cpu_seconds_per_byte = 7.5e-9;
   profile.measurable_link_cpu_fraction = 0.3;
   profile.cold_link_loss_probability = 0.004;
   profile.late_packet_probability = 0.05;
