@@ -19,7 +19,7 @@ constexpr Duration kBackoffPeriod = std::chrono::minutes(10);
 constexpr std::uint64_t kHandoverStepCount = 12;
 /// A handover has stalled if the median node is this idle, and no step ends, for this many rounds.
 constexpr double kStalledIdleFraction = 0.9;
-constexpr int kMaxStalledRoundCount = 2;
+constexpr int kMaxStalledRoundCount = 4;
 
 }  // namespace
 
@@ -38,12 +38,13 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
   if (handover_ && !view->find_rank(handover_->node)) handover_.reset();
   for (const Member& member : view->get_members()) {
     if (member.is_degraded() && !member.is_draining) degraded_nodes_.insert(member.id);
-    if (member.slow_resource == Resource::kLink && view_ && view_->find_rank(member.id) &&
+    // Writers replace a slow disk, so it delays no handover.
+    if (member.is_degraded() && member.slow_resource != Resource::kDisk && view_ && view_->find_rank(member.id) &&
         get_member(member.id).is_active())
       handover_ = Handover{member.id};
   }
   view_ = view;
-  analyzer_ = WaitAnalyzer(degraded_nodes_);
+  analyzer_.set_degraded_nodes(degraded_nodes_);
   requested_changes_.clear();
   request_timer_.cancel();
   indispensable_nodes_.clear();

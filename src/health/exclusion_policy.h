@@ -22,7 +22,7 @@ class ExclusionPolicy {
     int passed_round_count = 0;  ///< Less a penalty for each failed one.
     std::optional<TimePoint> readmission_time;
   };
-  /// Of the steps that a member with a slow link had begun when it was excluded.
+  /// Of the steps that a member had begun when it was excluded.
   struct Handover {
     NodeId node;
     Step computed_step;

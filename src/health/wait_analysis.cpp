@@ -29,6 +29,11 @@ double get_units_per_second(const Wait& wait) { return wait.delay > 0 ? wait.tim
 
 }  // namespace
 
+void WaitAnalyzer::set_degraded_nodes(std::set<NodeId> nodes) {
+  degraded_nodes_ = std::move(nodes);
+  for (const NodeId node : degraded_nodes_) records_.erase(node);
+}
+
 std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>& samples) {
   update_typical_node(samples);
   excesses_.clear();

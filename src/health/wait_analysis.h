@@ -22,8 +22,8 @@ class WaitAnalyzer {
   /// Rounds are this far apart.
   static constexpr Duration kRoundDuration = std::chrono::seconds(1);
 
-  /// The samples of `degraded_nodes` measure their probes.
-  explicit WaitAnalyzer(std::set<NodeId> degraded_nodes = {}) : degraded_nodes_(std::move(degraded_nodes)) {}
+  /// Their samples measure their probes.
+  void set_degraded_nodes(std::set<NodeId> nodes);
 
   /// Returns the active members that have by now cost more than their exclusion would, the most costly first.
   [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <ranges>
 
 namespace nudge {
@@ -12,9 +11,10 @@ constexpr double kBytesPerUnit = 256 << 10;
 constexpr Duration kClockDifferenceLifetime = std::chrono::seconds(30);
 constexpr std::size_t kReportedLinkCount = 2;
 /// The task slowdown is the median over this many peers, the most recently compared ones.
-constexpr std::size_t kComparedPeerCount = 3;
+constexpr std::size_t kComparedPeerCount = 5;
 /// Healthy processors differ by this much, and tile moves and loans absorb it.
 constexpr double kToleratedTaskSlowdown = 2.3;
+constexpr double kReadmittedTaskSlowdown = 1.8;
 
 }  // namespace
 
@@ -43,9 +43,10 @@ void WaitMeter::on_view(const ViewPointer& view) {
 }
 
 MessageTimes WaitMeter::create_message_times(NodeId destination) {
+  const Duration now = platform_.clock.get_time().time_since_epoch();
   const auto peer = peers_.find(destination);
-  return {platform_.clock.get_time().time_since_epoch(),
-          peer == peers_.end() ? std::nullopt : peer->second.min_clock_difference};
+  if (peer == peers_.end()) return {now};
+  return {now, peer->second.min_clock_difference, peer->second.fastest_message_bytes};
 }
 
 void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) {
@@ -55,11 +56,15 @@ void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64
   Peer& peer = peers_[source];
   if (clock_difference < peer.min_clock_difference.value_or(Duration::max())) {
     peer.min_clock_difference = clock_difference;
+    peer.fastest_message_bytes = static_cast<float>(size_bytes);
     peer.expiry_time = now + kClockDifferenceLifetime;
   }
   if (!times.min_clock_difference) return;
-  const Duration delay = std::max(clock_difference + *times.min_clock_difference, Duration::zero());
-  peer.messages.add_transfer(now - delay, now, size_bytes);
+  const double round_trip_seconds = std::max(to_seconds(clock_difference + *times.min_clock_difference), 0.0);
+  // If all messages in the opposite direction are large, most of the round trip is theirs.
+  const double own_bytes = kBytesPerUnit + static_cast<double>(size_bytes);
+  const double own_share = own_bytes / (own_bytes + times.fastest_message_bytes);
+  peer.messages.add_transfer(now - from_seconds(own_share * round_trip_seconds), now, size_bytes);
 }
 
 void WaitMeter::add_disk_write(TimePoint start_time, std::uint64_t size_bytes) {
@@ -70,19 +75,18 @@ void WaitMeter::add_task_times(NodeId peer, double own_seconds, double peer_seco
   if (own_seconds <= 0 || peer_seconds <= 0 || peer == platform_.process.get_node_id()) return;
   const double log_ratio = std::log(own_seconds / peer_seconds);
   Peer& record = peers_[peer];
-  record.log_task_ratio = std::midpoint(record.log_task_ratio.value_or(log_ratio), log_ratio);
-  record.comparison_number = ++comparison_count_;
+  if (std::exchange(record.comparison_time, platform_.clock.get_time()) < start_.time) record.comparison_count = 0;
+  record.log_task_ratio = std::lerp(record.log_task_ratio, log_ratio, 1.0 / ++record.comparison_count);
 }
 
 double WaitMeter::estimate_task_slowdown() const {
-  std::map<std::uint64_t, double, std::greater<>> log_ratios;
+  std::multimap<TimePoint, double, std::greater<>> log_ratios;
   for (const auto& [id, peer] : peers_) {
-    if (peer.log_task_ratio) log_ratios[peer.comparison_number] = *peer.log_task_ratio;
+    if (peer.comparison_count > 0) log_ratios.emplace(peer.comparison_time, peer.log_task_ratio);
   }
   std::vector<double> recent(kComparedPeerCount);
   std::ranges::copy(std::views::take(std::views::values(log_ratios), kComparedPeerCount), recent.begin());
-  const double slowdown = std::exp(compute_median(std::move(recent)));
-  return slowdown > kToleratedTaskSlowdown ? slowdown : 1;
+  return std::exp(compute_median(std::move(recent)));
 }
 
 WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio) {
@@ -96,7 +100,8 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
     const auto worker_count = static_cast<double>(platform_.executor.get_worker_count());
     return static_cast<float>(std::clamp(to_seconds(end.*time - start.*time) / seconds / worker_count, 0.0, 1.0));
   };
-  const double task_slowdown = estimate_task_slowdown();
+  double task_slowdown = estimate_task_slowdown();
+  if (task_slowdown < (probed_stall_ratio ? kReadmittedTaskSlowdown : kToleratedTaskSlowdown)) task_slowdown = 1;
   WaitSample sample{platform_.process.get_node_id(), compute_fraction(&Reading::idle_time),
                     compute_fraction(&Reading::storage_idle_time),
                     static_cast<float>(compute_fraction(&Reading::task_cpu_time) / task_slowdown)};

@@ -88,10 +88,12 @@ class WaitMeter final : public MessageObserver {
   struct Peer {
     /// See MessageTimes. It expires, because clocks drift.
     std::optional<Duration> min_clock_difference;
+    float fastest_message_bytes = 0;
     TimePoint expiry_time;
     TransferMeter messages;
-    std::optional<double> log_task_ratio;  ///< A moving average.
-    std::uint64_t comparison_number = 0;   ///< Of its last task.
+    TimePoint comparison_time;  ///< Of the last add_task_times.
+    int comparison_count = 0;   ///< In the same sample as that.
+    double log_task_ratio = 0;  ///< Their mean.
   };
 
   void add_link_waits(double seconds, WaitSample& sample);
@@ -101,7 +103,6 @@ class WaitMeter final : public MessageObserver {
   ViewPointer view_;
   Reading start_;
   std::map<NodeId, Peer> peers_;
-  std::uint64_t comparison_count_ = 0;
   double stall_ratio_ = 0;
   TransferMeter disk_writes_;
   Wait disk_wait_;

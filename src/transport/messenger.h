@@ -52,7 +52,8 @@ struct MessageTraits {
 struct MessageTimes {
   Duration send_time{};
   std::optional<Duration> min_clock_difference;  ///< Of the recent messages in the opposite direction.
-  NUDGE_FIELDS(send_time, min_clock_difference)
+  float fastest_message_bytes = 0;               ///< Of the message that had it.
+  NUDGE_FIELDS(send_time, min_clock_difference, fastest_message_bytes)
 };
 
 class MessageObserver {
