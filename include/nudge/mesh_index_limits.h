@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 namespace nudge::mesh {
 
@@ -47,7 +48,7 @@ inline thread_local constinit double* discarded_row = nullptr;
 
 // The index is passed as scalars: packing it into registers stalls callers that have just stored its elements.
 // A rule does not change while its view is valid, so the result depends on the arguments alone.
-[[nodiscard, gnu::const, gnu::cold]] bool is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept;
+[[nodiscard, gnu::const]] bool is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept;
 [[noreturn]] void throw_index_error(const AccessRule* rule, int i, int j, int k, int component);
 
 struct IndexRange {
@@ -71,6 +72,8 @@ struct IndexRanges {
   IndexRange j_range;
   IndexRange k_range;
 };
+
+inline constexpr IndexRange kAllIndices{std::numeric_limits<int>::min(), ~0U};
 
 /// Classes of offsets up to kMaxConstantOffset. An offset belongs to the set if any of its bits is in it.
 struct OffsetSet {
@@ -109,10 +112,10 @@ struct IndexLimits {
            is_index_valid(rule, i, j, k);
   }
 
-  IndexRanges included;
+  IndexRanges included{kAllIndices, kAllIndices, kAllIndices};
   IndexRanges excluded;                      ///< Only of an output: the cells of other tasks.
   OffsetSet invalid_offsets[kCellLoop + 1];  ///< By the kind of loop.
-  const AccessRule* rule = nullptr;          ///< If null, every index is accepted.
+  const AccessRule* rule = nullptr;          ///< If null, only the included indices are valid.
 };
 
 }  // namespace detail

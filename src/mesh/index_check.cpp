@@ -160,8 +160,8 @@ void SpeculationControl::run_kernel(const std::function<void(bool is_speculative
   state_.compare_exchange_strong(expected, take_violations() ? State::kExact : State::kSpeculative);
 }
 
-bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept {
-  return rule == nullptr || rule->allows_index({i, j, k});
+[[gnu::flatten]] bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept {
+  return rule != nullptr && rule->allows_index({i, j, k});
 }
 
 void detail::throw_index_error(const AccessRule* rule, int i, int j, int k, int component) {

@@ -31,29 +31,32 @@ double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_cou
   return edge[0] + std::copysign(std::max(std::abs(difference) - max_error / tolerance, 0.0), difference);
 }
 
-/// Divides the coarse cells of one field.
+/// Divides the coarse cells of one field along `AxisCount` axes.
+template <int AxisCount>
 class CellDivider {
  public:
+  static constexpr int kChildCount = 1 << AxisCount;
+
   CellDivider(const FieldSpec& field, const InputView& source, const FineSurroundings& surroundings)
       : field_(field), source_(source), surroundings_(surroundings) {
-    for (int axis = 0; axis < field.dimension_count; ++axis) {
-      if (field.is_divided(axis)) axes_[axis_count_++] = axis;
+    for (int axis = 0, slot = 0; axis < field.dimension_count; ++axis) {
+      if (field.is_divided(axis)) axes_[slot++] = axis;
     }
   }
 
   /// Writes those children of `cell` that lie in `box`.
   void divide_cell(const Index& cell, const OutputView& target, const Box& box) const {
     Index first_child = cell;
-    for (int slot = 0; slot < axis_count_; ++slot) first_child[axes_[slot]] *= 2;
-    std::array<double*, 8> addresses{};
-    for (int child = 0; child < 1 << axis_count_; ++child) {
+    for (int slot = 0; slot < AxisCount; ++slot) first_child[axes_[slot]] *= 2;
+    std::array<double*, kChildCount> addresses{};
+    for (int child = 0; child < kChildCount; ++child) {
       Index index = first_child;
-      for (int slot = 0; slot < axis_count_; ++slot) index[axes_[slot]] += child >> slot & 1;
+      for (int slot = 0; slot < AxisCount; ++slot) index[axes_[slot]] += child >> slot & 1;
       if (box.contains_index(index)) addresses[child] = target.get_address(index);
     }
     for (int component = 0; component < field_.component_count; ++component) {
-      const std::array<double, 8> values = compute_children(cell, first_child, component);
-      for (int child = 0; child < 1 << axis_count_; ++child) {
+      const std::array<double, kChildCount> values = compute_children(cell, first_child, component);
+      for (int child = 0; child < kChildCount; ++child) {
         if (addresses[child] != nullptr) addresses[child][component * target.component_stride] = values[child];
       }
     }
@@ -74,7 +77,7 @@ class CellDivider {
     if (field_.face_axis) first_child[*field_.face_axis] <<= field_.level_shifts[*field_.face_axis];
     first_child[normal] += is_upper ? 2 + distance : -1 - distance;
     std::array<std::ptrdiff_t, 2> strides{};
-    for (int slot = 0, count = 0; slot < axis_count_; ++slot) {
+    for (int slot = 0, count = 0; slot < AxisCount; ++slot) {
       if (axes_[slot] != normal && axes_[slot] != split_axis) strides[count++] = values.strides[axes_[slot]];
     }
     const auto average_from = [&](const double* first) {
@@ -107,8 +110,8 @@ class CellDivider {
   }
 
   /// Bit s of an index into the result selects the upper half along axes_[s].
-  [[nodiscard]] std::array<double, 8> compute_children(const Index& cell, const Index& first_child,
-                                                       int component) const {
+  [[nodiscard]] std::array<double, kChildCount> compute_children(const Index& cell, const Index& first_child,
+                                                                 int component) const {
     const double* center = source_.get_address(cell, component);
     double min_bound = *center;
     double max_bound = *center;
@@ -128,7 +131,7 @@ class CellDivider {
       double max_rise = std::max(coarse_difference, 0.0);
       double max_fall = std::min(coarse_difference, 0.0);
       // That neighbor was extrapolated, with caution. Fine cells beyond another face show the slope too.
-      for (int face = 0; face < 2 * axis_count_ && is_at_edge(cell, axis, is_upper); ++face) {
+      for (int face = 0; face < 2 * AxisCount && is_at_edge(cell, axis, is_upper); ++face) {
         if (!has_fine_side(cell, axes_[face / 2], face % 2 == 1)) continue;
         const std::array halves = average_fine_layer(first_child, component, axes_[face / 2], face % 2 == 1, 0, axis);
         const double fine_difference = 2 * (include_in_bounds(halves[is_upper]) - halves[!is_upper]);
@@ -140,7 +143,7 @@ class CellDivider {
     };
     std::array<double, 3> linear{};
     std::array<double, 3> cross{};  // By the sum of the two slots, minus 1.
-    for (int slot = 0; slot < axis_count_; ++slot) {
+    for (int slot = 0; slot < AxisCount; ++slot) {
       const Side lower = get_side(axes_[slot], false);
       const Side upper = get_side(axes_[slot], true);
       linear[slot] = compute_minmod(0.125 * (upper.difference - lower.difference),
@@ -149,8 +152,8 @@ class CellDivider {
         cross[slot + other - 1] = compute_cross_term(center, cell, axes_[slot], axes_[other]);
       }
     }
-    std::array<double, 8> values;
-    for (int child = 0; child < 8; ++child) {
+    std::array<double, kChildCount> values;
+    for (int child = 0; child < kChildCount; ++child) {
       const double x = (child & 1) * 2 - 1, y = (child & 2) - 1, z = (child >> 2) * 2 - 1;
       values[child] =
           (x * linear[0] + y * linear[1] + z * linear[2]) + (x * y * cross[0] + (x * z * cross[1] + y * z * cross[2]));
@@ -168,8 +171,14 @@ class CellDivider {
   const InputView& source_;
   const FineSurroundings& surroundings_;
   std::array<int, 3> axes_{};  ///< Those along which cells are divided.
-  int axis_count_ = 0;
 };
+
+template <int AxisCount>
+[[gnu::flatten]] void divide_cells(const FieldSpec& field, const InputView& source,
+                                   const FineSurroundings& surroundings, const OutputView& target, const Box& box) {
+  const CellDivider<AxisCount> divider(field, source, surroundings);
+  coarsen_box(field, box).for_each_index([&](const Index& cell) { divider.divide_cell(cell, target, box); });
+}
 
 }  // namespace
 
@@ -196,8 +205,10 @@ void extrapolate_layer(const FieldSpec& field, const InputView& source, const Ou
 
 void prolong_limited(const FieldSpec& field, const InputView& source, const FineSurroundings& surroundings,
                      const OutputView& target, const Box& box) {
-  const CellDivider divider(field, source, surroundings);
-  coarsen_box(field, box).for_each_index([&](const Index& cell) { divider.divide_cell(cell, target, box); });
+  constexpr std::array kFunctions{divide_cells<0>, divide_cells<1>, divide_cells<2>, divide_cells<3>};
+  int axis_count = 0;
+  for (int axis = 0; axis < field.dimension_count; ++axis) axis_count += int{field.is_divided(axis)};
+  kFunctions[axis_count](field, source, surroundings, target, box);
 }
 
 }  // namespace nudge::mesh

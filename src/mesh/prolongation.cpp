@@ -79,7 +79,8 @@ void prolong_tensor_product(const FieldSpec& field, InputView source, const Outp
 }
 
 void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
-  if (field.prolongation != Prolongation::kLimited) return prolong_tensor_product(field, coarse.values, target, box);
+  if (field.prolongation == Prolongation::kConstant) return prolong_constant(field, coarse.values, target, box);
+  if (field.prolongation == Prolongation::kQuadratic) return prolong_tensor_product(field, coarse.values, target, box);
   if (!field.face_axis || field.level_shifts[*field.face_axis] == 0) {
     return prolong_limited(field, coarse.values, coarse.surroundings, target, box);
   }
@@ -205,7 +206,23 @@ void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const Out
 }
 
 void prolong_constant(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
-  prolong_tensor_product(field, source, target, box);
+  if (field.face_axis) return prolong_tensor_product(field, source, target, box);
+  const auto [i_shift, j_shift, k_shift] = field.level_shifts;
+  const StridedPointer coarse(source, {});
+  const StridedPointer fine(target, {});
+  const auto [lower, upper] = box;
+  for (int component = 0; component < field.component_count; ++component) {
+    for (int k = lower[2]; k < upper[2]; ++k) {
+      for (int j = lower[1]; j < upper[1]; ++j) {
+        const double* input = coarse.get_row(j >> j_shift, k >> k_shift, component);
+        double* output = fine.get_row(j, k, component);
+        // As in the tensor product, a slope of zero turns -0 into +0 in the upper half of a cell.
+        const double row_change = ((j & j_shift) | (k & k_shift)) != 0 ? 0.0 : -0.0;
+        const std::array changes{row_change, 0.0};
+        for (int i = lower[0]; i < upper[0]; ++i) output[i] = input[i >> i_shift] + changes[i & i_shift];
+      }
+    }
+  }
 }
 
 }  // namespace nudge::mesh

@@ -44,8 +44,8 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
       WallGhost ghost{axis_, is_upper_, 0, get_coordinates(spec_, geometry_, index), geometry_.cell_size};
       const Index mirror = get_mirror_index(index);
       for (; ghost.component < spec_.component_count; ++ghost.component) {
-        ghost.mirror_value = padded_(mirror, ghost.component);
-        padded_(index, ghost.component) = spec_.wall(ghost);
+        ghost.mirror_value = *padded_.get_address(mirror, ghost.component);
+        *padded_.get_address(index, ghost.component) = spec_.wall(ghost);
       }
     });
     if (spec_.boundary_kernels[axis_]) spec_.boundary_kernels[axis_](*this);
