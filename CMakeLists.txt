@@ -33,6 +33,11 @@ target_include_directories(nudge PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/
 target_compile_features(nudge PUBLIC cxx_std_20)
 # A kernel with several components has more pairs of arrays that might overlap than g++ checks by default.
 target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=vect-max-version-for-alias-checks=200>)
+# Otherwise no loop with a square root vectorizes, and at -O2 no loop of unknown length. Neither changes a result.
+target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:CXX,GNU,Clang>:-fno-math-errno>)
+foreach(language C CXX Fortran)
+  target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:${language},GNU>:-fvect-cost-model=dynamic>)
+endforeach()
 # Contraction into FMA would make results depend on inlining decisions.
 target_compile_options(nudge PUBLIC $<$<NOT:$<COMPILE_LANGUAGE:Fortran>>:-ffp-contract=off>)
 include(cmake/fortran_flags.cmake)

@@ -77,6 +77,8 @@ class RetryBackupOperation final : public Operation {
     return index + 1;
   }
 
+  [[nodiscard]] bool restores_fields() const override { return restores_; }
+
  private:
   bool restores_;
   std::vector<BlockId> backups_;

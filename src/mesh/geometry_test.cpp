@@ -151,6 +151,16 @@ TEST(Connections, RefuseInvalidOptions) {
   EXPECT_THAT(create_simulation, throws_error_with("within [0, 4)"));
 }
 
+TEST(BoundaryKernel, RefusesAWriteOutsideItsGhostBox) {
+  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 4, .boundaries = {Boundary::kWall}});
+  const Field velocity = simulation.add_field("velocity", {.halo_width = 1});
+  simulation.set_initializer([](Region&) {});
+  simulation.set_boundary_kernel(velocity, 0, {}, [](WallRegion& wall) { wall.write_ghosts()(0, 2) = 1; });
+  simulation.add_kernel("read", [](Region&) {}).reads(velocity);
+  EXPECT_THAT([&] { static_cast<void>(run_simulation(simulation, 1)); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("index (0, 2, 0) is outside its view")));
+}
+
 TEST(BoundaryKernel, ReadsCurrentFieldsAndScalars) {
   for (const bool declares_input : {true, false}) {
     Simulation<2> simulation(

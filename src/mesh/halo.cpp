@@ -100,6 +100,10 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
   });
 }
 
+Box get_received_box(const Topology& topology, const FieldSpec& field, const Link& link) {
+  return (link.is_coarser() ? get_sent_box : get_ghost_box)(topology, field, link);
+}
+
 }  // namespace
 
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
@@ -145,6 +149,7 @@ void HaloExchange::declare_sends(StageBuilder& builder) const {
 }
 
 void HaloExchange::declare_receives(StageBuilder& builder) const {
+  for (const Field field : all_fields_.subspan(fields_.size())) builder.reads(specs_[field.index].halo_block.value());
   if (fields_.empty()) return;
   for (const Link& link : stage_.get_links()) {
     if (uses_link(link)) builder.receives(link.id, channel_.get_receive_tag(link));
@@ -195,29 +200,52 @@ void HaloExchange::send_current_halos(TaskContext& task) const {
 std::span<const ReceivedHalo> HaloExchange::list_received_halos(const TaskContext& task) const {
   thread_local std::vector<ReceivedHalo> halos;
   halos.clear();
+  // Returns the end of the halo's values.
+  const auto add_halo = [&](std::size_t slot, const Link& link, const double* values) {
+    const FieldSpec& field = specs_[all_fields_[slot].index];
+    const Box box = get_received_box(stage_.program.topology, field, link);
+    // The halos of a field that no kernel has written are empty.
+    if (box.is_empty() || values == nullptr) return values;
+    halos.push_back({slot, &link, values, box});
+    return values + field.count_values(box);
+  };
   for (const Link& link : stage_.get_links()) {
-    if (!uses_link(link)) continue;
+    if (fields_.empty() || !uses_link(link)) continue;
     const double* values = view_as<double>(task.receive(link.id, channel_.get_receive_tag(link))).data();
-    for (std::size_t slot = 0; slot < fields_.size() && values != nullptr; ++slot) {
-      const FieldSpec& field = specs_[fields_[slot].index];
-      const Box box = (link.is_coarser() ? get_sent_box : get_ghost_box)(stage_.program.topology, field, link);
-      if (box.is_empty()) continue;
-      halos.push_back({slot, &link, values, box});
-      values += field.count_values(box);
-    }
+    for (std::size_t slot = 0; slot < fields_.size(); ++slot) values = add_halo(slot, link, values);
+  }
+  for (std::size_t slot = fields_.size(); slot < all_fields_.size(); ++slot) {
+    const double* values = view_as<double>(task.read_block(specs_[all_fields_[slot].index].halo_block.value())).data();
+    for (const Link& link : stage_.get_links()) values = add_halo(slot, link, values);
   }
   return halos;
 }
 
+void HaloExchange::declare_saved_halos(StageBuilder& builder, Field field) const {
+  const FieldSpec& spec = specs_[field.index];
+  std::size_t value_count = 0;
+  for (const Link& link : stage_.get_links())
+    value_count += spec.count_values(get_received_box(stage_.program.topology, spec, link));
+  builder.creates(spec.halo_block.value(), value_count * sizeof(double));
+}
+
+void HaloExchange::save_halos(TaskContext& task, Field field) const {
+  const FieldSpec& spec = specs_[field.index];
+  double* values = view_as<double>(task.write_block(spec.halo_block.value())).data();
+  for (const ReceivedHalo& halo : list_received_halos(task)) {
+    if (all_fields_[halo.slot] == field) values = std::copy_n(halo.values, spec.count_values(halo.box), values);
+  }
+}
+
 std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayLayout layout) const {
-  if (fields_.empty()) return {};
+  if (all_fields_.empty()) return {};
   const OverheadScope overhead;
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
   const std::span<const ReceivedHalo> halos = list_received_halos(task);
-  for (std::size_t field_index = 0; field_index < fields_.size(); ++field_index) {
-    const FieldSpec& field = specs_[fields_[field_index].index];
-    const InputView current = view_field(field, task.read_block(get_current_block(fields_[field_index])));
+  for (std::size_t field_index = 0; field_index < all_fields_.size(); ++field_index) {
+    const FieldSpec& field = specs_[all_fields_[field_index].index];
+    const InputView current = view_field(field, task.read_block(get_current_block(all_fields_[field_index])));
     const OutputView padded = acquire_padded_array(field, field.owned_box, layout, std::span(views).first(field_index));
     thread_local std::vector<ReceivedHalo> coarse_halos;
     coarse_halos.clear();
@@ -233,11 +261,11 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayL
     // After the halos, so that the patch keeps its own values on the faces that it shares.
     copy_values(field, current, padded, field.owned_box);
     if (!coarse_halos.empty()) prolong_ghosts(stage_, field, coarse_halos, padded);
-    if (program.topology.has_transforms()) transform_ghosts(stage_, fields_[field_index], field, padded);
-    if (field.wall) fill_walls(stage_, task, fields_[field_index], padded);
+    if (program.topology.has_transforms()) transform_ghosts(stage_, all_fields_[field_index], field, padded);
+    if (field.wall) fill_walls(stage_, task, all_fields_[field_index], padded);
     views[field_index] = make_input_view(padded);
   }
-  return std::span(views).first(fields_.size());
+  return std::span(views).first(all_fields_.size());
 }
 
 }  // namespace nudge::mesh

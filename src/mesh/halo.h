@@ -44,12 +44,21 @@ class HaloExchange {
                LinkSet receivers = kAllLinks, std::span<const FieldSpec> specs = {})
       : stage_(stage),
         fields_(fields),
+        all_fields_(fields),
         specs_(specs.empty() ? stage.program.fields : specs),
         channel_(channel),
         receivers_(receivers) {}
 
+  /// Makes the receiving functions also return the saved halos of the fields that follow `fields` in `all_fields`.
+  HaloExchange& reuse_halos(std::span<const Field> all_fields) {
+    all_fields_ = all_fields;
+    return *this;
+  }
+
   void declare_sends(StageBuilder& builder) const;
   void declare_receives(StageBuilder& builder) const;
+  void declare_saved_halos(StageBuilder& builder, Field field) const;
+  void save_halos(TaskContext& task, Field field) const;
 
   /// `sources` has one view per field.
   void send_halos(TaskContext& task, std::span<const InputView> sources) const;
@@ -67,6 +76,7 @@ class HaloExchange {
 
   const PatchStage& stage_;
   std::span<const Field> fields_;
+  std::span<const Field> all_fields_;
   std::span<const FieldSpec> specs_;
   MessageChannel channel_;
   LinkSet receivers_;

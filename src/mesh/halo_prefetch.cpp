@@ -15,9 +15,9 @@ int find_prefetch_target(const Program& program, const Operation& source) {
   for (int count = 0; count < program.count_operations() && index < program.agreement_operation; ++count) {
     const Operation& operation = *program.operations[index];
     if (operation.scope.is_in_subcycle) break;
-    if (!operation.accesses.halo_fields.empty()) {
+    if (!operation.get_exchanged_fields().empty()) {
       const auto is_changed = [&](Field field) { return contains_handle(changed_fields, field); };
-      return std::ranges::any_of(operation.accesses.halo_fields, is_changed) ? kNoOperation : index;
+      return std::ranges::any_of(operation.get_exchanged_fields(), is_changed) ? kNoOperation : index;
     }
     std::ranges::copy(operation.accesses.written_fields, std::back_inserter(changed_fields));
     index = operation.list_successors().front();
@@ -25,13 +25,13 @@ int find_prefetch_target(const Program& program, const Operation& source) {
   return kNoOperation;
 }
 
-const std::vector<Field>& get_prefetched_fields(const PatchStage& stage) {
-  return stage.program.operations[stage.get_operation().prefetch_target]->accesses.halo_fields;
+std::span<const Field> get_prefetched_fields(const PatchStage& stage) {
+  return stage.program.operations[stage.get_operation().prefetch_target]->get_exchanged_fields();
 }
 
 HaloExchange get_prefetch_exchange(const PatchStage& stage) {
   const Operation& operation = stage.get_operation();
-  const std::uint32_t sequence = stage.get_cursor().exchange_count + (operation.accesses.halo_fields.empty() ? 0 : 1);
+  const std::uint32_t sequence = stage.get_cursor().exchange_count + (operation.get_exchanged_fields().empty() ? 0 : 1);
   return {stage, get_prefetched_fields(stage), MessageChannel(operation.prefetch_target, sequence)};
 }
 
@@ -57,7 +57,6 @@ void prefetch_halos(const PatchStage& stage, TaskContext& task) {
 
 void compile_prefetches(Program& program) {
   program.prefetch_task = program.add_task_type("prefetch_halos", prefetch_halos);
-  program.ordering_block = program.reserve_block("task order");
   for (const auto& operation : program.operations)
     operation->prefetch_target = find_prefetch_target(program, *operation);
 }
@@ -65,7 +64,7 @@ void compile_prefetches(Program& program) {
 bool should_prefetch(const PatchStage& stage) {
   const Operation& operation = stage.get_operation();
   return operation.prefetch_target != kNoOperation &&
-         (stage.get_cursor().has_prefetched == 0 || !operation.accesses.halo_fields.empty());
+         (stage.get_cursor().has_prefetched == 0 || !operation.get_exchanged_fields().empty());
 }
 
 void declare_prefetch_task(const PatchStage& stage, StageBuilder& builder) {
@@ -87,7 +86,7 @@ void count_halo_exchanges(PatchStage& stage) {
   const Operation& operation = stage.get_operation();
   Cursor& cursor = stage.get_cursor();
   const bool has_prefetched = should_prefetch(stage);
-  if (!operation.accesses.halo_fields.empty() && !operation.scope.is_in_subcycle) {
+  if (!operation.get_exchanged_fields().empty() && !operation.scope.is_in_subcycle) {
     ++cursor.exchange_count;
     cursor.has_prefetched = 0;
   }

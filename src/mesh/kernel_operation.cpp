@@ -120,10 +120,12 @@ KernelBuilder& KernelBuilder::set_task_kind(TaskKind kind) {
 
 HaloExchange KernelOperation::get_exchange(const PatchStage& stage) {
   const Cursor& cursor = stage.get_cursor();
+  const Operation& kernel = stage.get_operation();
   // A coarser neighbor has no substep that starts with an odd one of this patch.
-  return {stage, stage.get_operation().accesses.halo_fields,
-          MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
-          cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser)};
+  return HaloExchange(stage, kernel.get_exchanged_fields(),
+                      MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
+                      cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser))
+      .reuse_halos(kernel.accesses.halo_fields);
 }
 
 void KernelOperation::compile(Program& program) {
@@ -169,13 +171,14 @@ void KernelOperation::declare_tasks(const PatchStage& stage, StageBuilder& build
   const Program& program = stage.program;
   if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->declare_tasks(stage, builder);
   const HaloExchange exchange = get_exchange(stage);
-  if (!accesses.halo_fields.empty() && stage.get_cursor().has_prefetched == 0) {
+  if (!get_exchanged_fields().empty() && stage.get_cursor().has_prefetched == 0) {
     builder.add_task(send_task_, 0, TaskKind::kCommunication);
-    for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
+    for (const Field field : get_exchanged_fields()) builder.reads(get_current_block(field));
     exchange.declare_sends(builder);
   }
   declare_compute_task(stage, builder, 0);
   exchange.declare_receives(builder);
+  for (const Field field : saved_halo_fields) exchange.declare_saved_halos(builder, field);
   declare_boundary_accesses(stage, builder);
   if (should_prefetch(stage)) {
     builder.writes(program.ordering_block);
@@ -225,6 +228,8 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     const int last_axis = stage.program.topology.get_dimension_count() - 1;
     shape.interior_box = slab = get_slab(interior_box_, last_axis, shape.task_index - 1, interior_task_count);
     shape.boxes = {&slab, slab.is_empty() ? 0U : 1U};
+  } else {
+    for (const Field field : saved_halo_fields) get_exchange(stage).save_halos(task, field);
   }
   thread_local std::vector<double> contributions;
   const auto run_kernel = [&](std::span<const MutableBytes> outputs, bool is_speculative = false) {

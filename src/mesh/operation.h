@@ -56,14 +56,21 @@ class Operation {
   [[nodiscard]] virtual std::vector<int> list_successors() const { return {index + 1}; }
   /// False if declare_tasks does not call declare_prefetch_task.
   [[nodiscard]] virtual bool can_prefetch() const { return !scope.is_in_subcycle; }
+  /// True if it changes fields beyond its written_fields.
+  [[nodiscard]] virtual bool restores_fields() const { return false; }
+  [[nodiscard]] std::span<const Field> get_exchanged_fields() const {
+    return std::span(accesses.halo_fields).first(accesses.halo_fields.size() - reused_halo_count);
+  }
 
   std::string name;
   int index = kNoOperation;
   Scope scope;
   Accesses accesses;
-  /// The next kernel that reads ghost cells if the likely branches are taken, provided that its halos are final after
+  /// The next kernel that exchanges halos if the likely branches are taken, provided that its halos are final after
   /// this operation. They are then sent from this operation's stage.
   int prefetch_target = kNoOperation;
+  std::size_t reused_halo_count = 0;  ///< Of the last halo_fields. See halo_reuse.h.
+  std::vector<Field> saved_halo_fields;
   std::vector<Field> dead_fields;  ///< The temporary fields whose values no later operation uses.
 };
 

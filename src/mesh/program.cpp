@@ -6,6 +6,7 @@
 
 #include "mesh/field_liveness.h"
 #include "mesh/halo_prefetch.h"
+#include "mesh/halo_reuse.h"
 #include "mesh/plotfile_names.h"
 #include "mesh/regrid.h"
 
@@ -38,6 +39,8 @@ void compile_operations(Program& program) {
   compile_reductions(program);
   add_regrid_operations(program);
   for (const auto& operation : program.operations) operation->compile(program);
+  program.ordering_block = program.reserve_block("task order");
+  compile_halo_reuse(program);
   compile_prefetches(program);
   compile_field_liveness(program);
 }

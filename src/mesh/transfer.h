@@ -23,6 +23,7 @@ struct FieldSpec : FieldOptions {
   Index level_shifts{1, 1, 1};                     ///< See Topology::get_level_shifts.
   std::array<BoundaryKernel, 3> boundary_kernels;  ///< By axis.
   std::vector<Field> boundary_inputs;
+  std::optional<BlockId> halo_block;  ///< The received halos in the order of the links. See halo_reuse.h.
 
   /// True if a coarse value has two fine ones along `axis`.
   [[nodiscard]] bool is_divided(int axis) const { return level_shifts[axis] != 0 && face_axis != axis; }
