@@ -39,7 +39,7 @@ struct ActivationState {
 struct VisitList;
 
 /// A patch that stays on the node keeps the object for its next step.
-struct alignas(kCacheLineBytes) Activation : ActivationState {
+struct Activation : ActivationState {
   enum class Phase : std::uint8_t {
     kGated,    ///< Its step may not start yet.
     kQueued,   ///< Waits for the visit that begins a stage.

@@ -72,11 +72,7 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   const bool was_idle = worker.idle_cause != nullptr;
   if (was_idle == (job != nullptr)) set_idle_cause(worker, was_idle ? nullptr : find_idle_cause());
 
-  Router& router = engine_.get_router();
-  router.set_idle(idle_worker_count_ > 0);
-  router.begin_stage(core_.get_effects().newest_stage);
-  // Short visits produce the halos, so the batches are complete when none is left.
-  if (job != &worker.visits || worker.visits.may_compute()) router.flush();
+  engine_.flush_messages(idle_worker_count_ > 0, job == &worker.visits && !worker.visits.may_compute());
   notify_lender(worker_index);
   if (job == nullptr) return nullptr;
 
@@ -89,10 +85,6 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
     worker.traced_start_time = context_.platform.clock.get_time();
   }
   return job;
-}
-
-bool Dispatcher::is_stopped() const {
-  return is_halted_ || engine_.has_failed() || engine_.get_router().is_congested();
 }
 
 void Dispatcher::notify_lender(std::size_t worker_index) {
@@ -218,16 +210,6 @@ void Dispatcher::set_idle_cause(Worker& worker, IdleCause cause) {
   if (cause != nullptr) ++idle_worker_count_;
   worker.idle_cause = cause;
   worker.idle_since = now;
-}
-
-Dispatcher::IdleCause Dispatcher::find_idle_cause() const {
-  if (is_paused_ || engine_.is_recovering()) return &IdleTimes::recovery;
-  const Activation* oldest = core_.get_table().find_oldest_live();
-  if (oldest == nullptr || oldest->is_running()) return &IdleTimes::no_work;
-  if (oldest->phase == Activation::Phase::kGated) {
-    return oldest->id.step > engine_.get_window().get_storage_limit() ? &IdleTimes::storage : &IdleTimes::no_work;
-  }
-  return oldest->awaited_keys.empty() ? &IdleTimes::halo_wait : &IdleTimes::reduction_wait;
 }
 
 }  // namespace nudge

@@ -59,7 +59,7 @@ class Dispatcher final : private JobSource {
   void complete_job(std::size_t worker_index, Duration cpu_time) override;
   [[nodiscard]] Job* take_reserve_job(std::size_t worker_index) override;
 
-  [[nodiscard]] bool is_stopped() const;
+  [[nodiscard]] bool is_stopped() const { return is_halted_ || !engine_.may_start_jobs(); }
   [[nodiscard]] Job* assign_job(std::size_t worker_index);
   void assign_compute_tasks(JobBatch& batch);
   void notify_lender(std::size_t worker_index);
@@ -68,7 +68,9 @@ class Dispatcher final : private JobSource {
   void cancel_items(JobBatch& batch, std::size_t first_index);
   void trace_jobs(std::size_t worker_index, std::vector<TracedJob> jobs);
   void set_idle_cause(Worker& worker, IdleCause cause);
-  [[nodiscard]] IdleCause find_idle_cause() const;
+  [[nodiscard]] IdleCause find_idle_cause() const {
+    return is_paused_ ? &IdleTimes::recovery : engine_.find_idle_cause();
+  }
 
   const EngineContext& context_;
   Engine& engine_;

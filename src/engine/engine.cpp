@@ -125,7 +125,6 @@ void Engine::apply_effects() {
     const std::uint64_t size_bytes = message.payload.size();
     if (router_.send_message(std::move(message), is_deferrable)) window_.add_remote_bytes(step, size_bytes);
   }
-  router_.begin_stage(effects.newest_stage);
   for (auto& [activation, finished] : effects.finished_steps) finish_step(*activation, finished);
   for (const auto& [activation, task] : effects.ready_tasks) lender_->on_task_ready(*activation, task);
   effects.clear();
@@ -139,6 +138,36 @@ void Engine::wake_workers() {
   Executor& executor = context_.platform.executor;
   const std::size_t job_count = core_.take_new_job_count();
   for (std::size_t count = 0; count < job_count && count < executor.get_worker_count(); ++count) executor.wake_worker();
+}
+
+void Engine::flush_messages(bool has_idle_worker, bool is_packing) {
+  router_.set_idle(has_idle_worker);
+  router_.begin_stage(core_.get_effects().newest_stage);
+  if (!is_packing) router_.flush();
+}
+
+bool Engine::has_pending_work() const {
+  // The owner runs a lent task itself if the loan is lost.
+  return is_recovering_ || core_.count_queued_jobs() + core_.get_lent_task_count() > 0 || router_.has_background_work();
+}
+
+Duration IdleTimes::*Engine::find_idle_cause() const {
+  if (is_recovering_) return &IdleTimes::recovery;
+  const Activation* oldest = core_.get_table().find_oldest_live();
+  if (oldest == nullptr || oldest->is_running()) return &IdleTimes::no_work;
+  if (oldest->phase == Activation::Phase::kGated) {
+    return oldest->id.step > window_.get_storage_limit() ? &IdleTimes::storage : &IdleTimes::no_work;
+  }
+  return oldest->awaited_keys.empty() ? &IdleTimes::halo_wait : &IdleTimes::reduction_wait;
+}
+
+std::string Engine::describe_waiting_tasks() const {
+  if (const auto key = find_awaited_commit_reduction()) {
+    return fmt::format(
+        "the commit waits for reduction round {} of step {}, which needs one contribution from every patch", key->round,
+        key->step);
+  }
+  return describe_waits(context_.application, core_.list_waiting_executions());
 }
 
 void Engine::report_progress() {

@@ -46,23 +46,29 @@ class Engine final : private EngineQueries {
   void wake_workers();
   /// On the event loop: calls both of the above, and sends the messages, after the current callback.
   void schedule_effects() { effect_timer_.start_unless_pending(Duration::zero()); }
+  /// A worker has taken a job, or has found none. While `is_packing`, more halos are about to follow.
+  void flush_messages(bool has_idle_worker, bool is_packing);
+
+  [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  /// False after a failure, and while the retained messages wait for the disk.
+  [[nodiscard]] bool may_start_jobs() const { return !has_failed_ && !router_.is_congested(); }
+  /// True if the computation will go on without a message from another node.
+  [[nodiscard]] bool has_pending_work() const;
+  /// What the oldest unfinished step waits for.
+  [[nodiscard]] Duration IdleTimes::*find_idle_cause() const;
+  /// The oldest reduction without which a step that is finished here cannot commit.
+  [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const {
+    return window_.find_awaited_commit_reduction(core_.get_table().get_oldest_step());
+  }
+  /// Names what this node's oldest unfinished work waits for. Empty if it waits for no message or reduction.
+  [[nodiscard]] std::string describe_waiting_tasks() const;
+  [[nodiscard]] const std::optional<StepFailure>& get_step_failure() const { return step_failure_; }
 
   [[nodiscard]] EngineCore& get_core() { return core_; }
-  // Transitional, until the lender and the census use get_core.
-  const ActivationTable& get_table() { return core_.get_table(); }
-  ReadyQueue& get_queue() { return core_.get_queue(); }
-  CostModel& get_cost_model() { return core_.get_cost_model(); }
-  Engine& get_shards() { return *this; }
-  std::size_t get_runnable_count() { return core_.get_visits().get_size(); }
-  void disable_shards() { no_light_ = true; }
-  bool no_light_ = false;
-
   [[nodiscard]] TaskLender& get_lender() const { return *lender_; }
-  [[nodiscard]] bool has_failed() const { return has_failed_; }
-  [[nodiscard]] const std::optional<StepFailure>& get_step_failure() const { return step_failure_; }
-  [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   [[nodiscard]] LoadSampler& get_sampler() { return sampler_; }
-  [[nodiscard]] Router& get_router() { return router_; }
+  [[nodiscard]] const ActivationTable& get_table() const { return core_.get_table(); }
+  [[nodiscard]] const Router& get_router() const { return router_; }
   [[nodiscard]] const StepWindow& get_window() const { return window_; }
 
  private:
@@ -72,7 +78,7 @@ class Engine final : private EngineQueries {
   [[nodiscard]] bool is_remote(ActivationId id) const override { return router_.is_remote(id); }
   [[nodiscard]] VisitLimit reserve_steps(Step step, Step max_step) override;
   [[nodiscard]] bool needs_ready_queue(const Activation& activation) override {
-    return no_light_ || lender_->select_for_audit(activation);
+    return lender_->select_for_audit(activation);
   }
 
   void report_step_failure_if_due();

@@ -86,7 +86,7 @@ class EngineCore {
   void finish_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
   /// Takes a task out of the ready queue, until it is finished or queued again.
   void lend_task(Activation& activation, TaskIndex task);
-  void requeue_lent_task(Activation& activation, TaskIndex task) { queue_new_task(activation, task, interior_time_); }
+  void requeue_lent_task(Activation& activation, TaskIndex task);
   /// The task's changes to the blocks have been applied.
   void finish_lent_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
   /// Adds tasks that ran on this node to its counters.
@@ -94,6 +94,7 @@ class EngineCore {
 
   [[nodiscard]] EngineEffects& get_effects() { return effects_; }
   [[nodiscard]] std::size_t count_queued_jobs() const { return visits_.get_size() + queue_.get_compute_task_count(); }
+  [[nodiscard]] std::size_t get_lent_task_count() const { return lent_task_count_; }
   /// The visits and tasks that have been queued since the last call, if as many are still queued.
   [[nodiscard]] std::size_t take_new_job_count() {
     return std::min(std::exchange(new_job_count_, 0), count_queued_jobs());
@@ -145,6 +146,7 @@ class EngineCore {
   std::map<ReductionKey, std::vector<Activation*>> reduction_waiters_;
   EngineEffects effects_;
   std::size_t new_job_count_ = 0;
+  std::size_t lent_task_count_ = 0;
   Step last_move_step_;
   Step newest_light_step_;    ///< Of the last batch of compute visits.
   Duration interior_time_{};  ///< Per worker, in the compute tasks that precede no remote send.

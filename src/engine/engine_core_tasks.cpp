@@ -78,10 +78,17 @@ void EngineCore::finish_task(Activation& activation, TaskIndex task, TaskOutputs
 void EngineCore::lend_task(Activation& activation, TaskIndex task) {
   NUDGE_CHECK(activation.tasks[task].queue_entry != 0);
   queue_.remove_compute_task(activation, task);
+  ++lent_task_count_;
+}
+
+void EngineCore::requeue_lent_task(Activation& activation, TaskIndex task) {
+  --lent_task_count_;
+  queue_new_task(activation, task, interior_time_);
 }
 
 void EngineCore::finish_lent_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time) {
   NUDGE_CHECK(activation.execution.is_task_ready(task) && activation.tasks[task].queue_entry == 0);
+  --lent_task_count_;
   complete_task(activation, task, outputs, cpu_time);
 }
 

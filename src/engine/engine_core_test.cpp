@@ -29,6 +29,7 @@ class NeighborSumApplication final : public Application {
     for (const PatchId neighbor : get_neighbors(stage.patch)) builder.sends(neighbor, 0);
     builder.add_task(1).writes(0);
     for (const PatchId neighbor : get_neighbors(stage.patch)) builder.receives(neighbor, 0);
+    if (repeats_receive) builder.receives(get_neighbors(stage.patch)[0], 0);
     if (has_reduction) builder.awaits({stage.step, 0});
   }
   void run_task(TaskContext& task) const override {
@@ -47,6 +48,7 @@ class NeighborSumApplication final : public Application {
   }
   void finish_stage(StageOutcome& outcome) const override { outcome.end_step(); }
 
+  bool repeats_receive = false;
   bool has_reduction = false;
   ActivationId failing_activation;
   mutable std::vector<ActivationId> computed_activations;
@@ -217,6 +219,26 @@ TEST_F(EngineCoreTest, MessagesToAnAbsentPatchAreEffectsAndOnlyItsOwnAreReported
   const std::string description = describe_waits(application, core.list_waiting_executions());
   EXPECT_THAT(description, HasSubstr("patch 1 in step 1, stage 0 waits for the message with tag 0 from patch 0\n"));
   add_patch(0, Step{1});
+  run_until_idle();
+  expect_final_values();
+}
+
+TEST_F(EngineCoreTest, OneMessageEndsTheWaitOfATaskThatDeclaresItTwice) {
+  add_patch(0, Step{1});
+  application.repeats_receive = true;
+  run_until_idle();
+  expect_final_values();
+}
+
+TEST_F(EngineCoreTest, CountsALentTaskUntilItIsQueuedAgain) {
+  Activation& activation = add_patch(0, Step{1});
+  while (assign_visits(0)) finish_visits(0);
+  core.lend_task(activation, 1);
+  run_until_idle();
+  EXPECT_EQ(core.get_lent_task_count(), 1U);
+  EXPECT_EQ(core.get_table().get_oldest_step(), Step{1});
+  core.requeue_lent_task(activation, 1);
+  EXPECT_EQ(core.get_lent_task_count(), 0U);
   run_until_idle();
   expect_final_values();
 }

@@ -48,7 +48,6 @@ class ReadyQueue {
   [[nodiscard]] std::optional<TaskPriority> find_next_priority();
   /// The order of the task for which find_next_priority has just returned a value.
   [[nodiscard]] std::uint32_t get_next_order() const { return compute_tasks_.front().minor_key >> 32U; }
-  int get_short_job_count() { return 0; }  // Transitional.
   /// The sum of the queued compute tasks' estimates.
   [[nodiscard]] double get_ready_seconds() const { return ready_seconds_; }
 

@@ -9,6 +9,8 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kRetainedReductionCount = 16;
+/// See InputBackup. More would take as long as many of these tasks do.
+constexpr std::uint64_t kMaxLightBackupBytes = 4 << 10;
 
 }  // namespace
 
@@ -33,9 +35,8 @@ const ResolvedReduction* VisitBatch::find_reduction(ReductionKey key) const {
 
 void VisitBatch::prepare() {
   call_slot_.store(&CallSlot::get_for_this_thread(), std::memory_order_release);
-  for (const Visit& visit : get_visits().first(std::min<std::size_t>(visit_count_, 2))) {
-    prefetch_object(visit.activation->execution);
-  }
+  prefetch_visit(0);
+  prefetch_visit(1);
   results_.messages.clear();
   results_.step_work.clear();
   results_.kernel_times.clear();
@@ -46,9 +47,7 @@ void VisitBatch::prepare() {
 void VisitBatch::run() {
   Visit& visit = visits_[visit_index_];
   call_and_store_error(visit.error, [&] {
-    if (next_part_ == Part::kComputeTask) {
-      return visit.activation->execution.run_task(application_, selected_task_, outputs_);
-    }
+    if (next_part_ == Part::kComputeTask) return run_task(*visit.activation, selected_task_);
     next_part_ == Part::kStart ? start_visit(visit) : finish_task(visit, selected_task_);
     next_part_ = continue_visit(visit) ? Part::kContinuation : Part::kNone;
   });
@@ -76,8 +75,21 @@ std::string VisitBatch::describe_current_task() const {
   return description;
 }
 
+void VisitBatch::prefetch_visit(std::size_t index) const {
+  if (index < visit_count_) {
+    const Visit& visit = visits_[index];
+    prefetch_object(visit.activation->token);
+    prefetch_object(visit.activation->execution);
+    prefetch_object(visit.activation->measurements);
+    prefetch_bytes(as_bytes(std::span(visit.messages)));
+  }
+  if (index == 0 || index > visit_count_) return;
+  prefetch_bytes(visits_[index - 1].activation->execution.get_state().get_descriptor());
+  for (const PatchMessage& message : visits_[index - 1].messages) __builtin_prefetch(message.payload.data());
+}
+
 void VisitBatch::start_visit(Visit& visit) {
-  if (visit_index_ + 2 < visit_count_) prefetch_object(visits_[visit_index_ + 2].activation->execution);
+  prefetch_visit(visit_index_ + 2);
   visit.continued_step_times.clear();
   visit.finished_step.reset();
   visit.contributions.clear();
@@ -109,7 +121,7 @@ bool VisitBatch::continue_visit(Visit& visit) {
         continue;
       }
       execution.prepare_task(task);
-      execution.run_task(application_, task, outputs_);
+      run_task(*visit.activation, task);
       trace_job(visit, JobKind::kShortTask, spec.kernel);
       finish_task(visit, task);
     }
@@ -158,6 +170,12 @@ void VisitBatch::deliver_inputs(Visit& visit) {
     const ResolvedReduction* result = execution.has_reduction(index) ? nullptr : find_reduction(awaits[index].key);
     if (is_visible_in_step(result, step)) execution.deliver_reduction(index, result->values, ready_tasks_);
   }
+}
+
+void VisitBatch::run_task(Activation& activation, TaskIndex task) {
+  const bool may_have_crashed = activation.execution.get_id().step <= activation.last_repeated_step;
+  activation.execution.run_task(application_, task, outputs_, std::nullopt,
+                                may_have_crashed ? PatchExecution::kMaxBackupBytes : kMaxLightBackupBytes);
 }
 
 void VisitBatch::finish_task(Visit& visit, TaskIndex task) {

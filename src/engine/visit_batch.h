@@ -101,12 +101,15 @@ class VisitBatch final : public Job {
  private:
   enum class Part : std::uint8_t { kStart, kComputeTask, kContinuation, kNone };
 
+  /// Starts loading the objects of the visit at `index`, and what those of the one before point to.
+  void prefetch_visit(std::size_t index) const;
   void start_visit(Visit& visit);
   /// Returns true if it has selected a compute task, and false at the end of the visit.
   [[nodiscard]] bool continue_visit(Visit& visit);
   void begin_stage(Visit& visit);
   void list_ready_tasks(const PatchExecution& execution);
   void deliver_inputs(Visit& visit);
+  void run_task(Activation& activation, TaskIndex task);
   void finish_task(Visit& visit, TaskIndex task);
   /// Returns true if the patch goes on to its next step.
   [[nodiscard]] bool finish_step(Visit& visit, StepEnd step_end);

@@ -3,13 +3,9 @@
 #include <algorithm>
 
 namespace nudge {
-namespace {
 
-constexpr std::uint64_t kMaxBackupBytes = 64 << 10;
-
-}  // namespace
-
-const InputBackup& InputBackup::create_for_task(const PatchExecution& execution, TaskIndex task) {
+const InputBackup& InputBackup::create_for_task(const PatchExecution& execution, TaskIndex task,
+                                                std::uint64_t max_size_bytes) {
   thread_local InputBackup backup;
   backup.ranges_.clear();
   backup.bytes_.clear();
@@ -26,7 +22,7 @@ const InputBackup& InputBackup::create_for_task(const PatchExecution& execution,
     const ConstBytes block = execution.get_state().read_block(access.block);
     const std::uint64_t offset = std::min(access.range.offset, block.size());
     const std::uint64_t size_bytes = std::min(access.range.size, block.size() - offset);
-    if (backup.bytes_.size() + size_bytes > kMaxBackupBytes) {
+    if (backup.bytes_.size() + size_bytes > max_size_bytes) {
       backup.is_complete_ = false;
       continue;
     }

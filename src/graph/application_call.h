@@ -12,8 +12,9 @@ namespace nudge {
 /// The bytes that a task may overwrite in place, from before it ran.
 class InputBackup {
  public:
-  /// Replaces this thread's backup. Copies at most 64 KiB, which takes about 1% of a short compute task.
-  [[nodiscard]] static const InputBackup& create_for_task(const PatchExecution& execution, TaskIndex task);
+  /// Replaces this thread's backup. Copies at most `max_size_bytes`.
+  [[nodiscard]] static const InputBackup& create_for_task(const PatchExecution& execution, TaskIndex task,
+                                                          std::uint64_t max_size_bytes);
 
   /// False if restore_inputs may leave some of the task's writes.
   [[nodiscard]] bool is_complete() const { return is_complete_; }

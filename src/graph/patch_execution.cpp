@@ -99,16 +99,20 @@ void PatchExecution::add_to_summary(const Token& token, const StepEnd& step_end,
   for (const PatchState& child : step_end.spawned) summary.add_successor(child.get_id(), true);
 }
 
-bool PatchExecution::deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks) {
+bool PatchExecution::deliver_message(PatchMessage& message, std::vector<TaskIndex>& ready_tasks) {
+  const Buffer* payload = &message.payload;
   bool is_received = false;
   const std::span<const StageGraph::Port> ports = graph_.get_receives();
   graph_.get_receive_table().visit_ports(message.source, message.tag, [&](std::uint32_t index) {
     is_received = true;
     Input& input = messages_[index];
     if (!input.is_filled) {
-      input = {true, message.token, message.payload};
+      // A copy would wait for the cache line of the reference count.
+      input = {true, message.token,
+               payload == &message.payload ? std::exchange(message.payload, {}) : Buffer(*payload)};
+      payload = &input.payload;
       release_blocker(ports[index].task, ready_tasks);
-    } else if (blocker_counts_[ports[index].task] > 0 && input.payload != message.payload) {
+    } else if (blocker_counts_[ports[index].task] > 0 && input.payload != *payload) {
       ++blocker_counts_[ports[index].task];  // It never runs, so the step cannot commit.
       throw_error(
           "two executions of patch {} in step {} disagree: they sent different bytes to patch {} with tag {}. "
@@ -137,15 +141,22 @@ MessageWait PatchExecution::get_message_wait() const {
   const std::span<const StageGraph::Port> ports = graph_.get_receives();
   for (std::uint32_t index = 0; index < ports.size();) {
     const TaskIndex task = ports[index].task;
-    std::uint32_t missing_count = 0;
+    const std::uint32_t first_index = index;
+    std::uint32_t port_count = 0;
+    std::uint32_t message_count = 0;
     for (; index < ports.size() && ports[index].task == task; ++index) {
       if (messages_[index].is_filled) continue;
-      ++missing_count;
-      wait.min_tag = std::min(wait.min_tag, ports[index].tag);
-      wait.max_tag = std::max(wait.max_tag, ports[index].tag);
+      const StageGraph::Port& port = ports[index];
+      const bool is_declared_twice =
+          wait.min_tag <= port.tag && port.tag <= wait.max_tag &&
+          graph_.get_receive_table().find_port(port.peer, port.tag, {first_index, index}, index);
+      ++port_count;
+      message_count += is_declared_twice ? 0 : 1;
+      wait.min_tag = std::min(wait.min_tag, port.tag);
+      wait.max_tag = std::max(wait.max_tag, port.tag);
     }
-    if (missing_count > 0 && missing_count == blocker_counts_[task]) {
-      wait.message_count = std::min(wait.message_count, missing_count);
+    if (port_count > 0 && port_count == blocker_counts_[task]) {
+      wait.message_count = std::min(wait.message_count, message_count);
     }
   }
   return wait;
@@ -175,9 +186,10 @@ void PatchExecution::prepare_task(TaskIndex task) {
 }
 
 void PatchExecution::run_task(const Application& application, TaskIndex task, TaskOutputs& outputs,
-                              std::optional<std::byte> poison) {
+                              std::optional<std::byte> poison, std::uint64_t max_backup_bytes) {
   try {
-    const ApplicationCall call{"run_task", state_, this, task, &InputBackup::create_for_task(*this, task)};
+    const ApplicationCall call{"run_task", state_, this, task,
+                               &InputBackup::create_for_task(*this, task, max_backup_bytes)};
     const CallScope call_scope(call);
     RunningTask context(*this, task, outputs, poison);
     const InputGuard guard = context.guard_inputs();

@@ -43,6 +43,9 @@ struct MessageWait {
 /// are thread-safe: for different tasks, and concurrently with the methods that deliver inputs or complete other tasks.
 class PatchExecution {
  public:
+  /// Copying this much takes about 1% of a task of 0.2 ms.
+  static constexpr std::uint64_t kMaxBackupBytes = 64 << 10;
+
   PatchExecution() = default;
   explicit PatchExecution(PatchState state) : state_(std::move(state)) {}
 
@@ -72,9 +75,9 @@ class PatchExecution {
   /// After finish_stage has returned `step_end`. `token` is the patch's at the start of the step.
   void add_to_summary(const Token& token, const StepEnd& step_end, StepSummary& summary) const;
 
-  /// Returns false if no task of this stage receives `message`. Appends the tasks that become ready.
+  /// Takes the payload, or returns false if no task of this stage receives it. Appends the tasks that become ready.
   /// A duplicate is ignored, but throws Error if it differs from an original that is still held.
-  bool deliver_message(const PatchMessage& message, std::vector<TaskIndex>& ready_tasks);
+  bool deliver_message(PatchMessage& message, std::vector<TaskIndex>& ready_tasks);
   /// True if an earlier stage of this step has received `message`. deliver_message accepts and ignores such a one.
   [[nodiscard]] bool is_repeated(const PatchMessage& message) const;
   /// Only for describing the inputs that are still missing.
@@ -85,9 +88,10 @@ class PatchExecution {
 
   /// Allocates the scratch blocks that `task` is the first to access.
   void prepare_task(TaskIndex task);
-  /// Appends to `outputs`. With `poison`, unwritten payload bytes have that value.
+  /// Appends to `outputs`. With `poison`, unwritten payload bytes have that value. See InputBackup for
+  /// `max_backup_bytes`.
   void run_task(const Application& application, TaskIndex task, TaskOutputs& outputs,
-                std::optional<std::byte> poison = std::nullopt);
+                std::optional<std::byte> poison = std::nullopt, std::uint64_t max_backup_bytes = kMaxBackupBytes);
   void complete_task(TaskIndex task, std::vector<TaskIndex>& ready_tasks);
 
   /// Hashes what `task` declared as written, and its outputs.

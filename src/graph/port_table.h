@@ -63,7 +63,7 @@ class PortTable {
   }
   /// The index of a port of the message within `range`. Tries `likely_index` first, which is not below the range.
   [[nodiscard]] std::optional<std::uint32_t> find_port(PatchId peer, MessageTag tag, IndexRange range,
-                                                       std::uint32_t likely_index = ~0U) const {
+                                                       std::uint32_t likely_index) const {
     if (likely_index < range.end && ports_[likely_index].tag == tag && ports_[likely_index].peer == peer) {
       return likely_index;
     }

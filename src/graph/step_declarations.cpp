@@ -24,9 +24,7 @@ void StepDeclarations::add_stage(const StageGraph& graph, Step step) {
   }
   const std::span<const StageGraph::Port> sends = graph.get_sends();
   const StageGraph::Port* repeated = sends_.add_ports(sends);
-  for (std::uint32_t index = 1; index < sends.size() && repeated == nullptr; ++index) {
-    if (graph.get_send_table().find_port(sends[index].peer, sends[index].tag, {0, index})) repeated = &sends[index];
-  }
+  if (repeated == nullptr) repeated = graph.get_send_table().find_repeated_port();
   if (repeated != nullptr) {
     throw_error("it reuses the message tag {}: it sends twice to patch {} in one step. Include the stage in the tag",
                 repeated->tag, repeated->peer);
@@ -42,6 +40,10 @@ void StepDeclarations::add_to_summary(ActivationId id, const Token& token, StepS
   summary.add_activation(id, token, rounds_);
   for (const MergeEdge edge : merge_edges_) summary.add_merge_edge(edge);
   // A received message proves that its source exists, so a halo exchange leaves nothing to look up.
+  std::uint64_t peer_checksum = 0;
+  receives_.visit_peers([&](PatchId source) { peer_checksum += mix_bits(~source.value) | 1U; });
+  sends_.visit_peers([&](PatchId destination) { peer_checksum -= mix_bits(~destination.value) | 1U; });
+  if (peer_checksum == 0) return;
   thread_local absl::flat_hash_set<PatchId> known_peers;
   known_peers.clear();
   known_peers.insert(id.patch);

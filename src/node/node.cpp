@@ -68,7 +68,7 @@ class Node::Components final : public ControlObserver {
                {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                 .on_complete = [this] { finish_recovery(); }}),
         deadlock_detector(context, engine, dispatcher) {
-    if (!options.has_task_priorities) engine.get_queue().disable_priorities();
+    if (!options.has_task_priorities) engine.get_core().get_queue().disable_priorities();
   }
 
   void on_view(const ViewPointer& new_view) override {
@@ -170,8 +170,7 @@ TraceRecorder& Node::get_trace_recorder() { return components_->trace; }
 const NodeCounters& Node::get_counters() { return components_->update_counters(); }
 
 std::string Node::describe_waiting_tasks() const {
-  return components_->dispatcher.describe_running_tasks() +
-         nudge::describe_waiting_tasks(components_->context, components_->engine);
+  return components_->dispatcher.describe_running_tasks() + components_->engine.describe_waiting_tasks();
 }
 
 }  // namespace nudge

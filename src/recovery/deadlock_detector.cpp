@@ -11,20 +11,7 @@ constexpr Duration kPollInterval = std::chrono::seconds(2);
 constexpr int kRequiredUnchangedPolls = 2;
 constexpr std::uint32_t kReductionWaitRank = ~0U - 1;
 
-std::optional<ReductionKey> find_awaited_commit_reduction(Engine& engine) {
-  return engine.get_window().find_awaited_commit_reduction(engine.get_core().get_table().get_oldest_step());
-}
-
 }  // namespace
-
-std::string describe_waiting_tasks(const EngineContext& context, Engine& engine) {
-  if (const auto key = find_awaited_commit_reduction(engine)) {
-    return fmt::format(
-        "the commit waits for reduction round {} of step {}, which needs one contribution from every patch", key->round,
-        key->step);
-  }
-  return describe_waits(context.application, engine.get_core().list_waiting_executions());
-}
 
 void DeadlockDetector::Activity::merge_result(const Activity& other) {
   is_busy |= other.is_busy;
@@ -86,9 +73,8 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
 }
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
-  EngineCore& core = engine_.get_core();
-  Activity activity{.is_busy = core.count_queued_jobs() > 0 || !dispatcher_.are_all_workers_idle() ||
-                               engine_.is_recovering() || engine_.get_router().has_background_work(),
+  const EngineCore& core = engine_.get_core();
+  Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.has_pending_work(),
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};
   for (const Protocol protocol :
@@ -96,14 +82,14 @@ DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
     activity.messages_in_transit += context_.messenger.get_send_surplus(protocol);
   }
   activity.oldest_step = core.get_table().get_oldest_step();
-  if (const auto key = find_awaited_commit_reduction(engine_)) {
+  if (const auto key = engine_.find_awaited_commit_reduction()) {
     activity.oldest_step = std::min(activity.oldest_step, key->step);
   }
   if (activity.is_busy) return activity;
   activity.is_oldest_gated = std::ranges::any_of(core.get_table().get_live(), [&](const Activation* live) {
     return live->id.step == activity.oldest_step && live->phase == Activation::Phase::kGated;
   });
-  activity.description = describe_waiting_tasks(context_, engine_);
+  activity.description = engine_.describe_waiting_tasks();
   if (!activity.description.empty()) activity.wait_rank = kReductionWaitRank;
   for (const PatchExecution& execution : core.list_waiting_executions()) {
     if (!execution.is_awaiting_message() || execution.get_id().step != activity.oldest_step) continue;

@@ -10,9 +10,6 @@
 
 namespace nudge {
 
-/// Names what this node's oldest unfinished work waits for. Empty if it waits for no message or reduction.
-[[nodiscard]] std::string describe_waiting_tasks(const EngineContext& context, Engine& engine);
-
 /// While nothing commits, the root polls the tree. The run is deadlocked if, over consecutive polls, no worker has run
 /// anything, no message of the computation was in transit, and the oldest unfinished step waits for an input.
 /// The polls also find the earliest StepFailure, which ends the run once no node has work of an earlier step.
