@@ -92,5 +92,7 @@ On 200 machines, `steal_storm` took 285 and 276, 277 and 282, and 277 and 277 ms
 was due in 33,633 s, because the due time was scaled by the thief's reported slowdown. The meter timed a task without a reported start from the
 clock's origin. It now skips such a task, and the slowdown in a due time is limited to 8, which alone fixes the seed.
 
-In seed 912052 two ready jobs waited 18 s on a degraded node whose workers counted as idle. Neither searching for a job again nor waking a worker
-shortened the wait, whose cause is not known. The detector now counts a ready job as activity, and the run finishes.
+In seed 912052 two ready jobs waited 18 s on a degraded node whose workers counted as idle. The cause was in the simulator. The node was frozen for 97.4% of the
+time, and the stalls of its host were also charged while it was frozen, which took more than the remaining 2.6%. Without that, the commit takes 0.4 s
+instead of 17.9 s. The detector now counts a ready job as activity. It also counts a lent task: in seed 7200444 a lost loan of a long task
+had its backup due in 5.4 s, after the last poll.

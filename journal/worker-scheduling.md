@@ -55,6 +55,9 @@ end of every task above 50 us is an exact reading.
 Within a batch, a task whose wall time is within 10% of its estimate now skips the reading, as a preemption would have
 shown. The batch's last task is always read exactly, so the sum stays exact.
 
+Tasks of 10 us still paid a system call every 50 us. Now a reading is extrapolated for up to 500 us while no two calls are 50 us apart, since a
+longer preemption would have shown.
+
 ## Polling the node lock
 
 **Problem.** 3 nodes of 8 workers lost 44 to 54% on `uniform.toml`, and 24 nodes of 1 worker 15 to 17%. A worker that

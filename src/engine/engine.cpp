@@ -163,9 +163,8 @@ Duration IdleTimes::*Engine::find_idle_cause() const {
 
 std::string Engine::describe_waiting_tasks() const {
   if (const auto key = find_awaited_commit_reduction()) {
-    return fmt::format(
-        "the commit waits for reduction round {} of step {}, which needs one contribution from every patch", key->round,
-        key->step);
+    return fmt::format("the commit waits for {}, which needs one contribution from every patch",
+                       describe_reduction(*key));
   }
   return describe_waits(context_.application, core_.list_waiting_executions());
 }

@@ -22,7 +22,7 @@ class OriginSource;
 struct NodeOptions {
   ControlOptions control;
   std::string policy = kDefaultPolicyName;
-  /// Tasks up to this time run in shards even on a small patch, since the ready queue costs a few microseconds each.
+  /// Tasks up to this time run in visits even on a small patch, since the ready queue costs a few microseconds each.
   Duration base_light_task_time = std::chrono::microseconds(20);
   std::uint64_t resident_traffic_bytes = kDefaultResidentTrafficBytes;    ///< See RetainedTraffic.
   std::uint64_t max_checkpoint_interval = kDefaultMaxCheckpointInterval;  ///< In steps. Equal on all nodes.
