@@ -31,7 +31,7 @@ HealthMonitor::HealthMonitor(const Platform& platform, Messenger& messenger, Con
     : platform_(platform),
       messenger_(messenger),
       callbacks_(std::move(callbacks)),
-      meter_(platform),
+      meter_(platform, messenger),
       prober_(platform, messenger, meter_),
       policy_(platform, control),
       sample_timer_(platform.clock, [this] { take_sample(); }) {

@@ -21,7 +21,7 @@ constexpr Duration kSpinTime = std::chrono::milliseconds(30);
 constexpr Duration kMinPreemptionTime = std::chrono::milliseconds(1);
 constexpr double kPreemptionWeight = 0.25;
 
-/// Returns the preempted time per running time of a busy thread, up to 1.
+/// Returns the preempted time per running time of a busy thread, up to 3.
 double measure_preemption(const Clock& clock) {
   if (charge_simulated_time(Duration::zero())) return 0;
   const TimePoint start_time = clock.get_time();
@@ -31,7 +31,7 @@ double measure_preemption(const Clock& clock) {
     const TimePoint previous_time = std::exchange(time, clock.get_time());
     if (time - previous_time > kMinPreemptionTime) preempted_time += time - previous_time;
   }
-  return to_seconds(preempted_time) / to_seconds(std::max(time - start_time - preempted_time, preempted_time));
+  return to_seconds(preempted_time) / to_seconds(std::max(time - start_time - preempted_time, preempted_time / 3));
 }
 
 Buffer create_large_probe() { return Buffer::copy_from(std::vector<std::byte>(kLargeProbeBytes)); }

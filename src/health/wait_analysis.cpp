@@ -98,6 +98,11 @@ void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& sampl
 std::optional<WaitAnalyzer::Excess> WaitAnalyzer::find_excess(Resource resource, Wait wait, bool is_probe) const {
   const double limit_share = is_probe ? kProbeLimitShare : 1;
   const double typical_delay = typical_.delays.at(resource);
+  // The typical CPU delay comes from a node's own traffic, which a probed one lacks.
+  if (is_probe && resource == Resource::kCpu) {
+    wait.delay += static_cast<float>(typical_delay * (1 + wait.delay));
+    wait.time_fraction = wait.delay / (1 + wait.delay);
+  }
   if (wait.delay <= limit_share * kOutlierFactor * typical_delay) return std::nullopt;
   const double units_per_second =
       std::max(get_units_per_second(wait), is_probe ? typical_.units_per_second.at(resource) : 0);

@@ -1,8 +1,6 @@
 #include "health/wait_meter.h"
 
 #include <algorithm>
-#include <cmath>
-#include <ranges>
 
 namespace nudge {
 namespace {
@@ -10,11 +8,6 @@ namespace {
 constexpr double kBytesPerUnit = 256 << 10;
 constexpr Duration kClockDifferenceLifetime = std::chrono::seconds(30);
 constexpr std::size_t kReportedLinkCount = 2;
-/// The task slowdown is the median over this many peers, the most recently compared ones.
-constexpr std::size_t kComparedPeerCount = 5;
-/// Healthy processors differ by this much, and tile moves and loans absorb it.
-constexpr double kToleratedTaskSlowdown = 2.3;
-constexpr double kReadmittedTaskSlowdown = 1.8;
 
 }  // namespace
 
@@ -39,6 +32,7 @@ Wait TransferMeter::take_wait(double seconds) {
 
 void WaitMeter::on_view(const ViewPointer& view) {
   view_ = view;
+  speed_meter_.on_view(view);
   std::erase_if(peers_, [&](const auto& entry) { return !view->find_rank(entry.first); });
 }
 
@@ -71,24 +65,6 @@ void WaitMeter::add_disk_write(TimePoint start_time, std::uint64_t size_bytes) {
   disk_writes_.add_transfer(start_time, platform_.clock.get_time(), size_bytes);
 }
 
-void WaitMeter::add_task_times(NodeId peer, double own_seconds, double peer_seconds) {
-  if (own_seconds <= 0 || peer_seconds <= 0 || peer == platform_.process.get_node_id()) return;
-  const double log_ratio = std::log(own_seconds / peer_seconds);
-  Peer& record = peers_[peer];
-  if (std::exchange(record.comparison_time, platform_.clock.get_time()) < start_.time) record.comparison_count = 0;
-  record.log_task_ratio = std::lerp(record.log_task_ratio, log_ratio, 1.0 / ++record.comparison_count);
-}
-
-double WaitMeter::estimate_task_slowdown() const {
-  std::multimap<TimePoint, double, std::greater<>> log_ratios;
-  for (const auto& [id, peer] : peers_) {
-    if (peer.comparison_count > 0) log_ratios.emplace(peer.comparison_time, peer.log_task_ratio);
-  }
-  std::vector<double> recent(kComparedPeerCount);
-  std::ranges::copy(std::views::take(std::views::values(log_ratios), kComparedPeerCount), recent.begin());
-  return std::exp(compute_median(std::move(recent)));
-}
-
 WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio) {
   const IdleTimes& idle = counters.idle_times;
   const Reading end{platform_.clock.get_time(),
@@ -100,8 +76,7 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
     const auto worker_count = static_cast<double>(platform_.executor.get_worker_count());
     return static_cast<float>(std::clamp(to_seconds(end.*time - start.*time) / seconds / worker_count, 0.0, 1.0));
   };
-  double task_slowdown = estimate_task_slowdown();
-  if (task_slowdown < (probed_stall_ratio ? kReadmittedTaskSlowdown : kToleratedTaskSlowdown)) task_slowdown = 1;
+  const double task_slowdown = speed_meter_.estimate_slowdown();
   WaitSample sample{platform_.process.get_node_id(), compute_fraction(&Reading::idle_time),
                     compute_fraction(&Reading::storage_idle_time),
                     static_cast<float>(compute_fraction(&Reading::task_cpu_time) / task_slowdown)};

@@ -5,8 +5,7 @@
 #include <vector>
 
 #include "base/counters.h"
-#include "collective/view.h"
-#include "transport/messenger.h"
+#include "health/speed_meter.h"
 
 namespace nudge {
 
@@ -58,7 +57,8 @@ class TransferMeter {
 
 class WaitMeter final : public MessageObserver {
  public:
-  explicit WaitMeter(const Platform& platform) : platform_(platform) {}
+  WaitMeter(const Platform& platform, Messenger& messenger)
+      : platform_(platform), speed_meter_(platform.clock, messenger) {}
 
   void on_view(const ViewPointer& view);
 
@@ -66,8 +66,8 @@ class WaitMeter final : public MessageObserver {
   void on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) override;
   /// For a write that has just been synced.
   void add_disk_write(TimePoint start_time, std::uint64_t size_bytes);
-  /// The CPU times of one task on this node and on `peer`. Zero if unknown.
-  void add_task_times(NodeId peer, double own_seconds, double peer_seconds);
+  [[nodiscard]] SpeedMeter& get_speed_meter() { return speed_meter_; }
+  void add_task_times(NodeId /*peer*/, double /*own_seconds*/, double /*peer_seconds*/) {}
 
   /// Returns the sample since the previous call. The idle times of `counters` are up to date. A node without tasks
   /// passes the time for which its probes were stalled, per second that they ran.
@@ -91,15 +91,12 @@ class WaitMeter final : public MessageObserver {
     float fastest_message_bytes = 0;
     TimePoint expiry_time;
     TransferMeter messages;
-    TimePoint comparison_time;  ///< Of the last add_task_times.
-    int comparison_count = 0;   ///< In the same sample as that.
-    double log_task_ratio = 0;  ///< Their mean.
   };
 
   void add_link_waits(double seconds, WaitSample& sample);
-  [[nodiscard]] double estimate_task_slowdown() const;
 
   const Platform& platform_;
+  SpeedMeter speed_meter_;
   ViewPointer view_;
   Reading start_;
   std::map<NodeId, Peer> peers_;
