@@ -25,6 +25,7 @@ struct Borrower::PatchCopy {
   std::optional<PatchExecution> execution;  ///< Decoded by the first task's worker.
   bool is_running = false;                  ///< Its tasks run one at a time, so that their effects can be told apart.
   bool has_owner_left = false;
+  float estimated_seconds = 0;
 };
 
 class Borrower::CopyJob final : public Job {
@@ -124,11 +125,11 @@ void Borrower::add_tasks(NodeId owner, LentPatch patch) {
   const auto copy = std::make_shared<PatchCopy>(PatchCopy{owner, std::move(patch.encoded_execution)});
   if (patch.poison) copy->poison = std::byte{*patch.poison};
   queued_seconds_ = get_queued_seconds();
-  float patch_seconds = 0;
-  for (const LentTask& task : patch.tasks) patch_seconds += 1 * task.estimated_seconds;
+  for (const LentTask& task : patch.tasks) copy->estimated_seconds += task.estimated_seconds;
+  const TimePoint order_time = context_.platform.clock.get_time() + from_seconds(copy->estimated_seconds);
   for (const LentTask& task : patch.tasks) {
     queued_seconds_ +=
-        queue_.emplace(std::pair(task.priority, patch_seconds), QueuedTask{copy, task})->second.get_awaited_seconds();
+        queue_.emplace(std::pair(task.priority, order_time), QueuedTask{copy, task})->second.get_awaited_seconds();
   }
 }
 
@@ -136,6 +137,8 @@ std::optional<TaskPriority> Borrower::find_next_priority() const {
   const auto next = find_next_task();
   return next == queue_.end() ? std::nullopt : std::optional(next->second.task.priority);
 }
+
+float Borrower::get_next_patch_seconds() const { return find_next_task()->second.patch->estimated_seconds; }
 
 std::pair<Job*, double> Borrower::start_job(std::size_t worker_index) {
   CopyJob& job = *jobs_[worker_index];
@@ -167,7 +170,8 @@ void Borrower::complete_job(std::size_t worker_index) {
   unsent.message.results.push_back(std::move(job.result));
   const auto has_same_owner = [&](const auto& entry) { return entry.second.patch->owner == patch->owner; };
   if (to_seconds(unsent.cpu_time) > kReturnIntervalInMessages * costs_.get_message_seconds() ||
-      std::none_of(queue_.begin(), queue_.lower_bound({job.work.task.priority + 1, 0}), has_same_owner)) {
+      std::none_of(queue_.begin(), queue_.lower_bound({job.work.task.priority + 1, TimePoint::min()}),
+                   has_same_owner)) {
     send_results(patch->owner);
   }
 }

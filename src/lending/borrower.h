@@ -33,7 +33,7 @@ class Borrower {
   /// Of the task that start_job would start. Nothing if none can start.
   [[nodiscard]] std::optional<TaskPriority> find_next_priority() const;
   /// The estimate of that task's patch.
-  [[nodiscard]] float get_next_patch_seconds() const { return find_next_task()->first.second; }
+  [[nodiscard]] float get_next_patch_seconds() const;
   /// Returns the job, and its estimated seconds if it is work for another node.
   [[nodiscard]] std::pair<Job*, double> start_job(std::size_t worker_index);
   /// Does nothing unless the worker has a job from start_job.
@@ -54,8 +54,9 @@ class Borrower {
     ReturnMessage message;
     Duration cpu_time{};
   };
-  /// By priority, and then by the estimate of the patch: a short one may prove long, which must be known early.
-  using Queue = std::multimap<std::pair<TaskPriority, float>, QueuedTask>;
+  /// By priority, and then by the arrival time plus the estimate of the patch. So short patches, which may prove long,
+  /// run early, and long ones are not starved.
+  using Queue = std::multimap<std::pair<TaskPriority, TimePoint>, QueuedTask>;
 
   [[nodiscard]] Queue::const_iterator find_next_task() const;
   void cancel_tasks(NodeId owner, const CancelMessage& message);

@@ -157,7 +157,7 @@ void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
     partner.slowdown = loads[partner.rank].slowdown.get_value();
     partner.has_lendable_tasks = loads[partner.rank].lendable_seconds.get_value() > 0;
     has_seen_lendable_work_ |= partner.has_lendable_tasks;
-    partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
+    partner.planned_share = planned_seconds > 0 ? 1 * planned_seconds / lendable_seconds : 0;
     partner.owed_seconds = 0;
     partner.min_planned_seconds = std::max(costs_.get_min_loan_seconds(), planned_seconds / stage_count / 3);
   }

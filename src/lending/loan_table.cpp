@@ -103,8 +103,10 @@ LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex
 }
 
 std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority> next_priority) {
+  if (next_priority) idle_since_.reset();
   if (loans_.empty()) return std::nullopt;
   const TimePoint now = context_.platform.clock.get_time();
+  if (!next_priority && !idle_since_) idle_since_ = now;
   const TaskPriority end_priority = next_priority.value_or(kLowestPriority);
   for (auto& [id, loan] : loans_) {
     if (loan.first_priority >= end_priority || now < loan.due_time) continue;
@@ -115,9 +117,8 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
       loan.first_priority = end_priority;
       continue;
     }
-    // A backup that is running when the results arrive delays their successors.
     TaskRecord& record = loan.records[*index];
-    if (now < loan.due_time + from_seconds(1 * record.task.estimated_seconds)) continue;
+    if (now < get_backup_time(loan, record)) continue;
     record.is_on_owner = true;
     ++loan.missing_result_count;
     return LentPatch{record.encoded_execution, {record.task}};
@@ -125,12 +126,16 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
   return std::nullopt;
 }
 
+TimePoint LoanTable::get_backup_time(const Loan& loan, const TaskRecord& record) const {
+  // A backup that is running when the result arrives delays its successors, by at most the time waited before it.
+  return std::max(loan.due_time, idle_since_.value_or(loan.due_time)) + from_seconds(1 * record.task.estimated_seconds);
+}
+
 std::optional<TimePoint> LoanTable::find_backup_time() const {
   std::optional<TimePoint> time;
   for (const auto& [id, loan] : loans_) {
     if (const std::optional<std::size_t> index = find_backup_index(loan, kLowestPriority)) {
-      time = std::min(time.value_or(TimePoint::max()),
-                      loan.due_time + from_seconds(1 * loan.records[*index].task.estimated_seconds));
+      time = std::min(time.value_or(TimePoint::max()), get_backup_time(loan, loan.records[*index]));
     }
   }
   return time;

@@ -67,6 +67,7 @@ class LoanTable {
   };
 
   [[nodiscard]] LentPatch add_group(Loan& loan, const TaskGroup& group);
+  [[nodiscard]] TimePoint get_backup_time(const Loan& loan, const TaskRecord& record) const;
   /// The task that the thief runs last among those before `end_priority` that have no result and no backup.
   [[nodiscard]] static std::optional<std::size_t> find_backup_index(const Loan& loan, TaskPriority end_priority);
   /// `source` is zero for this node's own result.
@@ -84,6 +85,7 @@ class LoanTable {
   const LoanCosts& costs_;
   std::map<LentTaskId, Loan> loans_;  ///< By the id of the first task.
   LentTaskId next_id_ = 1;
+  std::optional<TimePoint> idle_since_;  ///< Set while this node has no work but backups.
 };
 
 }  // namespace nudge
