@@ -9,6 +9,12 @@ if(open_mpi_FOUND)
   target_compile_definitions(mpi_peer PRIVATE OMPI_SKIP_MPICXX)
 endif()
 
+# The Charm++ peer needs the charmc of a non-SMP MPI build, which compiles and links it.
+find_program(CHARMC charmc)
+if(CHARMC)
+  add_subdirectory(charm_peer)
+endif()
+
 add_executable(platform_benchmark platform_benchmark.cpp)
 target_link_libraries(platform_benchmark PRIVATE nudge_testing)
 

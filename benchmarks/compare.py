@@ -22,6 +22,7 @@ PEER_OPTIONS = {
     "mpi-hilbert-by-cost": ["--mapping", "hilbert-by-cost"],
     "mpi-cyclic": ["--mapping", "cyclic"],
 }
+CHARM_OPTIONS = ["segments=100", "period=1", "load=last", "+LBObjOnly", "+balancer", "RefineLB"]
 # Shared memory only. Ranks pin themselves, and busy-wait as they would with one rank per core.
 MPIRUN = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "pml", "ob1",
           "--mca", "btl", "self,vader", "--mca", "mpi_yield_when_idle", "0"]
@@ -57,14 +58,14 @@ class Benchmark:
     def get_program(self, contender: str) -> Path:
         if contender == "baseline":
             return self.options.baseline_program
-        return self.options.bin_dir / ("mpi_peer" if contender in PEER_OPTIONS else "nudge")
+        return self.options.bin_dir / ("nudge" if contender in NUDGE_OPTIONS else "mpi_peer")
 
     def get_commit_arguments(self) -> list[str]:
         return ["--commit-interval", str(self.options.commit_interval)] if self.options.commit_interval else []
 
     def compute_expected_answer(self, contender: str) -> str:
         """Both forms come from Nudge's reference: the digests of all steps, or a checksum of the final state."""
-        arguments = ["--reference"] if contender in PEER_OPTIONS else [
+        arguments = ["--reference"] if contender not in NUDGE_OPTIONS else [
             "reference", "--threads", str(len(self.options.cpus)), *self.get_commit_arguments()]
         return self.run_command([str(self.get_program(contender)), *arguments, *self.get_workload_arguments(0)]).strip()
 
@@ -86,6 +87,20 @@ class Benchmark:
             "--repartition-interval", str(self.options.repartition_interval), *PEER_OPTIONS[contender]]))
         return report, report["checksum"]
 
+    def run_charm(self) -> tuple[Report, str]:
+        step_arguments = [f"steps={self.options.steps}"] if self.options.steps else []
+        output = self.run_command([
+            *MPIRUN, "-n", str(len(self.options.cpus)), str(self.options.bin_dir / "charm_stencil"),
+            f"workload={self.workload}", f"cost_scale={self.options.cost_scale}", *step_arguments, *CHARM_OPTIONS,
+            "+pemap", format_cpus(self.options.cpus)])
+        report = json.loads(next(line for line in output.splitlines() if line.startswith("{")))
+        return report, report["checksum"]
+
+    def run_contender(self, contender: str) -> tuple[Report, str]:
+        if contender in NUDGE_OPTIONS:
+            return self.run_nudge(contender)
+        return self.run_charm() if contender == "charm" else self.run_peer(contender)
+
     def supports_peers(self) -> bool:
         settings = tomllib.loads(self.workload.read_text(encoding="utf-8-sig"))
         steps = settings.get("steps", {})
@@ -100,7 +115,7 @@ class Benchmark:
         reports: dict[str, list[Report]] = {name: [] for name in contenders}
         for repeat in range(1, self.options.repeats + 1):
             for name in contenders:
-                report, answer = self.run_peer(name) if name in PEER_OPTIONS else self.run_nudge(name)
+                report, answer = self.run_contender(name)
                 if answer != answers[self.get_program(name)]:
                     raise BenchmarkError(f"{name} gave another answer than the reference on {self.workload}")
                 reports[name].append(report)
@@ -147,7 +162,7 @@ def parse_options() -> argparse.Namespace:
                         help="such as 0-23: one worker or MPI rank each (default: the last 24)")
     parser.add_argument("--workers", type=int, default=1, help="per Nudge node")
     parser.add_argument("--contenders", type=lambda text: text.split(","), default=["nudge", "barrier", *PEER_OPTIONS],
-                        help="comma-separated, from: " + ", ".join([*NUDGE_OPTIONS, *PEER_OPTIONS]))
+                        help="comma-separated, from: " + ", ".join([*NUDGE_OPTIONS, *PEER_OPTIONS, "charm"]))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--steps", type=int, help="overrides steps.count")
     parser.add_argument("--cost-scale", type=float, default=1.0)
@@ -160,7 +175,7 @@ def parse_options() -> argparse.Namespace:
                         help="a directory on the disk that Nudge commits to")
     parser.add_argument("--output", type=Path, help="a JSON file for the report of every run, as plot.py reads it")
     options = parser.parse_args()
-    if unknown_names := sorted(set(options.contenders) - {*NUDGE_OPTIONS, *PEER_OPTIONS}):
+    if unknown_names := sorted(set(options.contenders) - {*NUDGE_OPTIONS, *PEER_OPTIONS, "charm"}):
         parser.error(f"unknown contenders: {', '.join(unknown_names)}")
     if not options.cpus or not set(options.cpus) <= set(available_cpus):
         parser.error(f"--cpus must be a subset of {format_cpus(available_cpus)}")
