@@ -7,6 +7,7 @@
 #include "simulator/simulation_run.h"
 #include "simulator/testing/fault_scenario.h"
 #include "stencil/application.h"
+#include "simulator/traffic.h"
 #include "telemetry/report.h"
 
 namespace nudge {
@@ -34,7 +35,10 @@ Json simulate_report(const stencil::Workload& workload, const SimulationOptions&
   SimulationRun run(*application, options);
   run.start();
   run.run_until_finished();
-  return build_report(run.collect_totals());
+  const RunTotals totals = run.collect_totals();
+  Json report = build_report(totals);
+  report["traffic"] = build_traffic_report(run.get_cluster().list_traffic(), totals.step_count, totals.wall_time);
+  return report;
 }
 
 class NodeCountTest : public testing::TestWithParam<std::size_t> {};
@@ -52,12 +56,15 @@ TEST_P(NodeCountTest, RefiningMeshMatchesTheReference) {
 
 TEST(StealStormTest, VictimsAreNotFlooded) {
   const stencil::Workload workload = load_public_workload("steal_storm.toml", 4);
-  const auto simulate_steal_fraction = [&](std::size_t node_count) -> double {
-    return simulate_report(workload, make_options(node_count, 2))["steal_cpu_fraction_max"];
-  };
-  const double fraction = simulate_steal_fraction(128);
-  EXPECT_LT(fraction, 0.02);
-  EXPECT_LT(fraction, 1.5 * simulate_steal_fraction(32));
+  const Json small = simulate_report(workload, make_options(32, 2));
+  const Json large = simulate_report(workload, make_options(128, 2));
+  EXPECT_LT(large["steal_cpu_fraction_max"], 0.02);
+  // The nodes estimate the first figure themselves, and the simulated network counts the second.
+  for (const char* path : {"/steal_cpu_fraction_max", "/traffic/stealing/received_messages_per_step/max"}) {
+    const double large_value = large.at(Json::json_pointer(path));
+    EXPECT_GT(large_value, 0) << path;
+    EXPECT_LT(large_value, 1.5 * small.at(Json::json_pointer(path)).get<double>()) << path;
+  }
 }
 
 stencil::Workload create_backlog_workload(int interior_task_count) {
@@ -119,8 +126,7 @@ TEST(ReexecutionTest, StaysWithinTheDeadNodesUncommittedStepAtAnyClusterSize) {
       const Reexecution result = simulate_kill(workload, node_count, delay);
       SCOPED_TRACE(fmt::format("{} nodes: {} reported, {} actual, {} per node and step", node_count,
                                result.reported_count, result.actual_count, result.node_step_task_count));
-      // Early in a step, the node may have run only borrowed tasks, whose results survive it.
-      EXPECT_TRUE(result.actual_count > 0 || delay == 10ms);
+      EXPECT_GT(result.actual_count, 0U);
       EXPECT_LE(result.actual_count, result.reported_count);
       EXPECT_LE(result.reported_count, result.node_step_task_count * 3 / 2);
     }

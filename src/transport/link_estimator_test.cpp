@@ -65,6 +65,15 @@ TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForALightBackgroundLoadOrAPause) 
   expect_true_costs(0.1);
 }
 
+TEST_F(LinkEstimatorTest, AddsBothEndsToTheRoundTripAndIgnoresAPreemptedWrite) {
+  run_windows(200, 300us);
+  for (int index = 0; index < 100; ++index) estimator.record_round_trip(820us);
+  const LinkEstimate estimate = estimator.get_estimate();
+  EXPECT_NEAR(to_seconds(estimate.round_trip - 2 * estimate.message_cpu_time), 820e-6, 1e-5);
+  estimator.record_write(100, 1s);
+  expect_true_costs(0.03);
+}
+
 TEST_F(LinkEstimatorTest, ChargesSteadyTrafficWhoseCostDoesNotFollowItsBursts) {
   run_windows_with_constant_loss(100us);
   EXPECT_NEAR(to_seconds(estimator.get_estimate().message_cpu_time), 500e-6, 75e-6);
