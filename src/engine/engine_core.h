@@ -89,6 +89,8 @@ class EngineCore {
   void requeue_lent_task(Activation& activation, TaskIndex task);
   /// The task's changes to the blocks have been applied.
   void finish_lent_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);
+  /// For a task on a private copy that unblocks no remote send. Halo tasks may have waited behind it.
+  void add_interior_time(Duration cpu_time) { interior_time_ += cpu_time / worker_count_; }
   /// Adds tasks that ran on this node to its counters.
   void count_tasks(const KernelTimes::Entry& tasks);
 

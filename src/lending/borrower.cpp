@@ -4,7 +4,6 @@
 
 #include "engine/job_error.h"
 #include "graph/task_replay.h"
-#include "health/wait_meter.h"
 
 namespace nudge {
 namespace {
@@ -157,13 +156,13 @@ void Borrower::complete_job(std::size_t worker_index) {
   if (!job.work.patch) return;
   const std::shared_ptr<PatchCopy> patch = std::exchange(job.work.patch, nullptr);
   patch->is_running = false;
+  if (job.work.task.priority >= kInteriorPriority) engine_.get_core().add_interior_time(job.result.cpu_time);
   if (context_.trace.is_recording() && !job.result.error && !patch->poison) {
     context_.trace.add_job(job.create_traced_job(worker_index, context_.platform.clock.get_time()));
   }
   if (patch->owner == NodeId{}) return on_own_result_(job.result);
   if (!patch->poison && !job.result.error) engine_.get_core().count_tasks({job.get_kernel(), 1, job.result.cpu_time});
   if (patch->has_owner_left) return;
-  context_.wait_meter.add_task_times(patch->owner, to_seconds(job.result.cpu_time), job.work.task.estimated_seconds);
 
   UnsentResults& unsent = unsent_results_[patch->owner];
   unsent.cpu_time += job.result.cpu_time;

@@ -74,8 +74,8 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
   // A thief gets at most half of a stage's work.
   if (lendable_seconds / stage_count < 2 * costs.get_min_loan_seconds()) return load;
   load.lendable_seconds = CompactFloat(lendable_seconds);
-  load.transfer_share = CompactFloat(lendable_seconds / gain_sum);
-  load.message_seconds = CompactFloat(2 * costs.get_message_seconds() * stage_count);
+  load.transfer_share = CompactFloat(lendable_seconds / gain_sum / get_slowdown());
+  load.message_seconds = CompactFloat(2 * costs.get_message_seconds() * stage_count / get_slowdown());
   return load;
 }
 

@@ -66,7 +66,8 @@ void LoanScheduler::on_view(const ViewPointer& view) {
 }
 
 void LoanScheduler::update_costs() {
-  costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count()};
+  costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count(),
+            meter_.get_slowdown()};
   core_.get_cost_model().set_cheap_seconds_per_byte(static_cast<float>(costs_.get_cheap_seconds_per_byte()));
 }
 

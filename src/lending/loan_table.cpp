@@ -64,6 +64,7 @@ void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, doub
     }
     loan.due_time = due_time += from_seconds(transfer_seconds);
     loan.unapplied_count = loan.missing_result_count = loan.records.size();
+    context_.counters.tasks_lent += loan.records.size();
     context_.counters.steal_cpu_time += from_seconds(2 * costs_.get_message_seconds());
     context_.messenger.send(thief, message);
   }
