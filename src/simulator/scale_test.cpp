@@ -6,8 +6,8 @@
 
 #include "simulator/simulation_run.h"
 #include "simulator/testing/fault_scenario.h"
-#include "stencil/application.h"
 #include "simulator/traffic.h"
+#include "stencil/application.h"
 #include "telemetry/report.h"
 
 namespace nudge {
