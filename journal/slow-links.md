@@ -58,6 +58,32 @@ The four runs took the same time within 2%: with the stalls gone, slower migrati
 machines the limiter lost 22.1 and 23.0% against 22.1%. It is kept because the chance of a stall in a step grows with the
 cluster, and the limiter's delay does not.
 
+## The limiter is removed
+
+With tiles and fixed partners a node has about 40 links, and most carry less than the limiter's 8 MB in a whole benchmark. So nearly all
+halos and loans paid for it. A spinning thread beside plain traffic on a ring of 27 machines lost this much, both ends together:
+
+| writes | ms per MB | packets per MB | ms per 100 KB |
+|---|---|---|---|
+| one | 19 | 28 | 3.1 |
+| 58 KB every 1 ms | 22 | 33 | |
+| 20 KB every 1 ms, as the limiter began | 36 | 97 | 4.9 |
+| one, with quick acknowledgements off | 21 | 26 | 5.9 |
+| UDP datagrams of up to 58 KB | 17 | 18 | 2.8 |
+
+Datagrams would save a tenth, before the cost of making them reliable, so they were not built. Milliseconds per step, the median of 3 on 27
+machines, and single runs on 200 with the node names shuffled so that the tunnels are cold:
+
+| first burst | `drift`, 27 | `short_steps`, 27 | `drift`, 200 | `steal_storm`, 200 |
+|---|---|---|---|---|
+| 20 KB | 482 | 152 | 872 | 388 |
+| 58 KB | 473 | | 862 | 443 |
+| no limit (chosen) | 475 | 147 | 856 | 385 |
+
+Twelve of the 200 machines had another load, so those columns show only that no large loss appears. Without a limit, 99% of the loans of
+`steal_storm` arrived within 37 ms and the latest after 245 ms; with 58 KB bursts, 38 and 237. An owner now runs a late loan itself, which a
+migration did not allow.
+
 ## Links for a few halos
 
 At 280 machines a node opened 3.2 links a step, and first contact takes 30 to 70 ms there. Of those links, 88% were opened for a

@@ -97,7 +97,6 @@ void SimulatedNetwork::measure_write(Link& link, const Packet& packet) {
   if (!packet.messages.empty()) estimator_.record_message();
   estimator_.record_write(packet.size_bytes,
                           scale_duration(get_cpu_time(packet), profile_.measurable_link_cpu_fraction));
-  if (link.burst_limiter.is_active()) return;
   estimator_.update_backlog(link.backlog, packet.size_bytes, link.queued_bytes > 0, TimePoint(egress_busy_until_));
 }
 
@@ -140,7 +139,6 @@ void SimulatedNetwork::reset_links(MachineIndex machine) {
 
 void SimulatedNetwork::close_links(bool flushes) {
   for (auto& [id, link] : links_) {
-    link.burst_limiter = {};
     while (flushes && link.is_open && link.queued_bytes > 0) send_data_packet(link);
     const bool delivers_tail = flushes || random_.draw_boolean(0.5);
     fabric_.abort_link(machine_, link.machine, get_other_end(id), delivers_tail ? link.last_arrival_time : Duration());
@@ -177,7 +175,7 @@ SimulatedNetwork::Link* SimulatedNetwork::open_link(NodeId peer, const Address& 
 void SimulatedNetwork::connect_link(Link& link) {
   ++fabric_.get_port(machine_).opened_link_count;
   link.is_open = false;
-  restart_slow_start(link);
+  link.sent_bytes = 0;
   begin_stall(link);
   Packet packet{.kind = Packet::Kind::kConnect, .expected_destination = link.peer};
   const Duration departure_time = charge_packet(packet) + profile_.connect_time;
@@ -197,7 +195,6 @@ void SimulatedNetwork::accept_link(const Packet& packet) {
   // The link exists if it was idle and its other end connects again.
   Link& link =
       links_.emplace(packet.link, Link{packet.link, packet.source_machine, packet.source, {}, true}).first->second;
-  restart_slow_start(link);
   link.last_use_time = timeline_.get_time();
   links_by_peer_.emplace(link.peer, &link);
   transmit_packet(link, {Packet::Kind::kAccept}, charge_packet(packet));
@@ -240,26 +237,8 @@ void SimulatedNetwork::enqueue_message(Link& link, Lane lane, MessageType type, 
   request_send(link);
 }
 
-void SimulatedNetwork::restart_slow_start(Link& link) const {
-  link.sent_bytes = 0;
-  link.burst_limiter = BurstLimiter(fabric_.get_latency(machine_) + fabric_.get_latency(link.machine));
-}
-
-std::uint64_t SimulatedNetwork::get_allowed_bytes(const Link& link) const {
-  return std::min(profile_.max_packet_bytes, link.burst_limiter.get_allowed_bytes(TimePoint(timeline_.get_time())));
-}
-
 void SimulatedNetwork::request_send(Link& link) {
   if (!link.is_open || link.queued_bytes == 0 || link.unacknowledged_bytes >= get_window_bytes(link)) return;
-  if (get_allowed_bytes(link) == 0) {
-    if (std::exchange(link.is_awaiting_refill, true)) return;
-    return timeline_.schedule_at(link.burst_limiter.get_refill_time().time_since_epoch(), [this, id = link.id] {
-      Link* refilled = find_link(id);
-      if (refilled == nullptr) return;
-      refilled->is_awaiting_refill = false;
-      request_send(*refilled);
-    });
-  }
   std::size_t lane = 0;
   while (link.lanes[lane].empty()) ++lane;
   if (!std::exchange(link.is_waiting_to_send[lane], true)) waiting_links_[lane].push_back(link.id);
@@ -274,7 +253,7 @@ void SimulatedNetwork::send_waiting_packets() {
       is_send_scheduled_ = false;
       return;
     }
-    if (get_allowed_bytes(*link) > 0) send_data_packet(*link);
+    send_data_packet(*link);
     request_send(*link);
   }
   timeline_.schedule_at(egress_busy_until_ - get_wire_time(profile_.max_packet_bytes) / 2,
@@ -296,7 +275,7 @@ SimulatedNetwork::Link* SimulatedNetwork::take_waiting_link() {
 
 void SimulatedNetwork::send_data_packet(Link& link) {
   Packet packet;
-  const std::uint64_t allowed_bytes = get_allowed_bytes(link);
+  const std::uint64_t allowed_bytes = profile_.max_packet_bytes;
   for (std::list<QueuedMessage>& lane : link.lanes) {
     while (!lane.empty() && packet.size_bytes < allowed_bytes) {
       QueuedMessage& queued = lane.front();
@@ -310,7 +289,6 @@ void SimulatedNetwork::send_data_packet(Link& link) {
     }
   }
   ++traffic_[get_protocol_index(packet.first_type)].sent_packet_count;
-  link.burst_limiter.record_write(packet.size_bytes, TimePoint(timeline_.get_time()));
   link.queued_bytes -= packet.size_bytes;
   link.unacknowledged_bytes += packet.size_bytes;
   const bool is_duplicated = random_.draw_boolean(fabric_.get_port(machine_).conditions.duplication_probability);
@@ -429,7 +407,7 @@ void SimulatedNetwork::process_data(Link& link, Packet& packet) {
   const Duration read_time = charge_packet(packet);
   estimator_.record_read(packet.size_bytes);
   if (!packet.messages.empty()) estimator_.record_message();
-  if (timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout) restart_slow_start(link);
+  if (timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout) link.sent_bytes = 0;
   link.last_use_time = timeline_.get_time();
   link.uncredited_bytes += packet.size_bytes;
   if (link.uncredited_bytes >= profile_.max_packet_bytes) {

@@ -15,7 +15,6 @@
 #include "simulator/random.h"
 #include "simulator/simulated_cpu.h"
 #include "simulator/traffic.h"
-#include "transport/burst_limiter.h"
 #include "transport/link_estimator.h"
 
 namespace nudge {
@@ -70,9 +69,7 @@ class SimulatedNetwork final : public Network {
     Duration last_receive_time{};
     Duration last_use_time{};
     std::uint64_t sent_bytes = 0;  ///< In large packets, since the link opened.
-    BurstLimiter burst_limiter;
     LinkEstimator::Backlog backlog;
-    bool is_awaiting_refill = false;
     std::bitset<kMaxProtocolCount> used_protocols;
   };
 
@@ -87,9 +84,6 @@ class SimulatedNetwork final : public Network {
   void fail_link(Link& link, LinkFailure failure);
 
   void enqueue_message(Link& link, Lane lane, MessageType type, BufferChain payload);
-  /// Makes `link` a new connection again.
-  void restart_slow_start(Link& link) const;
-  [[nodiscard]] std::uint64_t get_allowed_bytes(const Link& link) const;
   void request_send(Link& link);
   void send_waiting_packets();
   [[nodiscard]] Link* take_waiting_link();

@@ -1,7 +1,6 @@
 // The memory ranges of a scatter or gather operation that may take several system calls.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -32,16 +31,6 @@ class IovecQueue {
   }
 
   [[nodiscard]] std::span<const iovec> get_ranges() const { return std::span(ranges_).subspan(first_index_); }
-  /// The ranges of the first `max_bytes` bytes.
-  [[nodiscard]] absl::InlinedVector<iovec, 32> copy_first_ranges(std::size_t max_bytes) const {
-    absl::InlinedVector<iovec, 32> result;
-    for (const iovec& range : get_ranges()) {
-      if (max_bytes == 0) break;
-      result.push_back({range.iov_base, std::min(range.iov_len, max_bytes)});
-      max_bytes -= result.back().iov_len;
-    }
-    return result;
-  }
   [[nodiscard]] std::size_t get_remaining_bytes() const { return remaining_bytes_; }
 
  private:

@@ -35,7 +35,6 @@ TcpConnection::TcpConnection(ConnectionContext& context)
     : context_(context),
       socket_(context.io_context),
       output_descriptor_(context.io_context),
-      burst_timer_(context.io_context),
       activity_time_(get_monotonic_time()) {}
 
 auto TcpConnection::continue_with(Continuation continuation) {
@@ -189,7 +188,6 @@ void TcpConnection::open_session() {
   };
   write_authenticator_.emplace(select_key(is_connector_));
   reader_.emplace(select_key(!is_connector_));
-  burst_limiter_ = BurstLimiter(get_tcp_status(socket_.native_handle()).min_round_trip);
   state_ = State::kOpen;
   activity_time_ = get_monotonic_time();
   on_open(peer_hello_.node_id);
@@ -268,11 +266,7 @@ void TcpConnection::wait_until_writable() {
     return output_descriptor_.async_wait(asio::posix::descriptor_base::wait_write,
                                          continue_with(&TcpConnection::resume_writing));
   }
-  if (burst_limiter_.get_allowed_bytes(get_monotonic_time()) > 0) {
-    return socket_.async_wait(tcp::socket::wait_write, continue_with(&TcpConnection::resume_writing));
-  }
-  burst_timer_.expires_at(burst_limiter_.get_refill_time());
-  burst_timer_.async_wait(continue_with(&TcpConnection::resume_writing));
+  socket_.async_wait(tcp::socket::wait_write, continue_with(&TcpConnection::resume_writing));
 }
 
 void TcpConnection::resume_writing() {
@@ -283,8 +277,6 @@ void TcpConnection::resume_writing() {
 
 void TcpConnection::write_socket() {
   const TimePoint start_time = get_monotonic_time();
-  const std::size_t allowed_bytes = burst_limiter_.get_allowed_bytes(start_time);
-  if (allowed_bytes == 0) return;
   std::size_t shared_bytes = 0;
   if (get_unsent_bytes() == 0) {
     if (!writer_.has_messages()) ++sent_close_frame_count_;
@@ -292,10 +284,7 @@ void TcpConnection::write_socket() {
     framed_bytes_.store(get_framed_bytes() + data_bytes, std::memory_order_relaxed);
     shared_bytes = data_bytes - std::min(data_bytes, get_unsent_bytes());
   }
-  const IovecQueue& output = writer_.get_output();
-  std::span<const iovec> ranges = output.get_ranges();
-  absl::InlinedVector<iovec, 32> limited_ranges;
-  if (allowed_bytes < output.get_remaining_bytes()) ranges = limited_ranges = output.copy_first_ranges(allowed_bytes);
+  const std::span<const iovec> ranges = writer_.get_output().get_ranges();
   msghdr header{.msg_iov = const_cast<iovec*>(ranges.data()), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
   DescriptorMessage control;
   if (const auto descriptor = arena_.get_descriptor()) control.prepare_send(header, *descriptor);
@@ -313,9 +302,7 @@ void TcpConnection::write_socket() {
   arena_.close_descriptor();
   writer_.consume_output(size_bytes);
   context_.estimator.record_write(size_bytes + shared_bytes, activity_time_ - start_time);
-  if (!burst_limiter_.is_active())
-    context_.estimator.update_backlog(backlog_, size_bytes, has_output(), activity_time_);
-  burst_limiter_.record_write(size_bytes, start_time);
+  context_.estimator.update_backlog(backlog_, size_bytes, has_output(), activity_time_);
 }
 
 void TcpConnection::begin_close() {

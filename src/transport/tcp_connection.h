@@ -3,14 +3,12 @@
 
 #include <asio/ip/tcp.hpp>
 #include <asio/posix/stream_descriptor.hpp>
-#include <asio/steady_timer.hpp>
 #include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "transport/burst_limiter.h"
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
 #include "transport/handshake.h"
@@ -120,8 +118,6 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   TimePoint page_release_time_;
   std::optional<Authenticator> write_authenticator_;
   std::optional<FrameReader> reader_;
-  BurstLimiter burst_limiter_;
-  asio::steady_timer burst_timer_;
   bool is_write_blocked_ = false;
   std::size_t sent_close_frame_count_ = 0;
   std::atomic<std::uint64_t> framed_bytes_ = 0;
