@@ -26,6 +26,9 @@ the true background is 4.5%. The lost time follows a burst of messages only weak
 load. The limit has a cost: where other programs take more than 5%, messages are charged for them. So a cost is also at most 12
 times the time of its write. Step times changed little: `drift` from 517-527 to 498-517 ms, `short_steps` from 168-172 to 163-176.
 
+Under a synthetic background load of 25%, that limit made a message 2.4 times too expensive, on just the nodes that should lend most. So the
+cost of a message is now the larger of two fits: the free one, and the limited one with costs of at most 5 times the write. The synthetic error is below 10%.
+
 A byte stays a third below the probe's figure. The cause is not known.
 
 **Bandwidth.** 0.1 averaged the throughput of single connections, which fell with the number of busy links and with a busy

@@ -21,9 +21,11 @@ constexpr double kPriorCostRatio = 3;
 constexpr double kPriorMessageDeviation = 2;
 constexpr double kPriorByteDeviation = 0.7;
 constexpr double kPriorFractionDeviation = 0.3;
-/// Steady traffic looks like a constant load, so only this share of the time may count as lost to other programs.
-constexpr double kMaxBackgroundFraction = 0.05;
-/// The highest cost over the time of its write. It applies where other programs take more than that share.
+/// Steady traffic looks like a constant load. So constant losses beyond this share of the time are charged to it, up to
+/// kMaxSteadyCostRatio times the time of its writes.
+constexpr double kSteadyBackgroundFraction = 0.05;
+constexpr double kMaxSteadyCostRatio = 5;
+/// The highest cost over the time of its write, for losses that follow the traffic.
 constexpr double kMaxCostRatio = 12;
 constexpr int kFitIterationCount = 32;
 
@@ -92,7 +94,7 @@ bool LinkEstimator::advance_window(TimePoint now) {
 }
 
 /// Ridge regression with lower bounds, by coordinate descent. The noisier the windows are, the more the priors count.
-LinkEstimator::Vector LinkEstimator::fit_costs() const {
+LinkEstimator::Vector LinkEstimator::fit_costs(double max_background_fraction, double max_cost_ratio) const {
   Vector costs{kPriorCostRatio * write_seconds_, 0, 0, -1};
   const auto multiply_row = [&](std::size_t row) {
     return std::inner_product(costs.begin(), costs.end(), moments_[row].begin(), 0.0);
@@ -108,17 +110,18 @@ LinkEstimator::Vector LinkEstimator::fit_costs() const {
     };
     const double byte_prior = costs[kMessages] / kBytesPerMessageCost;
     update_cost(kBytes, byte_prior, kPriorByteDeviation * byte_prior, write_seconds_per_byte_,
-                std::max(byte_prior, kMaxCostRatio * write_seconds_per_byte_));
-    update_cost(kAwakeSeconds, 0, kPriorFractionDeviation, 0, kMaxBackgroundFraction);
+                std::max(byte_prior, max_cost_ratio * write_seconds_per_byte_));
+    update_cost(kAwakeSeconds, 0, kPriorFractionDeviation, 0, max_background_fraction);
     const double message_prior = kPriorCostRatio * write_seconds_;
     update_cost(kMessages, message_prior, kPriorMessageDeviation * message_prior, write_seconds_,
-                kMaxCostRatio * write_seconds_);
+                max_cost_ratio * write_seconds_);
   }
   return costs;
 }
 
 LinkEstimate LinkEstimator::get_estimate() const {
-  const Vector costs = fit_costs();
+  Vector costs = fit_costs(1, kMaxCostRatio);
+  costs[kMessages] = std::max(costs[kMessages], fit_costs(kSteadyBackgroundFraction, kMaxSteadyCostRatio)[kMessages]);
   // A busy receiver lowers a sample, so the highest one is nearest to the bandwidth.
   const double throughput = throughput_count_ > 0 ? std::ranges::max(recent_throughputs_) : 1 / costs[kBytes];
   // The kernel's round trip excludes the work at both ends.

@@ -45,7 +45,7 @@ class LinkEstimator {
 
   void add_traffic(Variable variable, double amount);
   /// Returns the lost seconds per unit of each regressor.
-  [[nodiscard]] Vector fit_costs() const;
+  [[nodiscard]] Vector fit_costs(double max_background_fraction, double max_cost_ratio) const;
 
   const WorkerMonitor* workers_;
   std::optional<TimePoint> window_start_time_;

@@ -58,8 +58,8 @@ TEST_F(LinkEstimatorTest, FindsTheCostsOutsideTheSystemCallsWithinASecond) {
   expect_true_costs(0.3);
 }
 
-TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForALightBackgroundLoadOrAPause) {
-  run_windows(1000, 4ms);
+TEST_F(LinkEstimatorTest, DoesNotChargeMessagesForABackgroundLoadOrAPause) {
+  run_windows(1000, 20ms);
   estimator.record_message();
   end_window(10s, 10s);
   expect_true_costs(0.1);
