@@ -131,12 +131,14 @@ AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name,
 
 void AxisSumOperation::compile(Program& program) {
   sum_task_ = program.add_task_type(name + ".sum", std::bind_front(&AxisSumOperation::sum_patch, this));
+  answer_task_ = program.add_task_type(name + ".answer", std::bind_front(&AxisSumOperation::answer_sums, this));
   write_task_ = program.add_task_type(name + ".write", std::bind_front(&AxisSumOperation::write_result, this));
 }
 
 void AxisSumOperation::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   declare_operands(stage, builder.add_task(sum_task_));
-  get_tree(stage).declare_gather(builder);
+  get_tree(stage).declare_record(builder);
+  if (get_tree(stage).is_root()) get_tree(stage).declare_answer(builder.add_task(answer_task_));
   get_tree(stage).declare_reply(builder.add_task(write_task_).writes(get_result_block()));
 }
 
@@ -162,12 +164,11 @@ void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) con
   ArrayPacker record;
   record.append_value(stage.get_location());
   record.append_array(profiles);
-  const std::vector<GatheredRecord> records = get_tree(stage).gather_records(task, record);
-  if (!records.empty()) answer_sums(stage, task, records);
+  get_tree(stage).send_record(task, record);
 }
 
-void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task,
-                                   std::span<const GatheredRecord> records) const {
+void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task) const {
+  const std::vector<GatheredRecord> records = get_tree(stage).receive_records(task);
   ProfileTiles tiles(stage.program.topology, get_grid().axes, get_grid().get_profile_extents());
   std::vector<const ProfileTile*> patch_tiles;
   for (const GatheredRecord& record : records) {

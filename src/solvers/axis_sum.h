@@ -14,11 +14,12 @@ class AxisSumOperation final : public CollectiveOperation {
 
  private:
   void sum_patch(const PatchStage& stage, TaskContext& task) const;
-  void answer_sums(const PatchStage& stage, TaskContext& task, std::span<const GatheredRecord> records) const;
+  void answer_sums(const PatchStage& stage, TaskContext& task) const;
   void write_result(const PatchStage& stage, TaskContext& task) const;
 
   AxisSum sum_;
   TaskType sum_task_ = 0;
+  TaskType answer_task_ = 0;
   TaskType write_task_ = 0;
 };
 

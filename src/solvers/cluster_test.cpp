@@ -64,13 +64,13 @@ TEST(Solvers, MatchTheReferenceUnderStealingAndFaults) {
   }
 }
 
-TEST(Solvers, NeedTwoTasksPerPatchForALineOfAnyLength) {
+TEST(Solvers, NeedTwoTasksPerPatchAndOneMoreForALineOfAnyLength) {
   for (const int patch_count : {4, 1024}) {
     TestMesh mesh(2, {.root_patches = {patch_count, 1}, .patch_cells = 2});
     const Field values = mesh.add_field(get_noise);
     mesh.simulation.add_axis_sum("sum", {values, values, {0}});
     mesh.simulation.add_tridiagonal_solve("solve", {values, 0, -1.0, 3.0, -1.0, values});
-    EXPECT_EQ(compute_expected_run(mesh.simulation, {1}, 1).compute_task_count, 2 * 2 * patch_count);
+    EXPECT_EQ(compute_expected_run(mesh.simulation, {1}, 1).compute_task_count, 2 * (2 * patch_count + 1));
   }
 }
 

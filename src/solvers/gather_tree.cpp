@@ -52,24 +52,29 @@ TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId firs
   return neighbors;
 }
 
-void GatherTree::declare_gather(StageBuilder& builder) const {
-  builder.sends(parent_, is_root() ? tag_ + 1 : tag_);
-  for (const std::uint64_t child : children_) {
-    builder.receives({child}, tag_);
-    if (is_root()) builder.sends({child}, tag_ + 1);
-  }
+void GatherTree::declare_record(StageBuilder& builder) const {
+  builder.sends(parent_, tag_);
+  if (is_root()) return;
+  for (const std::uint64_t child : children_) builder.receives({child}, tag_);
 }
 
-std::vector<GatheredRecord> GatherTree::gather_records(TaskContext& task, const ArrayPacker& record) const {
-  const GatheredRecord own_record{patch_, children_.size(), record.get_bytes()};
+void GatherTree::send_record(TaskContext& task, const ArrayPacker& record) const {
+  ArrayPacker message;
+  pack_record({patch_, children_.size(), record.get_bytes()}, message);
   if (!is_root()) {
-    ArrayPacker message;
-    pack_record(own_record, message);
     for (const std::uint64_t child : children_) message.append_bytes(task.receive({child}, tag_));
-    send_bytes(task, parent_, tag_, message.get_bytes());
-    return {};
   }
-  std::vector<GatheredRecord> records{own_record};
+  send_bytes(task, parent_, tag_, message.get_bytes());
+}
+
+void GatherTree::declare_answer(StageBuilder& builder) const {
+  builder.receives(patch_, tag_).sends(patch_, tag_ + 1);
+  for (const std::uint64_t child : children_) builder.receives({child}, tag_).sends({child}, tag_ + 1);
+}
+
+std::vector<GatheredRecord> GatherTree::receive_records(const TaskContext& task) const {
+  ArrayUnpacker own_message(task.receive(patch_, tag_));
+  std::vector<GatheredRecord> records{unpack_record(own_message)};
   for (const std::uint64_t child : children_) {
     ArrayUnpacker message(task.receive({child}, tag_));
     while (!message.is_at_end()) records.push_back(unpack_record(message));

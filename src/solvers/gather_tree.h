@@ -1,5 +1,6 @@
 // A round trip over a shallow tree of patches: each sends a record to the tree's root, and gets a reply from it.
-// It needs no tasks of its own: an inner patch relays within the tasks that produce its record and use its reply.
+// An inner patch relays within the tasks that produce its record and use its reply. The root answers in a further task,
+// so that its own record is ready when the others arrive.
 #pragma once
 
 #include <span>
@@ -33,13 +34,16 @@ class GatherTree {
   }
 
   [[nodiscard]] bool is_root() const { return parent_ == patch_; }
-  [[nodiscard]] bool is_leaf() const { return !is_root() && children_.empty(); }
 
-  /// For the task that calls gather_records and send_replies.
-  void declare_gather(StageBuilder& builder) const;
-  /// Returns the records of all patches on the root, in an order that depends only on the mesh, and none elsewhere.
-  [[nodiscard]] std::vector<GatheredRecord> gather_records(TaskContext& task, const ArrayPacker& record) const;
-  /// Only on the root. A reply has the arrays of `common`, and then its record's equal part of `values`.
+  /// For the task that calls send_record.
+  void declare_record(StageBuilder& builder) const;
+  void send_record(TaskContext& task, const ArrayPacker& record) const;
+
+  /// For the root's task that calls receive_records and send_replies.
+  void declare_answer(StageBuilder& builder) const;
+  /// Returns the records of all patches, in an order that depends only on the mesh.
+  [[nodiscard]] std::vector<GatheredRecord> receive_records(const TaskContext& task) const;
+  /// A reply has the arrays of `common`, and then its record's equal part of `values`.
   void send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
                     std::span<const double> values) const;
 

@@ -1,12 +1,6 @@
 #include "solvers/line_solve.h"
 
 namespace nudge::mesh {
-namespace {
-
-/// The bits of an elimination task's argument. The slice that a patch gathers must not delay those that it only sends.
-enum EliminationFlag : std::uint8_t { kLoadsEquations = 1, kGathersSlice = 2 };
-
-}  // namespace
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::compile(Program& program) {
@@ -15,6 +9,7 @@ void LineSolve<Base, Coupling>::compile(Program& program) {
   equations_block_ = this->reserve_work_block(program);
   eliminate_task_ =
       program.add_task_type(this->name + ".eliminate", std::bind_front(&LineSolve::eliminate_cells, this));
+  solve_task_ = program.add_task_type(this->name + ".solve_ends", std::bind_front(&LineSolve::solve_ends, this));
   substitute_task_ =
       program.add_task_type(this->name + ".substitute", std::bind_front(&LineSolve::substitute_ends, this));
 }
@@ -22,20 +17,12 @@ void LineSolve<Base, Coupling>::compile(Program& program) {
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const int tree_count = this->count_trees(stage);
-  unsigned load_flag = kLoadsEquations;
-  for (const bool is_leaf : {true, false}) {
-    bool has_task = false;
-    for (int index = 0; index < tree_count; ++index) {
-      const GatherTree tree = this->get_tree(stage, index, index);
-      if (tree.is_leaf() != is_leaf) continue;
-      if (!std::exchange(has_task, true)) {
-        builder.add_task(eliminate_task_, load_flag | (is_leaf ? 0 : kGathersSlice)).writes(equations_block_);
-      }
-      tree.declare_gather(builder);
-      if (std::exchange(load_flag, 0) == 0) continue;
-      this->declare_operands(stage, builder);
-      declare_contributions(stage, builder);
-    }
+  this->declare_operands(stage, builder.add_task(eliminate_task_).writes(equations_block_));
+  declare_contributions(stage, builder);
+  for (int index = 0; index < tree_count; ++index) this->get_tree(stage, index, index).declare_record(builder);
+  for (int index = 0; index < tree_count; ++index) {
+    const GatherTree tree = this->get_tree(stage, index, index);
+    if (tree.is_root()) tree.declare_answer(builder.add_task(solve_task_, index));
   }
   builder.add_task(substitute_task_).writes(equations_block_).writes(this->get_result_block());
   for (int index = 0; index < tree_count; ++index) this->get_tree(stage, index, index).declare_reply(builder);
@@ -62,22 +49,23 @@ std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchSta
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskContext& task) const {
   const LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
-  if ((task.get_argument() & kLoadsEquations) != 0) {
-    load_equations(stage, task, equations);
-    contribute_cycle_count(stage, task, 0);
-  }
+  load_equations(stage, task, equations);
+  contribute_cycle_count(stage, task, 0);
   for (int index = 0; index < this->count_trees(stage); ++index) {
-    const GatherTree tree = this->get_tree(stage, index, index);
-    if (tree.is_leaf() == ((task.get_argument() & kGathersSlice) != 0)) continue;
-    const LineEquations slice = equations.select_box(get_slice(stage, index));
     ArrayPacker record;
-    slice.reduce_to_ends(this->name, stage, record);
-    const std::vector<GatheredRecord> records = tree.gather_records(task, record);
-    if (!tree.is_root()) continue;
-    const std::vector<double> ends =
-        solve_line_system(this->name, stage.program.topology, slice.get_grid(), Coupling, records);
-    tree.send_replies(task, records, {}, ends);
+    equations.select_box(get_slice(stage, index)).reduce_to_ends(this->name, stage, record);
+    this->get_tree(stage, index, index).send_record(task, record);
   }
+}
+
+template <typename Base, OuterCoupling Coupling>
+void LineSolve<Base, Coupling>::solve_ends(const PatchStage& stage, TaskContext& task) const {
+  const auto index = static_cast<int>(task.get_argument());
+  const GatherTree tree = this->get_tree(stage, index, index);
+  const Box slice = get_slice(stage, index);
+  const PatchGrid grid{{slice.get_extent(0), slice.get_extent(1), slice.get_extent(2)}, this->get_grid().axes};
+  const std::vector<GatheredRecord> records = tree.receive_records(task);
+  tree.send_replies(task, records, {}, solve_line_system(this->name, stage.program.topology, grid, Coupling, records));
 }
 
 template <typename Base, OuterCoupling Coupling>

@@ -28,10 +28,12 @@ class LineSolve : public Base {
   std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
   void eliminate_cells(const PatchStage& stage, TaskContext& task) const;
+  void solve_ends(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 
   BlockId equations_block_ = 0;
   TaskType eliminate_task_ = 0;
+  TaskType solve_task_ = 0;
   TaskType substitute_task_ = 0;
 };
 

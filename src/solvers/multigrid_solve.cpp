@@ -69,9 +69,11 @@ void MultigridSolve::compile(Program& program) {
     return program.add_task_type(name + suffix, std::bind_front(method, this));
   };
   survey_task_ = add_task_type(".survey", &MultigridSolve::survey_problem);
+  answer_survey_task_ = add_task_type(".answer_survey", &MultigridSolve::answer_survey);
   apply_survey_task_ = add_task_type(".apply_survey", &MultigridSolve::apply_survey);
   coarsen_task_ = add_task_type(".coarsen", &MultigridSolve::coarsen_problem);
   connect_task_ = add_task_type(".connect", &MultigridSolve::connect_problem);
+  answer_task_ = add_task_type(".answer", &MultigridSolve::answer_reports);
   update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
   apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
@@ -105,8 +107,11 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   }
   const GatherTree tree = get_tree(stage, kCycleRoundTrip);
   builder.reads(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
-  if (tree.is_root()) builder.writes(control_block_).writes(system_block_);
-  tree.declare_gather(builder);
+  tree.declare_record(builder);
+  if (tree.is_root()) {
+    tree.declare_answer(
+        builder.add_task(answer_task_).reads(level_extents_block_).writes(control_block_).writes(system_block_));
+  }
 
   builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(solution_block_);
   builder.writes(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
@@ -117,8 +122,8 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
 void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   declare_operands(stage, builder.add_task(survey_task_));
-  builder.writes(history_block_).writes(blocks_.residual).writes(control_block_).writes(mode_equations_block_);
-  tree.declare_gather(builder);
+  tree.declare_record(builder.writes(history_block_).writes(blocks_.residual).writes(mode_equations_block_));
+  if (tree.is_root()) tree.declare_answer(builder.add_task(answer_survey_task_).writes(control_block_));
 
   builder.add_task(apply_survey_task_).writes(status_block_).writes(level_extents_block_).writes(mode_equations_block_);
   tree.declare_reply(builder.writes(blocks_.residual).writes(solution_block_));
@@ -186,8 +191,7 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
     modes_->load_equations(stage, conductances, sources, equations);
     try_direct_solve([&] { equations.reduce_to_ends(name, stage, record); });
   }
-  std::vector<GatheredRecord> records = get_tree(stage, kSurveyRoundTrip).gather_records(task, record);
-  if (!records.empty()) answer_survey(stage, task, records);
+  get_tree(stage, kSurveyRoundTrip).send_record(task, record);
 }
 
 LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
@@ -195,8 +199,9 @@ LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
 }
 
 /// The reply has the extents of the levels and the means of the source, or no levels and the ends of the modes' lines.
-void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task,
-                                   std::span<GatheredRecord> records) const {
+void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
+  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
+  std::vector<GatheredRecord> records = tree.receive_records(task);
   std::vector<double> sums;
   std::vector<Point> strengths;
   for (GatheredRecord& gathered : records) {
@@ -206,11 +211,10 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task,
     gathered.bytes = arrays.get_unread_bytes();
   }
   const ProblemSurvey survey(name, sums);
-  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   ArrayPacker reply;
   std::vector<double> ends;
   if (survey.mean_weights.empty() && std::ranges::none_of(records, &ConstBytes::empty, &GatheredRecord::bytes)) {
-    const PatchGrid lines = open_mode_equations(task).get_grid();
+    const PatchGrid lines{get_grid().extents, 1U << modes_.value().get_line_axis()};
     try_direct_solve(
         [&] { ends = solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, records); });
   }
@@ -339,12 +343,12 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   record.append_array(status.has_action(KrylovAction::kCycleOnResidual) ? vectors.get_gathered_sources()
                                                                         : vectors.restrict_sources(residual));
   record.append_array(vectors.restrict_sources(image));
-  std::vector<GatheredRecord> records = get_tree(stage, kCycleRoundTrip).gather_records(task, record);
-  if (!records.empty()) answer_reports(stage, task, hierarchy.get_grid(hierarchy.get_gathered_index()), records);
+  get_tree(stage, kCycleRoundTrip).send_record(task, record);
 }
 
-void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
-                                    std::span<GatheredRecord> records) const {
+void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) const {
+  std::vector<GatheredRecord> records = get_tree(stage, kCycleRoundTrip).receive_records(task);
+  const PatchGrid gathered_grid{view_as<Index>(task.read_block(level_extents_block_)).back(), get_grid().axes};
   const auto cycle = static_cast<int>(get_status(stage).cycle);
   const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
   if (get_status(stage).has_action(KrylovAction::kTestGuess)) {

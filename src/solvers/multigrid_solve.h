@@ -31,9 +31,11 @@ class MultigridSolve final : public EllipticOperation {
 
   // The tasks, in order.
   void survey_problem(const PatchStage& stage, TaskContext& task) const;
+  void answer_survey(const PatchStage& stage, TaskContext& task) const;
   void apply_survey(const PatchStage& stage, TaskContext& task) const;
   void coarsen_problem(const PatchStage& stage, TaskContext& task) const;
   void connect_problem(const PatchStage& stage, TaskContext& task) const;
+  void answer_reports(const PatchStage& stage, TaskContext& task) const;
   void apply_reply(const PatchStage& stage, TaskContext& task) const;
   void continue_cycle(const PatchStage& stage, TaskContext& task) const;
   void end_cycle(const PatchStage& stage, TaskContext& task) const;
@@ -41,12 +43,9 @@ class MultigridSolve final : public EllipticOperation {
 
   [[nodiscard]] std::vector<Conductances> open_levels(TaskContext& task, std::span<const Index> extents) const;
   [[nodiscard]] LineEquations open_mode_equations(TaskContext& task) const;
-  void answer_survey(const PatchStage& stage, TaskContext& task, std::span<GatheredRecord> records) const;
   /// Computes the direction's image, and sends `record` with the inner products to the root.
   void report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors,
                         ArrayPacker& record) const;
-  void answer_reports(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
-                      std::span<GatheredRecord> records) const;
 
   std::optional<FourierModes> modes_;
   CycleBlocks blocks_;
@@ -59,9 +58,11 @@ class MultigridSolve final : public EllipticOperation {
   BlockId control_block_ = 0;  ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
   BlockId system_block_ = 0;   ///< On the root: the GatheredLevel.
   TaskType survey_task_ = 0;
+  TaskType answer_survey_task_ = 0;
   TaskType apply_survey_task_ = 0;
   TaskType coarsen_task_ = 0;
   TaskType connect_task_ = 0;
+  TaskType answer_task_ = 0;
   TaskType update_task_ = 0;
   TaskType smooth_task_ = 0;
   TaskType apply_task_ = 0;
