@@ -54,13 +54,25 @@ Index add_corner(Index position, unsigned corner, int bit) {
 
 }  // namespace
 
-PatchNumbering::PatchNumbering(int dimension_count, const Index& root_patches, int max_level, const Index& level_shifts)
+PatchNumbering::PatchNumbering(int dimension_count, const Index& root_patches, int max_level, const Index& level_shifts,
+                               const Index& patch_shape)
     : dimension_count_(dimension_count),
       root_patches_(root_patches),
-      root_bit_count_(std::bit_width(static_cast<unsigned>(std::ranges::max(root_patches) - 1))),
       max_level_(max_level),
       level_shifts_(level_shifts) {
   const int max_bit_count = (63 - kLevelBitCount) / dimension_count;
+  int min_extent = std::ranges::max(patch_shape);
+  for (int axis = 0; axis < dimension_count; ++axis) {
+    if (root_patches[axis] > 1) min_extent = std::min(min_extent, patch_shape[axis]);
+  }
+  for (int axis = 0; axis < dimension_count; ++axis) {
+    if (root_patches[axis] == 1) continue;
+    const auto bit_count = static_cast<int>(std::bit_width(static_cast<unsigned>(root_patches[axis] - 1)));
+    const auto aspect_bit_count =
+        static_cast<int>(std::bit_width(static_cast<unsigned>(patch_shape[axis] / min_extent / 2)));
+    root_shifts_[axis] = std::clamp(max_bit_count - max_level - bit_count, 0, aspect_bit_count);
+    root_bit_count_ = std::max(root_bit_count_, bit_count + root_shifts_[axis]);
+  }
   if (root_bit_count_ + max_level > max_bit_count) {
     throw Error(fmt::format("root_patches {} with max_level {} exceeds 2^{} finest patches along an axis",
                             std::ranges::max(root_patches), max_level, max_bit_count));
@@ -69,7 +81,11 @@ PatchNumbering::PatchNumbering(int dimension_count, const Index& root_patches, i
 
 PatchId PatchNumbering::get_id(const PatchLocation& location) const {
   Index position = location.position;
-  for (int axis = 0; axis < 3; ++axis) position[axis] <<= location.level * (1 - level_shifts_[axis]);
+  for (int axis = 0; axis < 3; ++axis) {
+    const int bit_count = location.level * level_shifts_[axis];
+    position[axis] =
+        position[axis] >> bit_count << (root_shifts_[axis] + location.level) | position[axis] % (1 << bit_count);
+  }
   CurveOrientation orientation(dimension_count_);
   std::uint64_t key = 0;
   for (int bit = root_bit_count_ + location.level - 1; bit >= 0; --bit) {
@@ -91,7 +107,11 @@ PatchLocation PatchNumbering::get_location(PatchId id) const {
     location.position = add_corner(location.position, orientation.get_corner(digit), bit);
     orientation.enter_subcube(digit);
   }
-  for (int axis = 0; axis < 3; ++axis) location.position[axis] >>= location.level * (1 - level_shifts_[axis]);
+  for (int axis = 0; axis < 3; ++axis) {
+    const int bit_count = location.level * level_shifts_[axis];
+    int& position = location.position[axis];
+    position = position >> (root_shifts_[axis] + location.level) << bit_count | position % (1 << bit_count);
+  }
   return location;
 }
 
@@ -106,12 +126,14 @@ PatchId PatchNumbering::get_root_id(std::uint64_t rank) const {
   std::uint64_t key = 0;
   for (int bit = root_bit_count_ - 1; bit >= 0; --bit) {
     for (unsigned digit = 0; digit < 1U << dimension_count_; ++digit) {
-      Box roots{.lower = add_corner(position, orientation.get_corner(digit), bit)};
+      const Index corner = add_corner(position, orientation.get_corner(digit), bit);
+      Box roots;
       for (int axis = 0; axis < 3; ++axis) {
-        roots.upper[axis] = std::min(roots.lower[axis] + (1 << bit), root_patches_[axis]);
+        roots.lower[axis] = ((corner[axis] - 1) >> root_shifts_[axis]) + 1;
+        roots.upper[axis] = std::min(((corner[axis] + (1 << bit) - 1) >> root_shifts_[axis]) + 1, root_patches_[axis]);
       }
       if (rank < roots.count_indices()) {
-        position = roots.lower;
+        position = corner;
         key = key << dimension_count_ | digit;
         orientation.enter_subcube(digit);
         break;

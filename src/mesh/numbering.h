@@ -19,11 +19,13 @@ struct PatchLocation {
 
 /// An id is the patch's Hilbert index in the smallest power-of-two cube that holds the domain, scaled to the finest
 /// level, followed by its level. So a patch's descendants directly follow it in id order. It needs no table.
-/// Along an axis whose entry of `level_shifts` is 0, a patch is numbered as the lowest of the cubes that it spans.
+/// Along an axis whose entry of `level_shifts` is 0, a patch is numbered as the lowest of the cubes that it spans. So
+/// is a root along the longer axes of `patch_shape`. A range of ids is then compact in cells, and has few ghost cells.
 class PatchNumbering {
  public:
   /// Throws Error if the ids do not fit 63 bits or the positions 30.
-  PatchNumbering(int dimension_count, const Index& root_patches, int max_level, const Index& level_shifts = {1, 1, 1});
+  PatchNumbering(int dimension_count, const Index& root_patches, int max_level, const Index& level_shifts = {1, 1, 1},
+                 const Index& patch_shape = {1, 1, 1});
 
   [[nodiscard]] PatchId get_id(const PatchLocation& location) const;
   [[nodiscard]] PatchLocation get_location(PatchId id) const;
@@ -37,7 +39,8 @@ class PatchNumbering {
  private:
   int dimension_count_;
   Index root_patches_;
-  int root_bit_count_;
+  Index root_shifts_{};  ///< A root spans 2^root_shifts_ cubes.
+  int root_bit_count_ = 0;
   int max_level_;
   Index level_shifts_;
 };

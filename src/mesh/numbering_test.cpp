@@ -11,7 +11,7 @@ namespace {
 
 TEST(PatchNumbering, EnumeratesEveryRootOnceInIdOrder) {
   for (const Index& roots : {Index{1, 1, 1}, {2, 1, 1}, {3, 7, 1}, {17, 16, 1}, {1, 9, 1}, {3, 3, 3}, {5, 2, 9}}) {
-    const PatchNumbering numbering(roots[2] > 1 ? 3 : 2, roots, 2);
+    const PatchNumbering numbering(roots[2] > 1 ? 3 : 2, roots, 2, {1, 1, 1}, {roots[1], 2, roots[0]});
     std::set<Index> positions;
     for (std::uint64_t rank = 0; rank < numbering.count_roots(); ++rank) {
       const PatchId id = numbering.get_root_id(rank);
@@ -34,6 +34,18 @@ TEST(PatchNumbering, ConsecutiveRootsOfAPowerOfTwoGridShareAFace) {
       const Index to = numbering.get_location(numbering.get_root_id(rank)).position;
       ASSERT_EQ(std::abs(from[0] - to[0]) + std::abs(from[1] - to[1]) + std::abs(from[2] - to[2]), 1) << rank;
     }
+  }
+}
+
+TEST(PatchNumbering, RangesOfOblongPatchesAreCompactInCells) {
+  const PatchNumbering numbering(3, {8, 64, 1}, 1, {1, 1, 0}, {16, 4, 64});
+  for (std::uint64_t rank = 0; rank < 16; ++rank) {
+    const auto [x, y, z] = numbering.get_location(numbering.get_root_id(rank)).position;
+    EXPECT_TRUE(x < 2 && y < 8) << rank;
+    const PatchLocation child{1, {2 * x + 1, 2 * y + 1, 0}};
+    EXPECT_EQ(numbering.get_location(numbering.get_id(child)), child);
+    EXPECT_GT(numbering.get_id(child), numbering.get_root_id(rank));
+    EXPECT_LE(numbering.get_id(child), numbering.get_tree_ids({x, y, z}).last);
   }
 }
 

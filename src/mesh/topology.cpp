@@ -75,7 +75,7 @@ Topology::Topology(int dimension_count, const MeshOptions& options)
     : dimension_count_(dimension_count),
       options_(validate_options(dimension_count, options)),
       level_shifts_{int{options_.refined_axes[0]}, int{options_.refined_axes[1]}, int{options_.refined_axes[2]}},
-      numbering_(dimension_count, options_.root_patches, options_.max_level, level_shifts_),
+      numbering_(dimension_count, options_.root_patches, options_.max_level, level_shifts_, options_.patch_shape),
       connections_(dimension_count, options_),
       has_transforms_(std::ranges::any_of(options_.connections, has_transform)),
       cell_box_{{}, options_.patch_shape} {
