@@ -41,12 +41,12 @@ struct Face {
     return 0.5 * (get_pressure(u, lower) + get_pressure(u, upper));
   }
   /// The mean difference per cell along the other perpendicular axis. z wraps around, as there are no corner ghosts.
-  [[nodiscard]] double get_cross_difference(const InputView& u, int component, int z_count) const {
-    const auto get_value = [&](const Index& cell, int distance) {
+  [[nodiscard]] double get_cross_difference(const auto& get_value, int z_count) const {
+    const auto get_neighbor = [&](const Index& cell, int distance) {
       const auto [i, j, k] = shift_index(cell, 2 - axis, distance);
-      return *u.get_address({i, j, (k + z_count) % z_count}, component);
+      return get_value(Index{i, j, (k + z_count) % z_count});
     };
-    return (get_value(lower, 1) - get_value(lower, -1) + get_value(upper, 1) - get_value(upper, -1)) / 4;
+    return (get_neighbor(lower, 1) - get_neighbor(lower, -1) + (get_neighbor(upper, 1) - get_neighbor(upper, -1))) / 4;
   }
   /// What third-order upwinding adds to a centered flux, per unit of speed.
   [[nodiscard]] double get_dissipation(const InputView& u, int component) const {
@@ -86,11 +86,6 @@ struct Model {
                                   {.halo_width = 1, .component_count = 2, .prolongation = Prolongation::kQuadratic});
     plasma.lifetime = Lifetime::kStep;
     stage_inputs = {state, simulation.add_field("stage_1", plasma), simulation.add_field("stage_2", plasma)};
-    drift = simulation.add_field("drift", {.halo_width = 1,
-                                           .component_count = 2,
-                                           .lifetime = Lifetime::kStep,
-                                           .prolongation = Prolongation::kQuadratic,
-                                           .wall = reflect_odd_in_x});
     heat = simulation.add_field("heat", {.lifetime = Lifetime::kStep});
     conductance = simulation.add_field("conductance",
                                        {.component_count = 2, .face_axis = kParallelAxis, .lifetime = Lifetime::kStep});
@@ -137,24 +132,20 @@ struct Model {
     shift_along_axis(region, source, potential, {2, get_distance});
   }
 
-  /// The E x B velocity along x and z, times the Jacobian. Its means on a cell's faces have no divergence.
-  void compute_drift(Region& region) const {
-    const InputView phi = region.read(potential), g = region.read(metric);
-    const OutputView output = region.write(drift);
-    const Point size = region.get_geometry().cell_size;
-    region.for_each_cell([&](const Index& cell) {
-      const auto get_derivative = [&](int axis) {
-        const Index upper = shift_index(cell, axis, 1), lower = shift_index(cell, axis, -1);
-        return (g(upper, kLength) * phi(upper) - g(lower, kLength) * phi(lower)) / (2 * size[axis]);
-      };
-      output(cell, 0) = -get_derivative(2);
-      output(cell, 1) = get_derivative(0);
-    });
+  /// The E x B velocity through a face along x or z, times the Jacobian. It has no divergence.
+  [[nodiscard]] static double get_drift(const InputView& phi, const InputView& g, const PatchGeometry& geometry,
+                                        const Face& face) {
+    const auto get_stream_function = [&](const Index& cell) {
+      return *g.get_address(cell, kLength) * *phi.get_address(cell);
+    };
+    return face.get_cross_difference(get_stream_function, geometry.patch_shape[2]) *
+           ((face.axis - 1) / geometry.cell_size[2 - face.axis]);
   }
 
   void limit_timestep(Region& region) const {
-    const InputView u = region.read(state), velocity = region.read(drift), g = region.read(metric);
-    const Point size = region.get_geometry().cell_size;
+    const InputView u = region.read(state), phi = region.read(potential), g = region.read(metric);
+    const PatchGeometry geometry = region.get_geometry();
+    const Point size = geometry.cell_size;
     // The electrons' wave and the sheath act fastest on the longest radial wavelength.
     const double radial_scale = settings.grid.width / std::numbers::pi;
     const double wave_speed = std::hypot(1, radial_scale) / std::sqrt(settings.electron_mass);
@@ -164,8 +155,8 @@ struct Model {
       const double sheath_speed =
           radial_scale * radial_scale * u(cell, kDensity) / get_sound_speed(u(cell, kTemperature));
       const double parallel_speed = std::abs(u(cell, kVelocity)) + std::max(wave_speed, 0.5 * sheath_speed);
-      return (std::abs(velocity(cell, 0)) / size[0] + parallel_speed / size[1] +
-              std::abs(velocity(cell, 1)) / size[2]) /
+      return (std::abs(get_drift(phi, g, geometry, Face(cell, 0))) / size[0] + parallel_speed / size[1] +
+              std::abs(get_drift(phi, g, geometry, Face(cell, 2))) / size[2]) /
              g(cell, kLength);
     });
     region.contribute(dt, std::min(settings.max_dt, settings.cfl_number / (max_rate + damping_rate)));
@@ -186,8 +177,7 @@ struct Model {
 
   template <int Axis>
   void compute_perpendicular_flux(Field input, Region& region, const OutputView& flux) const {
-    const InputView u = region.read(input), phi = region.read(potential), g = region.read(metric),
-                    velocity = region.read(drift);
+    const InputView u = region.read(input), phi = region.read(potential), g = region.read(metric);
     const PatchGeometry geometry = region.get_geometry();
     const double gradient = settings.background_gradient;
     const double normal_speed = settings.diffusivity / geometry.cell_size[Axis],
@@ -195,10 +185,11 @@ struct Model {
     for (int component = 0; component < kComponentCount; ++component) {
       region.for_each_face(Axis, [&](const Index& index) {
         const Face face(index, Axis);
+        const auto get_value = [&](const Index& cell) { return *u.get_address(cell, component); };
         const double tilt = settings.grid.get_tilt(geometry.get_cell_center(index)[1]);
-        const double diffusion = tilt * cross_speed * face.get_cross_difference(u, component, geometry.patch_shape[2]) -
+        const double diffusion = tilt * cross_speed * face.get_cross_difference(get_value, geometry.patch_shape[2]) -
                                  (Axis == 0 ? 1 : 1 + tilt * tilt) * normal_speed * face.get_difference(u, component);
-        flux(index, component) = face.get_upwind_flux(u, component, face.get_mean(velocity, Axis / 2)) +
+        flux(index, component) = face.get_upwind_flux(u, component, get_drift(phi, g, geometry, face)) +
                                  face.get_mean(g, kLength) * diffusion;
       });
     }
@@ -298,14 +289,14 @@ struct Model {
   }
 
   Settings settings;
-  Field state, potential, metric, drift, heat, conductance;
+  Field state, potential, metric, heat, conductance;
   std::array<Field, 3> stage_inputs;
   Reduction particles, particles_added, dt;
 };
 
 void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& model, int stage) {
   const Field input = model->stage_inputs[stage], output = model->stage_inputs[(stage + 1) % 3];
-  const Field potential = model->potential, metric = model->metric, drift = model->drift;
+  const Field potential = model->potential, metric = model->metric;
   simulation.set_boundary_kernel(input, kParallelAxis, {potential},
                                  std::bind_front(&Model::apply_sheath, model, input));
   const auto add_shift = [&](FieldComponent source, double direction) {
@@ -316,15 +307,11 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   add_shift({input, kVorticity}, -1);
   simulation.add_elliptic_solve("potential", {.solution = potential, .source = {potential, 0, -1.0}, .axes = {0, 2}});
   add_shift(potential, 1);
-  simulation.add_kernel("drift", std::bind_front(&Model::compute_drift, model))
-      .reads(potential)
-      .reads(metric)
-      .writes(drift);
   if (stage == 0) {
     simulation.add_kernel("timestep", std::bind_front(&Model::limit_timestep, model))
         .reads_local(input)
-        .reads_local(drift)
-        .reads_local(metric)
+        .reads(potential)
+        .reads(metric)
         .contributes(model->dt);
   }
   const auto compute_flux = [=](Region& region, int axis, const OutputView& flux) {
@@ -334,8 +321,7 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   };
   simulation.add_flux_update("transport", model->state, model->dt, compute_flux, {input, output, kStageWeights[stage]})
       .reads(potential)
-      .reads(metric)
-      .reads(drift);
+      .reads(metric);
   KernelBuilder sources = simulation.add_kernel("sources", std::bind_front(&Model::add_sources, model, stage, output));
   for (const Field field : {input, output, potential, metric}) sources.reads_local(field);
   sources.writes(output).awaits(model->dt).contributes(model->particles_added);
