@@ -67,7 +67,7 @@ class ReferenceRun {
   };
 
   void visit_patches(const std::function<void(ReferencePatch&)>& visit) {
-    run_in_parallel(options_.thread_count, patches_.size(), [&](std::size_t index) { visit(patches_[index]); });
+    threads_.run_loop(patches_.size(), [&](std::size_t index) { visit(patches_[index]); });
   }
 
   void compute_step(Step step) {
@@ -234,6 +234,7 @@ class ReferenceRun {
 
   const Application& application_;
   const ReferenceOptions& options_;
+  ThreadTeam threads_{options_.thread_count};
   std::unique_ptr<DeterminismChecker> checker_;  ///< Null without check_determinism.
   std::vector<ReferencePatch> patches_;          ///< In id order.
   std::vector<PatchId> ids_;
