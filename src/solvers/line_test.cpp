@@ -74,6 +74,28 @@ TEST(Solvers, RefuseToCoupleCellsAcrossATwistShift) {
   EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("'conduct' cannot couple cells across the twist_shift"));
 }
 
+TEST(ShiftAlongAxis, InterpolatesAWaveAndRefusesInvalidUse) {
+  const auto get_wave = [](const Point& point) { return std::sin(kTwoPi * point[1]); };
+  const auto get_distance = [](const Point& point) { return 5 * point[0] - 3; };
+  const auto run_shift = [&](const TwistShift& shift, int interior_task_count) {
+    TestMesh mesh(2, {.root_patches = {2, 1}});
+    const Field values = mesh.add_field(get_wave, {.halo_width = 1});
+    mesh.simulation.add_kernel("shift", [&](Region& region) { shift_along_axis(region, values, values, shift); })
+        .reads(values)
+        .writes(values)
+        .set_interior_task_count(interior_task_count);
+    mesh.run_steps();
+    return mesh.measure_max_error(values, [&](const Point& point) {
+      return get_wave({0, point[1] + get_distance(point)});
+    });
+  };
+  const auto throws_error = [](const char* text) { return testing::ThrowsMessage<Error>(testing::HasSubstr(text)); };
+  EXPECT_LT(run_shift({1, get_distance}, 0), 4e-5);
+  EXPECT_THAT([&] { run_shift({1, get_distance}, 1); }, throws_error("needs the whole patch"));
+  EXPECT_THAT([&] { run_shift({2, get_distance}, 0); }, throws_error("the axis of 'shift_along_axis' is 2"));
+  EXPECT_THAT([&] { run_shift({1, [](const Point&) { return std::nan(""); }}, 0); }, throws_error("must be finite"));
+}
+
 TEST(TridiagonalSolve, IsExactForLinearFieldsAcrossLevels) {
   const auto get_linear = [](const Point& point) { return 1 + 2 * point[0] - 3 * point[1] + point[2]; };
   const MeshOptions cube{.root_patches = {3, 3, 3}, .patch_cells = 4, .max_level = 2, .boundaries = kAllWalls};
