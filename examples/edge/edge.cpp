@@ -86,6 +86,7 @@ struct Model {
                                   {.halo_width = 1, .component_count = 2, .prolongation = Prolongation::kQuadratic});
     plasma.lifetime = Lifetime::kStep;
     stage_inputs = {state, simulation.add_field("stage_1", plasma), simulation.add_field("stage_2", plasma)};
+    temperature = simulation.add_field("temperature", {.halo_width = 1, .lifetime = Lifetime::kStep});
     heat = simulation.add_field("heat", {.lifetime = Lifetime::kStep});
     conductance = simulation.add_field("conductance",
                                        {.component_count = 2, .face_axis = kParallelAxis, .lifetime = Lifetime::kStep});
@@ -170,9 +171,9 @@ struct Model {
   }
 
   /// The Spitzer heat flux per unit of dT/dy.
-  [[nodiscard]] double get_conductivity(const InputView& u, const InputView& g, const Face& face) const {
-    const double temperature = face.get_mean(u, kTemperature);
-    return settings.conductivity * temperature * temperature * get_sound_speed(temperature) / face.get_mean(g, kLength);
+  [[nodiscard]] double get_conductivity(const InputView& t, const InputView& g, const Face& face) const {
+    const double mean = face.get_mean(t);
+    return settings.conductivity * mean * mean * get_sound_speed(mean) / face.get_mean(g, kLength);
   }
 
   template <int Axis>
@@ -240,21 +241,27 @@ struct Model {
     region.contribute(particles_added, kStageShares[stage] * step_length * particle_rate * geometry.get_cell_volume());
   }
 
+  /// The halo of this copy is a tenth of the state's.
+  void copy_temperature(Region& region) const {
+    const InputView u = region.read(state);
+    region.for_each_cell([&, t = region.write(temperature)](const Index& cell) { t(cell) = u(cell, kTemperature); });
+  }
+
   /// A line solve cannot cross a twist-shift, so that face conducts explicitly, at most until its cells are equal.
   void prepare_conduction(Region& region) const {
-    const InputView u = region.read(state), g = region.read(metric);
+    const InputView t = region.read(temperature), g = region.read(metric);
     const OutputView cells = region.write(heat), faces = region.write(conductance);
     const PatchGeometry& geometry = region.get_geometry();
     const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
-    region.for_each_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * u(cell, kTemperature); });
+    region.for_each_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * t(cell); });
     region.for_each_face(kParallelAxis, [&](const Index& index) {
       const Face face(index, kParallelAxis);
       if (is_on_branch_cut(geometry, index)) {
         const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
         faces(index, kExplicitFlux) =
-            -std::min(get_conductivity(u, g, face) / dy, max_speed) * face.get_difference(u, kTemperature);
+            -std::min(get_conductivity(t, g, face) / dy, max_speed) * face.get_difference(t, 0);
       } else {
-        faces(index, kImplicitConductance) = step_length * get_conductivity(u, g, face);
+        faces(index, kImplicitConductance) = step_length * get_conductivity(t, g, face);
       }
     });
   }
@@ -267,12 +274,12 @@ struct Model {
 
   /// The solve has replaced `heat` by the new temperature.
   void finish_step(Region& region) const {
-    const InputView u = region.read(state), temperature = region.read(heat), g = region.read(metric);
+    const InputView u = region.read(state), t = region.read(heat), g = region.read(metric);
     const OutputView output = region.write(state);
     for (const int component : {kDensity, kVorticity, kVelocity, kCurrent}) {
       region.for_each_cell([&](const Index& cell) { output(cell, component) = u(cell, component); });
     }
-    region.for_each_cell([&](const Index& cell) { output(cell, kTemperature) = temperature(cell); });
+    region.for_each_cell([&](const Index& cell) { output(cell, kTemperature) = t(cell); });
     const double sum =
         region.reduce_cells(nudge::Sum{}, [&](const Index& cell) { return g(cell, kLength) * u(cell, kDensity); });
     region.contribute(particles, sum * region.get_geometry().get_cell_volume());
@@ -289,7 +296,7 @@ struct Model {
   }
 
   Settings settings;
-  Field state, potential, metric, heat, conductance;
+  Field state, potential, metric, temperature, heat, conductance;
   std::array<Field, 3> stage_inputs;
   Reduction particles, particles_added, dt;
 };
@@ -337,8 +344,11 @@ SimulationBase create_simulation(const Settings& settings) {
   simulation.set_regrid_hook(std::bind_front(&Model::write_metric, model));
   simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {state});
   for (int stage = 0; stage < 3; ++stage) add_stage(simulation, model, stage);
+  simulation.add_kernel("copy_temperature", std::bind_front(&Model::copy_temperature, model))
+      .reads_local(state)
+      .writes(model->temperature);
   simulation.add_kernel("prepare_conduction", std::bind_front(&Model::prepare_conduction, model))
-      .reads(state)
+      .reads(model->temperature)
       .reads(metric)
       .writes(heat)
       .writes(model->conductance)
