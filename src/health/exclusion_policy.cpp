@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "consensus/replicated_state.h"
 
@@ -17,9 +18,10 @@ constexpr int kBackoffFactor = 4;
 constexpr Duration kBackoffPeriod = std::chrono::minutes(10);
 /// More than computation can be ahead of storage.
 constexpr std::uint64_t kHandoverStepCount = 12;
-/// A handover has stalled if the median node is this idle, and no step ends, for this many rounds.
-constexpr double kStalledIdleFraction = 0.9;
-constexpr int kMaxStalledRoundCount = 4;
+/// A handover costs more than an eviction once the median node's idle time beyond this share has reached
+/// kMaxStalledSeconds: after 3 rounds at a standstill, and never while the cluster is a quarter busy.
+constexpr double kStalledIdleFraction = 0.75;
+constexpr double kMaxStalledSeconds = 0.55;
 
 }  // namespace
 
@@ -38,17 +40,19 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
   if (handover_ && !view->find_rank(handover_->node)) handover_.reset();
   for (const Member& member : view->get_members()) {
     if (member.is_degraded() && !member.is_draining) degraded_nodes_.insert(member.id);
-    // Writers replace a slow disk, so it delays no handover.
-    if (member.is_degraded() && member.slow_resource != Resource::kDisk && view_ && view_->find_rank(member.id) &&
-        get_member(member.id).is_active())
-      handover_ = Handover{member.id};
+    if (!view_) continue;
+    if (!view_->find_rank(member.id)) {
+      if (std::ranges::count(std::views::values(view_->get_roster().vacancies), member.name) > 0)
+        analyzer_.add_rejoined_node(member.id);
+    } else if (member.is_degraded() && get_member(member.id).is_active() && member.slow_resource != Resource::kDisk) {
+      handover_ = Handover{member.id};  // Writers replace a slow disk, so that delays none.
+    }
   }
   view_ = view;
   analyzer_.set_degraded_nodes(degraded_nodes_);
   requested_changes_.clear();
   request_timer_.cancel();
   indispensable_nodes_.clear();
-  std::erase_if(exclusions_, [&](const auto& entry) { return !view->find_rank(entry.first); });
   if (view->get_id(0) != platform_.process.get_node_id() || can_exclude(degraded_nodes_)) return;
   for (const NodeId node : degraded_nodes_) request_change(node, Resource::kNone);
 }
@@ -78,7 +82,7 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
       continue;
     }
     platform_.process.log(LogLevel::kWarning, finding + ". Moving its work to the other nodes");
-    Exclusion& exclusion = exclusions_[suspect.node];
+    Exclusion& exclusion = exclusions_[get_member(suspect.node).name];
     const bool is_repeated =
         exclusion.readmission_time && platform_.clock.get_time() - *exclusion.readmission_time < kBackoffPeriod;
     exclusion = {is_repeated ? std::min(kBackoffFactor * exclusion.required_round_count, kMaxProbeRoundCount) : 0};
@@ -87,7 +91,7 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
 }
 
 void ExclusionPolicy::count_probe_round(NodeId node) {
-  Exclusion& exclusion = exclusions_[node];
+  Exclusion& exclusion = exclusions_[get_member(node).name];
   exclusion.required_round_count = std::max(exclusion.required_round_count, kMinProbeRoundCount);
   exclusion.passed_round_count =
       std::max(exclusion.passed_round_count + (analyzer_.has_passed_probes(node) ? 1 : -kFailedRoundPenalty), 0);
@@ -103,10 +107,11 @@ void ExclusionPolicy::check_handover(Step computed_step) {
   Handover& handover = *handover_;
   handover.end_step = handover.end_step.value_or(computed_step + kHandoverStepCount);
   if (computed_step >= *handover.end_step || !degraded_nodes_.contains(handover.node)) return handover_.reset();
-  const bool is_stalled = std::exchange(handover.computed_step, computed_step) == computed_step &&
-                          analyzer_.get_idle_fraction() > kStalledIdleFraction;
-  handover.stalled_round_count = is_stalled ? handover.stalled_round_count + 1 : 0;
-  if (handover.stalled_round_count >= kMaxStalledRoundCount) request_change(handover.node, Resource::kLink);
+  const double seconds =
+      (analyzer_.get_idle_fraction() - kStalledIdleFraction) * to_seconds(WaitAnalyzer::kRoundDuration);
+  handover.stalled_seconds = std::max(handover.stalled_seconds + seconds, 0.0);
+  if (handover.stalled_seconds > kMaxStalledSeconds)
+    request_change(handover.node, get_member(handover.node).slow_resource);
 }
 
 void ExclusionPolicy::request_change(NodeId node, Resource slow_resource) {

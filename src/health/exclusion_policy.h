@@ -25,9 +25,8 @@ class ExclusionPolicy {
   /// Of the steps that a member had begun when it was excluded.
   struct Handover {
     NodeId node;
-    Step computed_step;
     std::optional<Step> end_step;
-    int stalled_round_count = 0;
+    double stalled_seconds = 0;
   };
 
   void exclude_suspects(const std::vector<Suspect>& suspects);
@@ -44,7 +43,7 @@ class ExclusionPolicy {
   std::set<NodeId> degraded_nodes_;
   WaitAnalyzer analyzer_;
   std::map<NodeId, Resource> requested_changes_;  ///< In this epoch.
-  std::map<NodeId, Exclusion> exclusions_;
+  std::map<std::string, Exclusion> exclusions_;   ///< By name, which outlasts an eviction.
   std::optional<Handover> handover_;
   std::set<NodeId> indispensable_nodes_;  ///< Slow members that this epoch has logged as such.
   Timer request_timer_;                   ///< The changes of one round share an epoch.

@@ -12,7 +12,12 @@ constexpr const char* kHealthProbeFileName = "health-probe";
 /// Many small probes find packet loss, and a large one in each cycle finds a low bandwidth.
 constexpr Duration kEchoInterval = std::chrono::milliseconds(40);
 constexpr std::size_t kProbesPerCycle = 20;
-constexpr std::size_t kLargeProbeBytes = 1 << 20;
+/// The large probe grows while it returns in kMaxEchoTime, and shrinks otherwise, so that it never delays heartbeats.
+constexpr double kMinLargeProbeBytes = 16 << 10;
+constexpr double kMaxLargeProbeBytes = 1 << 20;
+constexpr Duration kMaxEchoTime = std::chrono::milliseconds(250);
+constexpr double kMaxWriteBytes = 4 << 20;
+constexpr double kMaxWritesPerSecond = 20;
 constexpr std::size_t kProbedPeerCount = 3;
 constexpr Duration kLatenessTick = std::chrono::milliseconds(5);
 /// Several time slices, because the kernel prefers a thread that has slept.
@@ -34,7 +39,9 @@ double measure_preemption(const Clock& clock) {
   return to_seconds(preempted_time) / to_seconds(std::max(time - start_time - preempted_time, preempted_time / 3));
 }
 
-Buffer create_large_probe() { return Buffer::copy_from(std::vector<std::byte>(kLargeProbeBytes)); }
+Buffer create_probe(double size_bytes) {
+  return Buffer::copy_from(std::vector<std::byte>(static_cast<std::size_t>(size_bytes)));
+}
 
 }  // namespace
 
@@ -49,15 +56,22 @@ NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter
     : platform_(platform),
       messenger_(messenger),
       meter_(meter),
+      large_probe_bytes_(kMinLargeProbeBytes),
       probe_timer_(platform.clock, [this] { send_probe(); }),
+      disk_timer_(platform.clock, [this] { probe_disk(); }),
       lateness_timer_(platform.clock, [this] { record_timer_lateness(); }) {
   messenger.subscribe<Echo>([this](NodeId source, const Echo& echo) {
-    echo.is_reply ? probe_timer_.start(kEchoInterval) : messenger_.send(source, Echo{true, echo.payload});
+    if (!echo.is_reply) return messenger_.send(source, Echo{true, echo.payload});
+    probe_timer_.start(kEchoInterval);
+    if (echo.payload.size() == 0) return;
+    const double factor = platform_.clock.get_time() - large_probe_time_ < kMaxEchoTime ? 4 : 0.5;
+    large_probe_bytes_ = std::clamp(factor * large_probe_bytes_, kMinLargeProbeBytes, kMaxLargeProbeBytes);
   });
 }
 
 void NodeProber::on_view(const View& view) {
   probe_timer_.cancel();
+  disk_timer_.cancel();
   lateness_timer_.cancel();
   peers_.clear();
   const Rank rank = view.find_rank(messenger_.get_self()).value();
@@ -69,6 +83,7 @@ void NodeProber::on_view(const View& view) {
   tick_time_ = platform_.clock.get_time();
   lateness_timer_.start(kLatenessTick);
   probe_timer_.start(kEchoInterval);
+  disk_timer_.start(kEchoInterval);
 }
 
 void NodeProber::send_probe() {
@@ -79,19 +94,23 @@ void NodeProber::send_probe() {
   record_timer_lateness();
   preemption_ratio_ = std::lerp(preemption_ratio_, measure_preemption(platform_.clock), kPreemptionWeight);
   tick_time_ = platform_.clock.get_time();
-  messenger_.send(peers_.front(), Echo{.payload = create_large_probe()});
-  probe_disk();
+  messenger_.send(peers_.front(), Echo{.payload = create_probe(large_probe_bytes_)});
+  large_probe_time_ = tick_time_;
 }
 
 void NodeProber::probe_disk() {
+  // A throttled disk passes small bursts, so a degraded node repeats its former load.
+  const DiskLoad load = meter_.get_peak_disk_load();
+  const double writes_per_second = std::clamp(load.write_count, 1.0, kMaxWritesPerSecond);
+  if (lateness_timer_.is_pending()) disk_timer_.start(from_seconds(1 / writes_per_second));
   if (std::exchange(is_writing_, true)) return;
+  const Buffer probe = create_probe(std::clamp(load.size_bytes / writes_per_second, 1.0, kMaxWriteBytes));
+  const TimePoint start_time = platform_.clock.get_time();
   // A disk that fails at once delays nobody, and storage avoids it.
-  platform_.disk.write(kHealthProbeFileName, 0, {create_large_probe()},
-                       [this, start_time = platform_.clock.get_time()](std::error_code /*error*/) {
-                         meter_.add_disk_write(start_time, kLargeProbeBytes);
-                         platform_.disk.remove(kHealthProbeFileName,
-                                               [this](std::error_code /*error*/) { is_writing_ = false; });
-                       });
+  platform_.disk.write(kHealthProbeFileName, 0, {probe}, [=, this](std::error_code /*error*/) {
+    meter_.add_disk_write(start_time, probe.size());
+    platform_.disk.remove(kHealthProbeFileName, [this](std::error_code /*error*/) { is_writing_ = false; });
+  });
 }
 
 void NodeProber::record_timer_lateness() {

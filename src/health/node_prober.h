@@ -29,7 +29,10 @@ class NodeProber {
   WaitMeter& meter_;
   std::vector<NodeId> peers_;
   std::size_t probe_count_ = 0;
+  double large_probe_bytes_;
+  TimePoint large_probe_time_;
   Timer probe_timer_;
+  Timer disk_timer_;
   bool is_writing_ = false;
   double preemption_ratio_ = 0;  ///< A moving average.
   Timer lateness_timer_;         ///< Finds the freezes between two probes.

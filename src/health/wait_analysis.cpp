@@ -12,6 +12,8 @@ namespace {
 constexpr double kOutlierFactor = 4;
 /// So is an excess delay that takes less than this share of the time.
 constexpr double kMinExcessFraction = 0.1;
+/// Disks work behind the computation.
+constexpr double kMinDiskExcessFraction = 0.4;
 /// A probe must stay below this share of both limits.
 constexpr double kProbeLimitShare = 0.6;
 /// Every round deducts this from a node's loss.
@@ -24,6 +26,8 @@ constexpr int kMinSuspectRoundCount = 4;
 constexpr double kLossDecay = 0.75;
 /// A disk that is busy for this share of the time cannot keep up, even if its writers have turned to other replicas.
 constexpr double kSaturatedFraction = 0.9;
+/// A CPU this slow contributes less than the loans that relieve it cost.
+constexpr double kUselessSlowdown = 5;
 
 double get_units_per_second(const Wait& wait) { return wait.delay > 0 ? wait.time_fraction / wait.delay : 0; }
 
@@ -34,12 +38,19 @@ void WaitAnalyzer::set_degraded_nodes(std::set<NodeId> nodes) {
   for (const NodeId node : degraded_nodes_) records_.erase(node);
 }
 
+void WaitAnalyzer::add_rejoined_node(NodeId node) {
+  records_[node] = {kExclusionSeconds / 2, kMinSuspectRoundCount - 1};
+}
+
 std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>& samples) {
   update_typical_node(samples);
   excesses_.clear();
   for (const auto& [node, sample] : samples) {
+    Wait cpu_wait = sample.cpu;
+    cpu_wait.delay -=
+        static_cast<float>((compute_load_factor(sample) - 1) * kOutlierFactor * typical_.delays[Resource::kCpu]);
     for (const auto& [resource, wait] :
-         {std::pair(Resource::kCpu, sample.cpu), std::pair(Resource::kDisk, sample.disk)}) {
+         {std::pair(Resource::kCpu, cpu_wait), std::pair(Resource::kDisk, sample.disk)}) {
       if (const auto excess = find_excess(resource, wait, degraded_nodes_.contains(node)))
         excesses_[node][resource] = *excess;
     }
@@ -108,26 +119,30 @@ std::optional<WaitAnalyzer::Excess> WaitAnalyzer::find_excess(Resource resource,
       std::max(get_units_per_second(wait), is_probe ? typical_.units_per_second.at(resource) : 0);
   const Excess excess{units_per_second * (wait.delay - typical_delay),
                       resource == Resource::kCpu ? (1 + wait.delay) / (1 + typical_delay) : wait.delay / typical_delay};
-  return excess.time_fraction > limit_share * kMinExcessFraction ? std::optional(excess) : std::nullopt;
+  const double min_fraction = resource == Resource::kDisk ? kMinDiskExcessFraction : kMinExcessFraction;
+  return excess.time_fraction > limit_share * min_fraction ? std::optional(excess) : std::nullopt;
+}
+
+double WaitAnalyzer::compute_load_factor(const WaitSample& sample) const {
+  return std::max(sample.received_units_per_second / (typical_.received_units_per_second + 1), 1.0);
 }
 
 /// A slow node delays its links to all peers, in this round or over several. So each slow link is charged to the end
 /// with more such evidence.
 void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
-  // A node with more traffic than the others, such as a tree parent, has longer queues without being slow.
   const auto get_load_factor = [&](NodeId node) {
-    return samples.contains(node)
-               ? samples.at(node).received_units_per_second / (typical_.received_units_per_second + 1)
-               : 1;
+    return samples.contains(node) ? compute_load_factor(samples.at(node)) : 1;
   };
+  // With more than one transfer under way to the typical node, the whole network is congested, and queues vary widely.
+  const double congestion_factor = std::max(typical_.received_units_per_second * typical_.delays[Resource::kLink], 1.0);
   std::vector<std::tuple<NodeId, NodeId, Excess>> slow_links;
   std::map<NodeId, double> evidence;
   for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / to_seconds(kRoundDuration);
-  for (const NodeId node : degraded_nodes_) evidence[node] = std::numeric_limits<double>::infinity();
+  for (const NodeId node : degraded_nodes_) evidence[node] = 1;
   for (const auto& [node, sample] : samples) {
     for (auto [peer, wait] : sample.slowest_links) {
       const bool is_probe = degraded_nodes_.contains(node) || degraded_nodes_.contains(peer);
-      wait.delay /= static_cast<float>(std::max({get_load_factor(node), get_load_factor(peer), 1.0}));
+      wait.delay /= static_cast<float>(congestion_factor * std::max(get_load_factor(node), get_load_factor(peer)));
       const std::optional<Excess> excess = find_excess(Resource::kLink, wait, is_probe);
       if (!excess) continue;
       slow_links.emplace_back(peer, node, *excess);
@@ -156,10 +171,11 @@ std::map<NodeId, double> WaitAnalyzer::estimate_loss_fractions(const std::map<No
     for (const auto& [resource, excess] : excesses) {
       // A delay costs nothing while the other nodes have work, nor does a slow CPU that is as idle as they are.
       double idle_fraction = typical_.idle_fraction - (resource == Resource::kCpu ? sample.idle_fraction : 0);
-      if (resource == Resource::kDisk) {
-        idle_fraction =
-            excess.time_fraction > kSaturatedFraction ? 1 : std::min(idle_fraction, max_storage_idle_fraction);
-      }
+      if (resource == Resource::kDisk) idle_fraction = std::min(idle_fraction, max_storage_idle_fraction);
+      const bool is_useless = resource == Resource::kCpu
+                                  ? excess.delay_ratio > kUselessSlowdown
+                                  : resource == Resource::kDisk && excess.time_fraction > kSaturatedFraction;
+      if (is_useless) idle_fraction = 1;
       awaited_fraction = std::max(awaited_fraction, std::min(excess.time_fraction, idle_fraction));
     }
     const double work_share =

@@ -24,6 +24,8 @@ class WaitAnalyzer {
 
   /// Their samples measure their probes.
   void set_degraded_nodes(std::set<NodeId> nodes);
+  /// It may have been evicted for being slow, so one costly round right after its return suffices.
+  void add_rejoined_node(NodeId node);
 
   /// Returns the active members that have by now cost more than their exclusion would, the most costly first.
   [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples);
@@ -56,6 +58,8 @@ class WaitAnalyzer {
 
   void update_typical_node(const std::map<NodeId, WaitSample>& samples);
   [[nodiscard]] std::optional<Excess> find_excess(Resource resource, Wait wait, bool is_probe) const;
+  /// A node with more traffic than the others, such as a tree parent, has longer delays without being slow.
+  [[nodiscard]] double compute_load_factor(const WaitSample& sample) const;
   void charge_links(const std::map<NodeId, WaitSample>& samples);
   [[nodiscard]] std::map<NodeId, double> estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const;
   [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);

@@ -8,6 +8,7 @@ namespace {
 constexpr double kBytesPerUnit = 256 << 10;
 constexpr Duration kClockDifferenceLifetime = std::chrono::seconds(30);
 constexpr std::size_t kReportedLinkCount = 2;
+constexpr double kPeakDecay = 0.97;
 
 }  // namespace
 
@@ -62,6 +63,7 @@ void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64
 }
 
 void WaitMeter::add_disk_write(TimePoint start_time, std::uint64_t size_bytes) {
+  disk_load_ = {disk_load_.write_count + 1, disk_load_.size_bytes + static_cast<double>(size_bytes)};
   disk_writes_.add_transfer(start_time, platform_.clock.get_time(), size_bytes);
 }
 
@@ -90,11 +92,17 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
   const double slowdown = (1 + stall_ratio_) * task_slowdown;
   sample.cpu = {static_cast<float>(slowdown - 1), static_cast<float>(busy_fraction * (1 - 1 / slowdown))};
 
-  is_disk_wait_stale_ = disk_writes_.get_unit_count() == 0;
-  if (!is_disk_wait_stale_) disk_wait_ = disk_writes_.take_wait(seconds);
-  sample.disk = disk_wait_;
+  sample.disk = take_disk_wait(seconds, probed_stall_ratio.has_value());
   add_link_waits(seconds, sample);
   return sample;
+}
+
+Wait WaitMeter::take_disk_wait(double seconds, bool is_degraded) {
+  const DiskLoad load = std::exchange(disk_load_, {});
+  is_disk_wait_stale_ = load.write_count == 0;
+  if (is_disk_wait_stale_) return disk_wait_;
+  if (!is_degraded && load.size_bytes > (peak_disk_load_.size_bytes *= kPeakDecay)) peak_disk_load_ = load;
+  return disk_wait_ = disk_writes_.take_wait(seconds);
 }
 
 void WaitMeter::add_link_waits(double seconds, WaitSample& sample) {

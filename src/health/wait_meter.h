@@ -55,6 +55,11 @@ class TransferMeter {
   double unit_count_ = 0;
 };
 
+struct DiskLoad {
+  double write_count = 0;
+  double size_bytes = 0;
+};
+
 class WaitMeter final : public MessageObserver {
  public:
   WaitMeter(const Platform& platform, Messenger& messenger)
@@ -67,13 +72,14 @@ class WaitMeter final : public MessageObserver {
   /// For a write that has just been synced.
   void add_disk_write(TimePoint start_time, std::uint64_t size_bytes);
   [[nodiscard]] SpeedMeter& get_speed_meter() { return speed_meter_; }
-  void add_task_times(NodeId /*peer*/, double /*own_seconds*/, double /*peer_seconds*/) {}
 
   /// Returns the sample since the previous call. The idle times of `counters` are up to date. A node without tasks
   /// passes the time for which its probes were stalled, per second that they ran.
   WaitSample take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio = {});
   /// In the last sample: the time in which a worker had a job but no core, per second that it ran.
   [[nodiscard]] double get_stall_ratio() const { return stall_ratio_; }
+  /// Of one of the busiest recent samples in which this node was not degraded.
+  [[nodiscard]] DiskLoad get_peak_disk_load() const { return peak_disk_load_; }
   /// True if the last sample repeats an earlier wait for the disk, since no write has finished.
   [[nodiscard]] bool is_disk_wait_stale() const { return is_disk_wait_stale_; }
 
@@ -93,6 +99,7 @@ class WaitMeter final : public MessageObserver {
     TransferMeter messages;
   };
 
+  Wait take_disk_wait(double seconds, bool is_degraded);
   void add_link_waits(double seconds, WaitSample& sample);
 
   const Platform& platform_;
@@ -102,6 +109,8 @@ class WaitMeter final : public MessageObserver {
   std::map<NodeId, Peer> peers_;
   double stall_ratio_ = 0;
   TransferMeter disk_writes_;
+  DiskLoad disk_load_;
+  DiskLoad peak_disk_load_;
   Wait disk_wait_;
   bool is_disk_wait_stale_ = false;
 };

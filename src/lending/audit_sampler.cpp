@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "health/wait_meter.h"
+
 namespace nudge {
 namespace {
 
@@ -21,7 +23,8 @@ void AuditSampler::set_partners(std::vector<NodeId> partners) {
 void AuditSampler::add_task_time(Duration cpu_time) { budget_seconds_ += kSampleBudgetShare * to_seconds(cpu_time); }
 
 bool AuditSampler::is_sample_due() const {
-  return budget_seconds_ >= std::max(required_seconds_, kMessageEndsPerAudit * costs_.get_message_seconds());
+  return context_.wait_meter.get_speed_meter().needs_audit() ||
+         budget_seconds_ >= std::max(required_seconds_, kMessageEndsPerAudit * costs_.get_message_seconds());
 }
 
 bool AuditSampler::select_activation(const Activation& activation, const ActivationTable& table) {
@@ -54,13 +57,18 @@ void AuditSampler::sample_task(const ActivationTable& table) {
   const double cost_seconds = kMessageEndsPerAudit * costs_.get_message_seconds() +
                               2 * (activation.tasks[task].estimated_seconds +
                                    costs_.estimate_transfer_seconds(static_cast<double>(size_bytes)));
+  TaskPriority priority = kInteriorPriority | make_stage_key(activation.id.step + kSampleDelaySteps, 0);
+  if (SpeedMeter& speed_meter = context_.wait_meter.get_speed_meter(); speed_meter.needs_audit()) {
+    speed_meter.count_audit();
+    priority = 0;
+    budget_seconds_ += cost_seconds;
+  }
   // The budget is saved up for an expensive task, so that cheap ones do not take all of it.
   if (cost_seconds > budget_seconds_) {
     required_seconds_ = std::min(cost_seconds, 2 * budget_seconds_);
     return;
   }
   budget_seconds_ -= cost_seconds;
-  const TaskPriority priority = kInteriorPriority | make_stage_key(activation.id.step + kSampleDelaySteps, 0);
   borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, priority));
 }
 

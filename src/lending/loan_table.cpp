@@ -89,7 +89,7 @@ LentPatch LoanTable::add_group(Loan& loan, const TaskGroup& group) {
 
 LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority) {
   NUDGE_CHECK(activation.running_task_count == 0);
-  const LentTask lent{next_id_++, task, priority, activation.tasks[task].estimated_seconds};
+  const LentTask lent{next_id_++, task, priority};
   const BufferChain encoded = activation.execution.encode_for_tasks({&task, 1});
   loans_[lent.id] = {.thief = thief,
                      .size_bytes = get_size_bytes(encoded),
@@ -169,8 +169,14 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
   if (!std::exchange(source == NodeId{} ? record.is_on_owner : record.is_on_thief, false)) return;
 
   --loan.missing_result_count;
-  if (source == loan.thief)
-    context_.wait_meter.add_task_times(source, record.task.estimated_seconds, to_seconds(result.cpu_time));
+  SpeedMeter& speed_meter = context_.wait_meter.get_speed_meter();
+  if (source == NodeId{}) {
+    speed_meter.add_comparison(loan.thief, result.cpu_time, record.cpu_time);
+  } else if (record.first_hash) {
+    speed_meter.add_comparison(loan.thief, record.cpu_time, result.cpu_time);
+  } else {
+    speed_meter.add_estimate(from_seconds(record.task.estimated_seconds), result.cpu_time);
+  }
   if (!result.is_cancelled) return use_result(loan, record, result);
   count_backup(loan, record);
 }

@@ -23,6 +23,7 @@ struct DegradationCase {
 const std::array kDegradationCases{
     DegradationCase{"SlowDisk", {.disk_slowdown = 400}, Resource::kDisk},
     DegradationCase{"SlowLink", {.wire_slowdown = 2000}, Resource::kLink},
+    DegradationCase{"SlowTasks", {.task_slowdown = 20}, Resource::kCpu},
     DegradationCase{"DelayedLink", {.link_delay = 150ms}, Resource::kLink},
     DegradationCase{"LossyLink", {.loss_probability = 0.2}, Resource::kLink},
     DegradationCase{"SharedCore", {.run_time = 3ms, .freeze_time = 30ms}, Resource::kCpu},
@@ -58,12 +59,11 @@ class DegradedClusterTest : public testing::Test {
     get_simulator().run_for(std::max(end_time - get_simulator().get_time(), Duration::zero()));
   }
 
-  double measure_steps_per_second() {
-    constexpr std::uint64_t kStepCount = 40;
+  double measure_steps_per_second(std::uint64_t step_count = 40) {
     run_steps(1);
     const Duration start_time = get_simulator().get_time();
-    run_steps(kStepCount);
-    return kStepCount / to_seconds(get_simulator().get_time() - start_time);
+    run_steps(step_count);
+    return static_cast<double>(step_count) / to_seconds(get_simulator().get_time() - start_time);
   }
 
   void expect_rate_without_node(MachineIndex index, double degraded_rate) {
@@ -141,14 +141,14 @@ TEST_F(DegradedClusterTest, DiskBeyondTheReplicaTimeoutCostsNoMoreThanADeadNode)
   expect_rate_without_node(index, measure_steps_per_second());
 }
 
-/// The node is evicted first, and is measured only once it has rejoined, so this takes longer than 10 s.
-TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsIsExcludedAfterTheRejoin) {
+TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNode) {
   start_cluster(6);
   const MachineIndex index = cluster_->find_coordinator().value();
   degrade_node(index, {.wire_slowdown = 10000});
-  get_simulator().run_for(90s);
+  wait_for_adaptation();
+  const double degraded_rate = measure_steps_per_second(600);
   EXPECT_EQ(get_member(index).slow_resource, Resource::kLink);
-  expect_rate_without_node(index, measure_steps_per_second());
+  expect_rate_without_node(index, degraded_rate);
 }
 
 TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {
