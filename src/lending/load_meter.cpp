@@ -7,7 +7,7 @@ namespace nudge {
 namespace {
 
 /// The slowdown is averaged over this much task time per worker, which is long against a single stall.
-constexpr double kSlowdownWindowSeconds = 2;
+constexpr double kSlowdownWindowSeconds = 1;
 
 bool has_blocked_compute_task(const Activation& activation) {
   for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
@@ -30,7 +30,7 @@ void LoadMeter::finish_work(std::size_t worker_index, TimePoint now, Duration cp
 
 double LoadMeter::get_slowdown() const {
   // The prior of 1 keeps a stall during the first tasks from counting as a slow node.
-  const double prior_seconds = std::max(0.0, kSlowdownWindowSeconds / 4 - cpu_seconds_);
+  const double prior_seconds = std::max(0.0, kSlowdownWindowSeconds / 8 - cpu_seconds_);
   return std::max(1.0, (elapsed_seconds_ + prior_seconds) / (cpu_seconds_ + prior_seconds));
 }
 

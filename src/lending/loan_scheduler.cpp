@@ -201,15 +201,21 @@ void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
 }
 
 void LoanScheduler::lend_planned_tasks() {
-  if (released_seconds_ == 0) return;
   const double released_seconds = std::exchange(released_seconds_, 0);
+  const double ready_seconds = core_.get_queue().get_ready_seconds();
   for (Partner& partner : partners_) {
-    partner.owed_seconds += partner.planned_share * released_seconds;
     if (partner.planned_share == 0) continue;
+    // Work that has run here in the meantime is no longer owed.
+    partner.owed_seconds = std::min(partner.owed_seconds + partner.planned_share * released_seconds,
+                                    std::max(partner.planned_share * ready_seconds, partner.min_planned_seconds));
+    partner.has_new_tasks |= released_seconds > 0;
     // The owner keeps enough to stay busy until the first results can return.
     const double seconds =
         std::min(partner.owed_seconds, estimate_queued_seconds() - worker_count_ * costs_.get_reply_seconds());
-    if (seconds >= partner.min_planned_seconds) partner.owed_seconds -= lend_tasks(partner, {.seconds = seconds});
+    if (!partner.has_new_tasks || seconds < partner.min_planned_seconds || loans_.count_free_bytes(partner.id) == 0)
+      continue;
+    partner.has_new_tasks = false;
+    partner.owed_seconds -= lend_tasks(partner, {.seconds = seconds});
   }
 }
 

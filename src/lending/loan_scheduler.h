@@ -58,6 +58,7 @@ class LoanScheduler final : public TaskLender {
     double planned_share = 0;
     double owed_seconds = 0;
     double min_planned_seconds = 0;  ///< Less owed work waits for more, to save messages.
+    bool has_new_tasks = false;      ///< Have become ready since the last planned loan.
   };
 
   void update_costs();
