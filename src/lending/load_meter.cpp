@@ -8,6 +8,8 @@ namespace {
 
 /// The slowdown is averaged over this much task time per worker, which is long against a single stall.
 constexpr double kSlowdownWindowSeconds = 1;
+/// A task that has overrun its estimate is expected to go on for this share of the overrun. Most overruns are stalls.
+constexpr double kContinuedOverrunShare = 0.25;
 
 bool has_blocked_compute_task(const Activation& activation) {
   for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
@@ -37,9 +39,9 @@ double LoadMeter::get_slowdown() const {
 double LoadMeter::estimate_running_seconds(TimePoint now) const {
   double seconds = 0;
   for (const RunningWork& work : workers_) {
-    // A task that has overrun its estimate is expected to overrun by as much again.
     if (work.estimated_seconds == 0) continue;
-    seconds += std::abs(work.estimated_seconds - to_seconds(now - work.start_time) / get_slowdown());
+    const double remaining_seconds = work.estimated_seconds - to_seconds(now - work.start_time) / get_slowdown();
+    seconds += std::max(remaining_seconds, -kContinuedOverrunShare * remaining_seconds);
   }
   return seconds;
 }

@@ -10,7 +10,7 @@ class LoanCosts {
  public:
   LoanCosts() = default;
   /// `slowdown` is the elapsed time per CPU time of tasks. Link costs are elapsed times already.
-  LoanCosts(const LinkEstimate& link, std::size_t worker_count, double slowdown) : slowdown_(1 ? slowdown : 1) {
+  LoanCosts(const LinkEstimate& link, std::size_t worker_count, double slowdown) : slowdown_(slowdown) {
     const CostFunction function(link, worker_count);
     const double task_second = function.estimate_seconds({.task_seconds = 1});
     message_seconds_ = kHandlingSeconds + function.estimate_seconds({.message_count = 1}) / task_second;
@@ -36,10 +36,6 @@ class LoanCosts {
 
   /// The work that a loan takes off its owner exceeds what it costs the owner by this factor.
   static constexpr double kMinGainFactor = 2;
-  /// Sending requests takes at most this share of a node's time, and so on average does receiving them.
-  static constexpr double kMaxMessageShare = 0.01;
-  /// No message is spent on an imbalance below this share of a stage.
-  static constexpr double kNegligibleShare = 0.003;
 
  private:
   /// Encoding and decoding, and copying and comparing the blocks, which the link estimate does not include.

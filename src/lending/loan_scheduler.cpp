@@ -151,14 +151,14 @@ void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
   poll_.on_loads();
   const double lendable_seconds = loads[rank_].lendable_seconds.get_value();
   const auto plan = lendable_seconds > 0 ? plan_loans(*graph_, loads, rank_) : std::map<Rank, double>();
-  const double stage_count =
-      std::max(1.0, loads[rank_].message_seconds.get_value() / (2 * costs_.get_message_seconds()));
+  const double stage_count = std::max(
+      1.0, meter_.get_slowdown() * loads[rank_].message_seconds.get_value() / (2 * costs_.get_message_seconds()));
   for (Partner& partner : partners_) {
     const double planned_seconds = plan.contains(partner.rank) ? plan.at(partner.rank) : 0;
     partner.slowdown = loads[partner.rank].slowdown.get_value();
     partner.has_lendable_tasks = loads[partner.rank].lendable_seconds.get_value() > 0;
     has_seen_lendable_work_ |= partner.has_lendable_tasks;
-    partner.planned_share = planned_seconds > 0 ? 1 * planned_seconds / lendable_seconds : 0;
+    partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
     partner.owed_seconds = 0;
     partner.min_planned_seconds = std::max(costs_.get_min_loan_seconds(), planned_seconds / stage_count / 3);
   }
@@ -178,9 +178,8 @@ void LoanScheduler::receive_request(NodeId thief, const StealRequest& request) {
 
   // A much busier thief becomes the victim.
   const double own_seconds = std::max(estimate_busy_seconds(now), 2 * requests_.get_resolution_seconds());
-  if (busy_seconds > 1.4 * own_seconds + 2 * costs_.get_min_loan_seconds() && is_active_ && !engine_.is_recovering() &&
-      core_.get_visits().get_size() == 0 && is_busy_time_known() && partner->has_lendable_tasks &&
-      partner->sent_request < blocked_stage_) {
+  if (busy_seconds < (1 + 2 * kMinRelativeGap) * own_seconds + 2 * costs_.get_min_loan_seconds()) return;
+  if (may_request() && is_busy_time_known() && partner->has_lendable_tasks && partner->sent_request < blocked_stage_) {
     send_request(*partner, own_seconds);
   }
 }
@@ -195,7 +194,7 @@ void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
   if (partner == partners_.end() || loan_seconds <= 0) return;
   partner->sent_request = partner->received_request = 0;
   partner->has_lendable_tasks = true;
-  requests_.reset_backoff();
+  requests_.count_loan(loan_seconds);
   // The owner probably has more than this node could take.
   if (loan_seconds > queued_seconds) victim_index_ = static_cast<std::size_t>(partner - partners_.begin());
 }
@@ -249,7 +248,7 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
       std::clamp(std::max(thief_busy_seconds / thief_rate, kEfficientLoanInMessages * costs_.get_message_seconds()),
                  kMinServedShare * equalizing_seconds, equalizing_seconds);
   // A single longer task still shortens the longer of the two busy times.
-  const double first_task_seconds = 1 * gap_seconds / thief.slowdown;
+  const double first_task_seconds = gap_seconds / thief.slowdown;
   if (lend_tasks(thief, {.seconds = seconds, .first_task_seconds = first_task_seconds, .end_stage = end_stage},
                  thief_busy_seconds) > 0) {
     return true;
@@ -268,15 +267,13 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief
   double seconds = 0;
   for (const TaskGroup& group : groups) seconds += group.seconds;
   if (groups.empty() || (limits.requires_profit && seconds < costs_.get_min_loan_seconds())) return 0;
-  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count, 1 * thief_busy_seconds);
+  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count, thief_busy_seconds);
   thief.sent_request = thief.received_request = 0;
   return seconds;
 }
 
 void LoanScheduler::request_tasks(TimePoint now) {
-  if (!is_active_ || engine_.is_recovering()) return;
-  if (core_.get_visits().get_size() > 0) return;
-  if (std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
+  if (!may_request() || std::ranges::none_of(partners_, &Partner::has_lendable_tasks)) return;
   // Until the first loads arrive, the partners' tasks are taken to be like this node's.
   if (!has_seen_lendable_work_ && !core_.get_table().get_live().empty()) return;
 
@@ -296,6 +293,10 @@ void LoanScheduler::request_tasks(TimePoint now) {
       delay + tolerance < from_seconds(meter_.get_slowdown() * meter_.estimate_running_seconds(now))) {
     request_timer_.start(delay);
   }
+}
+
+bool LoanScheduler::may_request() const {
+  return is_active_ && !engine_.is_recovering() && core_.get_visits().get_size() == 0;
 }
 
 bool LoanScheduler::is_busy_time_known() {

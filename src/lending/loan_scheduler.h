@@ -77,6 +77,7 @@ class LoanScheduler final : public TaskLender {
   double lend_tasks(Partner& thief, LoanLimits limits, double thief_busy_seconds = 0);
   /// Sends the next request if it is due, or else sets the timer.
   void request_tasks(TimePoint now);
+  [[nodiscard]] bool may_request() const;
   /// False while tasks of the current stage await their inputs, and the node has other work. Sets blocked_stage_.
   [[nodiscard]] bool is_busy_time_known();
   void send_request(Partner& victim, double busy_seconds);

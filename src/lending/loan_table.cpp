@@ -129,7 +129,7 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
 
 TimePoint LoanTable::get_backup_time(const Loan& loan, const TaskRecord& record) const {
   // A backup that is running when the result arrives delays its successors, by at most the time waited before it.
-  return std::max(loan.due_time, idle_since_.value_or(loan.due_time)) + from_seconds(1 * record.task.estimated_seconds);
+  return std::max(loan.due_time, idle_since_.value_or(loan.due_time)) + from_seconds(record.task.estimated_seconds);
 }
 
 std::optional<TimePoint> LoanTable::find_backup_time() const {

@@ -6,6 +6,11 @@
 namespace nudge {
 namespace {
 
+/// Sending requests takes at most the first share of a node's time plus the second share of the work that it borrows.
+constexpr double kTimeBudgetShare = 0.005;
+constexpr double kLoanBudgetShare = 0.05;
+/// No message is spent on an imbalance below this share of a stage.
+constexpr double kNegligibleShare = 0.003;
 /// A node that has saved its budget may send this many requests at once.
 constexpr double kMaxRequestBurst = 12;
 constexpr double kMaxBackoffFactor = 64;
@@ -37,12 +42,23 @@ void RequestSchedule::count_request(TimePoint now) {
   backoff_end_time_ = now + from_seconds(backoff_factor_ * get_resolution_seconds());
 }
 
+void RequestSchedule::count_loan(double task_seconds) {
+  reset_backoff();
+  const double request_count = kLoanBudgetShare * task_seconds / costs_.get_message_seconds();
+  budget_time_ -= from_seconds(request_count * get_budget_seconds_per_request());
+}
+
+void RequestSchedule::reset_backoff() {
+  backoff_factor_ = 1;
+  backoff_end_time_ = {};
+}
+
 double RequestSchedule::get_resolution_seconds() const {
-  return std::max(costs_.get_reply_seconds(), LoanCosts::kNegligibleShare * peak_busy_seconds_);
+  return std::max(costs_.get_reply_seconds(), kNegligibleShare * peak_busy_seconds_);
 }
 
 double RequestSchedule::get_budget_seconds_per_request() const {
-  return costs_.get_message_seconds() / (LoanCosts::kMaxMessageShare * worker_count_);
+  return costs_.get_message_seconds() / (kTimeBudgetShare * worker_count_);
 }
 
 }  // namespace nudge

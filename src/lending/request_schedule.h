@@ -17,10 +17,8 @@ class RequestSchedule {
   /// Assumes that no more work arrives. The result may be before `now`.
   [[nodiscard]] TimePoint find_request_time(TimePoint now) const;
   void count_request(TimePoint now);
-  void reset_backoff() {
-    backoff_factor_ = 1;
-    backoff_end_time_ = {};
-  }
+  /// A loan ends the backoff, and a share of its work adds to the budget.
+  void count_loan(double task_seconds);
 
   /// Busy times that differ by less count as equal.
   [[nodiscard]] double get_resolution_seconds() const;
@@ -28,6 +26,7 @@ class RequestSchedule {
   [[nodiscard]] bool is_nearly_idle() const { return busy_seconds_ < 2 * get_resolution_seconds(); }
 
  private:
+  void reset_backoff();
   [[nodiscard]] double get_budget_seconds_per_request() const;
 
   const LoanCosts& costs_;

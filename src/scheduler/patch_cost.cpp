@@ -147,8 +147,7 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
   const bool is_cheap =
       seconds < cheap_seconds_per_byte_ * task.transfer_bytes * static_cast<float>(cost.stage_tasks.size());
   // Within a factor of 4 the order of probes is random, so that the first measurements sample the whole node.
-  if (!cost.is_measured && task_index == cost.probe_index && (cost.stage_tasks.size() > 1 || is_cheap || 1))
-    return get_probe_order(seconds) | random_key >> 10U;
+  if (!cost.is_measured && task_index == cost.probe_index) return get_probe_order(seconds) | random_key >> 10U;
   if (is_cheap) return make_order(OrderClass::kCheap, (cost_key & 0xffff0000U) | random_key >> 16U);
   const std::uint32_t task_key = std::bit_cast<std::uint32_t>(estimate_stage_task_seconds(cost, task_index)) << 1U;
   return make_order(task.sample_count > 0 ? OrderClass::kLendable : OrderClass::kUnknown,
