@@ -17,10 +17,10 @@ cost = {min_ms = 0.2, max_ms = 0.4}
 """
 
 
-def start_run(processes: ProcessGroup, step_count: int) -> LocalCluster:
+def start_run(processes: ProcessGroup, step_count: int, solver_round_count: int = 0) -> LocalCluster:
     """Only the last step is committed."""
     directory = processes.output_directory
-    (directory / "workload.toml").write_text(WORKLOAD)
+    (directory / "workload.toml").write_text(f"{WORKLOAD}steps.solver_iterations = {[solver_round_count] * 2}")
     return LocalCluster(processes, directory / "cluster", directory / "workload.toml", NODE_COUNT, "--steps",
                         step_count, "--commit-interval", step_count, "--report", directory / "report.json")
 
@@ -50,6 +50,19 @@ def test_damaged_spill_files_restart_their_node(processes: ProcessGroup, damage:
     cluster.signal_node(1, signal.SIGCONT)
     check_digest(cluster, 250)
     assert "cannot read the retained messages" in cluster.run.read_stderr()
+
+
+@pytest.mark.parametrize(("step_count", "solver_round_count"), [(250, 0), (1, 400)])
+def test_memory_stays_bounded_in_a_recovery_from_spilled_messages(processes: ProcessGroup, tmp_path: Path,
+                                                                  step_count: int, solver_round_count: int) -> None:
+    cluster = start_run(processes, step_count, solver_round_count)
+    cluster.run.wait_for_output(lambda: len(list_files(cluster, 0, "messages-*")) > 40, "node 0 has spilled 40 MiB")
+    cluster.kill_nodes(1, 3)
+    check_digest(cluster, step_count)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["tasks_reexecuted"] > 0
+    # The fields of the whole mesh are under 3 MiB.
+    assert report["peak_rss_bytes_max"] < 100 << 20
 
 
 def test_loss_of_two_disks_repeats_only_their_work_since_a_checkpoint(processes: ProcessGroup, tmp_path: Path) -> None:

@@ -10,14 +10,17 @@
 #include <optional>
 #include <random>
 
+#include "platform/aligned_buffer.h"
 #include "platform/file_origin.h"
 
 namespace nudge {
 namespace {
 
-constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kHugePageBytes = 2 << 20;
-constexpr std::size_t kStagingBytes = 3 * kHugePageBytes;
+constexpr std::size_t kStagingBytes = 2 * kHugePageBytes;
+/// Scratch files bypass the page cache while that takes at most this share of the time, apart from one burst.
+constexpr int kDirectScratchTimeDivisor = 8;
+constexpr Duration kMaxDirectScratchBurst = std::chrono::milliseconds(200);
 
 void sync_path(const std::filesystem::path& path) {
   check_system_call(::fsync(FileHandle(path, O_RDONLY).get_descriptor()));
@@ -54,7 +57,7 @@ Buffer read_open_file(const FileHandle& file, std::uint64_t offset, std::uint64_
     read_bytes += count;
   }
   // Whole blocks are read to check the medium, so the next such read must not come from the page cache.
-  if (offset % kBlockBytes == 0 && size_bytes % kBlockBytes == 0) {
+  if (offset % kDiskBlockBytes == 0 && size_bytes % kDiskBlockBytes == 0) {
     ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes),
                     POSIX_FADV_DONTNEED);
   }
@@ -80,7 +83,7 @@ void write_bytes(const FileHandle& file, std::uint64_t offset, ConstBytes bytes)
 std::optional<std::vector<ConstBytes>> find_aligned_ranges(const BufferChain& data) {
   std::vector<ConstBytes> ranges;
   for (const Buffer& piece : data) {
-    if (reinterpret_cast<std::uintptr_t>(piece.data()) % kBlockBytes != 0 || piece.size() % kBlockBytes != 0) {
+    if (reinterpret_cast<std::uintptr_t>(piece.data()) % kDiskBlockBytes != 0 || piece.size() % kDiskBlockBytes != 0) {
       return std::nullopt;
     }
     if (ranges.empty() || ranges.back().data() + ranges.back().size() != piece.data())
@@ -182,8 +185,13 @@ void DirectoryWriter::remove_file(const std::string& name) {
 void DirectoryWriter::write_scratch_file(const std::string& name, const BufferChain& data) {
   scratch_names_.insert(name);
   const FileHandle file = create_file(directory_, name, access_);
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  if (is_scratch_direct_) ::fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
   std::uint64_t offset = 0;
   for (const Buffer& piece : data) write_bytes(file, std::exchange(offset, offset + piece.size()), piece.get_bytes());
+  scratch_budget_time_ = std::max(scratch_budget_time_, start_time) +
+                         kDirectScratchTimeDivisor * (std::chrono::steady_clock::now() - start_time);
+  is_scratch_direct_ &= scratch_budget_time_ - start_time < kDirectScratchTimeDivisor * kMaxDirectScratchBurst;
 }
 
 void DirectoryWriter::delete_scratch_files() {
@@ -247,7 +255,7 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
 }
 
 void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data) {
-  const bool is_aligned = offset % kBlockBytes == 0 && get_size_bytes(data) % kBlockBytes == 0;
+  const bool is_aligned = offset % kDiskBlockBytes == 0 && get_size_bytes(data) % kDiskBlockBytes == 0;
   // A file system without O_DIRECT refuses the flag, and then writes through the page cache.
   if (is_aligned != file.is_direct) ::fcntl(file.handle.get_descriptor(), F_SETFL, is_aligned ? O_DIRECT : 0);
   file.is_direct = is_aligned;

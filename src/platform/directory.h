@@ -81,7 +81,8 @@ class DirectoryWriter {
   void sync_file(const std::string& name);
   void replace_file(const std::string& name, const BufferChain& data);
   void remove_file(const std::string& name);
-  /// Through the page cache, and without a sync.
+  /// Without a sync. New pages of the page cache cost more CPU time than a direct write, so it is used only once the
+  /// disk has been too slow.
   void write_scratch_file(const std::string& name, const BufferChain& data);
   /// Does not throw.
   void delete_scratch_files();
@@ -116,6 +117,8 @@ class DirectoryWriter {
   std::map<std::string, OpenFile> files_;
   std::set<std::string> written_names_;  ///< Also those of closed files.
   std::set<std::string> scratch_names_;
+  bool is_scratch_direct_ = true;
+  TimePoint scratch_budget_time_;  ///< When the direct writes so far will be within their share of the time.
   std::uint64_t use_count_ = 0;
   SpareFiles spare_files_;
   Buffer staging_;

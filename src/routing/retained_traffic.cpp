@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "platform/aligned_buffer.h"
+
 namespace nudge {
 namespace {
 
-constexpr std::uint64_t kPartsPerResidentLimit = 16;
+constexpr std::uint64_t kPartsPerResidentLimit = 20;
 constexpr std::size_t kMaxUnfinishedSpillCount = 8;
 /// A disk that finishes no write for this long no longer holds up the computation.
 constexpr Duration kSpillStallTimeout = std::chrono::seconds(2);
@@ -16,8 +18,13 @@ std::string format_spill_name(std::size_t file_index) {
 
 /// The serial is the seed of the checksum, so the former content of a reused file is never accepted.
 BufferChain encode_spill_file(const SentTraffic& traffic, std::uint64_t serial) {
-  const Buffer body = flatten_chain(encode(traffic));
-  return encode(hash_bytes(body.get_bytes(), serial), body);
+  BufferChain pieces = encode(traffic);
+  const std::uint64_t body_bytes = get_size_bytes(pieces);
+  pieces.insert(pieces.begin(), flatten_chain(encode(Hash128{}, body_bytes)));
+  Buffer file = copy_to_aligned_buffer(pieces);
+  const Hash128 checksum = hash_bytes(file.get_bytes().subspan(pieces.front().size(), body_bytes), serial);
+  std::memcpy(file.get_mutable_bytes().data(), &checksum, sizeof checksum);
+  return {file};
 }
 
 std::optional<SentTraffic> decode_spill_file(const BufferChain& file, std::uint64_t serial) {

@@ -10,7 +10,7 @@
 
 namespace nudge {
 
-inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 16 << 20;
+inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 20 << 20;
 
 struct SentState {
   ActivationId id;
@@ -54,7 +54,7 @@ class RetainedTraffic {
                                                              const std::function<void(const SentTraffic&)>& callback);
 
   [[nodiscard]] std::uint64_t get_resident_limit() const {
-    return base_resident_bytes_ + callbacks_.count_state_bytes();
+    return base_resident_bytes_ + callbacks_.count_state_bytes() / 4;
   }
   /// True while the disk is behind, but makes progress. The node should then produce no more traffic.
   [[nodiscard]] bool is_congested() const;
