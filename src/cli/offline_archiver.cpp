@@ -8,6 +8,8 @@
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
+#include "storage/archive_parts.h"
+#include "storage/record_compressor.h"
 #include "storage/record_tally.h"
 
 namespace nudge {
@@ -20,9 +22,10 @@ constexpr Duration kContributionQuietTime = std::chrono::seconds(1);
 
 CatalogPointer load_catalog_blocking(Disk& disk, Step step, std::vector<SegmentFile> files) {
   CatalogPointer result;
-  StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(files), create_blocking_read_function(disk),
-                                                          [](const SegmentId&) {}),
-                            [&](CatalogPointer catalog) { result = std::move(catalog); });
+  StepCatalog::load_catalog(
+      std::make_shared<StepCatalog>(
+          step, std::move(files), create_blocking_read_function(disk), [](const SegmentId&) {}, /*keeps_frames=*/true),
+      [&](CatalogPointer catalog) { result = std::move(catalog); });
   return result;
 }
 
@@ -211,6 +214,8 @@ class OfflineArchiver {
 
   [[nodiscard]] std::vector<BatchLocation> write_batches(Step step, const ArchivePart& part) {
     SegmentEncoder encoder(part.segment, {});
+    RecordCompressor compressor([](BlockId) { return BlockLayout{}; });
+    compressor.set_stored_byte_seconds(1 / kPartWriteBytesPerSecond);
     std::vector<BatchLocation> batches;
     std::vector<PatchRecord> records;
     std::uint64_t size_bytes = 0;
@@ -223,6 +228,7 @@ class OfflineArchiver {
     };
     if (!segments_) segments_.emplace(data_directory_);
     segments_->read_records(step, [&](PatchRecord record) {
+      compressor.compress_record(record);
       size_bytes += summarize_record(records.emplace_back(std::move(record))).size_bytes;
       if (size_bytes >= kBatchTargetBytes) flush_records();
     });

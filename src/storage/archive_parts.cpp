@@ -4,11 +4,11 @@
 #include <set>
 
 #include "storage/join.h"
+#include "storage/record_compressor.h"
 
 namespace nudge {
 namespace {
 
-constexpr double kPartWriteBytesPerSecond = 32 << 20;
 constexpr double kPartReadBytesPerSecond = 128 << 20;
 
 /// Zero once the run has ended, as no computation competes then.
@@ -26,7 +26,9 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
         listing_(catalog_->list_records()),
         callback_(std::move(callback)),
         encoder_({context.messenger.get_self(), context.platform.process.generate_random()}, {}),
-        part_{format_part_name(step, encoder_.get_id()), encoder_.get_id()} {}
+        part_{format_part_name(step, encoder_.get_id()), encoder_.get_id()} {
+    compressor_.set_stored_byte_seconds(1 / kPartWriteBytesPerSecond);
+  }
 
   void copy_next_records() {
     if (context_.view->get_epoch() != epoch_) error_ = "the epoch ended";
@@ -37,14 +39,15 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
       patches.push_back(listing_[next_index_].summary.patch);
       size_bytes += listing_[next_index_].size_bytes;
     }
-    catalog_->read_records(patches, [self = shared_from_this(), size_bytes](const std::vector<PatchRecord>& records) {
-      self->write_records(records, size_bytes);
+    catalog_->read_records(patches, [self = shared_from_this(), size_bytes](std::vector<PatchRecord> records) {
+      self->write_records(std::move(records), size_bytes);
     });
   }
 
  private:
-  void write_records(const std::vector<PatchRecord>& records, std::uint64_t size_bytes) {
-    for (const PatchRecord& record : records) {
+  void write_records(std::vector<PatchRecord> records, std::uint64_t size_bytes) {
+    for (PatchRecord& record : records) {
+      compressor_.compress_record(record);
       if (tally_.record_count == 0) part_.patches.first = record.patch;
       part_.patches.last = record.patch;
       tally_.add_record(summarize_record(record));
@@ -85,6 +88,7 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   CatalogPointer catalog_;
   std::vector<ListedRecord> listing_;
   ArchiveResultCallback callback_;
+  RecordCompressor compressor_{context_.get_block_layout};
   SegmentEncoder encoder_;
   ArchivePart part_;
   std::size_t next_index_ = 0;
@@ -167,8 +171,9 @@ void ArchiveResult::merge_result(ArchiveResult other) {
 void write_archive_part(StorageContext& context, const ReplicaStore& store, const ArchiveRequest& request,
                         ArchiveResultCallback callback) {
   StepCatalog::load_catalog(
-      std::make_shared<StepCatalog>(request.step, select_own_share(context, store, request),
-                                    create_async_read_function(context.platform.disk), [](const SegmentId&) {}),
+      std::make_shared<StepCatalog>(
+          request.step, select_own_share(context, store, request), create_async_read_function(context.platform.disk),
+          [](const SegmentId&) {}, /*keeps_frames=*/true),
       context.bind_to_epoch([&context, step = request.step, callback = std::move(callback)](CatalogPointer catalog) {
         std::make_shared<PartWriter>(context, step, std::move(catalog), callback)->copy_next_records();
       }));

@@ -7,6 +7,9 @@
 
 namespace nudge {
 
+/// Per node, while the run goes on. Its inverse is also the time that compression may spend to save an archived byte.
+inline constexpr double kPartWriteBytesPerSecond = 32 << 20;
+
 struct PartExtent {
   SegmentId segment;
   std::uint64_t size_bytes = 0;

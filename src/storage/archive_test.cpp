@@ -57,7 +57,7 @@ TEST(Archive, FuzzedManifestIsReadUnchangedOrRefused) {
 TEST(Archive, FullArchiveLosesNoStep) {
   StorageCluster cluster(4, kLayout, kSettings, true);
   Volume& archive = cluster.get_simulator().get_archive();
-  archive.capacity_bytes = 300'000;
+  archive.capacity_bytes = 10'000;
   ASSERT_TRUE(cluster.commit_steps(9));
   cluster.get_simulator().run_for(30s);
   EXPECT_TRUE(list_archived_steps(cluster.get_archive()).empty());

@@ -43,11 +43,18 @@ TEST(CompressedSegment, CompactionKeepsTheFrames) {
   EXPECT_LT(compacted_bytes, kCompressedLayout.patch_count * kCompressedLayout.static_chunk_count * kChunkSizeBytes);
 }
 
-TEST(CompressedSegment, IsArchived) {
-  StorageCluster cluster(3, kCompressedLayout, {.final_step = {4}, .keep_every = 2}, true);
-  ASSERT_TRUE(cluster.commit_steps(4));
-  ASSERT_TRUE(cluster.finish_run());
-  EXPECT_EQ(cluster.export_from_disks({&cluster.get_archive()}, {2}), cluster.get_expected_export({2}));
+TEST(CompressedSegment, ArchiveIsCompressedWhetherOrNotTheCopiesAre) {
+  for (const bool is_compressed : {false, true}) {
+    const PatchLayout layout{.static_chunk_count = 4, .is_compressed = is_compressed};
+    StorageCluster cluster(3, layout, {.final_step = {4}, .keep_every = 2}, true);
+    ASSERT_TRUE(cluster.commit_steps(4));
+    ASSERT_TRUE(cluster.finish_run());
+    EXPECT_EQ(cluster.export_from_disks({&cluster.get_archive()}, {2}), cluster.get_expected_export({2}));
+    std::uint64_t archived_bytes = 0;
+    for (const auto& [name, file] : cluster.get_simulator().get_archive().files)
+      archived_bytes += file.get_size_bytes();
+    EXPECT_LT(archived_bytes, layout.patch_count * kChunkSizeBytes);
+  }
 }
 
 TEST(ReusedFile, BatchesOfTheFormerSegmentAreIgnored) {

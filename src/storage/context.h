@@ -14,6 +14,7 @@ struct StorageContext {
   NodeCounters& counters;
   std::unique_ptr<Disk> archive;  ///< platform.archive with a timeout, for writing it.
   WaitObserver* wait_observer = nullptr;
+  std::function<BlockLayout(BlockId)> get_block_layout;
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;

@@ -3,14 +3,19 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "platform/aligned_buffer.h"
 
 namespace nudge {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Bounds what a replica buffers per writer, and what a new segment sends a second time.
-constexpr std::uint64_t kWindowBytes = 12 << 20;
+/// Bounds what a replica buffers per writer, and what a new segment sends a second time. Between these, the window is
+/// an eighth of a step, so that a node's 2 outgoing and 2 incoming windows hold half of its state.
+constexpr std::uint64_t kMinWindowBytes = 5 << 20;
+constexpr std::uint64_t kMaxWindowBytes = 12 << 20;
+/// Passing smaller pieces through 2 links and a disk costs more than copying them once.
+constexpr std::uint64_t kMinMeanPieceBytes = 16 << 10;
 constexpr std::uint64_t kMessageTargetBytes = 4 << 20;
 constexpr std::uint64_t kSegmentTargetBytes = 32 << 20;
 /// A small disk gets small segments, because dropped steps are deleted a segment at a time.
@@ -38,8 +43,10 @@ std::uint64_t choose_target_bytes(const SegmentId& id) {
 
 }  // namespace
 
-ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& id, const ReplicaNodes& replicas)
+ReplicatedSegment::ReplicatedSegment(StorageContext& context, CopyScheduler& copy_scheduler, const SegmentId& id,
+                                     const ReplicaNodes& replicas)
     : context_(context),
+      copy_scheduler_(copy_scheduler),
       replicas_(replicas),
       domain_count_(count_failure_domains(*context.view, list_member_ranks(*context.view, replicas))),
       encoder_(id, find_replica_disks(context, replicas)) {}
@@ -55,22 +62,27 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
 
 void ReplicatedSegment::send_batches() {
   const std::uint64_t previous_offset = sent_offset_;
-  for (const SentBatch& batch : unacknowledged_) {
-    if (sent_offset_ >= synced_offset_ + kWindowBytes) break;
-    sent_offset_ = std::max(sent_offset_, batch.end_offset);
+  const std::uint64_t window_bytes = std::clamp(max_step_bytes_ / 8, kMinWindowBytes, kMaxWindowBytes);
+  for (SentBatch& batch : unacknowledged_) {
+    if (batch.end_offset <= sent_offset_) continue;
+    if (sent_offset_ > synced_offset_ && batch.end_offset > synced_offset_ + window_bytes) break;
+    if (batch.end_offset - sent_offset_ < kMinMeanPieceBytes * batch.bytes.size())
+      batch.bytes = {copy_to_aligned_buffer(batch.bytes)};
+    sent_offset_ = batch.end_offset;
   }
   if (sent_offset_ != previous_offset) send_batches_after(previous_offset, {replicas_.begin(), replicas_.end()});
 }
 
 void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
-  AppendBatches message;
+  BufferChain bytes;
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= offset) continue;
     if (batch.end_offset > sent_offset_) return;
     batch.send_time = context_.platform.clock.get_time();
-    std::ranges::copy(batch.bytes, std::back_inserter(message.batches.pieces));
+    std::ranges::copy(batch.bytes, std::back_inserter(bytes));
     if (batch.end_offset - offset < kMessageTargetBytes && batch.end_offset < sent_offset_) continue;
-    context_.messenger.send_to_all(destinations, std::exchange(message, {}));
+    for (const NodeId replica : destinations) copy_scheduler_.add_batches(replica, bytes);
+    bytes.clear();
     offset = batch.end_offset;
   }
 }

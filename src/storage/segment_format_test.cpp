@@ -48,10 +48,14 @@ TEST(SegmentFormat, FuzzedFileNeverYieldsWrongBytes) {
   EXPECT_LT(refusal_count, 4000);
 }
 
-TEST(SegmentFormat, FuzzedMetadataWithValidChecksumStaysInBounds) {
-  const StorageCluster cluster(3, {.rewritten_bytes = 16});
-  const EncodedBatch batch =
-      SegmentEncoder(kSegment, {}).encode_records({cluster.create_record({1}, 0), cluster.create_record({1}, 1)})[0];
+EncodedBatch encode_small_records(std::uint64_t record_count) {
+  const StorageCluster cluster(3, {.patch_count = record_count, .rewritten_bytes = 16});
+  std::vector<PatchRecord> records;
+  while (records.size() < record_count) records.push_back(cluster.create_record({1}, records.size()));
+  return SegmentEncoder(kSegment, {}).encode_records(records).at(0);
+}
+
+void fuzz_metadata(const EncodedBatch& batch) {
   const BatchLocation& location = batch.location;
   const Buffer original = flatten_chain(batch.bytes).slice(location.get_metadata_offset(), location.metadata_bytes);
   std::mt19937_64 random(2);
@@ -70,6 +74,15 @@ TEST(SegmentFormat, FuzzedMetadataWithValidChecksumStaysInBounds) {
     }
   }
   EXPECT_GT(accepted_count, 100);
+}
+
+TEST(SegmentFormat, FuzzedMetadataWithValidChecksumStaysInBounds) {
+  const EncodedBatch plain_batch = encode_small_records(2);
+  const EncodedBatch compressed_batch = encode_small_records(40);
+  EXPECT_LT(compressed_batch.location.metadata_bytes, 15 * plain_batch.location.metadata_bytes);
+  EXPECT_TRUE(is_batch_intact(kSegment, compressed_batch.location, flatten_chain(compressed_batch.bytes)));
+  fuzz_metadata(plain_batch);
+  fuzz_metadata(compressed_batch);
 }
 
 }  // namespace

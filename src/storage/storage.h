@@ -72,6 +72,8 @@ struct StorageCallbacks {
   std::function<void()> on_congestion_change;
   ModifiedRecordHandler on_modified_record;
   WaitObserver* wait_observer = nullptr;  ///< Optional.
+  /// For the archive's compression.
+  std::function<BlockLayout(BlockId)> get_block_layout = [](BlockId) { return BlockLayout{}; };
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.
@@ -95,6 +97,8 @@ class Storage {
   /// are the step's persistent results: the step is not proposed before some node has passed them.
   virtual void finish_step(Step step, const FinishedWork& work,
                            std::optional<std::vector<ReductionResult>> reductions) = 0;
+  /// While a worker is idle, records are sent before their step is finished.
+  virtual void set_idle(bool is_idle) = 0;
   /// When this changes, the next record of every patch must carry all of its chunks. May be called by any thread.
   [[nodiscard]] virtual std::uint64_t get_chunk_generation() const = 0;
   /// True while too many bytes are unreplicated. Only the oldest uncommitted step is then computed.
