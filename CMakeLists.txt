@@ -36,7 +36,7 @@ target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=
 # Otherwise no loop with a square root vectorizes, and at -O2 no loop of unknown length. Neither changes a result.
 target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:CXX,GNU,Clang>:-fno-math-errno>)
 foreach(language C CXX Fortran)
-  target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:${language},GNU>:-fvect-cost-model=dynamic>)
+  target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:${language},GNU>:-ftree-vectorize>)
 endforeach()
 # Contraction into FMA would make results depend on inlining decisions.
 target_compile_options(nudge PUBLIC $<$<NOT:$<COMPILE_LANGUAGE:Fortran>>:-ffp-contract=off>)
