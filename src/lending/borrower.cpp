@@ -1,6 +1,7 @@
 #include "lending/borrower.h"
 
 #include <algorithm>
+#include <set>
 
 #include "engine/job_error.h"
 #include "graph/task_replay.h"
@@ -10,6 +11,9 @@ namespace {
 
 /// Results leave before their loan is finished once their tasks have taken this many times the cost of a message.
 constexpr double kReturnIntervalInMessages = 1000;
+
+/// Sets the ids of forwarded tasks apart from those of the LoanTable. Their low 32 bits stay the owner's, for traces.
+constexpr LentTaskId kForwardedBit = LentTaskId{1} << 63U;
 
 thread_local bool is_in_task_copy = false;
 
@@ -38,7 +42,6 @@ class Borrower::CopyJob final : public Job {
         auto execution = decode<PatchExecution>(patch.encoded_execution);
         execution.adopt_decoded(application_);
         patch.execution = std::move(execution);
-        patch.encoded_execution.clear();
       }
       execution_ = &*patch.execution;
       const TaskIndex task = work.task.index;
@@ -113,6 +116,12 @@ void Borrower::on_view(const View& view) {
   const auto has_left = [&](NodeId owner) { return owner != NodeId{} && !view.find_rank(owner); };
   std::erase_if(queue_, [&](const auto& entry) { return has_left(entry.second.patch->owner); });
   std::erase_if(unsent_results_, [&](const auto& entry) { return has_left(entry.first); });
+  std::erase_if(forwarded_tasks_, [&](const auto& entry) {
+    const auto& [work, thief] = entry.second;
+    if (has_left(work.patch->owner)) return true;
+    if (has_left(thief)) queue_.emplace(std::pair(work.task.priority, TimePoint::min()), work);
+    return has_left(thief);
+  });
   queued_seconds_ = 0;
   for (const auto& [priority, queued] : queue_) queued_seconds_ += queued.get_awaited_seconds();
   for (const auto& job : jobs_) {
@@ -130,6 +139,57 @@ void Borrower::add_tasks(NodeId owner, LentPatch patch) {
     queued_seconds_ +=
         queue_.emplace(std::pair(task.priority, order_time), QueuedTask{copy, task})->second.get_awaited_seconds();
   }
+}
+
+double Borrower::forward_tasks(NodeId thief, LoanLimits limits) {
+  LoanMessage message;
+  double seconds = 0;
+  const PatchCopy* last_patch = nullptr;
+  for (auto entry = queue_.end(); entry != queue_.begin() && seconds < limits.seconds;) {
+    const auto& [patch, task] = (--entry)->second;
+    if (entry->second.get_awaited_seconds() == 0 || (task.priority & kMaxStageKey) >= limits.end_stage ||
+        !limits.admits_task(task.estimated_seconds, seconds, seconds == 0)) {
+      continue;
+    }
+    if (patch.get() != last_patch) {
+      // The results are taken to be as large as the inputs.
+      const std::uint64_t size_bytes = 2 * get_size_bytes(patch->encoded_execution);
+      if (size_bytes > limits.size_bytes) continue;
+      if (limits.requires_profit && !costs_.is_profitable(task.estimated_seconds, static_cast<double>(size_bytes)))
+        continue;
+      limits.size_bytes -= size_bytes;
+      message.patches.push_back({patch->encoded_execution});
+      last_patch = patch.get();
+    }
+    LentTask& forwarded = message.patches.back().tasks.emplace_back(task);
+    forwarded.id = kForwardedBit | LentTaskId{++forwarded_count_} << 32U | static_cast<std::uint32_t>(task.id);
+    forwarded_tasks_[forwarded.id] = {entry->second, thief};
+    seconds += task.estimated_seconds;
+    entry = queue_.erase(entry);
+  }
+  if (seconds == 0) return 0;
+  queued_seconds_ -= seconds;
+  context_.counters.steal_cpu_time += from_seconds(2 * costs_.get_message_seconds());
+  context_.messenger.send(thief, message);
+  return seconds;
+}
+
+void Borrower::relay_results(NodeId thief, std::vector<TaskResult>& results) {
+  std::set<NodeId> owners;
+  for (TaskResult& result : std::exchange(results, {})) {
+    if ((result.id & kForwardedBit) == 0) {
+      results.push_back(std::move(result));
+      continue;
+    }
+    const auto found = forwarded_tasks_.find(result.id);
+    if (found == forwarded_tasks_.end() || found->second.thief != thief) continue;
+    const auto& [patch, task] = found->second.work;
+    result.id = task.id;
+    unsent_results_[patch->owner].message.results.push_back(std::move(result));
+    owners.insert(patch->owner);
+    forwarded_tasks_.erase(found);
+  }
+  for (const NodeId owner : owners) send_results(owner);
 }
 
 std::optional<TaskPriority> Borrower::find_next_priority() const {
@@ -180,12 +240,18 @@ Borrower::Queue::const_iterator Borrower::find_next_task() const {
 }
 
 void Borrower::cancel_tasks(NodeId owner, const CancelMessage& message) {
-  const std::size_t cancelled_count = std::erase_if(queue_, [&](const auto& entry) {
-    const auto& [patch, task] = entry.second;
-    if (patch->owner != owner || task.id < message.begin_id || task.id >= message.end_id) return false;
-    queued_seconds_ -= entry.second.get_awaited_seconds();
-    unsent_results_[owner].message.results.push_back({.id = task.id, .is_cancelled = true});
+  const auto try_cancel = [&](NodeId task_owner, LentTaskId id) {
+    if (task_owner != owner || id < message.begin_id || id >= message.end_id) return false;
+    unsent_results_[owner].message.results.push_back({.id = id, .is_cancelled = true});
     return true;
+  };
+  std::size_t cancelled_count = std::erase_if(queue_, [&](const auto& entry) {
+    if (!try_cancel(entry.second.patch->owner, entry.second.task.id)) return false;
+    queued_seconds_ -= entry.second.get_awaited_seconds();
+    return true;
+  });
+  cancelled_count += std::erase_if(forwarded_tasks_, [&](const auto& entry) {
+    return try_cancel(entry.second.work.patch->owner, entry.second.work.task.id);
   });
   if (cancelled_count > 0) send_results(owner);
 }

@@ -10,6 +10,7 @@
 #include "engine/engine.h"
 #include "lending/loan_costs.h"
 #include "lending/messages.h"
+#include "lending/task_selection.h"
 
 namespace nudge {
 
@@ -25,10 +26,15 @@ class Borrower {
   Borrower(const EngineContext& context, Engine& engine, const LoanCosts& costs, ResultHandler on_own_result);
   ~Borrower();
 
-  /// Drops the tasks and results of owners that have left.
+  /// Drops the tasks and results of owners that have left, and takes back those forwarded to a thief that has.
   void on_view(const View& view);
   void add_tasks(NodeId owner, LentPatch patch);
   void add_own_tasks(LentPatch patch) { add_tasks({}, std::move(patch)); }
+  /// Lends borrowed tasks that have not started to `thief`, and returns their estimated seconds. Their results come
+  /// back through this node. If they do not, the owners' backups replace them.
+  double forward_tasks(NodeId thief, LoanLimits limits);
+  /// Removes the results of forwarded tasks from `results`, and passes them on.
+  void relay_results(NodeId thief, std::vector<TaskResult>& results);
 
   /// Of the task that start_job would start. Nothing if none can start.
   [[nodiscard]] std::optional<TaskPriority> find_next_priority() const;
@@ -50,6 +56,10 @@ class Borrower {
 
     [[nodiscard]] double get_awaited_seconds() const;
   };
+  struct ForwardedTask {
+    QueuedTask work;
+    NodeId thief;
+  };
   struct UnsentResults {
     ReturnMessage message;
     Duration cpu_time{};
@@ -70,6 +80,8 @@ class Borrower {
   double queued_seconds_ = 0;
   std::vector<std::unique_ptr<CopyJob>> jobs_;  ///< By worker.
   std::map<NodeId, UnsentResults> unsent_results_;
+  std::map<LentTaskId, ForwardedTask> forwarded_tasks_;
+  std::uint32_t forwarded_count_ = 0;
 };
 
 }  // namespace nudge

@@ -33,7 +33,10 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
       worker_count_(static_cast<double>(context.platform.executor.get_worker_count())),
       meter_(engine, context.platform.executor.get_worker_count()),
       loans_(context, engine, costs_),
-      borrower_(context, engine, costs_, [this](TaskResult& result) { loans_.add_own_result(result); }),
+      borrower_(context, engine, costs_,
+                [this](TaskResult& result) {
+                  loans_.add_results({}, {&result, 1});
+                }),
       audits_(context, costs_, loans_, borrower_, audit_fraction),
       poll_(context, costs_, *this),
       requests_(costs_, worker_count_),
@@ -42,6 +45,10 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
   engine.set_lender(*this);
   context.messenger.subscribe<StealRequest>(std::bind_front(&LoanScheduler::receive_request, this));
   context.messenger.subscribe<LoanMessage>(std::bind_front(&LoanScheduler::receive_loan, this));
+  context.messenger.subscribe<ReturnMessage>([this](NodeId thief, ReturnMessage message) {
+    borrower_.relay_results(thief, message.results);
+    loans_.add_results(thief, message.results);
+  });
 }
 
 void LoanScheduler::on_view(const ViewPointer& view) {
@@ -110,7 +117,7 @@ void LoanScheduler::on_compute_end(std::size_t worker_index, Duration cpu_time) 
 
 Job* LoanScheduler::acquire_job(std::size_t worker_index) {
   // Once the worker has started a task, the others of its patch cannot be lent.
-  if (core_.get_queue().get_ready_seconds() > 0) offer_ready_tasks();
+  if (estimate_queued_seconds() > 0) offer_ready_tasks();
   const std::optional<TaskPriority> own_priority = find_own_priority();
   const std::optional<TaskPriority> borrowed_priority = borrower_.find_next_priority();
   const bool has_loan = borrower_.get_queued_seconds() > 0;
@@ -222,11 +229,15 @@ void LoanScheduler::lend_random_tasks() {
   const double seconds = core_.get_queue().get_ready_seconds();
   Partner& thief = partners_[context_.platform.process.generate_random() % partners_.size()];
   lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false});
+  borrower_.forward_tasks(thief.id, {.seconds = borrower_.get_queued_seconds() / 2,
+                                     .size_bytes = loans_.count_free_bytes(thief.id),
+                                     .requires_profit = false});
 }
 
 void LoanScheduler::serve_standing_requests(TimePoint now) {
   while (now >= next_serve_time_) {
-    const std::optional<TaskPriority> priority = core_.get_queue().find_next_priority();
+    std::optional<TaskPriority> priority = core_.get_queue().find_next_priority();
+    if (!priority) priority = borrower_.find_next_priority();
     if (!priority) return;
     Partner* thief = nullptr;
     for (Partner& partner : partners_) {
@@ -248,11 +259,17 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
       std::clamp(std::max(thief_busy_seconds / thief_rate, kEfficientLoanInMessages * costs_.get_message_seconds()),
                  kMinServedShare * equalizing_seconds, equalizing_seconds);
   // A single longer task still shortens the longer of the two busy times.
-  const double first_task_seconds = gap_seconds / thief.slowdown;
-  if (lend_tasks(thief, {.seconds = seconds, .first_task_seconds = first_task_seconds, .end_stage = end_stage},
-                 thief_busy_seconds) > 0) {
-    return true;
+  LoanLimits limits{seconds, gap_seconds / thief.slowdown, loans_.count_free_bytes(thief.id), end_stage};
+  // Forwarding costs the results another hop, so it is for a node that has little work of its own.
+  if (borrower_.get_queued_seconds() > core_.get_queue().get_ready_seconds()) {
+    limits.seconds -= borrower_.forward_tasks(thief.id, limits);
   }
+  const bool has_forwarded = limits.seconds < seconds;
+  if (has_forwarded) {
+    limits.first_task_seconds = 0;
+    thief.sent_request = thief.received_request = 0;
+  }
+  if (lend_tasks(thief, limits, thief_busy_seconds) > 0 || has_forwarded) return true;
   next_serve_time_ = now + kSearchIntervalFactor * kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   return false;
 }

@@ -26,11 +26,11 @@ TaskIdentity get_task_identity(const Activation& activation, TaskIndex index) {
 }  // namespace
 
 LoanTable::LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs)
-    : context_(context), engine_(engine), costs_(costs) {
-  context.messenger.subscribe<ReturnMessage>([this](NodeId thief, ReturnMessage message) {
-    for (TaskResult& result : message.results) add_result(thief, result);
-    close_completed_loans();
-  });
+    : context_(context), engine_(engine), costs_(costs) {}
+
+void LoanTable::add_results(NodeId thief, std::span<TaskResult> results) {
+  for (TaskResult& result : results) add_result(thief, result);
+  close_completed_loans();
 }
 
 void LoanTable::on_view(const View& view) {

@@ -29,11 +29,8 @@ class LoanTable {
   [[nodiscard]] std::optional<LentPatch> take_backup_task(std::optional<TaskPriority> next_priority);
   /// When take_backup_task will have a task for an idle worker. Nothing if no task is left.
   [[nodiscard]] std::optional<TimePoint> find_backup_time() const;
-  /// For the tasks of start_audit and take_backup_task.
-  void add_own_result(TaskResult& result) {
-    add_result({}, result);
-    close_completed_loans();
-  }
+  /// `thief` is zero for this node's own results of start_audit and take_backup_task.
+  void add_results(NodeId thief, std::span<TaskResult> results);
 
   /// How many more bytes `thief` may hold. Zero while it has not confirmed a cancellation, as it is then stalled.
   [[nodiscard]] std::uint64_t count_free_bytes(NodeId thief) const;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "lending/borrower.h"
+#include "lending/loan_plan.h"
 #include "simulator/intercepted_application.h"
 #include "simulator/simulation_run.h"
 
@@ -73,7 +74,7 @@ class SinglePatchApplication final : public Application {
 class LoanTest : public testing::Test, private ClusterObserver {
  protected:
   void start_run() {
-    options.cluster.node_count = 6;
+    options.cluster.node_count = node_count;
     options.cluster.node.control.settings.final_step = {application.step_count};
     run.reset();
     expected = compute_expected_run(application, Step{application.step_count}, 1);
@@ -87,6 +88,7 @@ class LoanTest : public testing::Test, private ClusterObserver {
 
   SinglePatchApplication application;
   SimulationOptions options;
+  std::size_t node_count = 6;
   /// Called after each task that runs on a copy, on another machine than the patch's.
   std::function<void(Machine& thief, TaskContext&)> on_borrowed_task = [](Machine&, TaskContext&) {};
   Machine* owner = nullptr;
@@ -165,6 +167,27 @@ TEST_F(LoanTest, AppliesEachTaskOnceWhicheverSideFails) {
       const bool is_owner_failing = seed / faults.size() % 2 == 0;
       failed_machine = is_owner_failing ? owner : &thief;
       faults[seed % faults.size()](*failed_machine, is_owner_failing ? thief : *owner);
+    };
+    start_run();
+    run->run_for(20s);
+    ASSERT_NE(failed_machine, nullptr);
+    if (failed_machine->is_running() && failed_machine->is_paused()) failed_machine->resume();
+    run->run_until_finished();
+  }
+}
+
+TEST_F(LoanTest, ForwardsTasksBeyondThePartnersAndSurvivesTheFailureOfSuchAThief) {
+  node_count = 30;
+  for (const auto inject_fault : {&Machine::kill, &Machine::pause}) {
+    Machine* failed_machine = owner = nullptr;
+    on_borrowed_task = [&](Machine& thief, TaskContext& task) {
+      if (failed_machine != nullptr || task.get_stage().step != Step{3}) return;
+      const ViewPointer view = run->get_cluster().get_newest_view();
+      const auto get_rank = [&](Machine& machine) {
+        return view->find_rank(machine.get_platform().process.get_node_id()).value();
+      };
+      if (std::ranges::count(PartnerGraph(view).list_partners(get_rank(*owner)), get_rank(thief)) > 0) return;
+      std::invoke(inject_fault, failed_machine = &thief);
     };
     start_run();
     run->run_for(20s);

@@ -10,7 +10,7 @@ namespace {
 constexpr double kTimeBudgetShare = 0.005;
 constexpr double kLoanBudgetShare = 0.05;
 /// No message is spent on an imbalance below this share of a stage.
-constexpr double kNegligibleShare = 0.003;
+constexpr double kNegligibleShare = 0.001;
 /// A node that has saved its budget may send this many requests at once.
 constexpr double kMaxRequestBurst = 12;
 constexpr double kMaxBackoffFactor = 64;

@@ -7,9 +7,6 @@
 namespace nudge {
 namespace {
 
-/// A task is taken if this share of it fits, so that loans are on average neither too large nor too small.
-constexpr double kMinFittingShare = 0.7;
-
 /// Returns a heap of the activations with queued tasks, by their work per cost of transfer.
 std::vector<std::pair<double, std::size_t>> rank_activations(const ActivationTable& table, const LoanCosts& costs,
                                                              const LoanLimits& limits) {
@@ -43,9 +40,7 @@ std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCost
     for (auto task = static_cast<TaskIndex>(states.size()); task-- > 0;) {
       const bool is_first = groups.empty() && group.tasks.empty();
       const double seconds = states[task].estimated_seconds;
-      const bool fits = kMinFittingShare * seconds <= limits.seconds - group.seconds ||
-                        (is_first && seconds <= limits.first_task_seconds);
-      if (states[task].queue_entry == 0 || !fits) continue;
+      if (states[task].queue_entry == 0 || !limits.admits_task(seconds, group.seconds, is_first)) continue;
       group.tasks.push_back(task);
       group.seconds += seconds;
     }

@@ -23,6 +23,13 @@ struct LoanLimits {
   std::uint64_t size_bytes = 0;
   StageKey end_stage = kMaxStageKey;  ///< Only tasks of earlier stages are taken.
   bool requires_profit = true;
+
+  /// A task is taken if most of it fits, so that loans are on average neither too large nor too small.
+  [[nodiscard]] bool admits_task(double task_seconds, double taken_seconds, bool is_first) const {
+    constexpr double kMinFittingShare = 0.7;
+    return kMinFittingShare * task_seconds <= seconds - taken_seconds ||
+           (is_first && task_seconds <= first_task_seconds);
+  }
 };
 
 /// The task's share of the bytes that lending its whole stage would transfer.
