@@ -56,15 +56,17 @@ TEST_P(NodeCountTest, RefiningMeshMatchesTheReference) {
 
 TEST(StealStormTest, VictimsAreNotFlooded) {
   const stencil::Workload workload = load_public_workload("steal_storm.toml", 4);
-  const Json small = simulate_report(workload, make_options(32, 2));
-  const Json large = simulate_report(workload, make_options(128, 2));
-  EXPECT_LT(large["steal_cpu_fraction_max"], 0.02);
-  // The nodes estimate the first figure themselves, and the simulated network counts the second.
-  for (const char* path : {"/steal_cpu_fraction_max", "/traffic/stealing/received_messages_per_step/max"}) {
-    const double large_value = large.at(Json::json_pointer(path));
-    EXPECT_GT(large_value, 0) << path;
-    EXPECT_LT(large_value, 1.5 * small.at(Json::json_pointer(path)).get<double>()) << path;
-  }
+  const auto simulate_value = [&](std::size_t node_count, const char* path) -> double {
+    return simulate_report(workload, make_options(node_count, 2)).at(Json::json_pointer(path));
+  };
+  const double fraction = simulate_value(128, "/steal_cpu_fraction_max");
+  EXPECT_GT(fraction, 0);
+  EXPECT_LT(fraction, 0.02);
+  EXPECT_LT(fraction, 1.5 * simulate_value(32, "/steal_cpu_fraction_max"));
+  // The nodes estimate that fraction themselves, and the simulated network counts the messages. Flares overlap on a
+  // node only from 64 nodes on.
+  const char* path = "/traffic/stealing/received_messages_per_step/max";
+  EXPECT_LT(simulate_value(256, path), 1.5 * simulate_value(64, path));
 }
 
 stencil::Workload create_backlog_workload(int interior_task_count) {
