@@ -54,7 +54,7 @@ void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
   measured_step_ = {};
   round_ = 0;
   request_.reset();
-  layouts_.clear();
+  layouts_.reset();
   unawaited_children_.clear();
   skip_timer_.cancel();
   context_.sampler.begin_sampling({});
@@ -109,23 +109,27 @@ void Balancer::survey_own_patches() {
   const TimePoint start_time = context_.platform.clock.get_time();
   const auto samples = sampler.get_samples().subspan(surveyed_sample_count_.value_or(0));
   surveyed_sample_count_ = sampler.get_samples().size();
-  if (layouts_.empty()) layouts_ = list_layouts(context_.application, list_owners(*view_), request_->lattices);
+  if (!layouts_) layouts_.emplace(context_.application, list_owners(*view_), request_->lattices);
 
   Network& network = context_.platform.network;
   const NodeId self = context_.messenger.get_self();
-  const auto layouts = std::span(layouts_).first(request_->lattices.empty() ? 0 : layouts_.size());
+  const std::vector<Member>& members = view_->get_members();
+  const double worker_ratio = static_cast<double>(members[0].worker_count) / members[tree_.rank].worker_count;
   const double new_share =
       samples.empty() ? 0 : static_cast<double>(samples.size()) / static_cast<double>(*surveyed_sample_count_);
-  Survey survey = survey_patches({context_.application, *request_, context_.table.get_last_map(), layouts, self,
-                                  view_->get_size(), [&](NodeId peer) { return network.is_connected(peer); }},
+  Survey survey = survey_patches({context_.application, *request_, context_.table.get_last_map(), *layouts_, self,
+                                  view_->get_size(), slowness_ * worker_ratio, members[tree_.rank].is_active(),
+                                  [&](NodeId peer) { return network.is_connected(peer); }},
                                  samples, new_share * sampler.get_finished_task_seconds());
   survey.spawn_steps = sampler.get_spawn_steps();
-  const std::vector<Member>& members = view_->get_members();
+  if (layouts_->sample_indices.contains(self))
+    survey.costs.emplace_back(network.get_link_estimate(), members[0].worker_count);
   NodeLoad& load = survey.nodes.at(self);
-  load.cost = CostFunction(network.get_link_estimate(), members[0].worker_count);
-  load.time_factor = slowness_ * members[0].worker_count / members[tree_.rank].worker_count;
-  if (!samples.empty()) load.measured_overhead_seconds = measure_overhead_seconds();
-  load.memory_budget_bytes = static_cast<double>(context_.memory_budget_bytes);
+  if (const double seconds = samples.empty() ? 0 : measure_overhead_seconds() / worker_ratio; seconds > 0) {
+    load.measured_overhead_seconds =
+        static_cast<float>((seconds + load.finished_task_seconds) / slowness_ - load.finished_task_seconds);
+  }
+  load.memory_budget_bytes = static_cast<float>(context_.memory_budget_bytes);
   if (load.size_bytes > load.memory_budget_bytes && !std::exchange(has_logged_memory_warning_, true)) {
     context_.platform.process.log(
         LogLevel::kWarning,
@@ -135,7 +139,7 @@ void Balancer::survey_own_patches() {
   }
   survey_.merge_survey(std::move(survey));
 
-  const Duration simulated_time = kSimulatedSampleCpuTime * samples.size() * (layouts.size() + 1);
+  const Duration simulated_time = kSimulatedSampleCpuTime * samples.size() * (request_->lattices.size() + 2);
   context_.counters.steal_cpu_time +=
       charge_simulated_time(simulated_time) ? simulated_time : context_.platform.clock.get_time() - start_time;
   forward_survey();

@@ -70,7 +70,7 @@ class Balancer {
 
   std::uint64_t round_ = 0;
   std::optional<SurveyRequest> request_;  ///< While the round is open.
-  std::vector<TileMap> layouts_;
+  std::optional<Layouts> layouts_;
   std::optional<std::size_t> surveyed_sample_count_;  ///< Once this node has reported in this round.
   std::set<NodeId> reported_children_;
   std::set<NodeId> unawaited_children_;  ///< Degraded leaves that have given their patches away.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace nudge {
 namespace {
@@ -21,15 +20,15 @@ constexpr double kReactionStepCount = 2;
 /// A node has about this many halo peers per dimension under any of the layouts.
 constexpr double kPeersPerDimension = 4;
 
-double sum_values(const std::vector<double>& values) { return std::accumulate(values.begin(), values.end(), 0.0); }
-
-std::vector<double> list_node_seconds(const LayoutLoad& layout, const std::vector<MoveProblem::Node>& nodes) {
-  std::vector<double> seconds;
-  for (const MoveProblem::Node& node : nodes) {
-    const auto found = layout.seconds.find(node.id);
-    seconds.push_back(found == layout.seconds.end() ? 0 : found->second);
+std::vector<Lattice> list_lattices(const TilePosition& grid, std::uint64_t node_count) {
+  std::vector<Lattice> lattices;
+  for (std::uint64_t block_side = 1; lattices.size() < kMaxLatticeCount; block_side *= 2) {
+    std::uint64_t block_count = 1;
+    for (const std::uint64_t side : grid) block_count *= (side + block_side - 1) / block_side;
+    if (block_side > 1 && block_count < kMinBlocksPerNode * node_count) break;
+    lattices.push_back(choose_lattice(grid, node_count, block_side));
   }
-  return seconds;
+  return lattices;
 }
 
 }  // namespace
@@ -40,26 +39,19 @@ std::string describe_layout(const TileMap& map) {
 }
 
 LayoutSelector::LayoutSelector(const Application& application, const std::vector<NodeId>& owners)
-    : application_(application) {
-  const TilePosition grid = application.get_tile_grid();
-  for (std::uint64_t block_side = 1; lattices_.size() < kMaxLatticeCount; block_side *= 2) {
-    std::uint64_t block_count = 1;
-    for (const std::uint64_t side : grid) block_count *= (side + block_side - 1) / block_side;
-    if (block_side > 1 && block_count < kMinBlocksPerNode * owners.size()) break;
-    lattices_.push_back(choose_lattice(grid, owners.size(), block_side));
-  }
-  layouts_ = list_layouts(application, owners, lattices_);
-  saved_seconds_.resize(layouts_.size());
-}
+    : application_(application),
+      lattices_(list_lattices(application.get_tile_grid(), owners.size())),
+      layouts_(application, owners, lattices_),
+      saved_seconds_(layouts_.maps.size()) {}
 
 TileMap LayoutSelector::choose_first_layout(const TrialResult& trial) const {
-  if (trial.patch_count == 0) return layouts_.front();
+  if (trial.patch_count == 0) return layouts_.maps.front();
   const TilePosition grid = application_.get_tile_grid();
   const double dimension_count = std::max(count_dimensions(grid), 1);
   const auto tile_count = static_cast<double>(grid[0] * grid[1] * grid[2]);
   const double tiles_per_node = tile_count / static_cast<double>(lattices_.front().modulus);
   const double patches_per_tile = static_cast<double>(application_.get_initial_patch_count()) / tile_count;
-  return std::ranges::min(layouts_, {}, [&](const TileMap& layout) {
+  return std::ranges::min(layouts_.maps, {}, [&](const TileMap& layout) {
     const double tiles_per_block =
         layout.is_compact() ? tiles_per_node : std::pow(layout.get_lattice().block_side, dimension_count);
     const double remote_share = std::min(std::pow(tiles_per_block * patches_per_tile, -1 / dimension_count), 1.0);
@@ -69,31 +61,34 @@ TileMap LayoutSelector::choose_first_layout(const TrialResult& trial) const {
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
   const auto& [survey, nodes, step_count, step_seconds, min_imbalance] = observation;
-  if (survey.layouts.size() != layouts_.size() || survey.task_seconds <= 0) return std::nullopt;
+  if (survey.layouts.size() != layouts_.maps.size() || survey.task_seconds <= 0) return std::nullopt;
   const auto node_count = static_cast<double>(nodes.size());
   const double regular_peer_count = node_count * kPeersPerDimension * count_dimensions(application_.get_tile_grid());
   const double message_seconds =
       survey.message_seconds / node_count *
       (map.is_compact() ? 1 : std::min(regular_peer_count / std::max(survey.peer_count, 1.0), 1.0));
 
+  double total_speed = 0;
+  for (const MoveProblem::Node& node : nodes) total_speed += 1 / node.time_factor;
   std::optional<std::size_t> best_index;
   double best_gain_seconds = 0;
-  for (std::size_t index = 0; index < layouts_.size(); ++index) {
-    const std::vector<double> seconds = list_node_seconds(survey.layouts[index], nodes);
-    double total_speed = 0;
+  for (std::size_t index = 0; index < layouts_.maps.size(); ++index) {
+    const std::vector<float>& seconds = survey.layouts[index].sampled_seconds;
+    const double mean_seconds = survey.layouts[index].seconds / total_speed;
     double max_seconds = 0;
-    for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
-      total_speed += 1 / nodes[rank].time_factor;
-      max_seconds = std::max(max_seconds, seconds[rank] * nodes[rank].time_factor);
+    for (std::size_t sample = 0; sample < seconds.size(); ++sample) {
+      max_seconds = std::max(max_seconds, seconds[sample] * nodes[sample * nodes.size() / seconds.size()].time_factor);
     }
-    const double mean_seconds = sum_values(seconds) / total_speed;
-    if (layouts_[index].is_compact()) max_seconds = mean_seconds * estimate_compact_imbalance(seconds, step_count);
-    if (layouts_[index].is_compact() ? map.is_compact() : layouts_[index] == map) continue;
+    if (layouts_.maps[index].is_compact()) {
+      max_seconds =
+          mean_seconds * estimate_compact_imbalance(seconds, survey.layouts[index].seconds / node_count, step_count);
+    }
+    if (layouts_.maps[index].is_compact() ? map.is_compact() : layouts_.maps[index] == map) continue;
     max_seconds = std::max(max_seconds, min_imbalance * mean_seconds);
 
     const double saving_seconds =
         step_seconds - message_seconds -
-        estimate_step_seconds(mean_seconds, max_seconds, estimate_unlendable_share(survey, layouts_[index]));
+        estimate_step_seconds(mean_seconds, max_seconds, estimate_unlendable_share(survey, layouts_.maps[index]));
     const double decay = std::exp(-std::min(step_count / kMemoryStepCount, 0.5));
     const double threshold_seconds =
         threshold_factor_ * (survey.layouts[index].price_seconds / node_count + kMinSavedStepCount * step_seconds);
@@ -108,11 +103,11 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
   threshold_factor_ *= 2;
   const double best_saved_seconds = saved_seconds_[*best_index];
   for (double& seconds : saved_seconds_) seconds = std::min(seconds - best_saved_seconds, 0.0);
-  return layouts_[*best_index].is_compact() ? create_balanced_ranges(observation) : layouts_[*best_index];
+  return layouts_.maps[*best_index].is_compact() ? create_balanced_ranges(observation) : layouts_.maps[*best_index];
 }
 
-double LayoutSelector::estimate_compact_imbalance(std::vector<double> seconds, double step_count) {
-  const double mean_seconds = sum_values(seconds) / static_cast<double>(seconds.size());
+double LayoutSelector::estimate_compact_imbalance(const std::vector<float>& seconds, double mean_seconds,
+                                                  double step_count) {
   previous_range_shares_.resize(seconds.size(), 1);
   double max_ratio = 1;
   for (std::size_t rank = 0; rank < seconds.size(); ++rank) {
@@ -126,12 +121,12 @@ double LayoutSelector::estimate_compact_imbalance(std::vector<double> seconds, d
 TileMap LayoutSelector::create_balanced_ranges(const Observation& observation) const {
   constexpr std::uint64_t kPartsPerRange = 16;
   MoveProblem problem{observation.nodes};
-  const std::vector<double> seconds = list_node_seconds(observation.survey.layouts.front(), problem.nodes);
+  const std::vector<float>& seconds = observation.survey.layouts.front().sampled_seconds;
   for (MoveProblem::Node& node : problem.nodes) node.seconds = 0;
-  const std::uint64_t part_count = kPartsPerRange * seconds.size();
+  const std::uint64_t part_count = kPartsPerRange * problem.nodes.size();
   for (std::uint64_t part = 0; part < part_count; ++part) {
     const PatchId first = application_.get_initial_patch_id(application_.get_initial_patch_count() * part / part_count);
-    problem.tiles.push_back({{first, first}, {}, static_cast<float>(seconds[part / kPartsPerRange] / kPartsPerRange)});
+    problem.tiles.push_back({{first, first}, {}, seconds[part * seconds.size() / part_count] / kPartsPerRange});
   }
   return cut_ranges(std::move(problem)).map;
 }

@@ -44,13 +44,14 @@ class LayoutSelector {
 
  private:
   /// The busiest node's load over the mean, if ranges that were cut for the previous loads get the new `seconds`.
-  [[nodiscard]] double estimate_compact_imbalance(std::vector<double> seconds, double step_count);
+  [[nodiscard]] double estimate_compact_imbalance(const std::vector<float>& seconds, double mean_seconds,
+                                                  double step_count);
   /// Cuts ranges of equal loads, as far as the loads of the ranges with equal patch counts show them.
   [[nodiscard]] TileMap create_balanced_ranges(const Observation& observation) const;
 
   const Application& application_;
   std::vector<Lattice> lattices_;
-  std::vector<TileMap> layouts_;
+  Layouts layouts_;
   std::vector<double> saved_seconds_;          ///< By layout.
   std::vector<double> previous_range_shares_;  ///< Of the compact layout, relative to the mean.
   double threshold_factor_ = 1;

@@ -28,7 +28,10 @@ constexpr double kMaxDeviationCount = 3;
 constexpr double kSurplusLifetimeSteps = 20;
 /// Bound the tiles of one node's survey. Between them, the root gets about kTargetTileCount.
 constexpr std::uint64_t kMinTilesPerNode = 32;
-constexpr std::uint64_t kTargetTileCount = 1 << 15;
+constexpr std::uint64_t kTargetTileCount = 1 << 13;
+constexpr std::size_t kMaxSampledNodeCount = 128;
+/// Of a node, for the share of remote halos under another layout.
+constexpr std::size_t kMaxSampledPatchCount = 32;
 /// Patches whose sizes differ by this factor share no tile, so that a large payload does not tie down its neighbors.
 constexpr std::uint64_t kMaxSizeRatio = 8;
 
@@ -94,16 +97,27 @@ void estimate_loans(const CostFunction& cost, std::span<const PatchSample> sampl
 }
 
 LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSample> samples, const TileMap& map) {
+  const std::size_t sample_count = std::min(samples.size(), kMaxSampledPatchCount);
+  double remote_share = 0;
+  for (std::size_t index = 0; index < sample_count; ++index) {
+    const PatchSample& sample = samples[index * samples.size() / sample_count];
+    remote_share +=
+        compute_remote_share(context, sample, map, map.find_owner(context.application, sample.id), [](NodeId) {}) /
+        static_cast<double>(sample_count);
+  }
   const CostFunction& cost = context.request.cost;
-  LayoutLoad layout;
+  const std::map<NodeId, std::size_t>& indices = context.layouts.sample_indices;
+  LayoutLoad layout{std::vector<float>(indices.size())};
+  std::set<NodeId> recipients;
   for (const PatchSample& sample : samples) {
     const NodeId owner = map.find_owner(context.application, sample.id);
-    const double remote_share = compute_remote_share(context, sample, map, owner, [](NodeId) {});
-    layout.seconds[owner] += static_cast<float>(estimate_patch_seconds(context.request, sample, remote_share));
-    if (owner != context.self) layout.price_seconds += 2 * estimate_move_seconds(cost, sample.load, sample.size_bytes);
-  }
-  for (const auto& [owner, seconds] : layout.seconds) {
+    const double seconds = estimate_patch_seconds(context.request, sample, remote_share);
+    layout.seconds += seconds;
+    if (const auto index = indices.find(owner); index != indices.end())
+      layout.sampled_seconds[index->second] += static_cast<float>(seconds);
     if (owner == context.self) continue;
+    layout.price_seconds += 2 * estimate_move_seconds(cost, sample.load, sample.size_bytes);
+    if (!recipients.insert(owner).second) continue;
     layout.price_seconds +=
         cost.estimate_seconds({.message_count = 2, .new_link_count = context.is_connected(owner) ? 0.0 : 1.0});
   }
@@ -145,12 +159,20 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
     tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context.request, *sample, 1) - seconds);
     previous = sample;
   }
-  // A new cut needs all tiles of a compact map. Of a lattice's, the largest suffice.
-  if (!context.map.is_compact() && tiles.size() > max_tile_count) {
-    std::ranges::stable_sort(tiles, std::greater(), &TileLoad::seconds);
-    tiles.resize(max_tile_count);
-  }
   return tiles;
+}
+
+/// Keeps the largest of the tiles whose loss would bring the node closer to its target, until they offer a choice.
+void select_surplus_tiles(std::vector<TileLoad>& tiles, double surplus_seconds) {
+  std::ranges::stable_sort(tiles, std::greater(), &TileLoad::seconds);
+  double selected_seconds = 0;
+  std::size_t selected_count = 0;
+  for (const TileLoad& tile : tiles) {
+    if (std::max<double>(tile.seconds, selected_seconds) > 2 * surplus_seconds) continue;
+    selected_seconds += tile.seconds;
+    tiles[selected_count++] = tile;
+  }
+  tiles.resize(selected_count);
 }
 
 }  // namespace
@@ -170,22 +192,28 @@ void Survey::merge_survey(Survey other) {
     if (is_new) continue;
     known->second.seconds += load.seconds;
     known->second.finished_seconds += load.finished_seconds;
+    known->second.finished_task_seconds += load.finished_task_seconds;
     known->second.size_bytes += load.size_bytes;
   }
   std::ranges::move(other.tiles, std::back_inserter(tiles));
+  std::ranges::move(other.costs, std::back_inserter(costs));
   layouts.resize(std::max(layouts.size(), other.layouts.size()));
   for (std::size_t index = 0; index < other.layouts.size(); ++index) {
-    for (const auto& [owner, seconds] : other.layouts[index].seconds) layouts[index].seconds[owner] += seconds;
+    std::vector<float>& seconds = layouts[index].sampled_seconds;
+    seconds.resize(other.layouts[index].sampled_seconds.size());
+    std::ranges::transform(seconds, other.layouts[index].sampled_seconds, seconds.begin(), std::plus());
+    layouts[index].seconds += other.layouts[index].seconds;
     layouts[index].price_seconds += other.layouts[index].price_seconds;
   }
 }
 
-std::vector<TileMap> list_layouts(const Application& application, const std::vector<NodeId>& owners,
-                                  const std::vector<Lattice>& lattices) {
-  if (lattices.empty()) return {};
-  std::vector<TileMap> layouts{TileMap::create_compact(application, owners)};
-  for (const Lattice& lattice : lattices) layouts.emplace_back(lattice, owners);
-  return layouts;
+Layouts::Layouts(const Application& application, const std::vector<NodeId>& owners,
+                 const std::vector<Lattice>& lattices)
+    : maps{TileMap::create_compact(application, owners)} {
+  for (const Lattice& lattice : lattices) maps.emplace_back(lattice, owners);
+  const std::size_t sample_count = std::min(owners.size(), kMaxSampledNodeCount);
+  for (std::size_t index = 0; index < sample_count; ++index)
+    sample_indices[owners[index * owners.size() / sample_count]] = index;
 }
 
 double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes) {
@@ -234,7 +262,7 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
     survey.token_sum += sample.token;
     survey.id_checksum += mix_bits(sample.id.value);
     survey.task_seconds += request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
-    node.size_bytes += static_cast<double>(sample.size_bytes);
+    node.size_bytes += static_cast<float>(sample.size_bytes);
   }
   estimate_loans(request.cost, samples, survey);
   survey.patch_count = static_cast<double>(samples.size());
@@ -242,12 +270,18 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
   for (const auto& [peer, count] : exchange_counts) {
     survey.message_seconds += request.estimate_overhead_seconds({.message_count = 2 * count});
   }
-  node.seconds = survey.message_seconds;
-  for (const PricedSample& patch : patches) node.seconds += patch.seconds;
-  node.finished_seconds = request.cost.estimate_seconds({.task_seconds = finished_task_seconds});
-  if (survey.task_seconds > 0) node.finished_seconds *= node.seconds / survey.task_seconds;
-  if (request.max_tile_seconds) survey.tiles = group_into_tiles(context, std::move(patches), node.seconds);
-  for (const TileMap& layout : context.layouts) survey.layouts.push_back(estimate_layout(context, samples, layout));
+  double seconds = survey.message_seconds;
+  for (const PricedSample& patch : patches) seconds += patch.seconds;
+  node.seconds = static_cast<float>(seconds);
+  node.time_factor = static_cast<float>(context.time_factor);
+  node.finished_seconds = node.finished_task_seconds =
+      static_cast<float>(request.cost.estimate_seconds({.task_seconds = finished_task_seconds}));
+  if (survey.task_seconds > 0) node.finished_seconds *= static_cast<float>(seconds / survey.task_seconds);
+  if (request.max_tile_seconds) survey.tiles = group_into_tiles(context, std::move(patches), seconds);
+  if (request.target_seconds && context.is_active)
+    select_surplus_tiles(survey.tiles, seconds - *request.target_seconds / context.time_factor);
+  if (request.lattices.empty()) return survey;
+  for (const TileMap& map : context.layouts.maps) survey.layouts.push_back(estimate_layout(context, samples, map));
   return survey;
 }
 

@@ -24,6 +24,8 @@ struct SurveyRequest {
   double overhead_factor = 1;
   /// If set, the survey lists the tiles, and splits those that take longer.
   std::optional<double> max_tile_seconds;
+  /// If set, an active node lists only some tiles that it could give away to come down to this elapsed time.
+  std::optional<double> target_seconds;
   bool counts_patches = false;  ///< Every patch counts as one second.
   /// If there are any, the survey also estimates the loads under these lattices and under TileMap::create_compact.
   std::vector<Lattice> lattices;
@@ -33,7 +35,7 @@ struct SurveyRequest {
   [[nodiscard]] double estimate_overhead_seconds(const NodeWork& overhead) const {
     return overhead_factor * cost.estimate_seconds(overhead);
   }
-  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, counts_patches, lattices, commit_interval)
+  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, target_seconds, counts_patches, lattices, commit_interval)
 };
 
 /// A range of patches that can move as a whole.
@@ -48,23 +50,25 @@ struct TileLoad {
 };
 
 struct NodeLoad {
-  double seconds = 0;           ///< Of the next step.
-  double finished_seconds = 0;  ///< Of the surveyed step, whose mesh may differ.
-  double size_bytes = 0;
-  CostFunction cost;       ///< By the node's own link estimate.
-  double time_factor = 1;  ///< The node's elapsed time for a second of the survey.
-  double memory_budget_bytes = 0;
-  /// Per step and worker since the previous survey: the elapsed time that was neither idle nor in tasks.
-  double measured_overhead_seconds = 0;
-  NUDGE_FIELDS(seconds, finished_seconds, size_bytes, cost, time_factor, memory_budget_bytes, measured_overhead_seconds)
+  float seconds = 0;           ///< Of the next step.
+  float finished_seconds = 0;  ///< Of the surveyed step, whose mesh may differ.
+  float finished_task_seconds = 0;
+  /// Per step since the previous survey: the time in which a worker was neither idle nor in tasks. Zero if unknown.
+  float measured_overhead_seconds = 0;
+  float time_factor = 1;  ///< The node's elapsed time for a second of the survey.
+  float size_bytes = 0;
+  float memory_budget_bytes = 0;
+  NUDGE_FIELDS(seconds, finished_seconds, finished_task_seconds, measured_overhead_seconds, time_factor, size_bytes,
+               memory_budget_bytes)
 };
 
 /// The loads under another TileMap, without the fixed costs of messages.
 struct LayoutLoad {
-  std::map<NodeId, float> seconds;
-  /// Sums over the nodes, for changing to that map.
+  std::vector<float> sampled_seconds;  ///< See Layouts::sample_indices.
+  /// Sums over all nodes. The price is that of changing to the map.
+  double seconds = 0;
   double price_seconds = 0;
-  NUDGE_FIELDS(seconds, price_seconds)
+  NUDGE_FIELDS(sampled_seconds, seconds, price_seconds)
 };
 
 /// Surveys of disjoint sets of patches merge in any order. The members that are not containers are sums.
@@ -82,16 +86,22 @@ struct Survey {
   std::set<Step> spawn_steps;  ///< See LoadSampler.
   std::map<NodeId, NodeLoad> nodes;
   std::vector<TileLoad> tiles;
-  std::vector<LayoutLoad> layouts;  ///< In the order of list_layouts.
+  std::vector<LayoutLoad> layouts;  ///< In the order of Layouts::maps.
+  std::vector<CostFunction> costs;  ///< By the link estimates of the sampled nodes.
 
   void merge_survey(Survey other);
   NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, marginal_loan_seconds, patch_count, peer_count,
-               message_seconds, spawn_steps, nodes, tiles, layouts)
+               message_seconds, spawn_steps, nodes, tiles, layouts, costs)
 };
 
-/// The compact map and then those of `lattices`, or nothing if there are no lattices.
-[[nodiscard]] std::vector<TileMap> list_layouts(const Application& application, const std::vector<NodeId>& owners,
-                                                const std::vector<Lattice>& lattices);
+/// The maps between which the default policy chooses.
+struct Layouts {
+  Layouts(const Application& application, const std::vector<NodeId>& owners, const std::vector<Lattice>& lattices);
+
+  std::vector<TileMap> maps;  ///< The compact map, and then those of `lattices`.
+  /// Numbers up to 128 evenly spaced owners in their order. Their loads stand for all, which bounds a survey's size.
+  std::map<NodeId, std::size_t> sample_indices;
+};
 
 /// What a move of the patch takes at each end. The new owner stores the unchanged chunks again.
 [[nodiscard]] double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes);
@@ -104,13 +114,15 @@ struct SurveyContext {
   const Application& application;
   const SurveyRequest& request;
   const TileMap& map;
-  std::span<const TileMap> layouts;
+  const Layouts& layouts;
   NodeId self;
   std::uint64_t node_count = 1;
+  double time_factor = 1;  ///< See NodeLoad.
+  bool is_active = true;
   std::function<bool(NodeId)> is_connected;
 };
 
-/// Sets only the times and the size of this node's NodeLoad.
+/// Leaves the measured overhead and the memory budget of this node's NodeLoad at zero.
 [[nodiscard]] Survey survey_patches(const SurveyContext& context, std::span<const PatchSample> samples,
                                     double finished_task_seconds);
 

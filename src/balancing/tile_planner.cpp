@@ -1,9 +1,9 @@
 // The default policy. docs/stealing.md explains it.
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "balancing/layout_selector.h"
+#include "balancing/overhead_calibrator.h"
 #include "balancing/planner.h"
 #include "balancing/survey_schedule.h"
 #include "collective/tree.h"
@@ -15,9 +15,10 @@ namespace {
 /// deviations. The bounds are shares of the mean load.
 constexpr double kToleratedErrorCount = 4;
 constexpr double kMinLoadTolerance = 0.03;
+constexpr double kInitialLoadTolerance = 0.2;
 constexpr double kMaxLoadTolerance = 0.5;
-/// Beyond this multiple of the estimate, lost time has causes that no placement changes.
-constexpr double kMaxOverheadFactor = 3;
+/// Bounds the effect of a node's measured overhead on its share of the work.
+constexpr double kMaxExcessFactor = 2;
 /// For sampling a patch, which interrupts its run in a shard.
 constexpr double kSurveySecondsPerPatch = 5e-6;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
@@ -34,17 +35,13 @@ Value find_median(std::vector<Value> values, Projection projection = {}) {
 class TilePlanner final : public Planner {
  public:
   explicit TilePlanner(const PlannerContext& context)
-      : context_(context),
-
-        layout_selector_(context.application, list_owners(*context.view)) {
+      : context_(context), layout_selector_(context.application, list_owners(*context.view)) {
     for (const NodeId owner : list_owners(*context.view)) nodes_.push_back({.id = owner, .imbalanced_step_count = 0});
   }
 
   Plan create_first_plan(const TileMap& map) override {
     cost_ = CostFunction(context_.platform.network.get_link_estimate(), context_.view->get_members()[0].worker_count);
-    return {
-        .request = {.cost = cost_, .overhead_factor = overhead_factor_, .lattices = layout_selector_.get_lattices()},
-        .overlap_step_count = map.is_compact() ? 0U : 1U};
+    return {.request = create_request(map, false), .overlap_step_count = map.is_compact() ? 0U : 1U};
   }
 
   Plan create_plan(Step step, Survey survey, const TileTable& table) override {
@@ -57,8 +54,12 @@ class TilePlanner final : public Planner {
     }
     if (!plan.map &&
         (is_move_required_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(), retry_lost_seconds_))) {
-      if (survey.tiles.empty())
-        return {.request = {cost_, overhead_factor_, get_max_tile_seconds(map)}, .step_count = 0};
+      if (!std::exchange(has_requested_tiles_, true)) {
+        // A new cut needs all tiles of a compact map.
+        return {.request = {cost_, overhead_factor_, get_max_tile_seconds(map),
+                            map.is_compact() ? std::nullopt : std::optional(mean_seconds_)},
+                .step_count = 0};
+      }
       plan.map = plan_moves(survey, map);
     }
     if (survey.task_seconds > 0 && max_seconds_ > 0)
@@ -68,58 +69,65 @@ class TilePlanner final : public Planner {
         fmt::format("survey of step {}: mean load {:.3g} s, maximum {:.3g} s, after moves {:.3g} s, tolerance {:.2f}",
                     step, mean_seconds_, max_seconds_, get_max_seconds(), get_tolerance()));
 
-    cost_ = find_median_cost(survey);
-    overhead_factor_ = next_overhead_factor_;
-    const auto next =
-        schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds(), unlendable_share_);
-    plan.step_count = next.step_count;
-    plan.overlap_step_count = next.overlap_step_count;
-    plan.request = {.cost = cost_, .overhead_factor = overhead_factor_, .lattices = layout_selector_.get_lattices()};
-    if (next.overlap_step_count == 0) plan.request.max_tile_seconds = get_max_tile_seconds(plan.map ? *plan.map : map);
+    cost_ = find_median(std::move(survey.costs), [](const CostFunction& cost) {
+      return cost.estimate_seconds({.message_count = 1}) * cost.estimate_seconds({.transferred_bytes = 1});
+    });
+    overhead_factor_ = calibrator_.get_overhead_factor();
+    if (!is_refining_initial_mesh()) {
+      const auto next =
+          schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds(), unlendable_share_);
+      plan.step_count = next.step_count;
+      plan.overlap_step_count = next.overlap_step_count;
+    }
+    const TileMap& next_map = plan.map ? *plan.map : map;
+    plan.request = create_request(next_map, plan.overlap_step_count == 0 && next_map.is_compact());
     return plan;
   }
 
  private:
-  [[nodiscard]] static CostFunction find_median_cost(const Survey& survey) {
-    std::vector<CostFunction> costs;
-    costs.reserve(survey.nodes.size());
-    for (const auto& [id, load] : survey.nodes) costs.push_back(load.cost);
-    return find_median(std::move(costs), [](const CostFunction& cost) {
-      return cost.estimate_seconds({.message_count = 1}) * cost.estimate_seconds({.transferred_bytes = 1});
-    });
+  [[nodiscard]] SurveyRequest create_request(const TileMap& map, bool lists_tiles) {
+    SurveyRequest request{
+        .cost = cost_, .overhead_factor = overhead_factor_, .lattices = layout_selector_.get_lattices()};
+    has_requested_tiles_ = lists_tiles;
+    if (lists_tiles) request.max_tile_seconds = get_max_tile_seconds(map);
+    return request;
+  }
+
+  /// The mesh grows before any task has run, so the cost of an imbalance is unknown.
+  [[nodiscard]] bool is_refining_initial_mesh() const {
+    return !has_measured_tasks_ && schedule_.predict_mesh_lifetime() > 0;
   }
 
   void observe_loads(const Survey& survey, const TileMap& map) {
     unlendable_share_ = estimate_unlendable_share(survey, map);
     patches_per_node_ = survey.patch_count / static_cast<double>(nodes_.size());
+    // The first step with tasks has the overhead of a cold start.
+    if (has_measured_tasks_) calibrator_.add_survey(survey, schedule_.get_step_count());
     update_prediction_error(survey);
     double total_seconds = 0;
     std::size_t loaded_node_count = 0;
     double max_excess_bytes = 0;  // A budget that is exceeded already must not prevent all moves.
     for (const auto& [id, load] : survey.nodes) {
       total_seconds += load.seconds;
-      if (load.size_bytes > load.memory_budget_bytes) max_excess_bytes = std::max(max_excess_bytes, load.size_bytes);
+      if (load.size_bytes > load.memory_budget_bytes)
+        max_excess_bytes = std::max<double>(max_excess_bytes, load.size_bytes);
       loaded_node_count += load.seconds > 0 ? 1 : 0;
     }
     double total_speed = 0;
     for (MoveProblem::Node& node : nodes_) {
       const NodeLoad& load = survey.nodes.at(node.id);
       node.seconds = load.seconds;
-      node.time_factor = load.time_factor;
+      node.time_factor = estimate_time_factor(survey, node.id);
       node.size_bytes = load.size_bytes;
-      node.memory_budget_bytes = std::max(load.memory_budget_bytes, max_excess_bytes);
+      node.memory_budget_bytes = std::max<double>(load.memory_budget_bytes, max_excess_bytes);
       total_speed += 1 / node.time_factor;
       loaded_node_count -= load.seconds > 0 ? 1 : 0;
     }
-    // A draining node has patches. Or the mesh grows before any task has run, so the cost of waiting is unknown.
-    is_move_required_ = loaded_node_count > 0 ||
-                        (survey.task_seconds == 0 && schedule_.predict_mesh_lifetime() > 0 && !has_measured_tasks_);
     has_measured_tasks_ |= survey.task_seconds > 0;
+    is_move_required_ = loaded_node_count > 0 || is_refining_initial_mesh();  // The loaded nodes are draining.
     mean_seconds_ = total_seconds / total_speed;
     max_seconds_ = get_max_seconds();
-    calibrate_overhead(survey, total_seconds);
-    double compact_seconds = survey.message_seconds;
-    for (const auto& [id, seconds] : survey.layouts.at(0).seconds) compact_seconds += seconds;
+    const double compact_seconds = survey.message_seconds + survey.layouts.at(0).seconds;
     fragmentation_seconds_ = std::max(total_seconds - compact_seconds, 0.0) / total_speed;
 
     const double step_count = std::max(schedule_.get_step_count(), schedule_.predict_mesh_lifetime());
@@ -131,12 +139,9 @@ class TilePlanner final : public Planner {
     }
   }
 
-  void calibrate_overhead(const Survey& survey, double total_seconds) {
-    double measured_seconds = 0;
-    for (const auto& [id, load] : survey.nodes) measured_seconds += load.measured_overhead_seconds / load.time_factor;
-    if (measured_seconds <= 0 || survey.task_seconds == 0) return;
-    const double factor = overhead_factor_ * measured_seconds / (total_seconds - survey.task_seconds);
-    next_overhead_factor_ = std::midpoint(overhead_factor_, std::clamp(factor, 1.0, kMaxOverheadFactor));
+  [[nodiscard]] double estimate_time_factor(const Survey& survey, NodeId node) const {
+    const double excess_share = mean_seconds_ > 0 ? calibrator_.estimate_excess_seconds(node) / mean_seconds_ : 0;
+    return survey.nodes.at(node).time_factor * std::clamp(1 + excess_share, 1 / kMaxExcessFactor, kMaxExcessFactor);
   }
 
   /// Compares the loads of the surveyed step with those that the previous survey and its moves let expect.
@@ -144,7 +149,8 @@ class TilePlanner final : public Planner {
     std::vector<double> ratios;
     for (const MoveProblem::Node& node : nodes_) {
       const double seconds = survey.nodes.at(node.id).finished_seconds;
-      if (node.seconds > 0 && seconds > 0) ratios.push_back(seconds / node.seconds);
+      if (node.seconds > 0 && seconds > 0)
+        ratios.push_back(seconds * estimate_time_factor(survey, node.id) / (node.seconds * node.time_factor));
     }
     unpredicted_seconds_ = 0;
     if (ratios.empty() || !has_measured_tasks_) return;
@@ -219,7 +225,8 @@ class TilePlanner final : public Planner {
   }
 
   [[nodiscard]] double get_tolerance() const {
-    return std::clamp(kToleratedErrorCount * prediction_error_.value_or(1), kMinLoadTolerance, kMaxLoadTolerance);
+    if (!prediction_error_) return kInitialLoadTolerance;
+    return std::clamp(kToleratedErrorCount * *prediction_error_, kMinLoadTolerance, kMaxLoadTolerance);
   }
 
   [[nodiscard]] double get_max_seconds() const {
@@ -247,10 +254,10 @@ class TilePlanner final : public Planner {
   PlannerContext context_;
   LayoutSelector layout_selector_;
   SurveySchedule schedule_;
+  OverheadCalibrator calibrator_;
   std::vector<MoveProblem::Node> nodes_;  ///< After the moves that followed the last survey.
   CostFunction cost_;                     ///< Of the current survey.
   double overhead_factor_ = 1;            ///< Likewise.
-  double next_overhead_factor_ = 1;
   Step surveyed_step_;
   double patches_per_node_ = 0;
   double mean_seconds_ = 0;
@@ -261,6 +268,7 @@ class TilePlanner final : public Planner {
   double unpredicted_seconds_ = 0;  ///< By how much a node's load exceeded its prediction, at most.
   bool has_measured_tasks_ = false;
   bool is_move_required_ = false;
+  bool has_requested_tiles_ = false;  ///< For the surveyed step.
   double price_seconds_ = 0;       ///< Of the moves after the last survey.
   double retry_lost_seconds_ = 0;  ///< After no move was found, the loss at which to search again.
 };

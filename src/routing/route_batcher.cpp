@@ -8,7 +8,7 @@ namespace nudge {
 namespace {
 
 /// Within a stage, batches wait for this multiple of their CPU cost at one end. See journal/shards.md.
-constexpr int kFlushDelayFactor = 50;
+constexpr int kFlushDelayFactor = 200;
 
 }  // namespace
 

@@ -55,11 +55,11 @@ TEST(RouteBatcherTest, WithinAStageSendsOnlyUrgentBatchesAfterAMultipleOfTheirCo
   BatchingPair pair;
   const Duration message_time = pair.sender.get_platform().network.get_link_estimate().message_cpu_time;
   pair.send_halo(true);
-  pair.simulator.run_for(100 * message_time);
+  pair.simulator.run_for(400 * message_time);
   pair.send_halo();
-  pair.simulator.run_for(20 * message_time);
-  EXPECT_EQ(pair.count_sent_batches(), 0);
   pair.simulator.run_for(80 * message_time);
+  EXPECT_EQ(pair.count_sent_batches(), 0);
+  pair.simulator.run_for(320 * message_time);
   EXPECT_EQ(pair.count_sent_batches(), 1);
 }
 

@@ -19,6 +19,7 @@ class BalancingTest : public testing::Test, public ClusterObserver {
  protected:
   void start_run(const std::string& workload, std::size_t node_count, std::uint64_t step_count) {
     run_.reset();
+    commit_times_.clear();
     application_ = stencil::create_application(stencil::parse_workload(workload), node_count);
     options_.cluster.node_count = node_count;
     RunSettings& settings = options_.cluster.node.control.settings;
@@ -49,13 +50,20 @@ class BalancingTest : public testing::Test, public ClusterObserver {
   [[nodiscard]] double get_remote_halo_share() const {
     return static_cast<double>(last_work_.remote_halo_bytes) / static_cast<double>(last_work_.halo_bytes);
   }
-  void on_acknowledgement(Machine& /*machine*/, const CommitRecord& commit) override { last_work_ = commit.work; }
+  void on_acknowledgement(Machine& /*machine*/, const CommitRecord& commit) override {
+    last_work_ = commit.work;
+    commit_times_.emplace(commit.step.value, run_->get_cluster().get_simulator().get_time());
+  }
+  [[nodiscard]] double get_mean_step_seconds(std::uint64_t first_step, std::uint64_t last_step) const {
+    return to_seconds(commit_times_.at(last_step) - commit_times_.at(first_step - 1)) / static_cast<double>(last_step - first_step + 1);
+  }
 
   SimulationOptions options_;
   std::shared_ptr<const Application> application_;
   ExpectedRun expected_;
   std::unique_ptr<SimulationRun> run_;
   AppliedWork last_work_;
+  std::map<std::uint64_t, TimePoint> commit_times_;
 };
 
 TEST_F(BalancingTest, ConstantLoadSettles) {
@@ -125,6 +133,22 @@ TEST_F(BalancingTest, FailureMovesNoTileOfASurvivor) {
   get_machine(4).kill();
   run_->run_until_finished();
   EXPECT_EQ(count_moves(), 0U);  // The holders of the replicas have taken over.
+}
+
+TEST_F(BalancingTest, BalanceReturnsWithinFiveStepsOfLosingTwoNodes) {
+  constexpr std::size_t kNodeCount = 16;
+  const std::string workload = "mesh = {patches_per_node = 25, patch_cells = 4, fields = 1}\ncost = {min_ms = 0.3, max_ms = 0.4}\n";
+  // Tasks that read such a payload are not lent.
+  for (const char* payload : {"", "payload = {patch_fraction = 1.0, size_kib = 128, modified_kib = 0}"}) {
+    start_run(workload + payload, kNodeCount, 30);
+    run_until_step(14);
+    get_machine(5).kill();
+    get_machine(14).kill();
+    const std::uint64_t step = get_node(0).get_counters().computed_step.value;
+    run_until_step(30);
+    for (int s=10;s<=30;++s) printf("%.0f ",1e3*get_mean_step_seconds(s,s)); printf("at %lu moves %lu\n", step, count_moves()); //TMP
+    EXPECT_LT(get_mean_step_seconds(step + 6, 30), 1.1 * get_mean_step_seconds(7, 14) * kNodeCount / (kNodeCount - 2)) << payload;
+  }
 }
 
 /// The lost nodes had owned other tiles in each uncommitted step, with spawns and merges across them. The checkers
