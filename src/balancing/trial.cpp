@@ -12,8 +12,10 @@ namespace nudge {
 namespace {
 
 /// A node stops after this time if it has two samples, which show a variation, and otherwise at the timeout.
-constexpr Duration kTrialDuration = std::chrono::milliseconds(20);
-constexpr Duration kTrialTimeout = std::chrono::milliseconds(100);
+constexpr Duration kTrialDuration = std::chrono::milliseconds(10);
+constexpr Duration kTrialTimeout = std::chrono::milliseconds(50);
+/// The remaining tasks of a patch are extrapolated.
+constexpr Duration kTimePerPatch = std::chrono::milliseconds(2);
 constexpr std::size_t kMaxTrialPatchCount = 16;
 constexpr std::uint32_t kMaxSkippedStageCount = 4;
 
@@ -35,20 +37,22 @@ Duration measure_cpu_time(Function function) {
   return charged_time;
 }
 
-/// Runs the tasks that are or become ready, and appends to `outputs`. Returns the CPU time of the compute tasks.
+/// Runs the tasks that are or become ready, and appends to `outputs`. Returns the mean CPU time of a compute task.
 Duration run_ready_tasks(const Application& application, PatchExecution& execution, bool includes_compute_tasks,
                          TaskOutputs& outputs) {
   Duration cpu_time{};
+  int compute_task_count = 0;
   std::vector<TaskIndex> ready_tasks;
-  for (TaskIndex task = 0; task < execution.get_graph().get_tasks().size() && cpu_time < kTrialTimeout; ++task) {
+  for (TaskIndex task = 0; task < execution.get_graph().get_tasks().size() && cpu_time < kTimePerPatch; ++task) {
     const bool is_compute = execution.get_graph().get_tasks()[task].kind == TaskKind::kCompute;
     if (!execution.is_task_ready(task) || (is_compute && !includes_compute_tasks)) continue;
     execution.prepare_task(task);
     const Duration task_time = measure_cpu_time([&] { execution.run_task(application, task, outputs); });
     cpu_time += is_compute ? task_time : Duration{};
+    compute_task_count += is_compute ? 1 : 0;
     execution.complete_task(task, ready_tasks);
   }
-  return cpu_time;
+  return cpu_time / std::max(compute_task_count, 1);
 }
 
 /// Returns the initial patch `index` in its first stage that sends, or nothing if it computes or waits before.
@@ -97,9 +101,9 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
   repetition.prepare_writes();
   TaskOutputs outputs;
   const Duration first_time = run_ready_tasks(application, repetition, true, outputs);
-  if (first_time == Duration{} || first_time >= kTrialTimeout) return std::nullopt;
+  if (first_time == Duration{}) return std::nullopt;
   execution->prepare_writes();
-  sample.load.add_step(std::min(first_time, run_ready_tasks(application, *execution, true, outputs)));
+  sample.load.add_step(std::min(first_time, run_ready_tasks(application, *execution, true, outputs)) * std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind));
   return sample;
 }
 

@@ -39,7 +39,7 @@ class Trial {
 
   Trial(const Platform& platform, const Application& application, JobSubmitter submit_job);
 
-  /// Calls `on_result` within 100 ms, even if a task is still running.
+  /// Calls `on_result` within 50 ms, even if a task is still running.
   void start_trial(ResultCallback on_result);
   void cancel_trial();
 
