@@ -11,6 +11,8 @@ constexpr double kRemotePatchMessageSeconds = 3e-6;
 /// The runtime's own time, which no task shows: per patch message, and per byte of the halos and of the patch.
 constexpr double kPatchMessageSeconds = 1e-6;
 constexpr double kCopySecondsPerByte = 0.5e-9;
+/// At each end: encoding or decoding a patch, and its first step with cold caches.
+constexpr double kPatchMoveSeconds = 20e-6;
 /// A node shares its surplus with about 12 partners, so it keeps this part even if loans are free.
 constexpr double kMinUnlendableShare = 1.0 / 13;
 /// The messages of a loan cost at least the first share of its time. Beyond the second, a task is not lent.
@@ -152,9 +154,9 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
     if (context.map.find_owner(context.application, sample->id) != context.self)
       tile.patches = {sample->id, sample->id};
     tile.seconds += static_cast<float>(seconds);
-    tile.price_seconds +=
-        static_cast<float>(context.request.overhead_factor *
-                           estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes));
+    tile.price_seconds += static_cast<float>(
+        context.request.overhead_factor *
+        (kPatchMoveSeconds + estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes)));
     tile.size_bytes += static_cast<float>(sample->size_bytes);
     tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context.request, *sample, 1) - seconds);
     previous = sample;
@@ -162,16 +164,17 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
   return tiles;
 }
 
-/// Keeps the largest of the tiles whose loss would bring the node closer to its target, until they offer a choice.
+/// Keeps tiles of all sizes whose loss would reduce the node's imbalance, for a few times `surplus_seconds` in all.
 void select_surplus_tiles(std::vector<TileLoad>& tiles, double surplus_seconds) {
-  std::ranges::stable_sort(tiles, std::greater(), &TileLoad::seconds);
-  double selected_seconds = 0;
-  std::size_t selected_count = 0;
-  for (const TileLoad& tile : tiles) {
-    if (std::max<double>(tile.seconds, selected_seconds) > 2 * surplus_seconds) continue;
-    selected_seconds += tile.seconds;
-    tiles[selected_count++] = tile;
-  }
+  constexpr double kOfferedSurplusCount = 4;
+  std::erase_if(tiles, [&](const TileLoad& tile) { return tile.seconds >= 2 * surplus_seconds; });
+  if (tiles.empty()) return;
+  std::ranges::stable_sort(tiles, {}, &TileLoad::seconds);
+  double total_seconds = 0;
+  for (const TileLoad& tile : tiles) total_seconds += tile.seconds;
+  const auto stride = static_cast<std::size_t>(std::max(total_seconds / (kOfferedSurplusCount * surplus_seconds), 1.0));
+  const std::size_t selected_count = (tiles.size() + stride - 1) / stride;
+  for (std::size_t index = 0; index < selected_count; ++index) tiles[index] = tiles[index * stride];
   tiles.resize(selected_count);
 }
 

@@ -51,7 +51,7 @@ SurveySchedule::Entry SurveySchedule::choose_next_survey(Step last_step, double 
   const double seconds_per_step = kSurveyTimeShare * step_seconds + periodic_gain_seconds_ / 2;
   const bool is_affordable = survey_seconds < observed_step_count_ * seconds_per_step;
   const auto interval =
-      static_cast<std::uint64_t>(is_affordable ? survey_seconds / seconds_per_step : observed_step_count_);
+      static_cast<std::uint64_t>(is_affordable ? std::ceil(survey_seconds / seconds_per_step) : observed_step_count_);
   const std::uint64_t overlap_step_count = std::max<std::uint64_t>(interval / kHistoryLength, 1);
   const Step periodic_step = std::max(surveyed_step_ + interval, last_step + 1);
 

@@ -37,7 +37,7 @@ struct NodeBalance : MoveProblem::Node {
 
 class NodeBalances {
  public:
-  explicit NodeBalances(const MoveProblem& problem) {
+  explicit NodeBalances(const MoveProblem& problem) : noise_floor_seconds_(problem.noise_floor_seconds) {
     NUDGE_CHECK(!problem.nodes.empty());
     for (const MoveProblem::Node& node : problem.nodes) {
       indices_.emplace(node.id, nodes.size());
@@ -60,11 +60,10 @@ class NodeBalances {
         [this](NodeId id) { return indices_.contains(id) ? id : nodes[id.value % nodes.size()].id; });
     for (const NodeBalance& node : nodes) {
       plan.node_seconds.push_back(node.seconds);
-      plan.total_price_seconds += node.price_seconds;
       plan.price_seconds = std::max(plan.price_seconds, node.price_seconds);
     }
     const auto [min_seconds, max_seconds] = find_elapsed_range();
-    plan.gain_seconds = initial_range_.max - max_seconds;
+    plan.gain_seconds = initial_range_.max - std::max(max_seconds, noise_floor_seconds_);
     if (initial_range_.min == 0 && max_seconds <= kRoundingFactor * initial_range_.max)
       plan.gain_seconds = std::max(plan.gain_seconds, min_seconds);
     return plan;
@@ -79,6 +78,7 @@ class NodeBalances {
         std::views::transform(nodes, [](const NodeBalance& node) { return node.get_elapsed_seconds(); }));
   }
 
+  double noise_floor_seconds_;
   std::map<NodeId, std::size_t> indices_;
   std::ranges::minmax_result<double> initial_range_{};
 };
@@ -250,7 +250,7 @@ MovePlan cut_nearest_ranges(MoveProblem problem) {
     return plan;
   };
   return std::ranges::min(cut_in_order(order_by_position(overlaps, nodes.size())),
-                          cut_in_order(order_by_overlap(overlaps, nodes.size())), {}, &MovePlan::total_price_seconds);
+                          cut_in_order(order_by_overlap(overlaps, nodes.size())), {}, &MovePlan::price_seconds);
 }
 
 MovePlan cut_ranges(MoveProblem problem) {
@@ -300,7 +300,8 @@ MovePlan cut_ranges(MoveProblem problem) {
     }
     node->add_tile(tile);
     if (owner == &*node) continue;
-    node->price_seconds += tile.price_seconds;
+    // A whole new range has only new halo peers, of which there are two for each of a tile.
+    node->price_seconds += tile.price_seconds + 2 * problem.new_peers_price_seconds * tile.seconds / mean_seconds;
     if (owner != nullptr) owner->price_seconds += tile.price_seconds;
   }
   assignments.insert(assignments.end(), pinned.begin(), pinned.end());

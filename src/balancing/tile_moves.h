@@ -30,6 +30,7 @@ struct MoveProblem {
   double new_peers_price_seconds = 0;
   double new_peers_seconds = 0;
   int dimension_count = 1;
+  double noise_floor_seconds = 0;  ///< Some node takes this long under any placement.
 };
 
 struct MovePlan {
@@ -38,7 +39,6 @@ struct MovePlan {
   /// By how much the busiest node's elapsed time falls, or that of an empty node rises while the former does not.
   double gain_seconds = 0;
   double price_seconds = 0;  ///< Of the node for which the moves take longest.
-  double total_price_seconds = 0;
 };
 
 /// Gives each node, in their order, one range of ids with an equal elapsed time. `tiles` are all tiles. One that is too

@@ -62,6 +62,7 @@ class TilePlanner final : public Planner {
       }
       plan.map = plan_moves(survey, map);
     }
+    retry_lost_seconds_ = std::min(retry_lost_seconds_, get_max_lost_seconds() + mean_seconds_ / 2);
     if (survey.task_seconds > 0 && max_seconds_ > 0)
       schedule_.add_gain(unlendable_share_ * std::max(max_seconds_ - get_max_seconds(), 0.0));
     context_.platform.process.log(
@@ -188,8 +189,12 @@ class TilePlanner final : public Planner {
     const int dimension_count = std::max(count_dimensions(context_.application.get_tile_grid()), 1);
     const double new_peer_count =
         2 * dimension_count * std::max(1 - (survey.peer_count / node_count + 1) / node_count, 0.0);
-    MoveProblem problem{nodes_, std::move(survey.tiles), cost_.estimate_seconds({.new_link_count = new_peer_count}),
-                        new_peer_count * survey.message_seconds / std::max(survey.peer_count, 1.0), dimension_count};
+    MoveProblem problem{nodes_,
+                        std::move(survey.tiles),
+                        cost_.estimate_seconds({.new_link_count = new_peer_count}),
+                        new_peer_count * survey.message_seconds / std::max(survey.peer_count, 1.0),
+                        dimension_count,
+                        mean_seconds_ + std::max(get_tolerance() * mean_seconds_, unpredicted_seconds_) / 2};
     if (is_move_required_ && !has_measured_tasks_) {
       for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
     }
@@ -204,7 +209,7 @@ class TilePlanner final : public Planner {
       profit_seconds = std::max(profit_seconds, seconds);
     }
     if (!is_move_required_ && profit_seconds <= 0) {
-      retry_lost_seconds_ = std::min(2 * get_max_lost_seconds(), mean_seconds_ / 2);
+      retry_lost_seconds_ = 2 * get_max_lost_seconds();
       return std::nullopt;
     }
     retry_lost_seconds_ = 0;
@@ -217,11 +222,10 @@ class TilePlanner final : public Planner {
     return std::move(moves.map);
   }
 
-  /// What `moves` would have saved since the imbalance began, less their price. Gains within the noise do not count.
+  /// What `moves` would have saved since the imbalance began, less their price.
   [[nodiscard]] double estimate_profit_seconds(const MovePlan& moves, double saved_halo_seconds) const {
     const double step_count = std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).imbalanced_step_count;
-    const double gain_seconds = unlendable_share_ * (moves.gain_seconds - get_tolerance() * mean_seconds_ / 2);
-    return step_count * (gain_seconds + saved_halo_seconds) - moves.price_seconds;
+    return step_count * (unlendable_share_ * moves.gain_seconds + saved_halo_seconds) - moves.price_seconds;
   }
 
   [[nodiscard]] double get_tolerance() const {
@@ -269,8 +273,8 @@ class TilePlanner final : public Planner {
   bool has_measured_tasks_ = false;
   bool is_move_required_ = false;
   bool has_requested_tiles_ = false;  ///< For the surveyed step.
-  double price_seconds_ = 0;       ///< Of the moves after the last survey.
-  double retry_lost_seconds_ = 0;  ///< After no move was found, the loss at which to search again.
+  double price_seconds_ = 0;          ///< Of the moves after the last survey.
+  double retry_lost_seconds_ = 0;     ///< After no move was found, the loss at which to search again.
 };
 
 }  // namespace

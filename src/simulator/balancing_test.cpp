@@ -55,7 +55,8 @@ class BalancingTest : public testing::Test, public ClusterObserver {
     commit_times_.emplace(commit.step.value, run_->get_cluster().get_simulator().get_time());
   }
   [[nodiscard]] double get_mean_step_seconds(std::uint64_t first_step, std::uint64_t last_step) const {
-    return to_seconds(commit_times_.at(last_step) - commit_times_.at(first_step - 1)) / static_cast<double>(last_step - first_step + 1);
+    return to_seconds(commit_times_.at(last_step) - commit_times_.at(first_step - 1)) /
+           static_cast<double>(last_step - first_step + 1);
   }
 
   SimulationOptions options_;
@@ -137,7 +138,8 @@ TEST_F(BalancingTest, FailureMovesNoTileOfASurvivor) {
 
 TEST_F(BalancingTest, BalanceReturnsWithinFiveStepsOfLosingTwoNodes) {
   constexpr std::size_t kNodeCount = 16;
-  const std::string workload = "mesh = {patches_per_node = 25, patch_cells = 4, fields = 1}\ncost = {min_ms = 0.3, max_ms = 0.4}\n";
+  const std::string workload =
+      "mesh = {patches_per_node = 25, patch_cells = 4, fields = 1}\ncost = {min_ms = 0.3, max_ms = 0.4}\n";
   // Tasks that read such a payload are not lent.
   for (const char* payload : {"", "payload = {patch_fraction = 1.0, size_kib = 128, modified_kib = 0}"}) {
     start_run(workload + payload, kNodeCount, 30);
@@ -146,8 +148,8 @@ TEST_F(BalancingTest, BalanceReturnsWithinFiveStepsOfLosingTwoNodes) {
     get_machine(14).kill();
     const std::uint64_t step = get_node(0).get_counters().computed_step.value;
     run_until_step(30);
-    for (int s=10;s<=30;++s) printf("%.0f ",1e3*get_mean_step_seconds(s,s)); printf("at %lu moves %lu\n", step, count_moves()); //TMP
-    EXPECT_LT(get_mean_step_seconds(step + 6, 30), 1.1 * get_mean_step_seconds(7, 14) * kNodeCount / (kNodeCount - 2)) << payload;
+    EXPECT_LT(get_mean_step_seconds(step + 6, 30), 1.1 * get_mean_step_seconds(7, 14) * kNodeCount / (kNodeCount - 2))
+        << payload;
   }
 }
 
