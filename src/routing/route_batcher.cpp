@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "scheduler/cost_function.h"
 
 namespace nudge {
 namespace {
@@ -55,11 +56,14 @@ RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable) {
 }
 
 void RouteBatcher::flush_batches(bool includes_deferrable) {
+  const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
   std::erase_if(batches_, [&](const auto& entry) {
     if (entry.second.is_deferrable && !includes_deferrable) return false;
     // A batch to this node would be routed again without end.
     NUDGE_CHECK(entry.first != NodeId{} && entry.first != platform_.process.get_node_id());
-    messenger_.send(entry.first, entry.second.batch);
+    const auto compressed =
+        compressor_.compress_batch(entry.second.batch, cost.estimate_seconds({.transferred_bytes = 1}));
+    compressed ? messenger_.send(entry.first, *compressed) : messenger_.send(entry.first, entry.second.batch);
     return true;
   });
   urgent_since_.reset();

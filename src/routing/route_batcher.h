@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "routing/route_batch.h"
+#include "routing/batch_compressor.h"
 
 namespace nudge {
 
@@ -44,6 +44,7 @@ class RouteBatcher {
 
   const Platform& platform_;
   Messenger& messenger_;
+  BatchCompressor compressor_;
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
   bool has_new_stage_ = false;

@@ -20,6 +20,8 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
       replayer_(platform.clock, messenger, retained_,
                 {std::bind_front(&Router::route_traffic, this), std::bind_front(&Router::receive_batch, this),
                  [this] { return is_idle_; }}) {
+  messenger.subscribe<DecompressedBatch>(
+      [this](NodeId, DecompressedBatch message) { receive_batch(std::move(message.batch)); });
   messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
 }
 
