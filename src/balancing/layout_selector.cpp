@@ -13,8 +13,8 @@ constexpr std::size_t kMaxLatticeCount = 3;
 constexpr double kMemoryStepCount = 100;
 /// The estimates are not exact, so a layout must also have saved this many steps.
 constexpr double kMinSavedStepCount = 0.5;
-/// Of the threshold, so that a single outlier does not change the layout.
-constexpr double kMaxObservationShare = 0.75;
+/// Of the threshold, so that one change of the load, and the moves after it, do not change the layout.
+constexpr double kMaxObservationShare = 0.45;
 /// From the step that shows a change of the load to the first step with new ranges.
 constexpr double kReactionStepCount = 2;
 /// A node has about this many halo peers per dimension under any of the layouts.
@@ -43,21 +43,6 @@ LayoutSelector::LayoutSelector(const Application& application, const std::vector
       lattices_(list_lattices(application.get_tile_grid(), owners.size())),
       layouts_(application, owners, lattices_),
       saved_seconds_(layouts_.maps.size()) {}
-
-TileMap LayoutSelector::choose_first_layout(const TrialResult& trial) const {
-  if (trial.patch_count == 0) return layouts_.maps.front();
-  const TilePosition grid = application_.get_tile_grid();
-  const double dimension_count = std::max(count_dimensions(grid), 1);
-  const auto tile_count = static_cast<double>(grid[0] * grid[1] * grid[2]);
-  const double tiles_per_node = tile_count / static_cast<double>(lattices_.front().modulus);
-  const double patches_per_tile = static_cast<double>(application_.get_initial_patch_count()) / tile_count;
-  return std::ranges::min(layouts_.maps, {}, [&](const TileMap& layout) {
-    const double tiles_per_block =
-        layout.is_compact() ? tiles_per_node : std::pow(layout.get_lattice().block_side, dimension_count);
-    const double remote_share = std::min(std::pow(tiles_per_block * patches_per_tile, -1 / dimension_count), 1.0);
-    return estimate_first_step_seconds(trial, remote_share, tiles_per_node / tiles_per_block);
-  });
-}
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
   const auto& [survey, nodes, step_count, step_seconds, min_imbalance] = observation;

@@ -37,8 +37,6 @@ class LayoutSelector {
   LayoutSelector(const Application& application, const std::vector<NodeId>& owners);
 
   [[nodiscard]] const std::vector<Lattice>& get_lattices() const { return lattices_; }
-  /// Compact if `trial` has no patches.
-  [[nodiscard]] TileMap choose_first_layout(const TrialResult& trial) const;
   /// Returns the map to change to, if any.
   [[nodiscard]] std::optional<TileMap> add_observation(const Observation& observation, const TileMap& map);
 

@@ -10,7 +10,7 @@ namespace {
 constexpr double kMaxOverheadFactor = 3;
 constexpr double kAveragedStepCount = 16;
 /// A node counts as typical for this many steps before its first one, so that a single stall moves no tile.
-constexpr double kPriorStepCount = 2;
+constexpr double kPriorStepCount = 5;
 
 }  // namespace
 

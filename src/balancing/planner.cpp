@@ -91,7 +91,17 @@ std::unique_ptr<Planner> create_planner(const std::string& policy_name, const Pl
 }
 
 TileMap create_initial_map(const PlannerContext& context, const TrialResult& trial) {
-  TileMap map = LayoutSelector(context.application, list_owners(*context.view)).choose_first_layout(trial);
+  const Application& application = context.application;
+  const std::vector<NodeId> owners = list_owners(*context.view);
+  const TilePosition grid = application.get_tile_grid();
+  const double tiles_per_node = static_cast<double>(grid[0] * grid[1] * grid[2]) / static_cast<double>(owners.size());
+  const double compact_remote_share = std::pow(tiles_per_node, -1.0 / std::max(count_dimensions(grid), 1));
+  // A trial misses rare jumps of the cost, which larger blocks would concentrate. So only surveys choose those.
+  const bool prefers_lattice = trial.patch_count > 0 && tiles_per_node > 1 &&
+                               estimate_first_step_seconds(trial, 1, tiles_per_node) <
+                                   estimate_first_step_seconds(trial, compact_remote_share, 1);
+  TileMap map = prefers_lattice ? TileMap(choose_lattice(grid, owners.size(), 1), owners)
+                                : TileMap::create_compact(application, owners);
   const double patch_count = std::max(trial.patch_count, 1.0);
   context.platform.process.log(
       LogLevel::kDebug,

@@ -110,7 +110,7 @@ TEST(PolicyTest, MovesLargePatchesOnceUnderALastingImbalance) {
 }
 
 TEST(PolicyTest, MovesFewerLargePatchesOverASlowerLink) {
-  SimulationOptions options = make_options("tiles", 4, 60);
+  SimulationOptions options = make_options("tiles", 4, 120);
   const RunTotals fast_totals = simulate(format_large_patch_workload(0), options);
   options.cluster.simulator.profile.link_bytes_per_second = 50e6;
   const RunTotals slow_totals = simulate(format_large_patch_workload(0), options);

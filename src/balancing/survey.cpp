@@ -8,6 +8,8 @@ namespace {
 
 /// Encoding, retaining and decoding a patch message, beyond the cost of its bytes.
 constexpr double kRemotePatchMessageSeconds = 3e-6;
+/// Retaining a sent byte until its commit, in memory that is not in the cache, or on the disk.
+constexpr double kRetainedSecondsPerByte = 1e-9;
 /// The runtime's own time, which no task shows: per patch message, and per byte of the halos and of the patch.
 constexpr double kPatchMessageSeconds = 1e-6;
 constexpr double kCopySecondsPerByte = 0.5e-9;
@@ -58,7 +60,9 @@ double compute_remote_share(const SurveyContext& context, const PatchSample& sam
 double estimate_patch_seconds(const SurveyRequest& request, const PatchSample& sample, double remote_share) {
   const auto message_count = static_cast<double>(sample.message_count);
   const double overhead_seconds =
-      kPatchMessageSeconds * (message_count + 1) + kRemotePatchMessageSeconds * remote_share * message_count +
+      kPatchMessageSeconds * (message_count + 1) +
+      remote_share * (kRemotePatchMessageSeconds * message_count +
+                      kRetainedSecondsPerByte * static_cast<double>(sample.halo_bytes)) +
       kCopySecondsPerByte * static_cast<double>(sample.halo_bytes + std::min(sample.size_bytes, kMaxCopiedBytes));
   return request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds}) +
          request.estimate_overhead_seconds(
@@ -77,9 +81,10 @@ double count_exchanges(const PatchSample& sample) {
 /// and the halos, once per exchange.
 double estimate_loan_share(const CostFunction& cost, const PatchSample& sample) {
   const double task_seconds = cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
-  const double loan_seconds = cost.estimate_seconds(
-      {.transferred_bytes = 2 * std::max(count_exchanges(sample), 1.0) * static_cast<double>(sample.size_bytes) +
-                            static_cast<double>(sample.halo_bytes)});
+  const double size_bytes = 2 * std::max(count_exchanges(sample), 1.0) * static_cast<double>(sample.size_bytes) +
+                            static_cast<double>(sample.halo_bytes);
+  const double loan_seconds =
+      cost.estimate_seconds({.task_seconds = kCopySecondsPerByte * size_bytes, .transferred_bytes = size_bytes});
   return loan_seconds < kMaxLoanShare * task_seconds ? loan_seconds / task_seconds : 1;
 }
 
@@ -96,6 +101,13 @@ void estimate_loans(const CostFunction& cost, std::span<const PatchSample> sampl
       survey.marginal_loan_seconds = std::max(share, kMinLoanShare) * survey.task_seconds;
     preceding_seconds += seconds;
   }
+}
+
+/// The next step waits for a moved patch, and so for the work at both ends of its transfer.
+double estimate_move_delay_seconds(const CostFunction& cost, const PatchSample& sample) {
+  const auto size_bytes = static_cast<double>(sample.size_bytes);
+  return kPatchMoveSeconds + estimate_move_seconds(cost, sample.load, sample.size_bytes) +
+         cost.estimate_seconds({.task_seconds = kRetainedSecondsPerByte * size_bytes, .transferred_bytes = size_bytes});
 }
 
 LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSample> samples, const TileMap& map) {
@@ -118,7 +130,7 @@ LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSa
     if (const auto index = indices.find(owner); index != indices.end())
       layout.sampled_seconds[index->second] += static_cast<float>(seconds);
     if (owner == context.self) continue;
-    layout.price_seconds += 2 * estimate_move_seconds(cost, sample.load, sample.size_bytes);
+    layout.price_seconds += 2 * estimate_move_delay_seconds(cost, sample);
     if (!recipients.insert(owner).second) continue;
     layout.price_seconds +=
         cost.estimate_seconds({.message_count = 2, .new_link_count = context.is_connected(owner) ? 0.0 : 1.0});
@@ -154,9 +166,8 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
     if (context.map.find_owner(context.application, sample->id) != context.self)
       tile.patches = {sample->id, sample->id};
     tile.seconds += static_cast<float>(seconds);
-    tile.price_seconds += static_cast<float>(
-        context.request.overhead_factor *
-        (kPatchMoveSeconds + estimate_move_seconds(context.request.cost, sample->load, sample->size_bytes)));
+    tile.price_seconds += static_cast<float>(context.request.overhead_factor *
+                                             estimate_move_delay_seconds(context.request.cost, *sample));
     tile.size_bytes += static_cast<float>(sample->size_bytes);
     tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context.request, *sample, 1) - seconds);
     previous = sample;
@@ -237,8 +248,8 @@ double estimate_first_step_seconds(const TrialResult& trial, double remote_share
   const SurveyRequest request{CostFunction({.cpu_seconds_per_byte = trial.seconds_per_byte / trial.patch_count}, 1)};
   const double loan_share = estimate_loan_share(request.cost, sample);
   const double deviation_seconds =
-      std::max(std::sqrt(trial.squared_deviation / trial.patch_count) - kTrialNoiseShare * task_seconds,
-               kMinDeviationShare * task_seconds);
+      std::sqrt(std::max(trial.squared_deviation / trial.patch_count - std::pow(kTrialNoiseShare * task_seconds, 2),
+                         std::pow(kMinDeviationShare * task_seconds, 2)));
   const double surplus_seconds = kMaxDeviationCount * deviation_seconds / std::sqrt(blocks_per_node);
   double lost_share = blocks_per_node > 1 ? std::max(loan_share, kMinLoanShare) : loan_share + kMinUnlendableShare;
   if (loan_share == 1) {

@@ -15,8 +15,11 @@ namespace {
 /// deviations. The bounds are shares of the mean load.
 constexpr double kToleratedErrorCount = 4;
 constexpr double kMinLoadTolerance = 0.03;
-constexpr double kInitialLoadTolerance = 0.2;
 constexpr double kMaxLoadTolerance = 0.5;
+/// Until it is measured in an epoch that continues a run, whose patches have averaged times.
+constexpr double kInitialPredictionError = 0.05;
+/// Of the tolerance. Noise alone keeps the busiest node this far above the mean.
+constexpr double kNoiseFloorShare = 0.8;
 /// Bounds the effect of a node's measured overhead on its share of the work.
 constexpr double kMaxExcessFactor = 2;
 /// For sampling a patch, which interrupts its run in a shard.
@@ -37,6 +40,7 @@ class TilePlanner final : public Planner {
   explicit TilePlanner(const PlannerContext& context)
       : context_(context), layout_selector_(context.application, list_owners(*context.view)) {
     for (const NodeId owner : list_owners(*context.view)) nodes_.push_back({.id = owner, .imbalanced_step_count = 0});
+    if (context.view->get_base_step() != Step{}) prediction_error_ = kInitialPredictionError;
   }
 
   Plan create_first_plan(const TileMap& map) override {
@@ -189,12 +193,13 @@ class TilePlanner final : public Planner {
     const int dimension_count = std::max(count_dimensions(context_.application.get_tile_grid()), 1);
     const double new_peer_count =
         2 * dimension_count * std::max(1 - (survey.peer_count / node_count + 1) / node_count, 0.0);
-    MoveProblem problem{nodes_,
-                        std::move(survey.tiles),
-                        cost_.estimate_seconds({.new_link_count = new_peer_count}),
-                        new_peer_count * survey.message_seconds / std::max(survey.peer_count, 1.0),
-                        dimension_count,
-                        mean_seconds_ + std::max(get_tolerance() * mean_seconds_, unpredicted_seconds_) / 2};
+    MoveProblem problem{
+        nodes_,
+        std::move(survey.tiles),
+        cost_.estimate_seconds({.new_link_count = new_peer_count}),
+        new_peer_count * survey.message_seconds / std::max(survey.peer_count, 1.0),
+        dimension_count,
+        mean_seconds_ + std::max(kNoiseFloorShare * get_tolerance() * mean_seconds_, unpredicted_seconds_ / 2)};
     if (is_move_required_ && !has_measured_tasks_) {
       for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
     }
@@ -229,8 +234,7 @@ class TilePlanner final : public Planner {
   }
 
   [[nodiscard]] double get_tolerance() const {
-    if (!prediction_error_) return kInitialLoadTolerance;
-    return std::clamp(kToleratedErrorCount * *prediction_error_, kMinLoadTolerance, kMaxLoadTolerance);
+    return std::clamp(kToleratedErrorCount * prediction_error_.value_or(1), kMinLoadTolerance, kMaxLoadTolerance);
   }
 
   [[nodiscard]] double get_max_seconds() const {

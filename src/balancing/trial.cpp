@@ -12,7 +12,7 @@ namespace nudge {
 namespace {
 
 /// A node stops after this time if it has two samples, which show a variation, and otherwise at the timeout.
-constexpr Duration kTrialDuration = std::chrono::milliseconds(10);
+constexpr Duration kTrialDuration = std::chrono::milliseconds(15);
 constexpr Duration kTrialTimeout = std::chrono::milliseconds(50);
 /// The remaining tasks of a patch are extrapolated.
 constexpr Duration kTimePerPatch = std::chrono::milliseconds(2);
@@ -103,7 +103,9 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
   const Duration first_time = run_ready_tasks(application, repetition, true, outputs);
   if (first_time == Duration{}) return std::nullopt;
   execution->prepare_writes();
-  sample.load.add_step(std::min(first_time, run_ready_tasks(application, *execution, true, outputs)) * std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind));
+  sample.load.add_step(
+      std::min(first_time, run_ready_tasks(application, *execution, true, outputs)) *
+      std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind));
   return sample;
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "routing/route_batch.h"
+#include "routing/word_codec.h"
 
 namespace nudge {
 
@@ -12,9 +13,9 @@ namespace nudge {
 struct CompressedBatch {
   static constexpr MessageTraits kTraits{Protocol::kRouting, 2, Lane::kHalo};
   struct Piece {
-    std::optional<Hash128> content_hash;  ///< Set if `data` is a frame of compress_chunk.
-    Buffer data;
-    NUDGE_FIELDS(content_hash, data)
+    std::optional<PackedWords> packed_words;
+    Buffer rest;
+    NUDGE_FIELDS(packed_words, rest)
   };
   std::vector<Piece> pieces;
   NUDGE_FIELDS(pieces)
@@ -40,7 +41,7 @@ struct DecompressedBatch {
   static constexpr MessageTraits kTraits = CompressedBatch::kTraits;
   RouteBatch batch;
 
-  /// Throws Error if a frame is corrupt.
+  /// Throws Error if a piece is inconsistent.
   void serialize(Decoder& decoder);
 };
 

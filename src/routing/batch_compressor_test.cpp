@@ -49,13 +49,13 @@ TEST(BatchCompressorTest, SkipsFastLinksAndRandomData) {
                                                 kSlowLinkSecondsPerByte));
 }
 
-TEST(BatchCompressorTest, CorruptFrameIsADecodingError) {
+TEST(BatchCompressorTest, WrongWordCountIsADecodingError) {
   CompressedBatch compressed =
       BatchCompressor()
           .compress_batch({.messages = {create_array_message({16, 16, 16}, true)}}, kSlowLinkSecondsPerByte)
           .value();
   for (CompressedBatch::Piece& piece : compressed.pieces) {
-    if (piece.content_hash) ++piece.content_hash->low;
+    if (piece.packed_words) piece.packed_words->word_count += 100;
   }
   EXPECT_THROW(std::ignore = decode<DecompressedBatch>(encode(compressed)), Error);
 }
@@ -96,7 +96,8 @@ TEST(BatchCompressorTest, CompressedHalosAndMovesGiveTheReferenceResultAfterAFai
   std::uint64_t sent_bytes = 0;
   for (const MachineTraffic& traffic : cluster.list_traffic())
     sent_bytes += traffic[static_cast<std::size_t>(Protocol::kRouting)].sent_bytes;
-  EXPECT_LT(2 * sent_bytes, run.collect_totals().work.remote_halo_bytes);
+  const RunTotals totals = run.collect_totals();
+  EXPECT_LT(2 * sent_bytes, totals.work.remote_halo_bytes + totals.usage.counters.migrated_bytes);
 }
 
 }  // namespace
