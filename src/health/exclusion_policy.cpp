@@ -4,11 +4,13 @@
 #include <array>
 #include <ranges>
 
-#include "consensus/replicated_state.h"
-
 namespace nudge {
 namespace {
 
+/// For an epoch, and the moves of one node's tiles.
+constexpr double kMinExclusionSeconds = 0.5;
+/// An epoch sends the messages of the uncommitted steps again, at up to this multiple of those steps' overhead.
+constexpr double kReplayFactor = 2;
 constexpr int kMinProbeRoundCount = 8;
 constexpr int kMaxProbeRoundCount = 2048;
 /// A failed round of probes cancels this many passed ones. Healthy machines fail a few.
@@ -18,10 +20,10 @@ constexpr int kBackoffFactor = 4;
 constexpr Duration kBackoffPeriod = std::chrono::minutes(10);
 /// More than computation can be ahead of storage.
 constexpr std::uint64_t kHandoverStepCount = 12;
-/// A handover costs more than an eviction once the median node's idle time beyond this share has reached
-/// kMaxStalledSeconds: after 3 rounds at a standstill, and never while the cluster is a quarter busy.
+/// The median node's idle time beyond this share counts as a stall of a handover.
 constexpr double kStalledIdleFraction = 0.75;
-constexpr double kMaxStalledSeconds = 0.55;
+/// A member is evicted only once that equals a standstill of this long.
+constexpr double kMinEvictionSeconds = 2.2;
 
 }  // namespace
 
@@ -37,7 +39,8 @@ ExclusionPolicy::ExclusionPolicy(const Platform& platform, ControlPlane& control
 
 void ExclusionPolicy::on_view(const ViewPointer& view) {
   degraded_nodes_.clear();
-  if (handover_ && !view->find_rank(handover_->node)) handover_.reset();
+  stalled_seconds_ = 0;
+  replay_end_time_ = platform_.clock.get_time() + from_seconds(estimate_replay_seconds());
   for (const Member& member : view->get_members()) {
     if (member.is_degraded() && !member.is_draining) degraded_nodes_.insert(member.id);
     if (!view_) continue;
@@ -45,7 +48,7 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
       if (std::ranges::count(std::views::values(view_->get_roster().vacancies), member.name) > 0)
         analyzer_.add_rejoined_node(member.id);
     } else if (member.is_degraded() && get_member(member.id).is_active() && member.slow_resource != Resource::kDisk) {
-      handover_ = Handover{member.id};  // Writers replace a slow disk, so that delays none.
+      handover_end_steps_[member.id] = {};  // Writers replace a slow disk, so that delays none.
     }
   }
   view_ = view;
@@ -58,12 +61,32 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
 }
 
 void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples, Step computed_step) {
-  if (!requested_changes_.empty()) return;
-  exclude_suspects(analyzer_.add_round(samples));
+  // The work of a recovery is uneven, and is no sign of a slow node.
+  if (!requested_changes_.empty() || platform_.clock.get_time() < replay_end_time_) return;
+  exclude_suspects(analyzer_.add_round(samples, estimate_exclusion_seconds()));
+  const double seconds = to_seconds(WaitAnalyzer::kRoundDuration);
+  const double task_fraction = analyzer_.get_task_fraction();
+  uncommitted_task_seconds_ += task_fraction * seconds;
+  uncommitted_overhead_seconds_ += std::max(1 - analyzer_.get_idle_fraction() - task_fraction, 0.0) * seconds;
   for (const NodeId node : degraded_nodes_) {
-    if (samples.contains(node)) count_probe_round(node);
+    if (samples.contains(node) && !handover_end_steps_.contains(node)) count_probe_round(node);
   }
-  check_handover(computed_step);
+  check_handovers(samples, computed_step);
+}
+
+double ExclusionPolicy::estimate_replay_seconds() const { return kReplayFactor * uncommitted_overhead_seconds_; }
+
+/// Each recent exclusion of a node that then passed its probes at once raises the price.
+double ExclusionPolicy::estimate_exclusion_seconds() const {
+  const auto needless_count =
+      std::ranges::count_if(std::views::values(exclusions_), [this](const Exclusion& exclusion) {
+        return is_recently_readmitted(exclusion) && exclusion.failed_round_count <= 1;
+      });
+  return static_cast<double>(1 + needless_count) * (kMinExclusionSeconds + estimate_replay_seconds());
+}
+
+bool ExclusionPolicy::is_recently_readmitted(const Exclusion& exclusion) const {
+  return exclusion.readmission_time && platform_.clock.get_time() - *exclusion.readmission_time < kBackoffPeriod;
 }
 
 void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
@@ -83,9 +106,9 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
     }
     platform_.process.log(LogLevel::kWarning, finding + ". Moving its work to the other nodes");
     Exclusion& exclusion = exclusions_[get_member(suspect.node).name];
-    const bool is_repeated =
-        exclusion.readmission_time && platform_.clock.get_time() - *exclusion.readmission_time < kBackoffPeriod;
-    exclusion = {is_repeated ? std::min(kBackoffFactor * exclusion.required_round_count, kMaxProbeRoundCount) : 0};
+    exclusion = {is_recently_readmitted(exclusion)
+                     ? std::min(kBackoffFactor * exclusion.required_round_count, kMaxProbeRoundCount)
+                     : 0};
     request_change(suspect.node, suspect.resource);
   }
 }
@@ -93,6 +116,7 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
 void ExclusionPolicy::count_probe_round(NodeId node) {
   Exclusion& exclusion = exclusions_[get_member(node).name];
   exclusion.required_round_count = std::max(exclusion.required_round_count, kMinProbeRoundCount);
+  if (!analyzer_.has_passed_probes(node)) ++exclusion.failed_round_count;
   exclusion.passed_round_count =
       std::max(exclusion.passed_round_count + (analyzer_.has_passed_probes(node) ? 1 : -kFailedRoundPenalty), 0);
   if (exclusion.passed_round_count < exclusion.required_round_count) return;
@@ -102,16 +126,28 @@ void ExclusionPolicy::count_probe_round(NodeId node) {
   request_change(node, Resource::kNone);
 }
 
-void ExclusionPolicy::check_handover(Step computed_step) {
-  if (!handover_) return;
-  Handover& handover = *handover_;
-  handover.end_step = handover.end_step.value_or(computed_step + kHandoverStepCount);
-  if (computed_step >= *handover.end_step || !degraded_nodes_.contains(handover.node)) return handover_.reset();
+void ExclusionPolicy::check_handovers(const std::map<NodeId, WaitSample>& samples, Step computed_step) {
+  for (auto& [node, end_step] : handover_end_steps_) {
+    if (end_step == Step{}) end_step = computed_step + kHandoverStepCount;
+  }
+  std::erase_if(handover_end_steps_, [&](const auto& entry) {
+    return computed_step >= entry.second || !degraded_nodes_.contains(entry.first);
+  });
   const double seconds =
       (analyzer_.get_idle_fraction() - kStalledIdleFraction) * to_seconds(WaitAnalyzer::kRoundDuration);
-  handover.stalled_seconds = std::max(handover.stalled_seconds + seconds, 0.0);
-  if (handover.stalled_seconds > kMaxStalledSeconds)
-    request_change(handover.node, get_member(handover.node).slow_resource);
+  stalled_seconds_ = std::max(stalled_seconds_ + seconds, 0.0);
+  // After an eviction, all wait while the node's uncommitted steps run again.
+  const double rerun_seconds = uncommitted_task_seconds_ + estimate_replay_seconds();
+  if (stalled_seconds_ / (1 - kStalledIdleFraction) <= std::max(kMinEvictionSeconds, rerun_seconds) || !has_all_copies_)
+    return;
+  // One member at a time. Links come first, because their backlog is the largest, and shows in no sample.
+  for (const Resource resource : {Resource::kLink, Resource::kCpu}) {
+    for (const auto& [node, end_step] : handover_end_steps_) {
+      const bool is_idle = samples.contains(node) && samples.at(node).idle_fraction > kStalledIdleFraction;
+      if (get_member(node).slow_resource == resource && (resource == Resource::kLink || !is_idle))
+        return request_change(node, resource);
+    }
+  }
 }
 
 void ExclusionPolicy::request_change(NodeId node, Resource slow_resource) {

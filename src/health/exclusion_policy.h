@@ -1,6 +1,7 @@
 // On the tree root: excludes the members for which the others wait, and readmits them.
 #pragma once
 
+#include "consensus/replicated_state.h"
 #include "health/wait_analysis.h"
 #include "membership/control_plane.h"
 
@@ -13,6 +14,10 @@ class ExclusionPolicy {
   ExclusionPolicy(const Platform& platform, ControlPlane& control);
 
   void on_view(const ViewPointer& view);
+  /// For a commit or a checkpoint.
+  void on_durable_step() { uncommitted_task_seconds_ = uncommitted_overhead_seconds_ = 0; }
+  /// Of the saved steps. No member is evicted while one of them lacks a copy.
+  void set_min_copies(std::size_t min_copies) { has_all_copies_ = min_copies >= kMinNodeCount; }
   /// `computed_step` is the root's newest step.
   void add_round(const std::map<NodeId, WaitSample>& samples, Step computed_step);
 
@@ -20,18 +25,16 @@ class ExclusionPolicy {
   struct Exclusion {
     int required_round_count = 0;
     int passed_round_count = 0;  ///< Less a penalty for each failed one.
+    int failed_round_count = 0;
     std::optional<TimePoint> readmission_time;
   };
-  /// Of the steps that a member had begun when it was excluded.
-  struct Handover {
-    NodeId node;
-    std::optional<Step> end_step;
-    double stalled_seconds = 0;
-  };
 
+  [[nodiscard]] double estimate_replay_seconds() const;
+  [[nodiscard]] double estimate_exclusion_seconds() const;
+  [[nodiscard]] bool is_recently_readmitted(const Exclusion& exclusion) const;
   void exclude_suspects(const std::vector<Suspect>& suspects);
   void count_probe_round(NodeId node);
-  void check_handover(Step computed_step);
+  void check_handovers(const std::map<NodeId, WaitSample>& samples, Step computed_step);
   void request_change(NodeId node, Resource slow_resource);
   /// Whether enough members and failure domains would be active without `excluded_nodes`.
   [[nodiscard]] bool can_exclude(const std::set<NodeId>& excluded_nodes) const;
@@ -42,9 +45,15 @@ class ExclusionPolicy {
   ViewPointer view_;
   std::set<NodeId> degraded_nodes_;
   WaitAnalyzer analyzer_;
+  double uncommitted_task_seconds_ = 0;           ///< Of the median node.
+  double uncommitted_overhead_seconds_ = 0;       ///< Likewise.
+  TimePoint replay_end_time_;                     ///< Estimated.
   std::map<NodeId, Resource> requested_changes_;  ///< In this epoch.
   std::map<std::string, Exclusion> exclusions_;   ///< By name, which outlasts an eviction.
-  std::optional<Handover> handover_;
+  /// The degraded members that may still have uncommitted steps, with the step by which they have none.
+  std::map<NodeId, Step> handover_end_steps_;
+  bool has_all_copies_ = true;
+  double stalled_seconds_ = 0;            ///< In this epoch.
   std::set<NodeId> indispensable_nodes_;  ///< Slow members that this epoch has logged as such.
   Timer request_timer_;                   ///< The changes of one round share an epoch.
 };

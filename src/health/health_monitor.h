@@ -14,6 +14,7 @@ struct HealthCallbacks {
   std::function<const NodeCounters&()> get_counters;
   /// See Balancer::set_slowness.
   std::function<void(double)> set_slowness;
+  std::function<std::optional<Redundancy>()> get_redundancy;
 };
 
 class HealthMonitor final : public WaitObserver {
@@ -21,6 +22,8 @@ class HealthMonitor final : public WaitObserver {
   HealthMonitor(const Platform& platform, Messenger& messenger, ControlPlane& control, HealthCallbacks callbacks);
 
   void on_view(const ViewPointer& view);
+  /// For a commit or a checkpoint.
+  void on_durable_step() { policy_.on_durable_step(); }
   void on_write(TimePoint start_time, std::uint64_t size_bytes) override {
     meter_.add_disk_write(start_time, size_bytes);
   }

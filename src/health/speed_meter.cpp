@@ -8,11 +8,18 @@ namespace nudge {
 namespace {
 
 constexpr int kComparisonCount = 7;
-/// Healthy processors differ by this much, and tile moves and loans absorb it.
-constexpr double kToleratedSlowdown = 2.3;
-constexpr double kReadmittedSlowdown = 1.8;
+/// Healthy processors differ by up to 2, and tile moves and loans absorb this much.
+constexpr double kToleratedSlowdown = 3;
+constexpr double kReadmittedSlowdown = 2;
 constexpr double kEstimateWeight = 0.2;
 constexpr Duration kMinRequestInterval = std::chrono::seconds(5);
+
+/// Cold caches and interrupts can add this much to any task.
+constexpr Duration kTaskTimeNoise = std::chrono::microseconds(200);
+
+double compute_time_ratio(Duration own_time, Duration peer_time) {
+  return to_seconds(own_time + kTaskTimeNoise) / to_seconds(peer_time + kTaskTimeNoise);
+}
 
 }  // namespace
 
@@ -30,7 +37,7 @@ SpeedMeter::SpeedMeter(const Clock& clock, Messenger& messenger)
 
 void SpeedMeter::add_comparison(NodeId peer, Duration own_time, Duration peer_time) {
   if (std::min(own_time, peer_time) <= Duration::zero()) return;
-  const double ratio = to_seconds(own_time) / to_seconds(peer_time);
+  const double ratio = compute_time_ratio(own_time, peer_time);
   if (is_degraded(peer)) return messenger_.send(peer, Comparison{1 / ratio});
   add_ratio(ratio);
   if (ratio > kToleratedSlowdown) request_audits();
@@ -38,7 +45,7 @@ void SpeedMeter::add_comparison(NodeId peer, Duration own_time, Duration peer_ti
 
 void SpeedMeter::add_estimate(Duration estimated_own_time, Duration peer_time) {
   if (std::min(estimated_own_time, peer_time) <= Duration::zero()) return;
-  const double log_ratio = std::log(to_seconds(estimated_own_time) / to_seconds(peer_time));
+  const double log_ratio = std::log(compute_time_ratio(estimated_own_time, peer_time));
   estimated_log_ratio_ = std::lerp(estimated_log_ratio_, log_ratio, kEstimateWeight);
   if (std::exp(estimated_log_ratio_) > kToleratedSlowdown) request_audits();
 }

@@ -18,10 +18,14 @@ constexpr double kMinDiskExcessFraction = 0.4;
 constexpr double kProbeLimitShare = 0.6;
 /// Every round deducts this from a node's loss.
 constexpr double kToleratedLossFraction = 0.05;
-/// The price of an exclusion: an epoch, and the moves of one node's tiles.
-constexpr double kExclusionSeconds = 0.5;
 /// More than a single stall spans.
 constexpr int kMinSuspectRoundCount = 4;
+/// Slowdowns of a few seconds are common and end by themselves. So for each round that a node has been slow for less
+/// than this many, it must have cost kSecondsPerMissingRound more.
+constexpr int kLastingRoundCount = 7;
+constexpr double kSecondsPerMissingRound = 0.5;
+/// Decays within 3 rounds.
+constexpr double kRejoinedLostSeconds = 0.25;
 /// The share of a node's lost time that a round without a loss keeps.
 constexpr double kLossDecay = 0.75;
 /// A disk that is busy for this share of the time cannot keep up, even if its writers have turned to other replicas.
@@ -38,11 +42,9 @@ void WaitAnalyzer::set_degraded_nodes(std::set<NodeId> nodes) {
   for (const NodeId node : degraded_nodes_) records_.erase(node);
 }
 
-void WaitAnalyzer::add_rejoined_node(NodeId node) {
-  records_[node] = {kExclusionSeconds / 2, kMinSuspectRoundCount - 1};
-}
+void WaitAnalyzer::add_rejoined_node(NodeId node) { records_[node] = {kRejoinedLostSeconds, kLastingRoundCount - 1}; }
 
-std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>& samples) {
+std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>& samples, double price_seconds) {
   update_typical_node(samples);
   excesses_.clear();
   for (const auto& [node, sample] : samples) {
@@ -72,7 +74,9 @@ std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>&
       Excess& sum = record.excess_sums[resource];
       sum = {sum.time_fraction + excess.time_fraction, excess.delay_ratio};
     }
-    if (++record.suspect_round_count >= kMinSuspectRoundCount && record.lost_seconds > kExclusionSeconds)
+    const int missing_round_count = std::max(kLastingRoundCount - ++record.suspect_round_count, 0);
+    if (record.suspect_round_count >= kMinSuspectRoundCount &&
+        record.lost_seconds > price_seconds + kSecondsPerMissingRound * missing_round_count)
       suspects.push_back(create_suspect(node, record));
   }
   std::ranges::stable_sort(suspects, std::greater{}, &Suspect::lost_seconds);
@@ -94,6 +98,7 @@ void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& sampl
       median = compute_median(std::move(values));
   };
   typical_.idle_fraction = compute_median(list_values(&WaitSample::idle_fraction));
+  typical_.task_fraction = compute_median(list_values(&WaitSample::task_fraction));
   typical_.delays[Resource::kCpu] = compute_median(list_values([](const auto& sample) { return sample.cpu.delay; }));
   typical_.units_per_second[Resource::kCpu] = 0;
   update_median(typical_.received_units_per_second, &WaitSample::received_units_per_second);

@@ -27,12 +27,13 @@ class WaitAnalyzer {
   /// It may have been evicted for being slow, so one costly round right after its return suffices.
   void add_rejoined_node(NodeId node);
 
-  /// Returns the active members that have by now cost more than their exclusion would, the most costly first.
-  [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples);
+  /// Returns the active members that have by now cost more than `price_seconds`, the most costly first.
+  [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples, double price_seconds);
   /// Whether the delays of a degraded member in the last round would be clearly harmless under the typical load.
   [[nodiscard]] bool has_passed_probes(NodeId node) const { return !excesses_.contains(node); }
-  /// The median of the last round.
+  /// The medians of the last round.
   [[nodiscard]] double get_idle_fraction() const { return typical_.idle_fraction; }
+  [[nodiscard]] double get_task_fraction() const { return typical_.task_fraction; }
 
  private:
   /// Medians over the active members.
@@ -40,6 +41,7 @@ class WaitAnalyzer {
     std::map<Resource, double> delays;
     std::map<Resource, double> units_per_second;
     double idle_fraction = 0;
+    double task_fraction = 0;
     double received_units_per_second = 0;
   };
   /// The part of a Wait that a typical node would not have caused.

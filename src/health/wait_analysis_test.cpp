@@ -32,10 +32,11 @@ class WaitAnalyzerTest : public testing::Test {
   }
 
   /// Returns the suspects of all these rounds.
-  std::map<NodeId, Resource> add_rounds(int round_count) {
+  std::map<NodeId, Resource> add_rounds(int round_count, double price_seconds = 0.5) {
     std::map<NodeId, Resource> resources;
     for (int round = 0; round < round_count; ++round) {
-      for (const Suspect& suspect : analyzer_.add_round(samples_)) resources[suspect.node] = suspect.resource;
+      for (const Suspect& suspect : analyzer_.add_round(samples_, price_seconds))
+        resources[suspect.node] = suspect.resource;
     }
     return resources;
   }
@@ -57,7 +58,13 @@ TEST_F(WaitAnalyzerTest, LastingStallsExcludeANodeButIsolatedOnesDoNot) {
     EXPECT_THAT(add_rounds(12), IsEmpty());
   }
   stall_cpu(6);
-  EXPECT_THAT(add_rounds(4), ElementsAre(Pair(kSlowNode, Resource::kCpu)));
+  EXPECT_THAT(add_rounds(6), ElementsAre(Pair(kSlowNode, Resource::kCpu)));
+}
+
+TEST_F(WaitAnalyzerTest, NodeIsExcludedOnlyOnceItHasCostThePrice) {
+  stall_cpu(2);
+  EXPECT_THAT(add_rounds(20, 10), IsEmpty());
+  EXPECT_THAT(add_rounds(5, 10), ElementsAre(Pair(kSlowNode, Resource::kCpu)));
 }
 
 TEST_F(WaitAnalyzerTest, SlowCpuThatIsAsIdleAsTheOthersKeepsItsWork) {
@@ -71,7 +78,7 @@ TEST_F(WaitAnalyzerTest, TreeParentIsNotChargedForItsTraffic) {
   samples_[kSlowNode].received_units_per_second = 300;
   EXPECT_THAT(add_rounds(50), IsEmpty());
   samples_[kSlowNode].received_units_per_second = 100;
-  EXPECT_THAT(add_rounds(4), ElementsAre(Pair(kSlowNode, Resource::kCpu)));
+  EXPECT_THAT(add_rounds(6), ElementsAre(Pair(kSlowNode, Resource::kCpu)));
 }
 
 TEST_F(WaitAnalyzerTest, PacketLossOnAnotherLinkInEachRoundIsChargedToTheirCommonEnd) {
@@ -93,7 +100,7 @@ TEST_F(WaitAnalyzerTest, SlowDiskCountsOnlyIfAWriterWaitsForStorage) {
   samples_[kSlowNode].disk = {0.02F, 0.7F};
   EXPECT_THAT(add_rounds(50), IsEmpty());
   samples_[NodeId{20}].storage_idle_fraction = 0.4F;
-  EXPECT_THAT(add_rounds(4), ElementsAre(Pair(kSlowNode, Resource::kDisk)));
+  EXPECT_THAT(add_rounds(6), ElementsAre(Pair(kSlowNode, Resource::kDisk)));
 }
 
 TEST_F(WaitAnalyzerTest, ProbesFailAtADelayThatWouldNotExclude) {

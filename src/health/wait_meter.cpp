@@ -45,7 +45,7 @@ MessageTimes WaitMeter::create_message_times(NodeId destination) {
 }
 
 void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) {
-  if (!view_ || !view_->find_rank(source)) return;
+  if (times.send_time == Duration::zero() || !view_ || !view_->find_rank(source)) return;
   const TimePoint now = platform_.clock.get_time();
   const Duration clock_difference = now.time_since_epoch() - times.send_time;
   Peer& peer = peers_[source];
