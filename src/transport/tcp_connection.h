@@ -55,6 +55,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   [[nodiscard]] Duration measure_stall(TimePoint now);
 
   [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
+  [[nodiscard]] bool is_private() const { return is_private_; }
   [[nodiscard]] bool is_closing() const { return state_ == State::kClosing; }
   [[nodiscard]] bool has_output() const { return writer_.has_messages() || get_unsent_bytes() > 0; }
   [[nodiscard]] bool has_urgent_messages() const { return writer_.has_urgent_messages(); }

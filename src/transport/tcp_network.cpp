@@ -31,6 +31,7 @@ class Link final : public TcpConnection {
   std::uint64_t enqueued_bytes = 0;
   bool needs_connect = false;
   bool has_opened = false;
+  bool has_tried_unix_socket = false;
   bool is_scheduled = false;
   bool is_removed = false;
   std::list<std::shared_ptr<Link>>::iterator position;
@@ -238,9 +239,21 @@ class LinkTable final : public TcpNetwork {
 
   void remove_unauthenticated_link(Link& link) { std::erase(unauthenticated_links_, &link); }
 
+  /// A link on one host uses TCP if it was opened while the peer was starting, or to another of its names.
+  [[nodiscard]] bool can_become_local(Link& link) const {
+    if (!context_.uses_unix_sockets || link.is_private() || link.has_tried_unix_socket || link.peer == context_.self ||
+        links_by_peer_.at(link.peer).front() != &link) {
+      return false;
+    }
+    const std::optional<Address> address = handler_->find_address(link.peer);
+    link.has_tried_unix_socket = address.has_value();
+    return address && connect_unix_socket(context_.io_context, *address);
+  }
+
   /// Only the end that connected closes a link, and a client never does, because its peer could not reopen it.
-  [[nodiscard]] bool should_close(const Link& link, TimePoint now) const {
+  [[nodiscard]] bool should_close(Link& link, TimePoint now) const {
     if (listeners_.empty() || link.address.empty() || !link.is_open() || link.has_output()) return false;
+    if (can_become_local(link)) return true;
     if (now - link.get_activity_time() >= context_.limits.idle_timeout && !is_persistent(link.peer)) return true;
     // With one connection for both directions, TCP acknowledgements travel with the data.
     return link.peer < context_.self && std::ranges::any_of(links_by_peer_.at(link.peer), [](const Link* other) {

@@ -162,6 +162,20 @@ TEST(TcpNetwork, UnixLinkDeliversBeyondItsSharedMemoryAndMessagesOutliveTheSende
   }
 }
 
+TEST(TcpNetwork, LinkToAnotherNameOfALocalPeerIsReplacedByAUnixLink) {
+  std::array options{create_options(1, {.check_interval = 1ms}), create_options(2)};
+  for (TcpNetworkOptions& entry : options) entry.uses_unix_sockets = true;
+  EndpointPair pair(options[0], options[1]);
+  const Address& address = pair.second.network->get_listen_address();
+  pair.first.send_to_address("localhost" + address.substr(address.rfind(':')), 0);
+  ASSERT_TRUE(pair.second.wait_for_messages(1));
+  EXPECT_TRUE(pair.first.wait_until([&] {
+    pair.first.network->send(pair.second.id, Lane::kHalo, 0, {create_payload(8192)});
+    std::ifstream maps("/proc/self/maps");
+    return std::string(std::istreambuf_iterator<char>(maps), {}).find("memfd:nudge-link") != std::string::npos;
+  }));
+}
+
 TEST(TcpNetwork, UnixLinkNeedsTheSecret) {
   TcpNetworkOptions options = create_unix_options(2);
   options.secret = "another secret";
