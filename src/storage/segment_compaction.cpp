@@ -84,11 +84,12 @@ class SegmentCompaction : public std::enable_shared_from_this<SegmentCompaction>
       has_failed_ |= !is_intact && !skips_corrupt_records_;
       if (!is_intact) continue;
       for (const ChunkExtent& chunk : stored.chunks) copied_offsets_.insert(chunk.offset);
-      PatchRecord record{step_, stored.patch, stored.token, stored.descriptor, stored.block_sizes, {}, stored.hash};
+      PatchRecord& record = records.emplace_back(PatchRecord{step_});
+      stored.copy_to(record);
       // With the offset as the serial, the chunks that the source shares stay shared.
-      for (const ChunkExtent& chunk : stored.chunks)
-        record.chunks.push_back({chunk.hash, data_by_offset_[chunk.offset], chunk.offset, chunk.is_compressed});
-      records.push_back(std::move(record));
+      std::ranges::transform(stored.chunks, record.chunks.begin(), [this](const ChunkExtent& chunk) {
+        return Chunk{chunk.hash, data_by_offset_[chunk.offset], chunk.offset, chunk.is_compressed};
+      });
     }
     data_by_offset_.clear();
     if (has_failed_) return continue_copy();

@@ -89,11 +89,7 @@ bool has_valid_extents(const BatchMetadata& metadata, const BatchLocation& locat
 bool has_valid_record_hashes(const BatchMetadata& metadata) {
   PatchRecord record;  // Reused, with its allocations.
   return std::ranges::all_of(metadata.records, [&](const StoredRecord& stored) {
-    record.patch = stored.patch;
-    record.descriptor = stored.descriptor;
-    record.block_sizes = stored.block_sizes;
-    record.chunks.clear();
-    for (const ChunkExtent& chunk : stored.chunks) record.chunks.push_back({chunk.hash});
+    stored.copy_to(record);
     return compute_patch_hash(record) == stored.hash;
   });
 }
@@ -117,6 +113,17 @@ void ChunkExtent::load(Decoder& decoder) {
   decoder(hash, offset, size_bytes);
   is_compressed = (size_bytes & kCompressedSizeBit) != 0;
   size_bytes &= ~kCompressedSizeBit;
+}
+
+void StoredRecord::copy_to(PatchRecord& record) const {
+  record.patch = patch;
+  record.token = token;
+  record.hash = hash;
+  record.descriptor = descriptor;
+  record.block_sizes.assign(block_sizes.begin(), block_sizes.end());
+  record.chunks.clear();
+  record.chunks.reserve(chunks.size());
+  for (const ChunkExtent& chunk : chunks) record.chunks.push_back({chunk.hash});
 }
 
 std::string format_segment_name(const SegmentId& segment) {
@@ -186,7 +193,11 @@ std::vector<EncodedBatch> SegmentEncoder::encode_records(const std::vector<Patch
   std::vector<EncodedBatch> batches;
   for (const PatchRecord& record : records) {
     header_.location.step = record.step;
-    StoredRecord stored{record.patch, record.token, record.hash, record.descriptor, record.block_sizes};
+    StoredRecord stored{record.patch,
+                        record.token,
+                        record.hash,
+                        record.descriptor,
+                        {record.block_sizes.begin(), record.block_sizes.end()}};
     stored.chunks.reserve(record.chunks.size());
     for (const Chunk& chunk : record.chunks) {
       if (header_.location.data_bytes >= kBatchTargetBytes + kChunkSizeBytes) batches.push_back(finish_batch());

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/patch_record.h"
+#include "base/small_vector.h"
 
 namespace nudge {
 
@@ -77,8 +78,11 @@ struct StoredRecord {
   Token token;
   Hash128 hash;
   Buffer descriptor;
-  std::vector<std::uint64_t> block_sizes;
-  std::vector<ChunkExtent> chunks;
+  SmallVector<std::uint64_t, 4> block_sizes;
+  SmallVector<ChunkExtent, 2> chunks;
+
+  /// Sets all of `record` but its step, and reuses its allocations. Its chunks have no data.
+  void copy_to(PatchRecord& record) const;
   NUDGE_FIELDS(patch, token, hash, descriptor, block_sizes, chunks)
 };
 

@@ -9,13 +9,6 @@
 namespace nudge {
 namespace {
 
-PatchRecord create_record_without_data(Step step, const StoredRecord& stored) {
-  PatchRecord record{step, stored.patch, stored.token, stored.descriptor, stored.block_sizes, {}, stored.hash};
-  record.chunks.reserve(stored.chunks.size());
-  for (const ChunkExtent& chunk : stored.chunks) record.chunks.push_back({chunk.hash});
-  return record;
-}
-
 /// As split_into_runs, for the chunks of `blocks`.
 std::vector<std::span<const ChunkExtent>> select_runs(const StoredRecord& record, const std::vector<BlockId>& blocks) {
   if (blocks.empty()) return split_into_runs(record.chunks);
@@ -166,7 +159,8 @@ void StepCatalog::read_entry(std::size_t index, PatchId patch, RecordCallback ca
                              const std::vector<BlockId>& blocks) const {
   if (index == entries_.size() || entries_[index].record.patch != patch) return callback(std::nullopt);
   const Entry& entry = entries_[index];
-  const auto record = std::make_shared<PatchRecord>(create_record_without_data(step_, entry.record));
+  const auto record = std::make_shared<PatchRecord>(PatchRecord{step_});
+  entry.record.copy_to(*record);
   const auto runs = select_runs(entry.record, blocks);
   std::ptrdiff_t chunk_count = 0;
   for (const std::span<const ChunkExtent> run : runs) chunk_count += std::ssize(run);
