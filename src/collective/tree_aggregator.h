@@ -34,9 +34,10 @@ class TreeAggregator {
   };
 
   /// `tree` is this node's position in the current view, and must stay valid. Pass `clock` if members without patches
-  /// do not report: the root then gets every update, and the other nodes wait for at most kSourceTimeout of silence.
-  TreeAggregator(Messenger& messenger, const TreePosition& tree, Callbacks callbacks, Clock* clock = nullptr)
-      : messenger_(messenger), tree_(tree), callbacks_(std::move(callbacks)), clock_(clock) {
+  /// do not report: the root then gets every update, and the other nodes wait for at most `timeout` of silence.
+  TreeAggregator(Messenger& messenger, const TreePosition& tree, Callbacks callbacks, Clock* clock = nullptr,
+                 Duration timeout = std::chrono::milliseconds(20))
+      : messenger_(messenger), tree_(tree), callbacks_(std::move(callbacks)), clock_(clock), timeout_(timeout) {
     if (clock != nullptr) timer_.emplace(*clock, [this] { forward_reports(); });
     messenger.subscribe<Message>([this](NodeId child, Message message) {
       for (auto& [key, report] : message.reports) {
@@ -104,8 +105,6 @@ class TreeAggregator {
   }
 
  private:
-  static constexpr Duration kSourceTimeout = std::chrono::milliseconds(20);
-
   struct Message {
     static constexpr MessageTraits kTraits = kReportTraits;
     std::vector<std::pair<Key, Report>> reports;
@@ -122,7 +121,7 @@ class TreeAggregator {
     Round& round = rounds_[key];
     round.reports.insert_or_assign(source, std::move(report));
     round.has_changed = true;
-    if (timer_) round.timeout_time = clock_->get_time() + kSourceTimeout;
+    if (timer_) round.timeout_time = clock_->get_time() + timeout_;
   }
 
   [[nodiscard]] std::optional<NodeId> find_awaited_source(const Round& round) const {
@@ -145,6 +144,7 @@ class TreeAggregator {
   const TreePosition& tree_;
   Callbacks callbacks_;
   Clock* clock_;
+  Duration timeout_;
   std::optional<Timer> timer_;
   std::map<Key, Round> rounds_;
   std::set<NodeId> silent_sources_;

@@ -3,6 +3,9 @@
 namespace nudge {
 namespace {
 
+/// On slow links the children's copies end far apart, and each partial report costs every ancestor a message.
+constexpr Duration kChildReportTimeout = std::chrono::milliseconds(100);
+
 bool is_report_complete(const StepReport& total) {
   return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reductions;
 }
@@ -32,7 +35,7 @@ CommitReporter::CommitReporter(StorageContext& context, std::function<void(const
       reports_(context.messenger, context.tree,
                {.on_root_update = std::bind_front(&CommitReporter::validate_step, this),
                 .accept_report = std::bind_front(&CommitReporter::accept_report, this)},
-               &context.platform.clock) {}
+               &context.platform.clock, kChildReportTimeout) {}
 
 void CommitReporter::on_view() {
   reports_.on_view();
