@@ -73,7 +73,6 @@ Job* Dispatcher::acquire_job(std::size_t worker_index) {
   if (was_idle == (job != nullptr)) set_idle_cause(worker, was_idle ? nullptr : find_idle_cause());
 
   engine_.flush_messages(idle_worker_count_ > 0, job == &worker.visits && !worker.visits.may_compute());
-  context_.storage.set_idle(idle_worker_count_ > 0);
   notify_lender(worker_index);
   if (job == nullptr) return nullptr;
 

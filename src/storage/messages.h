@@ -37,9 +37,6 @@ enum class StorageMessage : std::uint8_t {
   kListingWaveReply,
   kLookupRequest,
   kLookupReply,
-  kBatchFragment,
-  kIdleProbe,
-  kIdleReply,
   kScrubWave,
   kScrubWaveReply,
 };
@@ -70,13 +67,6 @@ struct AppendBatches {
   bool is_repair = false;
   ByteString batches;  ///< Concatenated, and the last field, so that the transport delivers them page-aligned.
   NUDGE_FIELDS(is_repair, batches)
-};
-
-/// Whole pages that precede the bytes of the writer's next AppendBatches, other than one of repair.
-struct BatchFragment {
-  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kBatchFragment, Lane::kBulk);
-  ByteString bytes;
-  NUDGE_FIELDS(bytes)
 };
 
 struct AppendReply {

@@ -48,7 +48,6 @@ RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_pro
       on_modified_record_(std::move(on_modified_record)),
       selector_(context, [this] { handle_writable_disk(); }),
       fetcher_(context),
-      copy_scheduler_(context, std::bind_front(&RecordWriter::flush_early, this)),
       progress_timer_(context.platform.clock, [this] { check_progress(); }) {
   context.messenger.subscribe<AppendReply>(
       [this](NodeId source, const AppendReply& reply) { handle_reply(source, reply); });
@@ -57,7 +56,6 @@ RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_pro
 void RecordWriter::on_view() {
   pause_reason_.clear();
   fetcher_.cancel_fetch();
-  copy_scheduler_.on_view();
   selector_.on_view();
   on_commit();
   // A degraded writer has only a few steps left, which are not worth sending its records again.
@@ -122,7 +120,6 @@ void RecordWriter::add_record(PatchRecord record) {
 }
 
 void RecordWriter::flush_records(Step step) {
-  copy_scheduler_.send_held_batches();
   // Between steps few records are being built, so a new chunk generation reaches nearly all of the next ones.
   const bool ends_segment = is_closing_due(rolling_segment_);
   for (auto& [group_step, group] : groups_) {
@@ -131,15 +128,6 @@ void RecordWriter::flush_records(Step step) {
   send_flushed_groups();
   if (ends_segment && rolling_segment_) close_segment(rolling_segment_);
   if (is_closing_due(periodic_segment_)) close_segment(periodic_segment_);
-}
-
-void RecordWriter::flush_early(std::uint64_t min_bytes) {
-  const auto entry = std::ranges::find(groups_, false, [](const auto& other) { return other.second.is_flushed; });
-  if (entry == groups_.end() || entry->second.data_bytes < min_bytes) return;
-  // Due batches that wait for their window must not be held.
-  if (std::ranges::any_of(segments_, [](const auto& other) { return other.second->has_unsent_batches(); })) return;
-  entry->second.is_flushed = true;
-  send_flushed_groups();
 }
 
 bool RecordWriter::is_closing_due(const SegmentPointer& segment) const {
@@ -208,7 +196,7 @@ RecordWriter::SegmentPointer RecordWriter::open_segment(Step step) {
   const std::optional<ReplicaNodes> replicas = selector_.select_replicas();
   if (!replicas) return nullptr;
   const SegmentId id{context_.messenger.get_self(), ++last_sequence_ | (is_checkpoint ? kCheckpointSequenceBit : 0)};
-  segment = std::make_shared<ReplicatedSegment>(context_, copy_scheduler_, id, *replicas);
+  segment = std::make_shared<ReplicatedSegment>(context_, id, *replicas);
   segments_.emplace(last_sequence_, segment);
   return segment;
 }

@@ -22,7 +22,6 @@ class RecordWriter {
   void add_record(PatchRecord record);
   /// Sends the buffered records of the steps up to `step`.
   void flush_records(Step step);
-  void set_idle(bool is_idle) { copy_scheduler_.set_idle(is_idle); }
 
   /// Nothing until all added records of `step` are synced on 3 members. Then the fewest failure domains of any of them.
   [[nodiscard]] std::optional<std::uint32_t> count_synced_domains(Step step) const;
@@ -46,8 +45,6 @@ class RecordWriter {
   };
 
   [[nodiscard]] std::uint64_t get_worker_count() const { return context_.platform.executor.get_worker_count(); }
-  /// Flushes the oldest unflushed group, if that has `min_bytes`.
-  void flush_early(std::uint64_t min_bytes);
   void send_flushed_groups();
   void append_flushed_groups();
   /// Null if too few disks are writable.
@@ -78,7 +75,6 @@ class RecordWriter {
   ModifiedRecordHandler on_modified_record_;
   ReplicaSelector selector_;
   ChunkFetcher fetcher_;
-  CopyScheduler copy_scheduler_;
   std::multimap<Step, RecordGroup> groups_;  ///< Only the last group of a step can be unflushed.
   std::uint64_t held_bytes_ = 0;             ///< The data_bytes of all groups.
   /// By sequence: the open segments, and those with the last committed step or a later one.

@@ -23,12 +23,7 @@ ReplicaStore::ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandl
     if (is_segment_name(file.name)) index_file(file);
   }
   context.messenger.subscribe<AppendBatches>([this](NodeId source, const AppendBatches& message) {
-    BufferChain batches = message.is_repair ? BufferChain() : std::exchange(fragments_[source], {});
-    std::ranges::copy(message.batches.pieces, std::back_inserter(batches));
-    append_batches({source, message.is_repair}, batches);
-  });
-  context.messenger.subscribe<BatchFragment>([this](NodeId source, BatchFragment fragment) {
-    std::ranges::move(fragment.bytes.pieces, std::back_inserter(fragments_[source]));
+    append_batches({source, message.is_repair}, message.batches.pieces);
   });
   context.messenger.subscribe<ProbeDisk>(
       [this](NodeId source, ProbeDisk probe) { probe_disk(source, probe.size_bytes); });

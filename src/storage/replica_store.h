@@ -19,8 +19,6 @@ class ReplicaStore {
   /// Indexes the segment files. `on_corruption` is called when a read finds a segment corrupt.
   ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandler on_corruption);
 
-  void on_view() { fragments_.clear(); }
-
   [[nodiscard]] const std::map<SegmentId, SegmentIndex>& get_segments() const { return segments_; }
   /// Null if this disk has no batch of it.
   [[nodiscard]] const SegmentIndex* find_segment(const SegmentId& id) const;
@@ -72,7 +70,6 @@ class ReplicaStore {
   StepCatalog::CorruptionHandler on_corruption_;
   std::map<SegmentId, SegmentIndex> segments_;
   std::map<std::pair<SegmentId, std::uint64_t>, std::vector<Requester>> unfinished_appends_;  ///< By batch offset.
-  std::map<NodeId, BufferChain> fragments_;                                                   ///< By writer.
   std::uint64_t unfinished_bytes_ = 0;
   /// A copy under repair may hold only dropped steps so far, and is not deleted before this time.
   std::map<SegmentId, TimePoint> repair_deadlines_;

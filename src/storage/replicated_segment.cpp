@@ -43,10 +43,8 @@ std::uint64_t choose_target_bytes(const SegmentId& id) {
 
 }  // namespace
 
-ReplicatedSegment::ReplicatedSegment(StorageContext& context, CopyScheduler& copy_scheduler, const SegmentId& id,
-                                     const ReplicaNodes& replicas)
+ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& id, const ReplicaNodes& replicas)
     : context_(context),
-      copy_scheduler_(copy_scheduler),
       replicas_(replicas),
       domain_count_(count_failure_domains(*context.view, list_member_ranks(*context.view, replicas))),
       encoder_(id, find_replica_disks(context, replicas)) {}
@@ -74,15 +72,14 @@ void ReplicatedSegment::send_batches() {
 }
 
 void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
-  BufferChain bytes;
+  AppendBatches message;
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= offset) continue;
     if (batch.end_offset > sent_offset_) return;
     batch.send_time = context_.platform.clock.get_time();
-    std::ranges::copy(batch.bytes, std::back_inserter(bytes));
+    std::ranges::copy(batch.bytes, std::back_inserter(message.batches.pieces));
     if (batch.end_offset - offset < kMessageTargetBytes && batch.end_offset < sent_offset_) continue;
-    for (const NodeId replica : destinations) copy_scheduler_.add_batches(replica, bytes);
-    bytes.clear();
+    context_.messenger.send_to_all(destinations, std::exchange(message, {}));
     offset = batch.end_offset;
   }
 }

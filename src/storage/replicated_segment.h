@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "storage/copy_scheduler.h"
+#include "storage/messages.h"
 #include "storage/replica_selector.h"
 
 namespace nudge {
@@ -12,8 +12,7 @@ namespace nudge {
 class ReplicatedSegment {
  public:
   /// `replicas` are members.
-  ReplicatedSegment(StorageContext& context, CopyScheduler& copy_scheduler, const SegmentId& id,
-                    const ReplicaNodes& replicas);
+  ReplicatedSegment(StorageContext& context, const SegmentId& id, const ReplicaNodes& replicas);
 
   /// See SegmentEncoder::encode_records.
   void append_records(const std::vector<PatchRecord>& records);
@@ -33,7 +32,6 @@ class ReplicatedSegment {
   /// True once it is amortized and has its target size.
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
-  [[nodiscard]] bool has_unsent_batches() const { return !is_abandoned_ && sent_offset_ < encoder_.get_end_offset(); }
   /// Everything before it is synced on all replicas.
   [[nodiscard]] std::uint64_t get_synced_offset() const { return synced_offset_; }
   [[nodiscard]] Step get_last_step() const { return last_step_; }
@@ -54,7 +52,6 @@ class ReplicatedSegment {
   void send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations);
 
   StorageContext& context_;
-  CopyScheduler& copy_scheduler_;
   ReplicaNodes replicas_;
   std::uint32_t domain_count_;  ///< The failure domains of replicas_.
   SegmentEncoder encoder_;

@@ -55,7 +55,6 @@ class NodeStorage final : public Storage {
     context_.stored_steps = {context_.control.get_settings(), max_checkpoint_interval_};
     pruner_.on_view();
     update_retention();
-    store_.on_view();
     writer_.on_view();
     progress_timer_.start_unless_pending({});
     reporter_.on_view();
@@ -111,7 +110,6 @@ class NodeStorage final : public Storage {
     flush_scheduler_.finish_step(step, is_congested_);
   }
 
-  void set_idle(bool is_idle) override { writer_.set_idle(is_idle); }
   [[nodiscard]] std::uint64_t get_chunk_generation() const override { return writer_.get_chunk_generation(); }
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
 

@@ -97,8 +97,6 @@ class Storage {
   /// are the step's persistent results: the step is not proposed before some node has passed them.
   virtual void finish_step(Step step, const FinishedWork& work,
                            std::optional<std::vector<ReductionResult>> reductions) = 0;
-  /// While a worker is idle, records are sent before their step is finished.
-  virtual void set_idle(bool is_idle) = 0;
   /// When this changes, the next record of every patch must carry all of its chunks. May be called by any thread.
   [[nodiscard]] virtual std::uint64_t get_chunk_generation() const = 0;
   /// True while too many bytes are unreplicated. Only the oldest uncommitted step is then computed.

@@ -107,8 +107,8 @@ class StorageCluster::TestNode final : public ControlPlane {
 };
 
 StorageCluster::StorageCluster(std::size_t node_count, const PatchLayout& layout, const RunSettings& settings,
-                               bool has_archive, const HardwareProfile& profile)
-    : node_count_(node_count), layout_(layout), is_draining_(node_count), simulator_({.profile = profile}) {
+                               bool has_archive)
+    : node_count_(node_count), layout_(layout), is_draining_(node_count) {
   log_.settings.keep_last = settings.keep_last;
   log_.settings.keep_every = settings.keep_every;
   for (std::size_t index = 0; index < node_count; ++index) {

@@ -34,7 +34,7 @@ struct PatchLayout {
 class StorageCluster {
  public:
   explicit StorageCluster(std::size_t node_count, const PatchLayout& layout = {}, const RunSettings& settings = {},
-                          bool has_archive = false, const HardwareProfile& profile = {});
+                          bool has_archive = false);
 
   /// With the running nodes as members. Node 0 is the root while it runs.
   void start_epoch();
