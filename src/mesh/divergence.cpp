@@ -59,7 +59,7 @@ NUDGE_VECTOR_LOOPS void apply_arrays(const DivergenceArrays& arrays) {
 
 }  // namespace
 
-void Divergence::apply_fluxes(const Box& box, const InputView& input, const FluxViews& fluxes) const {
+void Divergence::apply_fluxes(const Box& box, const FluxViews& fluxes) const {
   const Point& size = geometry.cell_size;
   thread_local std::vector<double> factors;
   if (field.volume_weight) {

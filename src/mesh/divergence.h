@@ -12,14 +12,15 @@ using FluxViews = std::array<InputView, 3>;
 
 /// The arrays and factors of one task.
 struct Divergence {
-  /// Sets `box` of the output. `input` and `fluxes` need to cover only that.
-  void apply_fluxes(const Box& box, const InputView& input, const FluxViews& fluxes) const;
+  /// Sets `box` of the output. `fluxes` need to cover only that.
+  void apply_fluxes(const Box& box, const FluxViews& fluxes) const;
 
   const FieldSpec& field;
   const PatchGeometry& geometry;
   double dt = 0;
   double weight = 1;
   InputView state;
+  InputView input;
   OutputView output;
 };
 

@@ -6,7 +6,6 @@
 #include "mesh/flux_correction.h"
 #include "mesh/index_check.h"
 #include "mesh/kernel_operation.h"
-#include "mesh/tile_inputs.h"
 
 namespace nudge::mesh {
 namespace {
@@ -37,6 +36,28 @@ std::span<const Box> list_tiles(std::span<const Box> boxes, const Index& shape) 
     }
   }
   return tiles;
+}
+
+/// A flux function is bound by arithmetic, so its loops over `tile` prefetch what `divergence` accesses after them.
+void prefetch_in_loops(const Divergence& divergence, const Box& tile) {
+  thread_local std::vector<const std::byte*> segments;
+  segments.clear();
+  const auto add_segments = [&](const auto& view) {
+    for (int component = 0; component < view.component_count; ++component) {
+      for (Index first = tile.lower; first[2] < tile.upper[2]; ++first[2]) {
+        const ConstBytes plane =
+            as_bytes(std::span(view.get_address(first, component), view.strides[1] * tile.get_extent(1)));
+        for (std::size_t offset = 0; offset < plane.size(); offset += detail::PrefetchQueue::kSegmentBytes) {
+          segments.push_back(&plane[offset]);
+        }
+      }
+    }
+  };
+  if (divergence.state.origin != divergence.input.origin) add_segments(divergence.state);
+  add_segments(divergence.output);
+  const int row_count = divergence.field.dimension_count * tile.get_extent(1) * tile.get_extent(2);
+  detail::prefetch_queue = {segments.data(), segments.data() + segments.size(),
+                            static_cast<int>((segments.size() + row_count - 1) / row_count)};
 }
 
 /// The layout of the block that holds the time-integrated fluxes through the corrected faces of a patch.
@@ -132,32 +153,20 @@ class FluxUpdate final : public KernelOperation {
 
   void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
     const FieldSpec& field = stage.program.fields[output_.index];
-    const Divergence divergence{field,   region.get_geometry(), get_step_length(region) * region.get_step_fraction(),
-                                weight_, region.read(state_),   region.write(output_)};
-    const std::span<const Box> tiles = list_tiles(region.get_boxes(), tile_shape_);
+    const Divergence divergence{field,
+                                region.get_geometry(),
+                                get_step_length(region) * region.get_step_fraction(),
+                                weight_,
+                                region.read(state_),
+                                region.read(input_),
+                                region.write(output_)};
     const bool is_boundary_task = region.get_task_index() == 0;
-    const bool copies_tiles =
-        is_boundary_task && tile_shape_ != field.owned_box.upper && TileInputs::supports_stage(stage);
-    thread_local TileInputs inputs;
-    if (copies_tiles) {
-      inputs.begin_task(stage, task, get_exchange(stage), tile_shape_);
-    } else if (is_boundary_task) {
-      region.set_padded_views(get_exchange(stage).receive_halos(task));
-    }
     const BoundaryFluxLayout layout = get_boundary_layout(stage);
-    for (const Box& tile : tiles) {
-      if (copies_tiles) region.set_padded_views(inputs.copy_tile(tile));
-      // The flux function is bound by arithmetic, so the memory that is needed after it can arrive meanwhile.
-      thread_local PrefetchList prefetches;
-      prefetches.clear();
-      if (state_ != input_) prefetches.add_values(field, divergence.state, tile);
-      prefetches.add_values(field, make_input_view(divergence.output), tile);
-      if (copies_tiles && &tile != &tiles.back()) inputs.add_prefetches(*(&tile + 1), prefetches);
-      prefetches.start_prefetching(field.dimension_count * tile.get_extent(1) * tile.get_extent(2));
-
+    for (const Box& tile : list_tiles(region.get_boxes(), tile_shape_)) {
+      prefetch_in_loops(divergence, tile);
       region.select_box(tile);
       const FluxViews fluxes = compute_fluxes(region, tile);
-      divergence.apply_fluxes(tile, region.read(input_), fluxes);
+      divergence.apply_fluxes(tile, fluxes);
       if (is_boundary_task) save_boundary_fluxes(task, layout, tile, fluxes, weight_ * divergence.dt);
     }
   }

@@ -83,32 +83,5 @@ TEST(FluxUpdate, GivesEqualValuesOnPatchesOfOneTileAndOfSeveral) {
   }
 }
 
-/// Runs compute_flux(values, face) on one patch of several tiles.
-void run_tiled_flux(const std::function<double(const InputView&, const Index&)>& compute_flux) {
-  Simulation<3> simulation({.root_patches = {1, 1, 1}, .patch_cells = 18});
-  const Field state = simulation.add_field("state", {.halo_width = 1, .component_count = kTiledComponentCount});
-  simulation.set_initializer([](Region&) {});
-  simulation.add_flux_update("advect", state, 1.0, [=](Region& region, int axis, const OutputView& flux) {
-    const InputView values = region.read(state);
-    region.for_each_face(axis, [&](const Index& face) { flux(face) = compute_flux(values, face); });
-  });
-  static_cast<void>(run_simulation(simulation, 2));
-}
-
-TEST(FluxUpdate, RefusesAReadBeyondTheHaloOfItsTile) {
-  EXPECT_THAT(
-      [] { run_tiled_flux([](const InputView& values, const Index& /*face*/) { return values(0, 0, 0); }); },
-      testing::ThrowsMessage<Error>(testing::HasSubstr("more than halo_width = 1 from the cells of this call")));
-}
-
-TEST(FluxUpdate, FillsUndeclaredCornerGhostsOfEachTileWithNaN) {
-  run_tiled_flux([](const InputView& values, const Index& face) {
-    const auto [i, j, k] = face;
-    const int outside_count = int{i == 0} + int{j == 0} + int{k == 18};
-    EXPECT_EQ(std::isnan(*values.get_address({i - 1, j - 1, k})), outside_count > 1);
-    return 0.0;
-  });
-}
-
 }  // namespace
 }  // namespace nudge::mesh

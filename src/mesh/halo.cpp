@@ -246,7 +246,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayL
   for (std::size_t field_index = 0; field_index < all_fields_.size(); ++field_index) {
     const FieldSpec& field = specs_[all_fields_[field_index].index];
     const InputView current = view_field(field, task.read_block(get_current_block(all_fields_[field_index])));
-    const OutputView padded = acquire_padded_array(field, field.owned_box, layout, std::span(views).first(field_index));
+    const OutputView padded = acquire_padded_array(field, layout, std::span(views).first(field_index));
     thread_local std::vector<ReceivedHalo> coarse_halos;
     coarse_halos.clear();
     for (const ReceivedHalo& halo : halos) {

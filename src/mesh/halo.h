@@ -64,13 +64,13 @@ class HaloExchange {
   void send_halos(TaskContext& task, std::span<const InputView> sources) const;
   /// Sends from the fields' current blocks.
   void send_current_halos(TaskContext& task) const;
-  /// Valid until this thread's next call, or that of receive_halos.
-  [[nodiscard]] std::span<const ReceivedHalo> list_received_halos(const TaskContext& task) const;
   /// Returns one view per field, of a copy of its current block with ghost cells. Valid until this thread's next call.
   [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task,
                                                          ArrayLayout layout = ArrayLayout::kAlignedRows) const;
 
  private:
+  /// Valid until this thread's next call.
+  [[nodiscard]] std::span<const ReceivedHalo> list_received_halos(const TaskContext& task) const;
   [[nodiscard]] bool uses_link(const Link& link) const;
   [[nodiscard]] bool is_receiver(const Link& link) const;
 

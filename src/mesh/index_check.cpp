@@ -18,10 +18,6 @@ std::array<std::int64_t, 3> get_distances(const Box& box, const Index& index) {
   return {get_distance(0), get_distance(1), get_distance(2)};
 }
 
-bool is_beyond_tile(const AccessRule& rule, const Index& index) {
-  return rule.tile != nullptr && !rule.field->get_stencil_box(*rule.tile).contains_index(index);
-}
-
 std::string describe_cause(const AccessRule& rule, const Index& index) {
   const FieldSpec& field = *rule.field;
   if (field.dimension_count == 2 && index[2] != 0) {
@@ -45,11 +41,6 @@ std::string describe_cause(const AccessRule& rule, const Index& index) {
     return "that is a ghost cell; a kernel needs reads instead of reads_local, a refinement criterion needs the field "
            "in halo_fields, and the initializer has no ghost cells";
   }
-  if (is_beyond_tile(rule, index)) {
-    return fmt::format(
-        "that is more than halo_width = {} from the cells of this call of the flux function; increase halo_width",
-        field.halo_width);
-  }
   return "that is an edge or corner ghost cell, which needs corner_ghosts = true";
 }
 
@@ -58,9 +49,8 @@ Box get_included_box(const AccessRule& rule) {
   const FieldSpec& field = *rule.field;
   if (rule.is_output) return rule.is_interior_task ? rule.interior_box : field.owned_box;
   if (!rule.has_ghosts) return field.owned_box;
-  Box box = field.corner_ghosts ? field.get_padded_box() : field.owned_box;
-  if (rule.is_interior_task) box = rule.interior_box.is_empty() ? Box{} : field.get_stencil_box(rule.interior_box);
-  return rule.tile != nullptr ? intersect_boxes(box, field.get_stencil_box(*rule.tile)) : box;
+  if (!rule.is_interior_task) return field.corner_ghosts ? field.get_padded_box() : field.owned_box;
+  return rule.interior_box.is_empty() ? Box{} : field.get_stencil_box(rule.interior_box);
 }
 
 Box get_excluded_box(const AccessRule& rule) {
@@ -110,7 +100,6 @@ bool AccessRule::allows_index(const Index& index) const {
   if (is_output || !has_ghosts || is_interior_task || field->corner_ghosts) {
     return get_included_box(*this).contains_index(index) && !get_excluded_box(*this).contains_index(index);
   }
-  if (is_beyond_tile(*this, index)) return false;
   const auto [di, dj, dk] = get_distances(field->owned_box, index);
   const std::int64_t distance = std::max(std::max(di, dj), dk);
   return distance == di + dj + dk && distance <= field->halo_width && (field->dimension_count == 3 || dk == 0);

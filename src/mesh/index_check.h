@@ -23,8 +23,6 @@ struct AccessRule {
   bool is_output = false;
   bool has_ghosts = false;  ///< The kernel declared the field with reads.
   bool is_interior_task = false;
-  /// The cells for which a flux function is called, or null. It may read ghost fields only within halo_width of them.
-  const Box* tile = nullptr;
 };
 
 /// Decides whether the loops of one kernel may be speculative. That changes no result. See mesh_index_limits.h.

@@ -20,14 +20,11 @@ class FunctionKernel final : public KernelOperation {
       : KernelOperation(std::move(kernel_name)), function_(std::move(function)) {}
 
  private:
-  void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
-    if (region.get_task_index() == 0) region.set_padded_views(get_exchange(stage).receive_halos(task, layout_));
+  void update_region(const PatchStage& /*stage*/, TaskContext& /*task*/, TaskRegion& region) const override {
     function_(region);
-    if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   }
 
   KernelFunction function_;
-  mutable std::atomic<ArrayLayout> layout_ = ArrayLayout::kAlignedRows;  ///< Changes no result.
 };
 
 /// The depth of the boundary task's cells: all those from which any halo is computed.
@@ -231,12 +228,15 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
   } else {
     for (const Field field : saved_halo_fields) get_exchange(stage).save_halos(task, field);
   }
+  const std::span<const InputView> padded_views =
+      shape.task_index == 0 ? get_exchange(stage).receive_halos(task, layout_) : std::span<const InputView>{};
   thread_local std::vector<double> contributions;
   const auto run_kernel = [&](std::span<const MutableBytes> outputs, bool is_speculative = false) {
     reset_contributions(stage, contributions);
-    TaskRegion region(stage, *this, task, shape, {}, outputs, contributions);
+    TaskRegion region(stage, *this, task, shape, padded_views, outputs, contributions);
     region.set_speculative(is_speculative);
     update_region(stage, task, region);
+    if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   };
   thread_local std::vector<MutableBytes> outputs;
   outputs.clear();

@@ -23,17 +23,14 @@ class KernelOperation : public Operation {
   int interior_task_count = 0;
   std::vector<PayloadWindow> payload_windows;
 
- protected:
-  [[nodiscard]] static HaloExchange get_exchange(const PatchStage& stage);
-
  private:
-  /// In task 0 it must give `region` its padded views.
   virtual void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const = 0;
   /// Declares what update_region accesses beyond its region in the boundary task.
   virtual void declare_boundary_accesses(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
   /// True if update_region assigns every value of its outputs, which then need no zeros.
   [[nodiscard]] virtual bool fills_outputs() const { return false; }
 
+  [[nodiscard]] static HaloExchange get_exchange(const PatchStage& stage);
   void split_patch(const Program& program);
   [[nodiscard]] const Operation* find_overlapped_agreement(const PatchStage& stage) const;
   void declare_compute_task(const PatchStage& stage, StageBuilder& builder, int task_index) const;
@@ -46,7 +43,9 @@ class KernelOperation : public Operation {
   TaskType send_task_ = 0;
   TaskType combine_task_ = 0;
   BlockId partial_contributions_ = 0;
+  // These adapt to the kernel, and change no result.
   mutable SpeculationControl speculation_;
+  mutable std::atomic<ArrayLayout> layout_ = ArrayLayout::kAlignedRows;
 };
 
 }  // namespace nudge::mesh

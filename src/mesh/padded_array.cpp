@@ -11,8 +11,8 @@ namespace {
 using Shape = std::tuple<Box, int, int, bool, ArrayLayout>;
 
 struct PaddedArray {
-  PaddedArray(const FieldSpec& field, Box box, ArrayLayout layout, Shape array_shape) : shape(std::move(array_shape)) {
-    box = field.grow_box(box, field.exchange_width);
+  PaddedArray(const FieldSpec& field, ArrayLayout layout, Shape array_shape) : shape(std::move(array_shape)) {
+    Box box = field.grow_box(field.owned_box, field.exchange_width);
     if (layout == ArrayLayout::kAlignedRows) box.upper[0] += -box.get_extent(0) & (kCacheLineValueCount - 1);
     // A speculative loop may read this far beyond the box.
     const std::size_t layer_size = get_layer(box, field.dimension_count - 1, 0).count_indices();
@@ -29,15 +29,14 @@ struct PaddedArray {
 
 }  // namespace
 
-OutputView acquire_padded_array(const FieldSpec& field, const Box& box, ArrayLayout layout,
-                                std::span<const InputView> in_use) {
+OutputView acquire_padded_array(const FieldSpec& field, ArrayLayout layout, std::span<const InputView> in_use) {
   thread_local std::vector<PaddedArray> arrays;
-  const Shape shape{box, field.exchange_width, field.component_count, field.corner_ghosts, layout};
+  const Shape shape{field.owned_box, field.exchange_width, field.component_count, field.corner_ghosts, layout};
   for (const PaddedArray& array : arrays) {
     if (array.shape == shape && std::ranges::count(in_use, array.view.origin, &InputView::origin) == 0)
       return array.view;
   }
-  return arrays.emplace_back(field, box, layout, shape).view;
+  return arrays.emplace_back(field, layout, shape).view;
 }
 
 }  // namespace nudge::mesh

@@ -19,10 +19,10 @@ enum class ArrayLayout : std::uint8_t {
   kDense,        ///< As a Fortran array.
 };
 
-/// Returns an array of this thread for `box` of `field` and its ghost cells, that is none of `in_use`. `box` starts at
-/// index 0. Fields of one shape share the array, so it stays in the cache. Ghost cells that are never filled, and the
+/// Returns an array of this thread for `field` that is none of `in_use`. Fields of one shape share it, so it stays in
+/// the cache. Ghost cells that are never filled, and the
 /// margins, hold NaNs.
-[[nodiscard]] OutputView acquire_padded_array(const FieldSpec& field, const Box& box, ArrayLayout layout,
+[[nodiscard]] OutputView acquire_padded_array(const FieldSpec& field, ArrayLayout layout,
                                               std::span<const InputView> in_use);
 
 }  // namespace nudge::mesh

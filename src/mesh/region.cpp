@@ -88,8 +88,7 @@ ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field) 
           .interior_box = shape_.interior_box,
           .is_output = !std::is_const_v<Value>,
           .has_ghosts = contains_handle(get_operation().accesses.halo_fields, field),
-          .is_interior_task = shape_.task_index > 0,
-          .tile = computes_fluxes() ? shape_.boxes.data() : nullptr};
+          .is_interior_task = shape_.task_index > 0};
   view.limits = rule.get_limits();
   return view;
 }

@@ -81,8 +81,6 @@ class TaskRegion final : public PatchRegion {
         outputs_(outputs),
         contributions_(contributions) {}
 
-  void set_padded_views(std::span<const InputView> padded_views) { padded_views_ = padded_views; }
-
   [[nodiscard]] InputView read(Field field) const override;
   [[nodiscard]] OutputView write(Field field) override;
   void contribute(Reduction reduction, double value, int index) override;
