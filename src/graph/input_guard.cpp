@@ -7,12 +7,13 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::size_t kSliceCount = 16;
-constexpr std::size_t kSliceBytes = 128;
+constexpr std::size_t kSliceBytes = kCacheLineBytes;
 
 std::string describe_input(const Application& application, InputName name) {
   switch (name.kind) {
@@ -30,15 +31,25 @@ std::string describe_input(const Application& application, InputName name) {
 }  // namespace
 
 struct InputGuard::Snapshot {
-  /// Its fixed size lets the compiler inline the copy.
+  /// Its fixed size lets the compiler inline the copy and the comparison.
   struct Slice {
     Slice(InputName input_name, const std::byte* address) : name(input_name), source(address) {
       std::memcpy(copy.data(), source, kSliceBytes);
     }
 
+    [[nodiscard]] bool has_changed() const {
+      std::uint64_t difference = 0;
+      for (std::size_t index = 0; index < copy.size(); ++index) {
+        std::uint64_t word = 0;
+        std::memcpy(&word, source + index * sizeof word, sizeof word);
+        difference |= word ^ copy[index];
+      }
+      return difference != 0;
+    }
+
     InputName name;
     const std::byte* source;
-    std::array<std::byte, kSliceBytes> copy;
+    std::array<std::uint64_t, kSliceBytes / sizeof(std::uint64_t)> copy;
   };
 
   std::vector<Slice> slices;
@@ -68,16 +79,18 @@ void InputGuard::add_input(InputName name, ConstBytes bytes) const {
   }
   const std::size_t slice_count = is_message ? 1 : kSliceCount;
   const std::size_t stride_bytes = bytes.size() / kSliceCount;
-  const std::size_t max_first_offset = bytes.size() - (slice_count - 1) * stride_bytes - kSliceBytes;
-  const std::byte* first_slice = bytes.data() + sample_seed_ % (max_first_offset + 1);
-  for (std::size_t index = 0; index < slice_count; ++index) {
-    snapshot_.slices.emplace_back(name, first_slice + index * stride_bytes);
-  }
+  const std::size_t first_offset = sample_seed_ % (bytes.size() - (slice_count - 1) * stride_bytes);
+  const auto get_slice = [&](std::size_t index) {
+    const std::size_t aligned_offset = (first_offset + index * stride_bytes) / kSliceBytes * kSliceBytes;
+    return bytes.data() + std::min(aligned_offset, bytes.size() - kSliceBytes);
+  };
+  for (std::size_t index = 1; index < slice_count; ++index) __builtin_prefetch(get_slice(index));
+  for (std::size_t index = 0; index < slice_count; ++index) snapshot_.slices.emplace_back(name, get_slice(index));
 }
 
 void InputGuard::verify_inputs(const Application& application) const {
   std::optional<InputName> changed_input;
-  const auto restore_bytes = [&](InputName name, ConstBytes bytes, const std::byte* copy) {
+  const auto restore_bytes = [&](InputName name, ConstBytes bytes, const void* copy) {
     if (std::memcmp(bytes.data(), copy, bytes.size()) == 0) return;
     std::memcpy(const_cast<std::byte*>(bytes.data()), copy, bytes.size());
     if (!changed_input) changed_input = name;
@@ -88,7 +101,7 @@ void InputGuard::verify_inputs(const Application& application) const {
     copy += bytes.size();
   }
   for (const Snapshot::Slice& slice : snapshot_.slices) {
-    restore_bytes(slice.name, {slice.source, kSliceBytes}, slice.copy.data());
+    if (slice.has_changed()) restore_bytes(slice.name, {slice.source, kSliceBytes}, slice.copy.data());
   }
   if (!changed_input) return;
   throw_error(

@@ -108,8 +108,9 @@ bool PatchExecution::deliver_message(PatchMessage& message, std::vector<TaskInde
     Input& input = messages_[index];
     if (!input.is_filled) {
       // A copy would wait for the cache line of the reference count.
-      input = {true, message.token,
-               payload == &message.payload ? std::exchange(message.payload, {}) : Buffer(*payload)};
+      payload == & message.payload ? input.payload = std::move(message.payload) : input.payload = *payload;
+      input.is_filled = true;
+      input.token = message.token;
       payload = &input.payload;
       release_blocker(ports[index].task, ready_tasks);
     } else if (blocker_counts_[ports[index].task] > 0 && input.payload != *payload) {
@@ -142,22 +143,17 @@ MessageWait PatchExecution::get_message_wait() const {
   for (std::uint32_t index = 0; index < ports.size();) {
     const TaskIndex task = ports[index].task;
     const std::uint32_t first_index = index;
-    std::uint32_t port_count = 0;
-    std::uint32_t message_count = 0;
+    std::uint32_t missing_count = 0;
     for (; index < ports.size() && ports[index].task == task; ++index) {
       if (messages_[index].is_filled) continue;
-      const StageGraph::Port& port = ports[index];
-      const bool is_declared_twice =
-          wait.min_tag <= port.tag && port.tag <= wait.max_tag &&
-          graph_.get_receive_table().find_port(port.peer, port.tag, {first_index, index}, index);
-      ++port_count;
-      message_count += is_declared_twice ? 0 : 1;
-      wait.min_tag = std::min(wait.min_tag, port.tag);
-      wait.max_tag = std::max(wait.max_tag, port.tag);
+      ++missing_count;
+      wait.min_tag = std::min(wait.min_tag, ports[index].tag);
+      wait.max_tag = std::max(wait.max_tag, ports[index].tag);
     }
-    if (port_count > 0 && port_count == blocker_counts_[task]) {
-      wait.message_count = std::min(wait.message_count, message_count);
-    }
+    if (missing_count == 0 || missing_count < blocker_counts_[task]) continue;
+    // One message fills both ports if the task declares it twice.
+    const bool has_repeated_port = graph_.get_receive_table().find_repeated_port({first_index, index}) != nullptr;
+    wait.message_count = std::min(wait.message_count, has_repeated_port ? 1 : missing_count);
   }
   return wait;
 }

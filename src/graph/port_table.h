@@ -1,7 +1,6 @@
 // The messages that a stage sends, or those that it receives, with a hash index by peer and tag.
 #pragma once
 
-#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -73,12 +72,15 @@ class PortTable {
     });
     return found;
   }
-  /// A port whose message an earlier one has too, or null.
-  [[nodiscard]] const Port* find_repeated_port() const {
+  /// A port of `range` whose message an earlier one of it has too, or null.
+  [[nodiscard]] const Port* find_repeated_port(IndexRange range) const {
     const std::span<const Port> ports = ports_;
-    if (std::ranges::adjacent_find(ports, std::greater_equal(), &Port::tag) == ports.end()) return nullptr;
-    for (std::uint32_t index = 1; index < ports.size(); ++index) {
-      if (find_port(ports[index].peer, ports[index].tag, {0, index}, index)) return &ports[index];
+    std::uint64_t tag_bits = 0;
+    for (std::uint32_t index = range.begin; index < range.end; ++index) {
+      const Port& port = ports[index];
+      const std::uint64_t tag_bit = std::uint64_t{1} << (port.tag % 64);
+      if ((tag_bits & tag_bit) != 0 && find_port(port.peer, port.tag, {range.begin, index}, index)) return &port;
+      tag_bits |= tag_bit;
     }
     return nullptr;
   }

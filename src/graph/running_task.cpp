@@ -19,18 +19,12 @@ RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs&
     if (poison && scratch.creator == task)
       std::ranges::fill(execution.state_.get_prepared_bytes(scratch.block, {}), *poison);
   }
-  prefetch_bytes(stage_.descriptor);
   for (std::uint32_t index = task_.awaits.begin; index < task_.awaits.end; ++index) {
     prefetch_bytes(execution.reductions_[index].payload.get_bytes());
   }
   for (std::uint32_t index = task_.receives.begin; index < task_.receives.end; ++index) {
     align_buffer(execution.messages_[index].payload, alignof(double));
     prefetch_bytes(execution.messages_[index].payload.get_bytes());
-  }
-  for (const StageGraph::Access& access : accesses_) {
-    if (access.mode == AccessMode::kRead && access.range.size == ByteRange{}.size) {
-      prefetch_bytes(execution.state_.read_block(access.block));
-    }
   }
   for (std::uint32_t index = task_.sends.begin; index < task_.sends.end; ++index) {
     const StageGraph::Port& port = execution.graph_.get_sends()[index];

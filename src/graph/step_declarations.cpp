@@ -24,7 +24,8 @@ void StepDeclarations::add_stage(const StageGraph& graph, Step step) {
   }
   const std::span<const StageGraph::Port> sends = graph.get_sends();
   const StageGraph::Port* repeated = sends_.add_ports(sends);
-  if (repeated == nullptr) repeated = graph.get_send_table().find_repeated_port();
+  if (repeated == nullptr)
+    repeated = graph.get_send_table().find_repeated_port({0, static_cast<std::uint32_t>(sends.size())});
   if (repeated != nullptr) {
     throw_error("it reuses the message tag {}: it sends twice to patch {} in one step. Include the stage in the tag",
                 repeated->tag, repeated->peer);
