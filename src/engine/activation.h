@@ -83,13 +83,17 @@ struct Activation : ActivationState {
     prefetch_object(id);
     prefetch_bytes({reinterpret_cast<const std::byte*>(&cost), reinterpret_cast<const std::byte*>(this + 1)});
   }
+  void prefetch_delivery_state() const {
+    __builtin_prefetch(&mailbox);
+    __builtin_prefetch(&phase);
+  }
 
   // The two cache lines that the delivery of a message uses.
   alignas(kCacheLineBytes) Mailbox mailbox;
   VisitList* visit_list = nullptr;  ///< Null unless it is in the VisitQueue.
   Activation* previous_in_list = nullptr;
   Activation* next_in_list = nullptr;
-  std::uint32_t worker_index = 0;  ///< Of the last visit that could compute.
+  std::uint32_t worker_index = 0;  ///< For whom its compute visits wait.
   std::uint32_t port_count = 0;    ///< The messages that its stage receives.
   Duration visit_time{};           ///< Expected of its next visit that can compute.
   Step first_step;                 ///< It has had the same token on this node since then.

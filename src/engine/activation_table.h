@@ -36,6 +36,7 @@ class ActivationTable {
     }
     return nullptr;
   }
+  void prefetch_lookup(PatchId patch) const { live_by_patch_.prefetch(patch); }
   /// In an order that depends only on the sequence of calls.
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }

@@ -120,7 +120,7 @@ void Engine::apply_effects() {
     reducer_.add_contribution(contribution, token);
     retained_contributions_[contribution.key].emplace_back(std::move(contribution), token);
   }
-  for (auto& [message, is_deferrable] : effects.messages) {
+  for (auto& [message, sender, is_deferrable] : effects.messages) {
     const Step step = message.destination.step;
     const std::uint64_t size_bytes = message.payload.size();
     if (router_.send_message(std::move(message), is_deferrable)) window_.add_remote_bytes(step, size_bytes);

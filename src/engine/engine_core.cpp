@@ -41,6 +41,7 @@ Activation& EngineCore::add_activation(ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
   Activation& activation = table_.add_activation(std::move(state));
   activation.is_light = false;
+  ++unassigned_count_;
   gate_activation(activation);
   return activation;
 }
@@ -66,6 +67,16 @@ ActivationState EngineCore::remove_activation(Activation& activation, std::vecto
   if (activation.phase == Activation::Phase::kGated) std::erase(gated_.at(activation.id.step), &activation);
   activation.mailbox.take_messages(messages);
   return table_.remove_activation(activation);
+}
+
+void EngineCore::assign_workers() {
+  std::vector<std::pair<PatchId, std::size_t>> ids;
+  for (const Activation* live : table_.get_live()) ids.emplace_back(live->id.patch, ids.size());
+  std::ranges::sort(ids);
+  for (std::size_t rank = 0; rank < ids.size(); ++rank) {
+    table_.get_live()[ids[rank].second]->worker_index = static_cast<std::uint32_t>(rank * worker_count_ / ids.size());
+  }
+  unassigned_count_ = 0;
 }
 
 void EngineCore::open_steps(Step last_step) {
@@ -111,19 +122,26 @@ void EngineCore::add_message(Activation& activation, PatchMessage& message) {
   if (activation.mailbox.is_wait_over()) queue_visit(activation);
 }
 
-bool EngineCore::send_messages(std::span<SentMessage> messages) {
+void EngineCore::send_messages(std::span<SentMessage> messages) {
+  // Each pass loads what the next one needs, so that the cache misses under the node lock overlap.
+  for (const SentMessage& sent : messages) table_.prefetch_lookup(sent.message.destination.patch);
   destinations_.clear();
   for (const SentMessage& sent : messages) {
     Activation* destination = table_.find_predecessor(sent.message.destination, last_move_step_);
-    if (destination != nullptr) prefetch_object(destination->mailbox);
+    if (destination != nullptr) destination->prefetch_delivery_state();
     destinations_.push_back(destination);
   }
-  const std::size_t effect_count = effects_.messages.size();
-  for (std::size_t index = 0; index < messages.size(); ++index) {
-    destinations_[index] != nullptr ? add_message(*destinations_[index], messages[index].message)
-                                    : effects_.messages.push_back(std::move(messages[index]));
+  for (const Activation* destination : destinations_) {
+    if (destination != nullptr) destination->mailbox.prefetch_next_element();
   }
-  return effects_.messages.size() == effect_count;
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (destinations_[index] != nullptr) {
+      add_message(*destinations_[index], messages[index].message);
+    } else {
+      messages[index].sender->is_on_border = true;
+      effects_.messages.push_back(std::move(messages[index]));
+    }
+  }
 }
 
 void EngineCore::add_contribution(Activation& activation, Contribution& contribution) {

@@ -114,9 +114,10 @@ class EngineCore {
  private:
   [[nodiscard]] Duration get_light_task_time(const Activation& activation) const;
   void gate_activation(Activation& activation);
+  /// Gives each worker a range of ids, so that most messages stay in its cache.
+  void assign_workers();
   void add_message(Activation& activation, PatchMessage& message);
-  /// Returns false if any of them becomes an effect.
-  bool send_messages(std::span<SentMessage> messages);
+  void send_messages(std::span<SentMessage> messages);
   void add_contribution(Activation& activation, Contribution& contribution);
   void update_load(Activation& activation, Duration task_time);
 
@@ -149,6 +150,7 @@ class EngineCore {
   EngineEffects effects_;
   std::size_t new_job_count_ = 0;
   std::size_t lent_task_count_ = 0;
+  std::size_t unassigned_count_ = 0;  ///< The activations added since assign_workers.
   Step last_move_step_;
   Step newest_light_step_;    ///< Of the last batch of compute visits.
   Duration interior_time_{};  ///< Per worker, in the compute tasks that precede no remote send.

@@ -107,7 +107,8 @@ void EngineCore::complete_task(Activation& activation, TaskIndex task, TaskOutpu
   const auto is_open = [this](ReductionKey key) { return queries_.find_result(key) == nullptr; };
   const bool is_deferrable = !outputs.messages.empty() && std::ranges::any_of(activation.awaited_keys, is_open);
   task_messages_.clear();
-  for (PatchMessage& message : outputs.messages) task_messages_.push_back({std::move(message), is_deferrable});
+  for (PatchMessage& message : outputs.messages)
+    task_messages_.push_back({std::move(message), &activation, is_deferrable});
   send_messages(task_messages_);
   for (Contribution& contribution : outputs.contributions) add_contribution(activation, contribution);
   outputs.messages.clear();

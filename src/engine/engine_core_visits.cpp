@@ -38,6 +38,7 @@ bool EngineCore::assign_short_visits(VisitBatch& batch) {
 bool EngineCore::assign_compute_visits(VisitBatch& batch, std::size_t worker_index) {
   const std::size_t queued_count = visits_.get_size() - visits_.get_short_visit_count();
   if (queued_count == 0) return false;
+  if (worker_count_ > 1 && unassigned_count_ > table_.get_live().size() / 8) assign_workers();
   batch.begin_batch(true);
   const std::size_t source_index = visits_.find_source_worker(worker_index);
   const std::size_t worker_share = (queued_count + worker_count_ - 1) / worker_count_;
@@ -45,7 +46,6 @@ bool EngineCore::assign_compute_visits(VisitBatch& batch, std::size_t worker_ind
   for (auto count = std::min({visits_.count_compute_visits(source_index), worker_share, VisitBatch::kMaxVisitCount});
        count > 0 && expected_time < VisitBatch::kComputeTime; --count) {
     Activation& activation = *visits_.pop_compute_visit(source_index);
-    activation.worker_index = static_cast<std::uint32_t>(worker_index);
     expected_time += activation.visit_time;
     assign_visit(batch, activation);
   }
@@ -80,12 +80,8 @@ void EngineCore::finish_visits(VisitBatch& batch) {
   if (batch.may_compute()) newest_light_step_ = results.newest_stage.step;
   effects_.newest_stage = std::max(effects_.newest_stage, results.newest_stage);
 
-  std::span<SentMessage> messages = results.messages;
-  for (const Visit& visit : batch.get_visits()) {
-    if (visit.sent_message_count == 0) continue;
-    visit.activation->is_on_border = !send_messages(messages.first(visit.sent_message_count));
-    messages = messages.subspan(visit.sent_message_count);
-  }
+  for (const SentMessage& sent : results.messages) sent.sender->is_on_border = false;
+  send_messages(results.messages);
   for (Visit& visit : batch.get_visits()) finish_visit(visit);
 }
 

@@ -15,6 +15,11 @@ class Mailbox {
     awaited_count_ += wait_.may_include(message) ? 1 : 0;
     messages_.push_back(std::move(message));
   }
+  /// Starts loading what add_message writes outside this object.
+  void prefetch_next_element() const {
+    if (messages_.size() < messages_.capacity())
+      prefetch_bytes(as_bytes(std::span(messages_.data() + messages_.size(), 1)));
+  }
   /// Exchanges the messages for the empty `messages`, and ends the wait.
   void take_messages(std::vector<PatchMessage>& messages) {
     messages_.swap(messages);

@@ -94,7 +94,6 @@ void VisitBatch::start_visit(Visit& visit) {
   visit.finished_step.reset();
   visit.contributions.clear();
   visit.compute_tasks.clear();
-  visit.sent_message_count = 0;
   visit.cpu_time = {};
   visit.has_begun_stage = false;
   ready_tasks_.clear();
@@ -182,10 +181,10 @@ void VisitBatch::finish_task(Visit& visit, TaskIndex task) {
   PatchExecution& execution = visit.activation->execution;
   execution.complete_task(task, ready_tasks_);
   visit.activation->measurements.add_messages(outputs_.messages);
-  visit.sent_message_count += outputs_.messages.size();
   // A neighbor's tasks probably await the same open reduction, so its halos can wait for a larger batch.
   const bool is_deferrable = execution.is_awaiting_reduction();
-  for (PatchMessage& message : outputs_.messages) results_.messages.push_back({std::move(message), is_deferrable});
+  for (PatchMessage& message : outputs_.messages)
+    results_.messages.push_back({std::move(message), visit.activation, is_deferrable});
   std::ranges::move(outputs_.contributions, std::back_inserter(visit.contributions));
   outputs_.messages.clear();
   outputs_.contributions.clear();

@@ -19,6 +19,7 @@ namespace nudge {
 
 struct SentMessage {
   PatchMessage message;
+  Activation* sender = nullptr;
   bool is_deferrable = false;  ///< See Router::send_message.
 };
 
@@ -51,7 +52,6 @@ struct Visit {
   std::vector<Contribution> contributions;
   std::vector<TaskIndex> compute_tasks;  ///< Those that are ready, and have not run.
   MessageWait message_wait;
-  std::size_t sent_message_count = 0;  ///< See VisitBatch::Results.
   Duration cpu_time{};
   bool has_begun_stage = false;
   std::optional<std::string> error;
@@ -66,7 +66,7 @@ class VisitBatch final : public Job {
 
   /// Sums over the visits.
   struct Results {
-    std::vector<SentMessage> messages;  ///< In the order of the visits.
+    std::vector<SentMessage> messages;
     std::map<Step, StepWork> step_work;
     KernelTimes kernel_times;
     std::uint64_t reexecuted_task_count = 0;

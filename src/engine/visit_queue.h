@@ -16,7 +16,7 @@ struct VisitList {
 
 /// A *short* visit runs no compute task: it changes stages and sends halos. All workers take these, in arrival order.
 ///
-/// A *compute* visit of a light activation waits for the worker that made its last one, unless another has none. An
+/// A *compute* visit of a light activation waits for its own worker, unless another one has none. An
 /// activation that also has the messages of its next stage runs both stages in one visit, so it comes first. Of the
 /// others, those with the fewest such messages come first, which lets the rest collect theirs. On a grid with face
 /// neighbors this settles into red-black order. Among equals, border patches come first.
