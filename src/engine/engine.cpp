@@ -10,6 +10,9 @@ namespace {
 
 /// A visit finishes up to two steps, and begins the next.
 constexpr std::uint64_t kMaxNewStepsPerVisit = 3;
+/// Light patches are in several stages at once, so peers may need the halos of an older stage long before this node
+/// begins a new one. Those leave in this many parts per stage. See journal/visits.md.
+constexpr std::size_t kLateFlushesPerStage = 4;
 
 }  // namespace
 
@@ -127,6 +130,7 @@ void Engine::apply_effects() {
   }
   for (auto& [activation, finished] : effects.finished_steps) finish_step(*activation, finished);
   for (const auto& [activation, task] : effects.ready_tasks) lender_->on_task_ready(*activation, task);
+  unflushed_late_visit_count_ += effects.late_visit_count;
   effects.clear();
   core_.open_steps(window_.get_limit());
   if (!has_progress) return;
@@ -143,7 +147,12 @@ void Engine::wake_workers() {
 void Engine::flush_messages(bool has_idle_worker, bool is_packing) {
   router_.set_idle(has_idle_worker);
   router_.begin_stage(core_.get_effects().newest_stage);
-  if (!is_packing) router_.flush();
+  if (is_packing) return;
+  if (!has_idle_worker && kLateFlushesPerStage * unflushed_late_visit_count_ < core_.get_table().get_live().size()) {
+    return router_.flush();
+  }
+  unflushed_late_visit_count_ = 0;
+  router_.flush_all();
 }
 
 bool Engine::has_pending_work() const {

@@ -21,6 +21,7 @@ void EngineEffects::clear() {
   finished_steps.clear();
   ready_tasks.clear();
   failures.clear();
+  late_visit_count = 0;
 }
 
 EngineCore::EngineCore(const Application& application, EngineQueries& queries, NodeCounters& counters,

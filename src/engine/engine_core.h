@@ -43,7 +43,8 @@ struct EngineEffects {
   std::vector<std::pair<Activation*, FinishedStep>> finished_steps;
   std::vector<std::pair<Activation*, TaskIndex>> ready_tasks;  ///< Have entered the ready queue.
   std::vector<StepFailure> failures;
-  StagePosition newest_stage;  ///< Of the compute tasks so far.
+  StagePosition newest_stage;        ///< Of the compute tasks so far.
+  std::size_t late_visit_count = 0;  ///< The compute visits of stages before that.
 };
 
 /// Every activation advances in visits. The compute tasks of a light one run within them. Those of the others enter the

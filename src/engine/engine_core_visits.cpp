@@ -77,7 +77,11 @@ void EngineCore::finish_visits(VisitBatch& batch) {
   for (const KernelTimes::Entry& entry : results.kernel_times.get_entries()) count_tasks(entry);
   counters_.tasks_reexecuted += results.reexecuted_task_count;
   std::ranges::move(results.step_work, std::back_inserter(effects_.step_work));
-  if (batch.may_compute()) newest_light_step_ = results.newest_stage.step;
+  if (batch.may_compute()) {
+    newest_light_step_ = results.newest_stage.step;
+    effects_.late_visit_count += std::ranges::count_if(
+        batch.get_visits(), [this](const Visit& visit) { return visit.first_stage < effects_.newest_stage; });
+  }
   effects_.newest_stage = std::max(effects_.newest_stage, results.newest_stage);
 
   for (const SentMessage& sent : results.messages) sent.sender->is_on_border = false;

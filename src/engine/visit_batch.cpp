@@ -99,6 +99,7 @@ void VisitBatch::start_visit(Visit& visit) {
   ready_tasks_.clear();
 
   PatchExecution& execution = visit.activation->execution;
+  visit.first_stage = {execution.get_id().step, execution.get_stage_info().stage_index};
   if (!execution.has_stage()) return;
   if (may_compute_) list_ready_tasks(execution);
   for (const TaskIndex task : visit.finished_tasks) execution.complete_task(task, ready_tasks_);

@@ -52,6 +52,7 @@ struct Visit {
   std::vector<Contribution> contributions;
   std::vector<TaskIndex> compute_tasks;  ///< Those that are ready, and have not run.
   MessageWait message_wait;
+  StagePosition first_stage;  ///< In which it started.
   Duration cpu_time{};
   bool has_begun_stage = false;
   std::optional<std::string> error;
