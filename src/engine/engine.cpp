@@ -118,7 +118,7 @@ void Engine::apply_effects() {
   EngineEffects& effects = core_.get_effects();
   const bool has_progress = !effects.contributions.empty() || !effects.step_work.empty();
   for (const auto& [step, reason] : effects.failures) fail_step(step, reason);
-  for (const auto& [step, work] : effects.step_work) window_.add_step_work(step, work);
+  for (const auto& [step, work] : effects.step_work) window_.add_step_work(step, *work);
   for (auto& [contribution, token] : effects.contributions) {
     reducer_.add_contribution(contribution, token);
     retained_contributions_[contribution.key].emplace_back(std::move(contribution), token);

@@ -38,7 +38,7 @@ struct EngineEffects {
 
   std::vector<SentMessage> messages;  ///< Those that may have another owner.
   std::vector<std::pair<Contribution, Token>> contributions;
-  std::vector<std::pair<Step, StepWork>> step_work;
+  std::vector<std::pair<Step, const StepWork*>> step_work;  ///< Valid until its batch runs again.
   /// The caller passes each activation to continue_activation or remove_activation.
   std::vector<std::pair<Activation*, FinishedStep>> finished_steps;
   std::vector<std::pair<Activation*, TaskIndex>> ready_tasks;  ///< Have entered the ready queue.

@@ -196,6 +196,20 @@ TEST_F(EngineCoreTest, InputsThatArriveDuringAVisitAreNotLost) {
   expect_final_values();
 }
 
+TEST_F(EngineCoreTest, EachWorkerVisitsItsOwnRangeOfIdsFirst) {
+  add_patch(0, Step{1});
+  open_step = Step{1};
+  run_until_idle();
+  open_step = Step{2};
+  ASSERT_TRUE(assign_visits(0));
+  finish_visits(0);
+  application.computed_activations.clear();
+  while (assign_visits(1)) finish_visits(1);
+  ASSERT_EQ(application.computed_activations.size(), kPatchCount);
+  EXPECT_TRUE(std::ranges::is_partitioned(application.computed_activations,
+                                          [](ActivationId id) { return id.patch.value >= kPatchCount / 2; }));
+}
+
 TEST_F(EngineCoreTest, StartsNoStepBeyondTheLimitAndRemembersTheFinishedOnes) {
   add_patch(0, Step{1});
   open_step = Step{6};

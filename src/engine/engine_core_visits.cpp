@@ -8,6 +8,8 @@ namespace {
 
 /// Hashing or packing this much takes some tens of microseconds. Larger patches are better spread over the workers.
 constexpr std::uint64_t kMaxShortBatchBytes = 256 << 10;
+/// Less work is not worth another worker's wake-up and acquisition of the node lock.
+constexpr Duration kMinComputeTime = VisitBatch::kComputeTime / 4;
 
 }  // namespace
 
@@ -43,8 +45,10 @@ bool EngineCore::assign_compute_visits(VisitBatch& batch, std::size_t worker_ind
   const std::size_t source_index = visits_.find_source_worker(worker_index);
   const std::size_t worker_share = (queued_count + worker_count_ - 1) / worker_count_;
   Duration expected_time{};
-  for (auto count = std::min({visits_.count_compute_visits(source_index), worker_share, VisitBatch::kMaxVisitCount});
-       count > 0 && expected_time < VisitBatch::kComputeTime; --count) {
+  for (auto count = std::min(visits_.count_compute_visits(source_index), VisitBatch::kMaxVisitCount);
+       count > 0 &&
+       expected_time < (batch.get_visits().size() < worker_share ? VisitBatch::kComputeTime : kMinComputeTime);
+       --count) {
     Activation& activation = *visits_.pop_compute_visit(source_index);
     expected_time += activation.visit_time;
     assign_visit(batch, activation);
@@ -76,7 +80,7 @@ void EngineCore::finish_visits(VisitBatch& batch) {
   VisitBatch::Results& results = batch.get_results();
   for (const KernelTimes::Entry& entry : results.kernel_times.get_entries()) count_tasks(entry);
   counters_.tasks_reexecuted += results.reexecuted_task_count;
-  std::ranges::move(results.step_work, std::back_inserter(effects_.step_work));
+  for (const auto& [step, work] : results.step_work) effects_.step_work.emplace_back(step, &work);
   if (batch.may_compute()) {
     newest_light_step_ = results.newest_stage.step;
     effects_.late_visit_count += std::ranges::count_if(
