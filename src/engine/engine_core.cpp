@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLightTaskTimePerByte = std::chrono::nanoseconds(4);
 /// A task delays the results of its batch, and the other visits in it.
 constexpr Duration kMaxLightTaskTime = std::chrono::milliseconds(5);
+/// The ranges of the workers are computed again once one in this many patches is new.
+constexpr std::size_t kPatchesPerUnassignedPatch = 8;
 
 }  // namespace
 
@@ -86,6 +88,8 @@ void EngineCore::open_steps(Step last_step) {
   for (; !gated_.empty() && gated_.begin()->first <= last_step; gated_.erase(gated_.begin())) {
     for (Activation* activation : gated_.begin()->second) {
       activation->is_light = activation->is_light && has_enough_patches && !queries_.needs_ready_queue(*activation);
+      if (activation->is_light && kPatchesPerUnassignedPatch * unassigned_count_ > table_.get_live().size())
+        assign_workers();
       activation->phase = Activation::Phase::kQueued;
       erase_all(activation->tasks);
       queue_visit(*activation);

@@ -40,7 +40,6 @@ bool EngineCore::assign_short_visits(VisitBatch& batch) {
 bool EngineCore::assign_compute_visits(VisitBatch& batch, std::size_t worker_index) {
   const std::size_t queued_count = visits_.get_size() - visits_.get_short_visit_count();
   if (queued_count == 0) return false;
-  if (worker_count_ > 1 && unassigned_count_ > table_.get_live().size() / 8) assign_workers();
   batch.begin_batch(true);
   const std::size_t source_index = visits_.find_source_worker(worker_index);
   const std::size_t worker_share = (queued_count + worker_count_ - 1) / worker_count_;

@@ -101,8 +101,11 @@ class LinuxDisk : public ReadOnlyDisk {
   void write_scratch(const std::string& name, const std::function<BufferChain()>& create_data,
                      WriteCallback callback) override {
     last_thread_ = scratch_thread_.get();
-    scratch_thread_->submit_operations(
-        {{.kind = Kind::kWriteScratch, .name = name, .on_written = std::move(callback), .create_data = create_data}});
+    // Woken now, the thread could preempt the caller, which holds the node lock, for the whole write.
+    loop_.start_timer({}, [thread = scratch_thread_, name, create_data, callback = std::move(callback)] {
+      thread->submit_operations(
+          {{.kind = Kind::kWriteScratch, .name = name, .on_written = callback, .create_data = create_data}});
+    });
   }
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
     enqueue_operation({Kind::kReplace, name, 0, get_size_bytes(data), std::move(data), std::move(callback)});
