@@ -8,9 +8,20 @@
 #include <asio/steady_timer.hpp>
 #include <atomic>
 #include <map>
+#include <thread>
 #include <utility>
 
+#include "platform/cpu_clock.h"
+
 namespace nudge {
+namespace {
+
+/// Covers the waits between a solver's exchanges. After a longer one, a wake-up adds little. See journal/multigrid.md.
+constexpr Duration kMaxPollingTime = std::chrono::milliseconds(2);
+/// A sleeping thread preempts another program when it wakes, and a polling one does not.
+constexpr Duration kContendedPollingBackoff = std::chrono::milliseconds(100);
+
+}  // namespace
 
 /// A turn runs the due timers under the node lock, and then the turn handler and the system calls without it.
 class EventLoop::Implementation final : private Waker {
@@ -20,7 +31,10 @@ class EventLoop::Implementation final : private Waker {
     // Callbacks may have been scheduled before run(), without the lock. Its release delivers their wake-up.
     lock_.lock();
     lock_.unlock();
-    if (!is_stopped_) io_context_.run();
+    if (!is_stopped_ && !is_core_unused_) io_context_.run();
+    while (!is_stopped_) {
+      if (!poll_for_events()) io_context_.run_one();
+    }
   }
 
   void stop() {
@@ -66,6 +80,23 @@ class EventLoop::Implementation final : private Waker {
     asio::post(io_context_, [this] { run_turn(); });
   }
 
+  /// Returns true if a handler has run.
+  bool poll_for_events() {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    if (start_time < polling_resume_time_) return false;
+    if (const std::lock_guard guard(lock_); !is_core_unused_()) return false;
+    Duration previous_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+    for (TimePoint now = start_time; io_context_.poll_one() == 0;) {
+      const Duration cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+      polling_time_ = polling_time_.load() + (cpu_time - std::exchange(previous_cpu_time, cpu_time));
+      std::this_thread::yield();
+      const TimePoint yield_time = std::exchange(now, std::chrono::steady_clock::now());
+      if (now - yield_time > kMaxPollingTime) polling_resume_time_ = now + kContendedPollingBackoff;
+      if (is_stopped_ || now - start_time > kMaxPollingTime) return false;
+    }
+    return true;
+  }
+
   void run_turn() {
     if (is_stopped_) return;
     std::unique_lock guard(lock_);
@@ -104,6 +135,9 @@ class EventLoop::Implementation final : private Waker {
   asio::io_context io_context_{1};
   asio::steady_timer system_timer_{io_context_};
   std::function<void()> turn_handler_;
+  std::function<bool()> is_core_unused_;
+  std::atomic<Duration> polling_time_{};
+  TimePoint polling_resume_time_;
   std::atomic<bool> is_stopped_ = false;
 
   NodeLock lock_;
@@ -130,6 +164,12 @@ void EventLoop::cancel_timer(TimerId id) { implementation_->cancel_timer(id); }
 
 void EventLoop::request_turn() { implementation_->request_turn(); }
 void EventLoop::set_turn_handler(std::function<void()> handler) { implementation_->turn_handler_ = std::move(handler); }
+
+void EventLoop::set_polling_condition(std::function<bool()> is_core_unused) {
+  implementation_->is_core_unused_ = std::move(is_core_unused);
+}
+
+Duration EventLoop::get_polling_time() const { return implementation_->polling_time_; }
 
 NodeLock& EventLoop::get_lock() { return implementation_->lock_; }
 asio::io_context& EventLoop::get_io_context() { return implementation_->io_context_; }

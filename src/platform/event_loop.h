@@ -37,6 +37,12 @@ class EventLoop final : public Clock {
   /// `handler` runs on the loop without the node lock, after the callbacks during which a turn was requested.
   void set_turn_handler(std::function<void()> handler);
 
+  /// After an event, the loop polls briefly for the next one if `is_core_unused`, which it calls under the node lock.
+  /// That saves the sender an interrupt, and the core its sleep. Call before run().
+  void set_polling_condition(std::function<bool()> is_core_unused);
+  /// Thread-safe. The CPU time of the polls that found nothing.
+  [[nodiscard]] Duration get_polling_time() const;
+
   [[nodiscard]] NodeLock& get_lock();
   /// Its completion handlers run on the loop, without the node lock.
   [[nodiscard]] asio::io_context& get_io_context();

@@ -28,6 +28,21 @@ TEST(EventLoop, RunsTimersInDeadlineOrderExceptCancelledOnes) {
   EXPECT_GE(loop.get_time() - start_time, 20ms);
 }
 
+TEST(EventLoop, PollsOnlyWhileItsCoreIsUnused) {
+  for (const bool is_core_unused : {false, true}) {
+    EventLoop loop;
+    loop.set_polling_condition([=] { return is_core_unused; });
+    std::function<void()> check_polling = [&] {
+      if (!is_core_unused || loop.get_polling_time() > 0ms) return loop.stop();
+      loop.start_timer(5ms, check_polling);
+    };
+    loop.start_timer(5ms, check_polling);
+    loop.start_timer(30s, [&] { loop.stop(); });
+    loop.run();
+    EXPECT_EQ(loop.get_polling_time() > 0ms, is_core_unused);
+  }
+}
+
 TEST(EventLoop, TimerFromAnotherThreadWakesTheLoop) {
   EventLoop loop;
   bool has_fired = false;

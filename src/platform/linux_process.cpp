@@ -48,7 +48,9 @@ LinuxProcess::LinuxProcess(EventLoop& loop, const std::filesystem::path& log_fil
       logger_(log_file.empty() ? nullptr : open_log(log_file, node_id_)),
       log_level_(log_level) {}
 
-Duration LinuxProcess::get_cpu_time() const { return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID) - initial_cpu_time_; }
+Duration LinuxProcess::get_cpu_time() const {
+  return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID) - initial_cpu_time_ - loop_.get_polling_time();
+}
 
 std::uint64_t LinuxProcess::get_peak_rss_bytes() const {
   rusage usage{};

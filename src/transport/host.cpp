@@ -45,7 +45,15 @@ class Host::Implementation {
         rerouting_network(loop, process, *network),
         signals(loop.get_io_context()) {
     executor.set_processors(setup.pinned_processors);
+    if (!setup.pinned_processors.empty()) loop.set_polling_condition([this] { return are_all_workers_idle(); });
     wait_for_signal();
+  }
+
+  [[nodiscard]] bool are_all_workers_idle() const {
+    for (std::size_t index = 0; index < executor.get_worker_count(); ++index) {
+      if (executor.get_progress_count(index)) return false;
+    }
+    return true;
   }
 
   void wait_for_signal() {
