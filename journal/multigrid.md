@@ -65,10 +65,26 @@ multigrid would remove that limit.
 
 ## Speed
 
-[performance.md](../docs/performance.md#elliptic-solves) has the times. MLMG's time is beaten; half of it is missed. With 16
-nodes and patches of 256^2, tasks take 19 of 69 ms at 1024^2, and 109 of 268 ms at 2048^2. Workers are idle for 55% and 43% of
-the time: about 0.4 ms per exchange at 1024^2, which includes the root's serial work. Its cause is not confirmed. The guess
-that idle virtual cores wake slowly was not supported: busy loops of idle priority on all cores made it 88 ms.
+[performance.md](../docs/performance.md#elliptic-solves) has the times. Earlier comparisons flattered this solver: conda-forge's OpenMP build of MLMG takes
+twice as long as an MPI build at 1024^2, and an MPI build with `-march=native` 2.7 times, because g++ 12 compiles its smoother to masked gathers.
+
+At 1024^2 with patches of 256^2, tasks took 15 of 55 ms on 16 nodes. Single runs or pairs, in ms per solve:
+
+| change | case | before | after |
+|---|---|---|---|
+| Both colours of a sweep in one pass, vector updates by strip, AVX clones | CPU time of `reference`, busy machine | 354 | 247 |
+| Early flushes, paid from at most 1 ms of recent idle time | 4 nodes | 144 | 102 to 113 |
+| An idle pinned node polls for 2 ms before it sleeps | 16 nodes | 56 | 37 |
+| | the same with patches of 64^2 | 93 | 71 |
+
+A trace showed the need for the second. Messages left a node only when it became idle, so the root's replies waited for its own updates, and neighbours
+took turns. The third removes the interrupts that wake sleeping cores; the kernel had 40% of the CPU time. Polling for 0.3 ms gave half the gain. On a core that
+another program uses, polling was 3 times slower, so it stops for 100 ms after losing the core.
+
+No gain: a smoother that computes both colours and blends them; gathering at 1,024 cells; relays above 64 patches; 12 other
+distributions of half sweeps around the exchanges, with and without over-relaxation (10.9 to over 15 cycles, against 10.8).
+
+Half of MLMG's time is missed, and with patches of 64^2 so is its time. There, tasks take 25 of 80 ms, the root's serial work 12, and the runtime a third.
 
 Single runs at 1024^2 with patches of 64^2, on an earlier engine:
 
@@ -85,6 +101,15 @@ The build enables only its vectorizer, since g++ 12 then warns falsely in fmt.
 
 CPU time of `reference`, in single runs on that machine: the blob's `benchmark.toml` fell from 95 s to 3.3 s for 4 steps, and
 its defaults from 2.2 s to 0.7 s for 30. Both include this release's other changes to the mesh library.
+
+## Fewer rounds
+
+Planes that are refined along one axis only need 17 to 29 cycles of about 5 latencies. But a field-aligned grid has its toroidal axis within one patch.
+If the coefficients are uniform along it, a Hartley transform leaves one line per mode, which the line solver handles across levels. The
+ends travel with the survey, so the test for uniformity costs no round trip. The result equals multigrid's to 1e-10.
+
+The root of a line solve received 64 KB from each of up to 100 patches. Eliminating ends on the way up the tree is not exact, because interpolation couples
+lines across levels. Slices along an unrefined axis are independent, so each has its own root. [The edge example](edge-example.md#on-separate-machines) has the joint gain.
 
 ## Lines
 
