@@ -68,6 +68,13 @@ class DistantCommitRun {
     return get_first_id() == former_id;
   }
 
+  std::uint64_t count_routed_bytes() {
+    std::uint64_t size_bytes = 0;
+    for (const MachineTraffic& traffic : run_.get_cluster().list_traffic())
+      size_bytes += traffic.at(static_cast<std::size_t>(Protocol::kRouting)).sent_bytes;
+    return size_bytes;
+  }
+
   void finish_run() {
     EXPECT_NO_THROW(run_.run_until_finished());
     EXPECT_EQ(run_.get_cluster().get_acknowledged_step(), Step{60});
@@ -118,6 +125,21 @@ TEST(SpilledMessages, SurvivorRestartsOnlyIfItsFilesAreLost) {
     EXPECT_TRUE(!loses_files || run.delete_files(kScratchExtension) > 0);
     EXPECT_EQ(run.finish_without_last_machine(), !loses_files);
   }
+}
+
+TEST(SpilledMessages, NewEpochDoesNotRepeatDeliveredMessages) {
+  SimulationOptions options = DistantCommitRun::create_options(4);
+  options.cluster.node.policy = "none";
+  options.cluster.node.resident_traffic_bytes = 4096;
+  options.cluster.node.max_checkpoint_interval = 40;
+  DistantCommitRun undisturbed_run(options);
+  undisturbed_run.finish_run();
+  DistantCommitRun run(options);
+  ASSERT_TRUE(run.wait_for_computed_step({25}));
+  run.get_simulator().get_machine(6).kill();
+  run.finish_run();
+  // Repeating the 25 steps would add 40%.
+  EXPECT_LT(run.count_routed_bytes(), undisturbed_run.count_routed_bytes() * 11 / 10);
 }
 
 TEST(BoundedMemory, MatchesTheReferenceUnderFaults) {

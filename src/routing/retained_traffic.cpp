@@ -47,18 +47,19 @@ RetainedTraffic::RetainedTraffic(const Platform& platform, std::uint64_t base_re
       callbacks_(std::move(callbacks)),
       stall_timer_(platform.clock, callbacks_.on_congestion_end) {}
 
-void RetainedTraffic::add_message(const PatchMessage& message) {
-  open_part_.traffic->messages.push_back(message);
+void RetainedTraffic::add_message(RetainedMessage sent) {
+  const auto& [message, recipient] = open_part_.traffic->messages.emplace_back(std::move(sent));
   // The factor covers the spare capacity of the vector, and the allocation of the payload.
-  extend_open_part(message.destination.step, 2 * sizeof message + message.payload.size());
+  extend_open_part(message.destination.step, recipient, 2 * sizeof(RetainedMessage) + message.payload.size());
 }
 
 void RetainedTraffic::add_state(const SentState& state) {
   open_part_.traffic->states.push_back(state);
-  extend_open_part(state.id.step, get_size_bytes(state.encoded_state));
+  extend_open_part(state.id.step, state.recipient, get_size_bytes(state.encoded_state));
 }
 
-void RetainedTraffic::extend_open_part(Step step, std::uint64_t size_bytes) {
+void RetainedTraffic::extend_open_part(Step step, NodeId recipient, std::uint64_t size_bytes) {
+  open_part_.recipients.insert(recipient);
   open_part_.first_step = std::min(open_part_.first_step, step);
   open_part_.last_step = std::max(open_part_.last_step, step);
   open_part_.size_bytes += size_bytes;
@@ -83,10 +84,15 @@ void RetainedTraffic::drop_steps_through(Step step) {
   });
 }
 
-std::vector<RetainedTraffic::PartSummary> RetainedTraffic::list_parts() {
+std::vector<RetainedTraffic::PartSummary> RetainedTraffic::list_parts(
+    const std::function<bool(NodeId, std::uint64_t)>& is_delivered) {
   close_open_part();
   std::vector<PartSummary> summaries;
-  for (const auto& [serial, part] : parts_) summaries.push_back({part.first_step, serial, part.size_bytes});
+  for (const auto& entry : parts_) {
+    const Part& part = entry.second;
+    if (!std::ranges::all_of(part.recipients, [&](NodeId id) { return is_delivered(id, entry.first); }))
+      summaries.push_back({part.first_step, entry.first, part.size_bytes});
+  }
   std::ranges::sort(summaries);
   return summaries;
 }

@@ -1,6 +1,8 @@
 // What a node has sent in its uncommitted steps, in memory or on its disk. See journal/bounded-memory.md.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <limits>
 #include <map>
 #include <memory>
@@ -19,9 +21,15 @@ struct SentState {
   NUDGE_FIELDS(id, encoded_state, recipient)
 };
 
+struct RetainedMessage {
+  PatchMessage message;
+  NodeId recipient;  ///< Zero if the destination may get another owner although this one stays.
+  NUDGE_FIELDS(message, recipient)
+};
+
 struct SentTraffic {
   std::vector<SentState> states;
-  std::vector<PatchMessage> messages;
+  std::vector<RetainedMessage> messages;
   NUDGE_FIELDS(states, messages)
 };
 
@@ -42,13 +50,15 @@ class RetainedTraffic {
 
   RetainedTraffic(const Platform& platform, std::uint64_t base_resident_bytes, Callbacks callbacks);
 
-  void add_message(const PatchMessage& message);
+  void add_message(RetainedMessage sent);
   void add_state(const SentState& state);
   /// A part that has a later step too is kept whole.
   void drop_steps_through(Step step);
 
-  /// By first step.
-  [[nodiscard]] std::vector<PartSummary> list_parts();
+  /// The serial of the last closed part.
+  [[nodiscard]] std::uint64_t get_last_serial() const { return last_serial_; }
+  /// By first step. Omits a part if `is_delivered(recipient, serial)` holds for all its recipients.
+  [[nodiscard]] std::vector<PartSummary> list_parts(const std::function<bool(NodeId, std::uint64_t)>& is_delivered);
   /// Returns null if the part is spilled, and later passes it to `callback`. A dropped part is empty.
   [[nodiscard]] std::shared_ptr<const SentTraffic> read_part(std::uint64_t serial,
                                                              const std::function<void(const SentTraffic&)>& callback);
@@ -63,12 +73,13 @@ class RetainedTraffic {
   struct Part {
     Step first_step{std::numeric_limits<std::uint64_t>::max()};
     Step last_step;
+    absl::flat_hash_set<NodeId> recipients;
     std::uint64_t size_bytes = 0;                                            ///< In memory.
     std::shared_ptr<SentTraffic> traffic = std::make_shared<SentTraffic>();  ///< Null once it is spilled.
     std::size_t file_index = 0;                                              ///< Likewise valid.
   };
 
-  void extend_open_part(Step step, std::uint64_t size_bytes);
+  void extend_open_part(Step step, NodeId recipient, std::uint64_t size_bytes);
   void close_open_part();
   void spill_part(std::uint64_t serial);
   void finish_spill(std::uint64_t serial, std::size_t file_index, std::error_code error);

@@ -15,11 +15,19 @@ struct RoutedState {
   NUDGE_FIELDS(encoded_state, last_repeated_step)
 };
 
+/// See DeliveryTracker.
+struct DeliveryMark {
+  std::uint64_t batch_index = 0;  ///< Among those between the two nodes in this epoch.
+  std::uint64_t complete_serial = 0;
+  NUDGE_FIELDS(batch_index, complete_serial)
+};
+
 struct RouteBatch {
   static constexpr MessageTraits kTraits{Protocol::kRouting, 1, Lane::kHalo};
   std::vector<RoutedState> states;
   std::vector<PatchMessage> messages;
-  NUDGE_FIELDS(states, messages)
+  DeliveryMark mark;
+  NUDGE_FIELDS(states, messages, mark)
 };
 
 }  // namespace nudge

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "scheduler/cost_function.h"
 
 namespace nudge {
 namespace {
@@ -13,8 +12,8 @@ constexpr int kFlushDelayFactor = 200;
 
 }  // namespace
 
-RouteBatcher::RouteBatcher(const Platform& platform, Messenger& messenger)
-    : platform_(platform), messenger_(messenger), flush_timer_(platform.clock, [this] { flush_due(); }) {}
+RouteBatcher::RouteBatcher(const Platform& platform, SendFunction send_batch)
+    : platform_(platform), send_batch_(std::move(send_batch)), flush_timer_(platform.clock, [this] { flush_due(); }) {}
 
 void RouteBatcher::add_message(NodeId peer, PatchMessage message, bool is_deferrable) {
   get_batch(peer, is_deferrable).messages.push_back(std::move(message));
@@ -56,16 +55,16 @@ RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable) {
 }
 
 void RouteBatcher::flush_batches(bool includes_deferrable) {
-  const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
-  std::erase_if(batches_, [&](const auto& entry) {
-    if (entry.second.is_deferrable && !includes_deferrable) return false;
+  for (auto position = batches_.begin(); position != batches_.end();) {
+    if (position->second.is_deferrable && !includes_deferrable) {
+      ++position;
+      continue;
+    }
+    const auto entry = batches_.extract(position++);
     // A batch to this node would be routed again without end.
-    NUDGE_CHECK(entry.first != NodeId{} && entry.first != platform_.process.get_node_id());
-    const auto compressed =
-        compressor_.compress_batch(entry.second.batch, cost.estimate_seconds({.transferred_bytes = 1}));
-    compressed ? messenger_.send(entry.first, *compressed) : messenger_.send(entry.first, entry.second.batch);
-    return true;
-  });
+    NUDGE_CHECK(entry.key() != NodeId{} && entry.key() != platform_.process.get_node_id());
+    send_batch_(entry.key(), std::move(entry.mapped().batch));
+  }
   urgent_since_.reset();
 }
 

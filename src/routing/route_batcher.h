@@ -1,10 +1,11 @@
 // Collects patch messages and patch states per peer, and sends them by how soon they are needed.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
-#include "routing/batch_compressor.h"
+#include "routing/route_batch.h"
 
 namespace nudge {
 
@@ -18,7 +19,9 @@ struct StagePosition {
 /// need it, or until sending it costs a negligible share of the time that it has waited.
 class RouteBatcher {
  public:
-  RouteBatcher(const Platform& platform, Messenger& messenger);
+  using SendFunction = std::function<void(NodeId peer, RouteBatch)>;
+
+  RouteBatcher(const Platform& platform, SendFunction send_batch);
 
   void add_message(NodeId peer, PatchMessage message, bool is_deferrable);
   void add_state(NodeId peer, RoutedState state);
@@ -43,8 +46,7 @@ class RouteBatcher {
   void flush_batches(bool includes_deferrable);
 
   const Platform& platform_;
-  Messenger& messenger_;
-  BatchCompressor compressor_;
+  SendFunction send_batch_;
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
   bool has_new_stage_ = false;

@@ -9,7 +9,8 @@ namespace {
 
 struct BatchingNode {
   explicit BatchingNode(const Platform& platform)
-      : messenger(platform.clock, platform.network, platform.process), batcher(platform, messenger) {
+      : messenger(platform.clock, platform.network, platform.process),
+        batcher(platform, [this](NodeId peer, const RouteBatch& batch) { messenger.send(peer, batch); }) {
     messenger.set_address_resolver([](NodeId /*peer*/) { return "n01:7000"; });
     messenger.subscribe<RouteBatch>([](NodeId /*source*/, const RouteBatch& /*batch*/) {});
     messenger.begin_epoch(Epoch{1}, [] {});

@@ -1,6 +1,7 @@
 #include "routing/router.h"
 
 #include "base/check.h"
+#include "scheduler/cost_function.h"
 
 namespace nudge {
 namespace {
@@ -12,33 +13,29 @@ constexpr std::uint64_t kOwnerCacheLifetimeSteps = 64;
 
 Router::Router(const Platform& platform, Messenger& messenger, const Application& application,
                std::uint64_t resident_traffic_bytes, Callbacks callbacks)
-    : application_(application),
+    : platform_(platform),
+      application_(application),
+      messenger_(messenger),
       self_(messenger.get_self()),
       callbacks_(std::move(callbacks)),
-      batcher_(platform, messenger),
+      batcher_(platform, std::bind_front(&Router::send_batch, this)),
       retained_(platform, resident_traffic_bytes, callbacks_.retention),
-      replayer_(platform.clock, messenger, retained_,
+      deliveries_(messenger),
+      replayer_(platform.clock, messenger, retained_, deliveries_,
                 {std::bind_front(&Router::route_traffic, this), std::bind_front(&Router::receive_batch, this),
                  [this] { return is_idle_; }}) {
   messenger.subscribe<DecompressedBatch>(
-      [this](NodeId, DecompressedBatch message) { receive_batch(std::move(message.batch)); });
-  messenger.subscribe<RouteBatch>([this](NodeId, RouteBatch batch) { receive_batch(std::move(batch)); });
+      [this](NodeId sender, DecompressedBatch message) { receive_batch(sender, std::move(message.batch)); });
+  messenger.subscribe<RouteBatch>(std::bind_front(&Router::receive_batch, this));
 }
 
 void Router::on_view(const ViewPointer& view) {
   NUDGE_CHECK(view_ == nullptr || view->get_epoch() > view_->get_epoch());
   view_ = view;
+  deliveries_.on_view(*view);
   replayer_.on_view();
   known_step_ = std::min(known_step_, newest_step_);
   interrupted_step_ = std::max(batcher_.get_newest_stage().step, committed_step_ + 1);
-  // The other nodes send theirs again.
-  for (auto& [step, traffic] : traffic_) {
-    for (auto& [patch, messages] : traffic.early_messages) {
-      std::erase_if(messages, [this](const PatchMessage& message) {
-        return message.destination.step > known_step_ || is_remote({message.source, message.destination.step});
-      });
-    }
-  }
   batcher_.clear();
 }
 
@@ -47,6 +44,7 @@ void Router::on_commit(Step step) {
   committed_step_ = step;
   traffic_.erase(traffic_.begin(), traffic_.upper_bound(step));
   retained_.drop_steps_through(step);
+  deliveries_.on_commit();
   table_.drop_steps_through(step);
 }
 
@@ -75,7 +73,7 @@ bool Router::send_message(PatchMessage message, bool is_deferrable) {
     receive_message(std::move(message));
     return false;
   }
-  retained_.add_message(message);
+  retained_.add_message({message, message.destination.step <= newest_step_ ? owner : NodeId{}});
   if (has_table()) batcher_.add_message(owner, std::move(message), is_deferrable);
   return true;
 }
@@ -115,7 +113,15 @@ std::vector<ActivationSummary> Router::list_sent_states(Step step) const {
 
 void Router::flush() { is_idle_ ? batcher_.flush_all() : batcher_.flush_due(); }
 
-void Router::receive_batch(RouteBatch batch) {
+void Router::send_batch(NodeId peer, RouteBatch batch) {
+  batch.mark = deliveries_.create_mark(peer, replayer_.has_unsent_parts() ? 0 : retained_.get_last_serial());
+  const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
+  const auto compressed = compressor_.compress_batch(batch, cost.estimate_seconds({.transferred_bytes = 1}));
+  compressed ? messenger_.send(peer, *compressed) : messenger_.send(peer, batch);
+}
+
+void Router::receive_batch(NodeId sender, RouteBatch batch) {
+  deliveries_.receive_mark(sender, batch.mark);
   for (const RoutedState& state : batch.states) callbacks_.deliver_state(state);
   for (PatchMessage& message : batch.messages) receive_message(std::move(message));
 }
@@ -126,15 +132,16 @@ void Router::receive_message(PatchMessage message) {
   traffic_[step].early_messages[patch].push_back(std::move(message));
 }
 
-std::map<NodeId, RouteBatch> Router::route_traffic(const SentTraffic& traffic) const {
+std::map<NodeId, RouteBatch> Router::route_traffic(const SentTraffic& traffic,
+                                                   const std::function<bool(NodeId)>& is_delivered) const {
   std::map<NodeId, RouteBatch> batches;
   for (const SentState& sent : traffic.states) {
-    if (sent.id.step <= committed_step_) continue;
+    if (sent.id.step <= committed_step_ || is_delivered(sent.recipient)) continue;
     batches[find_owner(sent.id)].states.push_back(
         {sent.encoded_state, view_->find_rank(sent.recipient) ? Step{} : interrupted_step_});
   }
-  for (const PatchMessage& message : traffic.messages) {
-    if (message.destination.step > committed_step_)
+  for (const auto& [message, recipient] : traffic.messages) {
+    if (message.destination.step > committed_step_ && !is_delivered(recipient))
       batches[find_owner(message.destination)].messages.push_back(message);
   }
   return batches;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "collective/view.h"
+#include "routing/batch_compressor.h"
 #include "routing/route_batcher.h"
 #include "routing/tile_table.h"
 #include "routing/traffic_replayer.h"
@@ -24,7 +25,8 @@ struct ActivationSummary {
 };
 
 /// Everything goes directly to the owner in the TileTable. What leaves the node is retained until its step commits, and
-/// is sent again in each new epoch. What stays is not: if the node is lost, both of its ends are run again.
+/// is sent again in a new epoch unless its owner has it. What stays is not: if the node is lost, both of its ends are
+/// run again.
 class Router {
  public:
   struct Callbacks {
@@ -90,14 +92,20 @@ class Router {
   };
 
   [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
-  void receive_batch(RouteBatch batch);
-  [[nodiscard]] std::map<NodeId, RouteBatch> route_traffic(const SentTraffic& traffic) const;
+  void send_batch(NodeId peer, RouteBatch batch);
+  void receive_batch(NodeId sender, RouteBatch batch);
+  [[nodiscard]] std::map<NodeId, RouteBatch> route_traffic(const SentTraffic& traffic,
+                                                           const std::function<bool(NodeId)>& is_delivered) const;
 
+  const Platform& platform_;
   const Application& application_;
+  Messenger& messenger_;
   NodeId self_;
   Callbacks callbacks_;
   RouteBatcher batcher_;
+  BatchCompressor compressor_;
   RetainedTraffic retained_;
+  DeliveryTracker deliveries_;
   TrafficReplayer replayer_;
   ViewPointer view_;
   TileTable table_;

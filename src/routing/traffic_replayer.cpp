@@ -29,10 +29,12 @@ struct ReplayReply {
 
 }  // namespace
 
-TrafficReplayer::TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTraffic& retained, Callbacks callbacks)
+TrafficReplayer::TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTraffic& retained,
+                                 DeliveryTracker& deliveries, Callbacks callbacks)
     : clock_(clock),
       messenger_(messenger),
       retained_(retained),
+      deliveries_(deliveries),
       callbacks_(std::move(callbacks)),
       poll_timer_(clock, [this] { answer_offers(); }) {
   messenger.subscribe<ReplayBatch>(
@@ -58,7 +60,8 @@ void TrafficReplayer::on_view() {
 
 void TrafficReplayer::start_replay() {
   NUDGE_CHECK(remaining_parts_.empty() && !is_reading_);
-  std::ranges::copy(retained_.list_parts(), std::back_inserter(remaining_parts_));
+  std::ranges::copy(retained_.list_parts(std::bind_front(&DeliveryTracker::is_delivered, &deliveries_)),
+                    std::back_inserter(remaining_parts_));
   send_next_parts();
 }
 
@@ -73,20 +76,22 @@ void TrafficReplayer::send_next_parts() {
     const RetainedTraffic::PartSummary part = remaining_parts_.front();
     remaining_parts_.pop_front();
     burst_bytes_ += part.size_bytes;
-    const auto on_read = [this, epoch = messenger_.get_epoch()](const SentTraffic& traffic) {
+    const auto on_read = [this, serial = part.serial, epoch = messenger_.get_epoch()](const SentTraffic& traffic) {
       if (messenger_.get_epoch() != epoch) return;
       is_reading_ = false;
-      send_part(traffic);
+      send_part(serial, traffic);
       send_next_parts();
     };
     const std::shared_ptr<const SentTraffic> traffic = retained_.read_part(part.serial, on_read);
     is_reading_ = traffic == nullptr;
-    if (traffic) send_part(*traffic);
+    if (traffic) send_part(part.serial, *traffic);
   }
 }
 
-void TrafficReplayer::send_part(const SentTraffic& traffic) {
-  for (auto& [recipient, batch] : callbacks_.route_traffic(traffic)) {
+void TrafficReplayer::send_part(std::uint64_t serial, const SentTraffic& traffic) {
+  const auto is_delivered = [&](NodeId recipient) { return deliveries_.is_delivered(recipient, serial); };
+  for (auto& [recipient, batch] : callbacks_.route_traffic(traffic, is_delivered)) {
+    batch.mark = deliveries_.create_mark(recipient, 0);
     recipients_.insert(recipient);
     messenger_.send(recipient, ReplayBatch{std::move(batch)});
   }
@@ -101,7 +106,7 @@ void TrafficReplayer::receive_batch(NodeId sender, RouteBatch batch) {
     message.payload = Buffer::wrap(copy.get_mutable_bytes(),
                                    [held_bytes, copy] { *held_bytes -= sizeof(PatchMessage) + copy.size(); });
   }
-  callbacks_.deliver_batch(std::move(batch));
+  callbacks_.deliver_batch(sender, std::move(batch));
 }
 
 void TrafficReplayer::set_oldest_step(Step step) {

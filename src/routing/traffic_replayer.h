@@ -1,10 +1,12 @@
-// Sends the retained traffic again in a new epoch, no faster than it is used. See journal/bounded-memory.md.
+// Sends the retained traffic that its owners lack in a new epoch, no faster than it is used. See
+// journal/bounded-memory.md.
 #pragma once
 
 #include <atomic>
 #include <deque>
 #include <set>
 
+#include "routing/delivery_tracker.h"
 #include "routing/retained_traffic.h"
 
 namespace nudge {
@@ -16,19 +18,21 @@ namespace nudge {
 class TrafficReplayer {
  public:
   struct Callbacks {
-    /// By current owner.
-    std::function<std::map<NodeId, RouteBatch>(const SentTraffic&)> route_traffic;
-    std::function<void(RouteBatch)> deliver_batch;
+    /// By current owner. Omits what was sent to the recipients that satisfy the predicate.
+    std::function<std::map<NodeId, RouteBatch>(const SentTraffic&, const std::function<bool(NodeId)>&)> route_traffic;
+    std::function<void(NodeId sender, RouteBatch)> deliver_batch;
     std::function<bool()> is_idle;
   };
 
-  TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTraffic& retained, Callbacks callbacks);
+  TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTraffic& retained, DeliveryTracker& deliveries,
+                  Callbacks callbacks);
 
   void on_view();
   /// Replays what is retained now.
   void start_replay();
   /// The oldest step of which this node has an unfinished activation. Call only once the epoch's census is complete.
   void set_oldest_step(Step step);
+  [[nodiscard]] bool has_unsent_parts() const { return is_reading_ || !remaining_parts_.empty(); }
   /// True if it will continue without any message.
   [[nodiscard]] bool is_active() const { return is_reading_ || poll_timer_.is_pending(); }
 
@@ -40,13 +44,14 @@ class TrafficReplayer {
   };
 
   void send_next_parts();
-  void send_part(const SentTraffic& traffic);
+  void send_part(std::uint64_t serial, const SentTraffic& traffic);
   void receive_batch(NodeId sender, RouteBatch batch);
   void answer_offers();
 
   Clock& clock_;
   Messenger& messenger_;
   RetainedTraffic& retained_;
+  DeliveryTracker& deliveries_;
   Callbacks callbacks_;
 
   std::deque<RetainedTraffic::PartSummary> remaining_parts_;
