@@ -95,6 +95,7 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
     if (std::ranges::count(sample.neighbors, port.peer) == 0) sample.neighbors.push_back(port.peer);
   }
   receive_halos(application, *execution, sample);
+  if (sample.halo_bytes == 0) return std::nullopt;
 
   // The shorter of two runs excludes cold caches and stalls of the machine.
   PatchExecution repetition = *execution;
