@@ -14,6 +14,8 @@ constexpr double kOutlierFactor = 4;
 constexpr double kMinExcessFraction = 0.1;
 /// Disks work behind the computation.
 constexpr double kMinDiskExcessFraction = 0.4;
+/// The share of a transfer's time for which the kernel and the hypervisor take a core.
+constexpr double kTrafficCpuShare = 0.4;
 /// A probe must stay below this share of both limits.
 constexpr double kProbeLimitShare = 0.6;
 /// Every round deducts this from a node's loss.
@@ -109,6 +111,14 @@ void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& sampl
   update_median(typical_.units_per_second[Resource::kLink], [](const auto& sample) {
     return sample.slowest_links.empty() ? 0 : get_units_per_second(sample.slowest_links.front().wait);
   });
+  // Traffic stalls only a busy worker. So while most nodes are idle, their median understates a busy node's stalls.
+  const double traffic_fraction = kTrafficCpuShare * std::min(count_concurrent_transfers(), 1.0);
+  typical_.delays[Resource::kCpu] =
+      std::max(typical_.delays[Resource::kCpu], traffic_fraction / (1 - traffic_fraction));
+}
+
+double WaitAnalyzer::count_concurrent_transfers() const {
+  return typical_.received_units_per_second * typical_.delays.at(Resource::kLink);
 }
 
 std::optional<WaitAnalyzer::Excess> WaitAnalyzer::find_excess(Resource resource, Wait wait, bool is_probe) const {
@@ -139,7 +149,7 @@ void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
     return samples.contains(node) ? compute_load_factor(samples.at(node)) : 1;
   };
   // With more than one transfer under way to the typical node, the whole network is congested, and queues vary widely.
-  const double congestion_factor = std::max(typical_.received_units_per_second * typical_.delays[Resource::kLink], 1.0);
+  const double congestion_factor = std::max(count_concurrent_transfers(), 1.0);
   std::vector<std::tuple<NodeId, NodeId, Excess>> slow_links;
   std::map<NodeId, double> evidence;
   for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / to_seconds(kRoundDuration);

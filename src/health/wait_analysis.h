@@ -59,6 +59,8 @@ class WaitAnalyzer {
   };
 
   void update_typical_node(const std::map<NodeId, WaitSample>& samples);
+  /// The mean number under way to the typical node.
+  [[nodiscard]] double count_concurrent_transfers() const;
   [[nodiscard]] std::optional<Excess> find_excess(Resource resource, Wait wait, bool is_probe) const;
   /// A node with more traffic than the others, such as a tree parent, has longer delays without being slow.
   [[nodiscard]] double compute_load_factor(const WaitSample& sample) const;

@@ -12,6 +12,8 @@ namespace {
 // Linux gives a worker of lower priority a small share of a core even while the event loop is saturated.
 constexpr int kMaxJobSlowdown = 64;
 constexpr Duration kMaxStarvationTime = std::chrono::milliseconds(500);
+/// So a woken worker takes its job, and stops counting as idle, within a time slice.
+constexpr Duration kMaxWakeDelay = std::chrono::milliseconds(3);
 constexpr Duration kMaxDelay = Duration::max() / 4;
 constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 
@@ -150,7 +152,7 @@ void SimulatedCpu::wake_worker() {
   const bool shares_core_with_loop = ++awake_count_ == workers_.size();
   worker->busy_until = std::max({worker->busy_until, timeline_.get_time(),  //
                                  shares_core_with_loop ? loop_busy_until_ : Duration::zero()});
-  worker->latest_end_time = worker->busy_until + kMaxStarvationTime;
+  worker->latest_end_time = worker->busy_until + kMaxWakeDelay;
   schedule_worker(worker - workers_.begin());
 }
 
