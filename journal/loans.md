@@ -4,6 +4,8 @@ Release 0.1 balanced within a step by migrating patches, which scattered halos a
 that; `docs/loans.md` has the design. A throwaway prototype was the mark to reach. It has no fault tolerance, hashing, authentication
 or real halo data. "Machines" are one-core virtual ones. Figures are single runs unless several are listed, and vary by about 3%.
 
+[Early requests](early-requests.md) later replaced the requests described here.
+
 ## What a loan carries
 
 | option | outcome |

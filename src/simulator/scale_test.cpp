@@ -63,8 +63,8 @@ TEST(StealStormTest, VictimsAreNotFlooded) {
   EXPECT_GT(fraction, 0);
   EXPECT_LT(fraction, 0.02);
   EXPECT_LT(fraction, 1.5 * simulate_value(32, "/steal_cpu_fraction_max"));
-  // The nodes estimate that fraction themselves, and the simulated network counts the messages. Flares overlap on a
-  // node only from 64 nodes on.
+  // The nodes estimate that fraction themselves, and the simulated network counts the messages. Under 64 nodes there is
+  // only one flare, which the lattice spreads evenly.
   const char* path = "/traffic/stealing/received_messages_per_step/max";
   EXPECT_LT(simulate_value(256, path), 1.5 * simulate_value(64, path));
 }
