@@ -42,6 +42,8 @@ A temporary log had every task, request, loan and result, with estimates and que
 - **Requests at each third** of the busy time save 1.5 messages a step, and cost 6 ms on `steal_storm` with 300 nodes.
 - **A larger budget.** `solver` on 64 `slow` nodes took 1,532, 1,571 and 1,643 ms at 0.3, 1 and 3%. But on 95 machines 1% beat 0.4% (1,478 and 1,508 against
   1,551 and 1,528), and so it did with slow nodes in the simulator. Hence a small budget, to which loans add.
+- **Fewer requests:** none in the last three reply times, and no early ones from a node that has not been idle for a step. On 31 machines that was
+  1 to 2% slower on each of four workloads (medians of 3), and saved about 2 requests a step in the simulator.
 - **A tree of radix 5** on 95 machines: `solver` 1,533 and 1,583 ms, against 1,551 and 1,528.
 - **Converting estimates between processor speeds** was not built. Four of 64 simulated nodes at half speed cost `solver` 2%, less than their lost capacity.
 

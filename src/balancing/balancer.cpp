@@ -11,6 +11,12 @@ constexpr Duration kMissingTokenTimeout = std::chrono::seconds(2);
 /// Under `simulate`, where the clock stands still during a callback: per patch and map.
 constexpr Duration kSimulatedSampleCpuTime{500};
 
+Survey merge_surveys(std::uint64_t /*round*/, const std::map<NodeId, Survey>& surveys) {
+  Survey total;
+  for (const auto& [source, survey] : surveys) total.merge_survey(survey);
+  return total;
+}
+
 }  // namespace
 
 struct Balancer::Decision {
@@ -23,27 +29,16 @@ struct Balancer::Decision {
   NUDGE_FIELDS(round, map, last_step, survey_step, request)
 };
 
-/// A subtree reports once all of its nodes have. A node that gets tiles after that sends further parts.
-struct Balancer::Report {
-  static constexpr MessageTraits kTraits{Protocol::kMigration, 3};
-  std::uint64_t round = 0;
-  Survey survey;
-  NUDGE_FIELDS(round, survey)
-};
-
 Balancer::Balancer(BalancerContext context)
-    : context_(std::move(context)), skip_timer_(context_.platform.clock, [this] { skip_survey(); }) {
+    : context_(std::move(context)),
+      surveys_(context_.messenger, tree_,
+               {.on_root_update = [this](std::uint64_t) { evaluate_survey(); },
+                .accept_report = std::bind_front(&Balancer::accept_survey, this),
+                .merge_reports = merge_surveys}),
+      skip_timer_(context_.platform.clock, [this] { skip_survey(); }) {
   validate_policy_name(context_.policy_name);
   context_.sampler.set_handler([this] { survey_own_patches(); });
   context_.messenger.subscribe<Decision>([this](NodeId, const Decision& decision) { apply_decision(decision); });
-  context_.messenger.subscribe<Report>([this](NodeId child, Report report) {
-    count_messages(1);
-    if (report.round != round_ || !request_) return;
-    reported_children_.insert(child);
-    if (report.survey.token_sum == Token{} && is_degraded_leaf(child)) unawaited_children_.insert(child);
-    survey_.merge_survey(std::move(report.survey));
-    forward_survey();
-  });
 }
 
 void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
@@ -55,7 +50,7 @@ void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
   round_ = 0;
   request_.reset();
   layouts_.reset();
-  unawaited_children_.clear();
+  surveys_.on_view();
   skip_timer_.cancel();
   context_.sampler.begin_sampling({});
 }
@@ -95,7 +90,7 @@ void Balancer::apply_decision(const Decision& decision) {
   round_ = decision.round;
   request_ = decision.request;
   surveyed_sample_count_.reset();
-  reported_children_ = unawaited_children_;
+  surveys_.close_round(round_ - 1);
   survey_ = {};
   if (decision.survey_step != context_.sampler.get_step()) context_.sampler.begin_sampling(decision.survey_step);
   if (decision.map) table.maps.emplace(table.last_step + 1, *decision.map);
@@ -142,7 +137,9 @@ void Balancer::survey_own_patches() {
   const Duration simulated_time = kSimulatedSampleCpuTime * samples.size() * (request_->lattices.size() + 2);
   context_.counters.steal_cpu_time +=
       charge_simulated_time(simulated_time) ? simulated_time : context_.platform.clock.get_time() - start_time;
-  forward_survey();
+  count_messages(tree_.parent ? 1 : 0);
+  surveys_.set_own_report(round_, survey_);
+  surveys_.forward_reports();
 }
 
 double Balancer::measure_overhead_seconds() {
@@ -163,15 +160,19 @@ bool Balancer::is_degraded_leaf(NodeId node) const {
   return rank && view_->get_members()[*rank].is_degraded() && find_tree_position(*view_, node).children.empty();
 }
 
-void Balancer::forward_survey() {
-  if (!surveyed_sample_count_ || reported_children_.size() < tree_.children.size()) return;
-  if (tree_.parent) {
-    count_messages(1);
-    return context_.messenger.send(*tree_.parent, Report{round_, std::exchange(survey_, {})});
-  }
-  if (survey_.token_sum != kTotalToken) return skip_timer_.start(kMissingTokenTimeout);
+bool Balancer::accept_survey(std::uint64_t round, NodeId child, const Survey& survey) {
+  count_messages(1);
+  if (round != round_ || !request_) return false;
+  // A degraded leaf that has given its patches away must not delay later rounds.
+  if (survey.token_sum == Token{} && is_degraded_leaf(child)) surveys_.mark_silent(child);
+  return true;
+}
+
+void Balancer::evaluate_survey() {
+  Survey survey = surveys_.merge_reports(round_);
+  if (survey.token_sum != kTotalToken) return skip_timer_.start(kMissingTokenTimeout);
   const Step step = context_.sampler.get_step();
-  Plan plan = planner_->create_plan(step, std::move(survey_), context_.table);
+  Plan plan = planner_->create_plan(step, std::move(survey), context_.table);
   const Step survey_step = plan.step_count == 0 ? step : context_.table.last_step + plan.step_count;
   send_decision(std::move(plan), survey_step);
 }

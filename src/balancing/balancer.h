@@ -7,7 +7,7 @@
 
 #include "balancing/planner.h"
 #include "base/counters.h"
-#include "collective/tree.h"
+#include "collective/tree_aggregator.h"
 #include "consensus/run_settings.h"
 #include "routing/tile_table.h"
 #include "transport/messenger.h"
@@ -47,14 +47,15 @@ class Balancer {
 
  private:
   struct Decision;
-  struct Report;
 
   void send_decision(Plan plan, Step survey_step);
   void apply_decision(const Decision& decision);
   void survey_own_patches();
   [[nodiscard]] double measure_overhead_seconds();
   [[nodiscard]] bool is_degraded_leaf(NodeId node) const;
-  void forward_survey();
+  [[nodiscard]] bool accept_survey(std::uint64_t round, NodeId child, const Survey& survey);
+  /// On the root.
+  void evaluate_survey();
   void skip_survey();
   void count_messages(std::size_t message_count);
 
@@ -72,9 +73,8 @@ class Balancer {
   std::optional<SurveyRequest> request_;  ///< While the round is open.
   std::optional<Layouts> layouts_;
   std::optional<std::size_t> surveyed_sample_count_;  ///< Once this node has reported in this round.
-  std::set<NodeId> reported_children_;
-  std::set<NodeId> unawaited_children_;  ///< Degraded leaves that have given their patches away.
-  Survey survey_;                        ///< What is not yet sent to the parent. On the root, everything.
+  Survey survey_;                                     ///< Of this node.
+  TreeAggregator<std::uint64_t, Survey, MessageTraits{Protocol::kMigration, 3}> surveys_;  ///< By round.
   Timer skip_timer_;
 };
 

@@ -21,8 +21,6 @@ void RequestSchedule::set_busy_seconds(double busy_seconds) {
   busy_seconds_ = busy_seconds;
   peak_busy_seconds_ = std::max(peak_busy_seconds_, busy_seconds);
   due_busy_seconds_ = std::max(due_busy_seconds_, busy_seconds / 2);
-  if (busy_seconds == 0) steps_since_idle_ = 0;
-  if (steps_since_idle_ > 1) due_busy_seconds_ = 0;
   if (!is_nearly_idle()) reset_backoff();
 }
 
@@ -56,7 +54,7 @@ void RequestSchedule::reset_backoff() {
 }
 
 double RequestSchedule::get_resolution_seconds() const {
-  return std::max(3 * costs_.get_reply_seconds(), 0 * kNegligibleShare * peak_busy_seconds_);
+  return std::max(costs_.get_reply_seconds(), kNegligibleShare * peak_busy_seconds_);
 }
 
 double RequestSchedule::get_budget_seconds_per_request() const {

@@ -12,10 +12,7 @@ class RequestSchedule {
  public:
   RequestSchedule(const LoanCosts& costs, double worker_count) : costs_(costs), worker_count_(worker_count) {}
 
-  void begin_step() {
-    peak_busy_seconds_ /= 2;
-    ++steps_since_idle_;
-  }
+  void begin_step() { peak_busy_seconds_ /= 2; }
   void set_busy_seconds(double busy_seconds);
   /// Assumes that no more work arrives. The result may be before `now`.
   [[nodiscard]] TimePoint find_request_time(TimePoint now) const;
@@ -37,7 +34,6 @@ class RequestSchedule {
   double busy_seconds_ = 0;
   double peak_busy_seconds_ = 0;
   double due_busy_seconds_ = 0;  ///< The busy time at which the next request is due.
-  std::uint64_t steps_since_idle_ = 0;
   double backoff_factor_ = 1;
   TimePoint backoff_end_time_;
   TimePoint budget_time_;  ///< When the budget has paid for the requests so far.
