@@ -72,7 +72,7 @@ At 1024^2 with patches of 256^2, tasks took 15 of 55 ms on 16 nodes. Single runs
 
 | change | case | before | after |
 |---|---|---|---|
-| Both colours of a sweep in one pass, vector updates by strip, AVX clones | CPU time of `reference`, busy machine | 354 | 247 |
+| Both colours of a sweep in one pass, vector updates by strip, AVX clones | CPU time of `reference`, busy machine | 278 to 354 | 247 to 288 |
 | Early flushes, paid from at most 1 ms of recent idle time | 4 nodes | 144 | 102 to 113 |
 | An idle pinned node polls for 2 ms before it sleeps | 16 nodes | 56 | 37 |
 | | the same with patches of 64^2 | 93 | 71 |
