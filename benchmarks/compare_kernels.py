@@ -37,7 +37,8 @@ CASES = {
     "stored": Case(10, ["nudge_flux_euler"], "patch_cells = 32",
                    ["amrex_explicit problem=euler checkpoint=. copies=3"], commit_interval=1),
     "stiff": Case(18, ["nudge_flux_euler"], REFINED + "stiff = true",
-                  [f"amrex_refined stiff=1 balance={method}" for method in ("knapsack", "sfc")], max_difference=ROUND_OFF),
+                  [f"amrex_refined stiff=1 balance={method}" for method in ("knapsack", "sfc")],
+                  max_difference=ROUND_OFF),
 }
 
 
@@ -45,11 +46,12 @@ def run_command(argv: list[object], directory: str) -> str:
     return subprocess.run(list(map(str, argv)), cwd=directory, check=True, capture_output=True, text=True).stdout
 
 
-def time_nudge(options: argparse.Namespace, case: Case, program: str, directory: str, plotfile: Path) -> float:
+def time_nudge(options: argparse.Namespace, case: Case, command: str, directory: str, plotfile: Path) -> float:
     """Also exports the last step to `plotfile`."""
+    program, _, worker_count = command.split()
     Path(directory, "input.toml").write_text(case.nudge_input)
-    run_command([options.binaries / program, "run", "input.toml", "--nodes", options.cores // options.workers,
-                 "--workers", options.workers, "--pin", "--steps", case.step_count, "--commit-interval",
+    run_command([options.binaries / program, "run", "input.toml", "--nodes", options.cores // int(worker_count),
+                 "--workers", worker_count, "--pin", "--steps", case.step_count, "--commit-interval",
                  case.commit_interval, "--keep-last", 2, "--data-dir", "data", "--report", "report.json"], directory)
     run_command([options.binaries / program, "export", "--data-dir", "data", "--step", case.step_count, "--format",
                  "plotfile", "--output", plotfile], directory)
@@ -71,12 +73,13 @@ def time_amrex(options: argparse.Namespace, case: Case, command: str, directory:
 
 
 def compare_case(options: argparse.Namespace, name: str, case: Case) -> None:
-    times: dict[str, list[float]] = {command: [] for command in case.nudge_programs + case.amrex_commands
+    nudge_commands = [f"{program} --workers {count}" for program in case.nudge_programs for count in options.workers]
+    times: dict[str, list[float]] = {command: [] for command in nudge_commands + case.amrex_commands
                                      if (options.binaries / command.split()[0]).exists()}
     differences: dict[str, float] = {}
     for _ in range(options.repeats):
         with tempfile.TemporaryDirectory(dir=options.binaries) as plotfile_directory:
-            plotfiles = {program: Path(plotfile_directory, program) for program in case.nudge_programs}
+            plotfiles = {command: Path(plotfile_directory, str(index)) for index, command in enumerate(nudge_commands)}
             for command, samples in times.items():
                 os.sync()
                 with tempfile.TemporaryDirectory(dir=options.binaries) as directory:
@@ -97,7 +100,7 @@ def main() -> None:
     parser.add_argument("--binaries", type=lambda text: Path(text).resolve(), default="build/bin")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--cores", type=int, default=16)
-    parser.add_argument("--workers", type=int, default=1, help="per Nudge node")
+    parser.add_argument("--workers", type=int, nargs="+", default=[1, 4], help="per Nudge node")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     for name in options.cases:
