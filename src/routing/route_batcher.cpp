@@ -9,6 +9,8 @@ namespace {
 
 /// Within a stage, batches wait for this multiple of their CPU cost at one end. See journal/shards.md.
 constexpr int kFlushDelayFactor = 200;
+/// Bounds what the early flushes after one idle period cost this node and its peers. See journal/multigrid.md.
+constexpr Duration kMaxIdleCredit = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -33,6 +35,13 @@ void RouteBatcher::begin_stage(StagePosition stage) {
   newest_stage_ = std::max(newest_stage_, stage);
 }
 
+void RouteBatcher::set_idle(bool is_idle) {
+  if (is_idle == idle_since_.has_value()) return;
+  const TimePoint now = platform_.clock.get_time();
+  idle_credit_ = std::min(idle_credit_ + (now - idle_since_.value_or(now)), kMaxIdleCredit);
+  idle_since_ = is_idle ? std::optional(now) : std::nullopt;
+}
+
 void RouteBatcher::flush_all() {
   has_new_stage_ = false;
   if (!batches_.empty()) flush_batches(true);
@@ -42,6 +51,10 @@ void RouteBatcher::flush_due() {
   if (has_new_stage_) return flush_all();
   if (!urgent_since_) return;
   const Duration cpu_time = platform_.network.get_link_estimate().message_cpu_time * std::ssize(batches_);
+  if (const Duration cost = 2 * cpu_time; cost < idle_credit_) {
+    idle_credit_ -= cost;
+    return flush_batches(false);
+  }
   const Duration delay = *urgent_since_ + kFlushDelayFactor * cpu_time - platform_.clock.get_time();
   if (delay > Duration::zero()) return flush_timer_.start_unless_pending(delay);
   flush_batches(false);

@@ -16,7 +16,8 @@ struct StagePosition {
 };
 
 /// The flush rule: a batch waits until the node moves on to a new stage or runs out of work, which is when its peers
-/// need it, or until sending it costs a negligible share of the time that it has waited.
+/// need it, or until sending it costs a negligible share of the time that it has waited. A node that was
+/// just idle is limited by latency, so it spends that idle time on sending at once.
 class RouteBatcher {
  public:
   using SendFunction = std::function<void(NodeId peer, RouteBatch)>;
@@ -30,6 +31,9 @@ class RouteBatcher {
   /// A compute task of `stage` starts on this node.
   void begin_stage(StagePosition stage);
   [[nodiscard]] StagePosition get_newest_stage() const { return newest_stage_; }
+
+  /// Whether a worker has no job.
+  void set_idle(bool is_idle);
 
   /// Sends everything.
   void flush_all();
@@ -51,6 +55,8 @@ class RouteBatcher {
   StagePosition newest_stage_;
   bool has_new_stage_ = false;
   std::optional<TimePoint> urgent_since_;  ///< Of the oldest message that is not deferrable.
+  std::optional<TimePoint> idle_since_;
+  Duration idle_credit_{};  ///< The recent idle time that no early flush has used.
   Timer flush_timer_;
 };
 

@@ -52,6 +52,18 @@ TEST(RouteBatcherTest, SendsOneBatchPerStageAlsoInStepsOfOneStage) {
   }
 }
 
+TEST(RouteBatcherTest, SpendsBoundedIdleTimeOnEarlyFlushes) {
+  BatchingPair pair;
+  pair.get_batcher().set_idle(true);
+  pair.simulator.run_for(std::chrono::seconds(1));
+  pair.get_batcher().set_idle(false);
+  pair.send_halo();
+  EXPECT_EQ(pair.count_sent_batches(), 1);
+  for (int index = 0; index < 1000; ++index) pair.send_halo();
+  const Duration message_time = pair.sender.get_platform().network.get_link_estimate().message_cpu_time;
+  EXPECT_LE(2 * message_time * pair.count_sent_batches(), std::chrono::milliseconds(1));
+}
+
 TEST(RouteBatcherTest, WithinAStageSendsOnlyUrgentBatchesAfterAMultipleOfTheirCost) {
   BatchingPair pair;
   const Duration message_time = pair.sender.get_platform().network.get_link_estimate().message_cpu_time;

@@ -111,7 +111,10 @@ std::vector<ActivationSummary> Router::list_sent_states(Step step) const {
   return traffic == traffic_.end() ? std::vector<ActivationSummary>() : traffic->second.sent_states;
 }
 
-void Router::flush() { is_idle_ ? batcher_.flush_all() : batcher_.flush_due(); }
+void Router::flush() {
+  batcher_.set_idle(is_idle_);
+  is_idle_ ? batcher_.flush_all() : batcher_.flush_due();
+}
 
 void Router::send_batch(NodeId peer, RouteBatch batch) {
   batch.mark = deliveries_.create_mark(peer, replayer_.has_unsent_parts() ? 0 : retained_.get_last_serial());
