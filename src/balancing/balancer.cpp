@@ -62,7 +62,8 @@ void Balancer::on_first_table(TileTable table) {
 
 void Balancer::on_census_complete() {
   if (tree_.parent) return;
-  planner_ = create_planner(context_.policy_name, {context_.platform, context_.application, view_});
+  planner_ =
+      create_planner(context_.policy_name, {context_.platform, context_.application, view_, settings_.final_step});
   if (!planner_) return send_decision({}, settings_.final_step);
   send_decision(planner_->create_first_plan(context_.table.get_last_map()), context_.table.last_step);
 }

@@ -40,6 +40,7 @@ struct PlannerContext {
   const Platform& platform;
   const Application& application;
   ViewPointer view;
+  Step final_step;
 };
 
 [[nodiscard]] std::vector<std::string> list_policy_names();

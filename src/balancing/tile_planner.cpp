@@ -138,9 +138,13 @@ class TilePlanner final : public Planner {
     const double step_count = std::max(schedule_.get_step_count(), schedule_.predict_mesh_lifetime());
     for (MoveProblem::Node& node : nodes_) {
       const double deviation_seconds = std::abs(node.seconds * node.time_factor - mean_seconds_);
-      const bool is_balanced = deviation_seconds <= get_tolerance() * mean_seconds_;
-      node.lost_seconds = is_balanced ? 0 : node.lost_seconds + step_count * unlendable_share_ * deviation_seconds;
-      node.imbalanced_step_count = is_balanced ? 0 : node.imbalanced_step_count + step_count;
+      if (deviation_seconds > get_tolerance() * mean_seconds_) {
+        node.lost_seconds += step_count * unlendable_share_ * deviation_seconds;
+        node.imbalanced_step_count += step_count;
+      } else if (deviation_seconds <= get_tolerance() * mean_seconds_ / 2) {
+        // In between, noise must not erase the history of a small, lasting imbalance.
+        node.lost_seconds = node.imbalanced_step_count = 0;
+      }
     }
   }
 
@@ -227,9 +231,11 @@ class TilePlanner final : public Planner {
     return std::move(moves.map);
   }
 
-  /// What `moves` would have saved since the imbalance began, less their price.
+  /// What `moves` would have saved since the imbalance began, or can save in the rest of the run, less their price.
   [[nodiscard]] double estimate_profit_seconds(const MovePlan& moves, double saved_halo_seconds) const {
-    const double step_count = std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).imbalanced_step_count;
+    const double step_count =
+        std::min(std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).imbalanced_step_count,
+                 static_cast<double>(context_.final_step.value - surveyed_step_.value));
     return step_count * (unlendable_share_ * moves.gain_seconds + saved_halo_seconds) - moves.price_seconds;
   }
 

@@ -11,11 +11,15 @@
 namespace nudge {
 namespace {
 
-/// A node stops after this time if it has two samples, which show a variation, and otherwise at the timeout.
-constexpr Duration kTrialDuration = std::chrono::milliseconds(15);
-constexpr Duration kTrialTimeout = std::chrono::milliseconds(50);
+/// A node stops once it has two patches, which show a variation, and their tasks take this long. Or at the timeout.
+constexpr double kTrialSeconds = 4e-3;
+constexpr Duration kTrialTimeout = std::chrono::milliseconds(40);
+/// A smaller cluster waits twice as long, because it needs samples from more of its nodes.
+constexpr std::size_t kLargeTrialNodeCount = 64;
 /// The remaining tasks of a patch are extrapolated.
 constexpr Duration kTimePerPatch = std::chrono::milliseconds(2);
+constexpr int kMaxRunCount = 4;
+constexpr double kRunTolerance = 0.05;
 constexpr std::size_t kMaxTrialPatchCount = 16;
 constexpr std::uint32_t kMaxSkippedStageCount = 4;
 
@@ -97,16 +101,18 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
   receive_halos(application, *execution, sample);
   if (sample.halo_bytes == 0) return std::nullopt;
 
-  // The shorter of two runs excludes cold caches and stalls of the machine.
-  PatchExecution repetition = *execution;
-  repetition.prepare_writes();
-  TaskOutputs outputs;
-  const Duration first_time = run_ready_tasks(application, repetition, true, outputs);
-  if (first_time == Duration{}) return std::nullopt;
-  execution->prepare_writes();
+  // Cold caches and interrupts only lengthen a run, so the shortest one counts, once another has come close to it.
+  Duration min_time = Duration::max();
+  for (int run_count = 0; run_count < kMaxRunCount; ++run_count) {
+    PatchExecution repetition = *execution;
+    repetition.prepare_writes();
+    TaskOutputs outputs;
+    const Duration time = run_ready_tasks(application, repetition, true, outputs);
+    if (time == Duration{} || time > kTrialTimeout / 2) return std::nullopt;
+    if (std::chrono::abs(time - std::exchange(min_time, std::min(min_time, time))) < kRunTolerance * time) break;
+  }
   sample.load.add_step(
-      std::min(first_time, run_ready_tasks(application, *execution, true, outputs)) *
-      std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind));
+      min_time * std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind));
   return sample;
 }
 
@@ -130,10 +136,9 @@ Trial::Trial(const Platform& platform, const Application& application, JobSubmit
       submit_job_(std::move(submit_job)),
       timeout_timer_(platform.clock, [this] { finish_trial(); }) {}
 
-void Trial::start_trial(ResultCallback on_result) {
+void Trial::start_trial(std::size_t node_count, ResultCallback on_result) {
   on_result_ = std::move(on_result);
-  start_time_ = platform_.clock.get_time();
-  timeout_timer_.start(kTrialTimeout);
+  timeout_timer_.start(node_count < kLargeTrialNodeCount ? 2 * kTrialTimeout : kTrialTimeout);
   time_next_patch();
 }
 
@@ -159,7 +164,9 @@ void Trial::time_next_patch() {
     if (generation != generation_) return;
     if (!*sample) return finish_trial();
     samples_.push_back(std::move(**sample));
-    const bool is_due = samples_.size() > 1 && platform_.clock.get_time() - start_time_ > kTrialDuration;
+    double seconds = 0;
+    for (const PatchSample& timed : samples_) seconds += timed.load.task_seconds;
+    const bool is_due = samples_.size() > 1 && seconds > kTrialSeconds;
     is_due || samples_.size() == kMaxTrialPatchCount ? finish_trial() : time_next_patch();
   });
 }

@@ -39,8 +39,8 @@ class Trial {
 
   Trial(const Platform& platform, const Application& application, JobSubmitter submit_job);
 
-  /// Calls `on_result` within 50 ms, even if a task is still running.
-  void start_trial(ResultCallback on_result);
+  /// Calls `on_result` within 80 ms, even if a task is still running.
+  void start_trial(std::size_t node_count, ResultCallback on_result);
   void cancel_trial();
 
  private:
@@ -53,7 +53,6 @@ class Trial {
   ResultCallback on_result_;
   std::vector<PatchSample> samples_;
   std::uint64_t generation_ = 0;  ///< Changes when a trial ends, which invalidates its running job.
-  TimePoint start_time_;
   Timer timeout_timer_;
 };
 

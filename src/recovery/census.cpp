@@ -106,7 +106,7 @@ void Census::on_view(const ViewPointer& view) {
     }
   }
   if (!allows_lattice_ || base_step_ != Step{} || !report.table.maps.empty()) return report_records(std::move(report));
-  trial_.start_trial([this, report](const TrialResult& trial) mutable {
+  trial_.start_trial(view->get_size(), [this, report](const TrialResult& trial) mutable {
     report.trial = trial;
     report_records(std::move(report));
   });
