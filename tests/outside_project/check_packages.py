@@ -11,8 +11,8 @@ import pytest
 from cluster_harness import BINARY_DIRECTORY, REPOSITORY
 
 BUILD_TIMEOUT_S = 3600
-FLANG = "flang-new-19"
-NEEDS_FLANG = pytest.mark.skipif(not shutil.which(FLANG), reason="needs the packages flang-19 and libflang-19-dev")
+FLANG = "flang-22"
+NEEDS_FLANG = pytest.mark.skipif(not shutil.which(FLANG), reason="needs the packages flang-22 and libflang-22-dev")
 OUTSIDE_PROJECT = Path(__file__).resolve().parent
 EXAMPLE_NAMES = sorted(path.parent.name for path in REPOSITORY.glob("examples/*/CMakeLists.txt"))
 
