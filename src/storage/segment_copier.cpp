@@ -5,20 +5,25 @@
 namespace nudge {
 namespace {
 
-/// The share of a node's core time that it spends on sending repairs. It receives about as much.
-constexpr double kRepairCpuFraction = 0.04;
-/// Reading, verifying and writing a byte take about this long, however cheap the link is.
-constexpr double kMinRepairCpuSecondsPerByte = 1.2e-9;
-constexpr double kMinRepairBytesPerSecond = 10 << 20;
+/// A node copies for a tenth of the time. That includes every cost: CPU, links and disks, also those that nodes share.
+constexpr int kRepairPauseFactor = 9;
+constexpr double kMinRepairBytesPerWorkerSecond = 8 << 20;
+constexpr double kMaxRepairBytesPerWorkerSecond = 32 << 20;
 constexpr double kMaxRepairBytesPerSecond = 128 << 20;
+/// Data with one copy is urgent, and is a small part of a lost disk.
+constexpr int kSecondCopySpeedup = 4;
 
-/// Data with one copy is worth more than throughput, and is a small part of a lost disk.
-double choose_bytes_per_second(const Platform& platform, RepairPriority priority) {
-  if (priority == RepairPriority::kSecondCopy) return kMaxRepairBytesPerSecond;
-  const double cpu_seconds_per_byte =
-      std::max(platform.network.get_link_estimate().cpu_seconds_per_byte, kMinRepairCpuSecondsPerByte);
-  const double core_count = kRepairCpuFraction * static_cast<double>(platform.executor.get_worker_count());
-  return std::clamp(core_count / cpu_seconds_per_byte, kMinRepairBytesPerSecond, kMaxRepairBytesPerSecond);
+/// The pause after a window of `size_bytes` that took `copy_time` from its first read to its last acknowledgement.
+Duration choose_repair_pause(RepairPriority priority, std::uint64_t size_bytes, Duration copy_time,
+                             std::size_t worker_count) {
+  const int speedup = priority == RepairPriority::kSecondCopy ? kSecondCopySpeedup : 1;
+  const double rate_factor = speedup * static_cast<double>(worker_count);
+  const auto compute_pause = [&](double bytes_per_worker_second) {
+    return from_seconds(static_cast<double>(size_bytes) /
+                        std::min(bytes_per_worker_second * rate_factor, kMaxRepairBytesPerSecond));
+  };
+  return std::clamp(kRepairPauseFactor * copy_time / speedup, compute_pause(kMaxRepairBytesPerWorkerSecond),
+                    compute_pause(kMinRepairBytesPerWorkerSecond));
 }
 
 }  // namespace
@@ -54,16 +59,17 @@ void SegmentCopier::copy_next_window() {
     next_offset_ = 0;
   }
   unfinished_batch_count_ = batches.size();
-  window_delay_ = {};
+  window_start_time_ = context_.platform.clock.get_time();
+  window_bytes_ = 0;
   const CopySegment& order = current_order_.value();
-  const double bytes_per_second = choose_bytes_per_second(context_.platform, order.priority);
+  window_priority_ = order.priority;
   const auto send_batch = [this, segment = order.segment, target = order.target](Buffer bytes) {
     if (!bytes.empty()) return context_.messenger.send(target, AppendBatches{true, ByteString{{std::move(bytes)}}});
     if (store_.find_segment(segment) != nullptr) on_corruption_();
     finish_batch(false);
   };
   for (const BatchLocation& batch : batches) {
-    window_delay_ += from_seconds(static_cast<double>(batch.get_end_offset() - batch.offset) / bytes_per_second);
+    window_bytes_ += batch.get_end_offset() - batch.offset;
     store_.read_verified_batch(order.segment, batch, context_.bind_to_epoch(send_batch));
   }
 }
@@ -83,7 +89,10 @@ std::vector<BatchLocation> SegmentCopier::take_window() {
 void SegmentCopier::finish_batch(bool is_stored) {
   if (unfinished_batch_count_ == 0) return;
   if (!is_stored) current_order_.reset();
-  if (--unfinished_batch_count_ == 0) window_timer_.start(window_delay_);
+  if (--unfinished_batch_count_ > 0) return;
+  window_timer_.start(choose_repair_pause(window_priority_, window_bytes_,
+                                          context_.platform.clock.get_time() - window_start_time_,
+                                          context_.platform.executor.get_worker_count()));
 }
 
 }  // namespace nudge

@@ -32,8 +32,9 @@ class SegmentCopier {
   std::optional<CopySegment> current_order_;
   std::uint64_t next_offset_ = 0;
   std::size_t unfinished_batch_count_ = 0;
-  /// Follows the acknowledgement of a window, so that slow or busy disks and links lower the rate further.
-  Duration window_delay_{};
+  TimePoint window_start_time_;
+  std::uint64_t window_bytes_ = 0;
+  RepairPriority window_priority_{};
   Timer window_timer_;
 };
 
