@@ -82,4 +82,15 @@ libraft's main branch reports the version of the last tag, so CMake tells them a
 
 One `slurmd` hid every fault of addresses and task layout, so the tests start four in network namespaces. `srun` derives a task count from
 the allocation, and the scale followed it. Refusing such jobs would have broken the documented script, so the script now starts one node per
-host unless a task count is given. A bare `srun` still takes the scale from its task count.
+host unless a task count is given, and passes what `sbatch` was asked for as `--default-scale`.
+
+Under a plain `srun`, a task gets the same variables for a requested count and a derived one. Always demanding `--scale` would burden the
+many programs that ignore it. So a node builds the application at two scales, and refuses only if the two problems differ.
+
+`OOMKillStep` needs a newer Slurm than Debian's, and cgroups, so it was tested with 25.05 in a virtual machine. Without `--oom-kill-step=0`, one task that
+exceeded `--mem` ended all 8 nodes on 4 hosts. With it, the other 7 continued.
+
+## Flang
+
+Its flags were right: without them, `slab.f` has 4 fused instructions. But under Flang 19 the first call through the module crashed, because that version returns every
+struct through a hidden pointer. Output arguments would need 10 wrappers in each of two languages, for a defect that LLVM 20 has fixed, so the build refuses the older versions.

@@ -24,7 +24,25 @@ from the loss to the third copy, against that of the same 22 nodes afterwards. I
 
 The second row is also what data written by 0.1 gets. It meets a fifth of the old time, but only by a higher rate on one node, so
 a larger cluster gains nothing. The fixed rate was harmless while one node paid it, and cost a quarter of the slow machines once all did.
-Those still miss 10%: the floor of 12 MiB/s is above their 4%, and second copies ignore the budget.
+Those still missed 10%: the floor of 12 MiB/s was above their 4%, and second copies ignored the budget. On `fast`, that design took 5.5, 5.5 and 3.6 s to
+3 copies on 12, 24 and 48 nodes.
+
+## Pacing by measured time
+
+On `slow`, a repair costs about 2.7 s of the whole cluster at any rate that we tried. So under 10% means at least 27 s, and half of 0.1's time
+means at most 35 s. The link estimate, from which the rate came, omits the disks and the hypervisor's CPU time. The time that a window takes includes them.
+
+| design, on simulated `slow` | seeds | s to 2 copies | s to 3 | cost | with recovery |
+|---|---|---|---|---|---|
+| The pause follows the acknowledgement; at least 10 MiB/s | 1, 2, 3 | 6.2 | 21.4, 25.5, 21.5 | 11.7, 10.1, 10.9% | 12.4, 11.2, 11.6% |
+| A pause of 3 times the window's time, within the same bounds | 1, 2 | 6.2 | 21.4, 21.4 | 12.7, 11.0% | 13.3, 12.3% |
+| 9 times; at least 7 MiB/s; second copies 4 times as fast | 2 | 9.1 | 37.7 | 6.5% | 7.2% |
+| **The same, at least 8 MiB/s** | 1, 2, 3 | 9.2, 6.2, 9.2 | 25.5, 33.6, 25.5 | 9.8, 8.4, 10.0% | 10.4, 9.2, 10.4% |
+
+The seeds differ by as much as the two targets leave room, so `slow` is at the limit of both. The likely cause is the share of the busiest sender; we did not confirm it.
+
+With real processes, 2.5 s of repair had been too short to tell from recovery. The benchmark now takes the time of every commit, and counts from the first one
+after the loss. The slowest of its three runs came directly after the disks were filled.
 
 ## How partners change
 
