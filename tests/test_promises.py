@@ -233,6 +233,9 @@ def test_degraded_coordinator_is_named_and_replaced(cluster: RecordedCluster) ->
     cluster.record_fault(f"freeze_nodes_periodically {coordinator}")
     with freeze_nodes_periodically(cluster, [coordinator]):
         wait_until(is_excluded, f"node {coordinator} is degraded and is not the coordinator")
+        page_path = cluster.directory / "dashboard.html"
+        cluster.run_client(others, "dashboard", "--output", page_path)
+        assert " is degraded: its " in page_path.read_text()
         cluster.wait_for_commits(10)
         cluster.call_export(cluster.history.get_acknowledged_step(), must_succeed=True)
     check_promises(cluster)

@@ -58,12 +58,13 @@ void RecordWriter::on_view() {
   fetcher_.cancel_fetch();
   selector_.on_view();
   on_commit();
-  // A degraded writer has only a few steps left, which are not worth sending its records again.
-  const bool is_self_degraded = context_.find_member(context_.messenger.get_self())->is_degraded();
+  // A degraded writer has only a few steps left. They are worth sending again only to avoid its own disk.
+  const Member& self = *context_.find_member(context_.messenger.get_self());
+  const bool keeps_replicas = self.is_degraded() && self.slow_resource != Resource::kDisk;
   for (const auto& [sequence, segment] : segments_) {
     const bool has_lost_replica = std::ranges::any_of(segment->get_replicas(), [&](NodeId id) {
       const Member* member = context_.find_member(id);
-      return member == nullptr || member->is_draining || (member->is_degraded() && !is_self_degraded);
+      return member == nullptr || member->is_draining || (member->is_degraded() && !keeps_replicas);
     });
     const bool needs_new_replicas = has_lost_replica || selector_.can_add_failure_domain(segment->get_replicas());
     needs_new_replicas ? abandon_segment(segment, true) : segment->resend_batches();
