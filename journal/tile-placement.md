@@ -26,9 +26,25 @@ Commit f0ad650 has both as the policies `lattice` and `compact`, with the same c
 
 Neither wins, so compact is the largest tile size of one policy, and surveys estimate all sizes.
 
-Nothing is measured before step 1, and a change of layout moves every patch over new links. The start follows the table: a
-lattice in 2D, compact in 3D. It is wrong for `uniform`, which changes within 50 steps, and for `turbulence_3d`, which has not
-changed after 10. A trial run of one patch cannot replace this guess, since its tasks await reductions of all patches.
+## The first layout
+
+A change of layout moves every patch over new links, so a run should start with the right one. The first version guessed: a lattice in 2D,
+compact in 3D. That was wrong for `uniform` (217 against 196), for `turbulence_3d`, and for `edge`, which lost 3 to 4 s.
+
+Starting compact and changing after step 1 was not built: on 200 nodes each would open about 100 links, for an estimated tenth of a run of `steal_storm`.
+Instead each node times the first stage of a few initial patches during the first census. Made-up reductions could crash a kernel, so
+a program that awaits one first gives no sample, and starts compact. Those are the light real kernels anyway.
+
+What went wrong on the way:
+
+- Counting sent bytes doubled the halos, because a stage also sends those of the next. Counting received ones gave zero for a stage that only
+  estimates dt, and a free lattice for Euler. Such a stage is now no sample.
+- The trial first chose the block side too. It rarely sees a flare on 2.5% of the area, so `steal_storm` got blocks of 2, and took 345 against about 250.
+- With the shorter of two runs and 15 ms of elapsed time, a machine timed 2.5 patches, and `uniform` varied by 13 to 14% against 17% for the cold patches of
+  `steal_storm`: one run in two chose wrongly. Repeating until two times agree, and counting task time, gave 5 to 11% against 16 to 19%, and 6 right choices in 6.
+- On one host, a loan's copies and the retention of remote bytes outweigh the link. Without them in the estimate, heat and Euler started as lattices, and lost up to 25%.
+
+The trial delays the first task by up to 40 ms, or 80 on a small cluster.
 
 ## What Euler needed
 
@@ -51,9 +67,6 @@ The changes within a row were not timed apart.
 
 ## What gained little
 
-Scaling the estimated overhead to the measured one found a factor of 2 on `light_kernel`, but gave 435 against 442, which is
-noise. It stays because the price of a move scales with it.
-
 Once loans existed, moves under a lattice cost more than they saved: `short_steps` took 163 to 173 against 155 without a planner. The
 estimate had averaged the cost of a loan over all tasks, but a busy node lends only its best ones. With that share it takes 156,
 and moves nothing.
@@ -62,23 +75,45 @@ A lattice makes every boundary task precede a remote send, so these wait for eac
 for 10, 50 and 200 interior tasks alike. That is not starvation, so `halo_task_wait_ms_p99` now counts only the time behind
 interior tasks. Without priorities it is still above 100 ms.
 
-## Result
+## Where the time went
 
-Commit b26e217, the median and range of 3 alternating runs:
+At 6ca6172 Euler took 351. A log of every batch, decision and step end on each machine gave:
 
-| | steps | `tiles` | `barrier` |
-|---|---|---|---|
-| Refined Euler, every step committed | 20 | 534 (509-585) | 571 (533-590) |
-| Refined Euler, `--commit-interval 40` | 40 | 301 (289-309) | 312 (310-352) |
-| `light_kernel`, `--commit-interval 50` | 50 | 396 (379-403) | 614 (608-642) |
+| part | per step | remedy |
+|---|---|---|
+| Tasks and the mesh library | 62 | |
+| 4 MB of halos and 42 batches, at the machines' prices | about 120 | [Compression](route-compression.md): 290 to 244. |
+| Waiting for the slowest machine in ordinary steps | about 30 | Measured overhead per node, below. |
+| Moves after regrids, 300 every fourth step | 75 | Compression. |
+| Retention and its spills, by removing them (309) | 42, within the other rows | See [bounded-memory.md](bounded-memory.md). |
+| The first 4 steps beyond their share, and the commit | about 60 | A barrier after every setup step. Without one, a node ran 8 times its share in most runs. |
 
-Euler's patches cost the same, so equal counts are already the best ranges, and `tiles` only moves half as many. Its tasks
-now take 36 ms a step, against 157 in 0.1. In a trace, a step takes about 180 ms, and the step after a regrid waits about 200 ms
-more for the slowest node to get its new patches. The first 4 steps take 3.4 s.
+**Machines differ more in their network than in their tasks.** On `light_kernel` the estimated loads were within 10% of the mean, but one core was busy for 461 of
+490 ms, and the median one for 325. Its bytes cost 9 ns against 3 on the best. One factor for all nodes had gained nothing (435 against 442). With each node's own excess, all cores are busy for 280
+to 330 ms, and a step takes 417 and 427 against 454 earlier. In the same batch it took 727 and 1,103 without, with a recovery in each run. Euler took 306 and 295 against 331 and 394.
 
-The stiff-source case took 468 against 574 under `barrier` at f0ad650, where the target was half. Its tasks are 86 ms of the step, and the
-halos, moves and stalls that both policies have are the rest. On `light_kernel` the estimated loads are within 10% of the mean,
-but in a trace single nodes end a step 25% late.
+**Moves were too cheap, and chased noise.** A move holds up its step for 17 ns per byte that a node sends or receives, three times the estimate for one end.
+A new cut passes every node's error on along the curve, so it moves about a third of the patches even for noise. `edge` cut three times in its first four
+steps, and took 752 against 593 under `barrier`; `uniform` moved 116,000 patches on 200 machines. Now the price has both ends, retention and new links, and a gain counts
+only above the noise. One unforeseen regrid and the cut after it had also sufficed to turn `edge` into a lattice, so a layout needs three surveys.
+
+Tried without gain:
+
+| | Euler | `light_kernel` |
+|---|---|---|
+| As chosen at that time | 306, 295 | 417, 427 |
+| Single moves only: 2,900 moves instead of 8,000, but 37% of the halos remote | 311, 316 | |
+| The cut with the lowest price for the busiest node, not in total (kept, as it is less code) | 307, 292 | |
+| Half the tolerance | | 418, 416 |
+| That, and new cuts only | | 425, 413 |
+
+The step after a regrid waits for the node that has refined most, or that takes a whole new range. Fewer moves in total therefore change little.
+
+## Surveys at scale
+
+A report had the load of every node under each of four layouts, so the root merged about 4 N numbers from each child. Now 128 evenly spaced nodes stand for all, and a node sends 36 bytes of its
+own. Under a lattice only nodes with a surplus list tiles, for a few times that surplus. The first version listed the largest that fit, which no destination accepted. Idle surveys
+take 0.25% of the root instead of 0.5%. A new cut still needs 32 tiles from every node, but then moves about as many.
 
 ## Not built
 
