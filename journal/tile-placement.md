@@ -109,6 +109,13 @@ Tried without gain:
 
 The step after a regrid waits for the node that has refined most, or that takes a whole new range. Fewer moves in total therefore change little.
 
+## How long batches wait
+
+Within a stage, a busy node held its halos for 50 times their cost. At 400, `solver` sent a quarter of the batches, and lost 7.3% instead of 10.1 (simulated, 24
+nodes, `fast`). With 200, two of five fresh random workloads were slow on the machines: 864 against 658 for release 0.1, and 465 against 405. They have no reductions, so
+a held halo is all that the peer waits for. The simulator gave 868 and 469 at 200, and 709 and 426 at 50. Flushing after a quarter of the late tasks gave 808 and 465. So the
+long delay now applies only while a reduction is open.
+
 ## Surveys at scale
 
 A report had the load of every node under each of four layouts, so the root merged about 4 N numbers from each child. Now 128 evenly spaced nodes stand for all, and a node sends 36 bytes of its

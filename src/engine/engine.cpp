@@ -146,6 +146,7 @@ void Engine::wake_workers() {
 
 void Engine::flush_messages(bool has_idle_worker, bool is_packing) {
   router_.set_idle(has_idle_worker);
+  router_.set_open_reduction(!retained_contributions_.empty());
   router_.begin_stage(core_.get_effects().newest_stage);
   if (is_packing) return;
   if (!has_idle_worker && kLateFlushesPerStage * unflushed_late_visit_count_ < core_.get_table().get_live().size()) {

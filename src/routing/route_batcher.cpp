@@ -7,8 +7,9 @@
 namespace nudge {
 namespace {
 
-/// Within a stage, batches wait for this multiple of their CPU cost at one end. See journal/shards.md.
-constexpr int kFlushDelayFactor = 200;
+/// Within a stage, batches wait for these multiples of their CPU cost at one end. See journal/tile-placement.md.
+constexpr int kFlushDelayFactor = 50;
+constexpr int kFlushDelayFactorInReduction = 200;
 /// Bounds what the early flushes after one idle period cost this node and its peers. See journal/multigrid.md.
 constexpr Duration kMaxIdleCredit = std::chrono::milliseconds(1);
 
@@ -55,7 +56,9 @@ void RouteBatcher::flush_due() {
     idle_credit_ -= cost;
     return flush_batches(false);
   }
-  const Duration delay = *urgent_since_ + kFlushDelayFactor * cpu_time - platform_.clock.get_time();
+  const Duration delay = *urgent_since_ +
+                         (has_open_reduction_ ? kFlushDelayFactorInReduction : kFlushDelayFactor) * cpu_time -
+                         platform_.clock.get_time();
   if (delay > Duration::zero()) return flush_timer_.start_unless_pending(delay);
   flush_batches(false);
 }

@@ -35,6 +35,9 @@ class RouteBatcher {
   /// Whether a worker has no job.
   void set_idle(bool is_idle);
 
+  /// While a reduction to which this node has contributed is open, its peers probably wait for that too.
+  void set_open_reduction(bool has_open_reduction) { has_open_reduction_ = has_open_reduction; }
+
   /// Sends everything.
   void flush_all();
   /// For a node that has work.
@@ -54,6 +57,7 @@ class RouteBatcher {
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
   bool has_new_stage_ = false;
+  bool has_open_reduction_ = false;
   std::optional<TimePoint> urgent_since_;  ///< Of the oldest message that is not deferrable.
   std::optional<TimePoint> idle_since_;
   Duration idle_credit_{};  ///< The recent idle time that no early flush has used.

@@ -65,15 +65,19 @@ TEST(RouteBatcherTest, SpendsBoundedIdleTimeOnEarlyFlushes) {
 }
 
 TEST(RouteBatcherTest, WithinAStageSendsOnlyUrgentBatchesAfterAMultipleOfTheirCost) {
-  BatchingPair pair;
-  const Duration message_time = pair.sender.get_platform().network.get_link_estimate().message_cpu_time;
-  pair.send_halo(true);
-  pair.simulator.run_for(400 * message_time);
-  pair.send_halo();
-  pair.simulator.run_for(80 * message_time);
-  EXPECT_EQ(pair.count_sent_batches(), 0);
-  pair.simulator.run_for(320 * message_time);
-  EXPECT_EQ(pair.count_sent_batches(), 1);
+  for (const bool has_open_reduction : {false, true}) {
+    BatchingPair pair;
+    pair.get_batcher().set_open_reduction(has_open_reduction);
+    const Duration time_unit =
+        (has_open_reduction ? 4 : 1) * pair.sender.get_platform().network.get_link_estimate().message_cpu_time;
+    pair.send_halo(true);
+    pair.simulator.run_for(100 * time_unit);
+    pair.send_halo();
+    pair.simulator.run_for(20 * time_unit);
+    EXPECT_EQ(pair.count_sent_batches(), 0);
+    pair.simulator.run_for(80 * time_unit);
+    EXPECT_EQ(pair.count_sent_batches(), 1);
+  }
 }
 
 }  // namespace

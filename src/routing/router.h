@@ -73,6 +73,7 @@ class Router {
 
   /// While a worker is idle, batching gains nothing, and everything is sent at once.
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
+  void set_open_reduction(bool has_open_reduction) { batcher_.set_open_reduction(has_open_reduction); }
   void begin_stage(StagePosition stage) { batcher_.begin_stage(stage); }
   /// The last step that had begun here when the epoch began. A lost node is taken to have come as far.
   [[nodiscard]] Step get_interrupted_step() const { return interrupted_step_; }
