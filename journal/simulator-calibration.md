@@ -157,6 +157,35 @@ The faster policy is the same in all seven pairs. `burst` misses the goal of 15%
 On 27 nodes and 15 steps the model is too fast, and ranks the two policies the other way: 486 against a real 683 to 773, and 539
 against 695 to 744 for `barrier`. The likely cause, not confirmed, is that it charges nothing for packing halos or for page faults.
 
+## `slow`, fifth model: tiles and loans
+
+Against tiles and loans on 200 machines, the fourth model was 5 to 18% too fast, and 12% too slow on `turbulence_3d`. On 12 machines it was 5 to
+13% too fast, and 28% on `light_kernel`. There the task times agreed, and the overhead was about a fifth too low wherever bytes matter: 453 against 562 ms on `burst`.
+A megabyte measured 19 ms at both ends together, and the model charged 12.6. So a byte went from 5 to 7.5 ns per end, which with its packets
+makes 17.7. Nothing else changed.
+
+The guess above, that `light_kernel` needs costs for packing and page faults, was not needed. With cheap bytes the simulated policy made 74 moves where
+the real one made 447; with the new cost it made 291 against 557. On 12 machines the step times are then 402 against a real 432, and 483 against 485 under
+`barrier`, so the ranking is right. On 200 nodes that workload does not fit in the 14 GB that were available.
+
+The check came after the change, on 200 machines at afe40c4, against a simulation at 22b26eb. Milliseconds per step, one run each:
+
+| workload | real | simulated | error | printed roofline |
+|---|---|---|---|---|
+| `campaign` | 1,290 | 1,322 | +3% | 1,160 |
+| `burst` | 1,305 | 1,329 | +2% | 1,061 |
+| `drift` | 483 | 518 | +7% | 394 |
+| `steal_storm` | 312 | 298 | -4% | 189 |
+| `uniform` | 203 | 194 | -4% | 155 |
+| `turbulence_3d` | 1,346 | 1,297 | -4% | 904 |
+| `solver` | 1,464 | 1,542 | +5% | 775 |
+| `short_steps` | 159 | 165 | +4% | 119 |
+
+Release 0.1 was not simulated again with this model. The roofline charges no halos, so it is too low for `turbulence_3d` and `solver`.
+
+Two faults of the CPU model showed only with [slow nodes](degraded-nodes.md). Stalls that fell into a freeze were added to it, so a node with
+a twentieth of a core never finished a task. And a saturated event loop kept a woken worker from taking its job for up to 0.5 s, in which it counted as idle.
+
 ## Fitting `slow` to another run
 
 Simulate the run's own command for 12 steps, compare the reports in this order, and change `hardware_profile.{h,cpp}`.
