@@ -44,7 +44,7 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
 
 void Engine::on_view(const ViewPointer& view) {
   is_recovering_ = true;
-  record_context_.compressor.set_stored_byte_seconds(estimate_stored_byte_seconds(context_.platform));
+  record_context_.compressor.set_stored_byte_seconds(stored_byte_cost_.estimate_seconds(context_.platform));
   window_.on_view();
   reducer_.on_view(*view);
   router_.on_view(view);
@@ -56,7 +56,10 @@ void Engine::on_view(const ViewPointer& view) {
 }
 
 void Engine::on_commit(const CommitRecord& commit) {
-  record_context_.compressor.set_stored_byte_seconds(estimate_stored_byte_seconds(context_.platform));
+  // The commits of earlier invocations arrive before the first view.
+  const Step computed_step = context_.counters.computed_step;
+  stored_byte_cost_.record_commit(computed_step >= commit.step && computed_step >= window_.get_storage_limit());
+  record_context_.compressor.set_stored_byte_seconds(stored_byte_cost_.estimate_seconds(context_.platform));
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);

@@ -100,6 +100,7 @@ class Engine final : private EngineQueries {
 
   const EngineContext& context_;
   RecordContext record_context_;
+  StoredByteCost stored_byte_cost_;
   EngineCore core_;
   Reducer reducer_;
   Router router_;

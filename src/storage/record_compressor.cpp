@@ -45,16 +45,20 @@ ChunkLayout compute_chunk_layout(const BlockLayout& layout, std::uint64_t chunk_
 
 }  // namespace
 
-double estimate_copied_byte_seconds(const Platform& platform) {
-  const LinkEstimate link = platform.network.get_link_estimate();
-  const double cpu_seconds = 2 * link.cpu_seconds_per_byte / static_cast<double>(platform.executor.get_worker_count());
-  // A link sends and receives at the same time.
-  return (kReplicaCount - 1) * std::max(cpu_seconds, link.bytes_per_second > 0 ? 1 / link.bytes_per_second : 0);
+void StoredByteCost::record_commit(bool was_awaited) {
+  // Compression may be what ended the waits, so the weight falls slowly.
+  constexpr double kWeightPerWait = 0.25;
+  constexpr double kWeightDecay = 0.97;
+  disk_weight_ = was_awaited ? std::min(1.0, disk_weight_ + kWeightPerWait) : kWeightDecay * disk_weight_;
 }
 
-double estimate_stored_byte_seconds(const Platform& platform) {
-  return static_cast<double>(platform.executor.get_worker_count()) *
-         (estimate_copied_byte_seconds(platform) + kReplicaCount * platform.disk.get_write_seconds_per_byte());
+double StoredByteCost::estimate_seconds(const LinkEstimate& link, double disk_seconds_per_byte,
+                                        std::size_t worker_count) const {
+  const auto core_count = static_cast<double>(worker_count);
+  // A link sends and receives at the same time.
+  const double copy_seconds =
+      std::max(2 * link.cpu_seconds_per_byte, link.bytes_per_second > 0 ? core_count / link.bytes_per_second : 0);
+  return (kReplicaCount - 1) * copy_seconds + kReplicaCount * disk_weight_ * core_count * disk_seconds_per_byte;
 }
 
 void RecordCompressor::set_stored_byte_seconds(double seconds) {

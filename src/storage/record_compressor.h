@@ -14,10 +14,22 @@ namespace nudge {
 
 using BlockLayoutFunction = std::function<BlockLayout(BlockId)>;
 
-/// The elapsed time that a node loses to sending two copies of one byte, and receiving as many.
-[[nodiscard]] double estimate_copied_byte_seconds(const Platform& platform);
-/// The core time that the 3 copies of one byte cost, on the links and on the disks.
-[[nodiscard]] double estimate_stored_byte_seconds(const Platform& platform);
+/// The core time that the 3 copies of one byte cost. A link's time always counts. A disk works beside the computation,
+/// so its time counts only as far as recent commits have held that up.
+class StoredByteCost {
+ public:
+  /// `was_awaited` if no later step could start without that commit.
+  void record_commit(bool was_awaited);
+  [[nodiscard]] double estimate_seconds(const LinkEstimate& link, double disk_seconds_per_byte,
+                                        std::size_t worker_count) const;
+  [[nodiscard]] double estimate_seconds(const Platform& platform) const {
+    return estimate_seconds(platform.network.get_link_estimate(), platform.disk.get_write_seconds_per_byte(),
+                            platform.executor.get_worker_count());
+  }
+
+ private:
+  double disk_weight_ = 0;
+};
 
 /// Tries every difference order and codec on a sample of each block's chunks. The other chunks get the order that gains
 /// most, with the best codec for each byte plane, or stay as they are. Thread-safe.

@@ -42,6 +42,14 @@ TEST(RecordCompressor, CompressesOnlyTheBlocksForWhichItPaysAtTheCurrentCost) {
   }
 }
 
+TEST(StoredByteCost, CountsTheDiskOnlyWhileCommitsAreAwaited) {
+  StoredByteCost cost;
+  for (const bool is_awaited : {false, true, false}) {
+    for (int commit = 0; commit < 300; ++commit) cost.record_commit(is_awaited);
+    EXPECT_NEAR(cost.estimate_seconds({.cpu_seconds_per_byte = 1e-9}, 10e-9, 1), is_awaited ? 34e-9 : 4e-9, 1e-10);
+  }
+}
+
 TEST(RecordCompressor, TakesNoDifferencesOfNoise) {
   RecordCompressor compressor([](BlockId) { return BlockLayout{16, 256}; });
   compressor.set_stored_byte_seconds(20e-9);
