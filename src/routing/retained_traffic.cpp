@@ -7,7 +7,7 @@
 namespace nudge {
 namespace {
 
-constexpr std::uint64_t kPartsPerResidentLimit = 20;
+constexpr std::uint64_t kPartsPerResidentLimit = 16;
 constexpr std::size_t kMaxUnfinishedSpillCount = 8;
 /// A disk that finishes no write for this long no longer holds up the computation.
 constexpr Duration kSpillStallTimeout = std::chrono::seconds(2);

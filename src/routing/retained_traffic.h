@@ -12,7 +12,7 @@
 
 namespace nudge {
 
-inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 20 << 20;
+inline constexpr std::uint64_t kDefaultResidentTrafficBytes = 16 << 20;
 
 struct SentState {
   ActivationId id;

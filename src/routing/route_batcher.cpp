@@ -13,17 +13,20 @@ constexpr int kFlushDelayFactorInReduction = 200;
 /// Bounds what the early flushes after one idle period cost this node and its peers. See journal/multigrid.md.
 constexpr Duration kMaxIdleCredit = std::chrono::milliseconds(1);
 
+/// A node that runs lost work again may neither begin a new stage nor become idle for long.
+constexpr std::uint64_t kMaxPendingBatchBytes = 4 << 20;
+
 }  // namespace
 
 RouteBatcher::RouteBatcher(const Platform& platform, SendFunction send_batch)
     : platform_(platform), send_batch_(std::move(send_batch)), flush_timer_(platform.clock, [this] { flush_due(); }) {}
 
 void RouteBatcher::add_message(NodeId peer, PatchMessage message, bool is_deferrable) {
-  get_batch(peer, is_deferrable).messages.push_back(std::move(message));
+  get_batch(peer, is_deferrable, sizeof message + message.payload.size()).messages.push_back(std::move(message));
 }
 
 void RouteBatcher::add_state(NodeId peer, RoutedState state) {
-  get_batch(peer, false).states.push_back(std::move(state));
+  get_batch(peer, false, get_size_bytes(state.encoded_state)).states.push_back(std::move(state));
 }
 
 void RouteBatcher::clear() {
@@ -32,7 +35,7 @@ void RouteBatcher::clear() {
 }
 
 void RouteBatcher::begin_stage(StagePosition stage) {
-  has_new_stage_ |= stage > newest_stage_;
+  is_everything_due_ |= stage > newest_stage_;
   newest_stage_ = std::max(newest_stage_, stage);
 }
 
@@ -44,12 +47,12 @@ void RouteBatcher::set_idle(bool is_idle) {
 }
 
 void RouteBatcher::flush_all() {
-  has_new_stage_ = false;
+  is_everything_due_ = false;
   if (!batches_.empty()) flush_batches(true);
 }
 
 void RouteBatcher::flush_due() {
-  if (has_new_stage_) return flush_all();
+  if (is_everything_due_) return flush_all();
   if (!urgent_since_) return;
   const Duration cpu_time = platform_.network.get_link_estimate().message_cpu_time * std::ssize(batches_);
   if (const Duration cost = 2 * cpu_time; cost < idle_credit_) {
@@ -63,8 +66,10 @@ void RouteBatcher::flush_due() {
   flush_batches(false);
 }
 
-RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable) {
+RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable, std::uint64_t added_bytes) {
   PendingBatch& pending = batches_[peer];
+  pending.size_bytes += added_bytes;
+  is_everything_due_ |= pending.size_bytes >= kMaxPendingBatchBytes;
   pending.is_deferrable &= is_deferrable;
   if (!is_deferrable && !urgent_since_) urgent_since_ = platform_.clock.get_time();
   return pending.batch;

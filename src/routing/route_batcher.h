@@ -46,17 +46,18 @@ class RouteBatcher {
  private:
   struct PendingBatch {
     RouteBatch batch;
+    std::uint64_t size_bytes = 0;
     bool is_deferrable = true;
   };
 
-  RouteBatch& get_batch(NodeId peer, bool is_deferrable);
+  RouteBatch& get_batch(NodeId peer, bool is_deferrable, std::uint64_t added_bytes);
   void flush_batches(bool includes_deferrable);
 
   const Platform& platform_;
   SendFunction send_batch_;
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
-  bool has_new_stage_ = false;
+  bool is_everything_due_ = false;
   bool has_open_reduction_ = false;
   std::optional<TimePoint> urgent_since_;  ///< Of the oldest message that is not deferrable.
   std::optional<TimePoint> idle_since_;

@@ -52,6 +52,12 @@ TEST(RouteBatcherTest, SendsOneBatchPerStageAlsoInStepsOfOneStage) {
   }
 }
 
+TEST(RouteBatcherTest, SendsEvenADeferrableBatchOnceItIsLarge) {
+  const BatchingPair pair;
+  for (std::size_t index = 0; index < (10 << 20) / sizeof(PatchMessage); ++index) pair.send_halo(true);
+  EXPECT_EQ(pair.count_sent_batches(), 2);
+}
+
 TEST(RouteBatcherTest, SpendsBoundedIdleTimeOnEarlyFlushes) {
   BatchingPair pair;
   pair.get_batcher().set_idle(true);

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kGroupTargetBytesPerWorker = 32 << 20;
 /// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
 constexpr std::uint64_t kMaxHeldBytesPerWorker = 256 << 20;
-/// Below that limit, the records may hold one whole state and this much.
+/// Below that limit, the records may hold the oldest step and this much.
 constexpr std::uint64_t kExtraHeldBytes = 12 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
 /// The last usable disk of a failure domain counts as unwritable after this multiple of a slow replica's timeout.
@@ -112,7 +112,6 @@ void RecordWriter::add_record(PatchRecord record) {
     group.data_bytes += chunk.data.size();
     held_bytes_ += chunk.data.size();
   }
-  for (const std::uint64_t size_bytes : record.block_sizes) group.state_bytes += size_bytes;
   group.records.push_back(std::move(record));
   if (group.data_bytes >= kGroupTargetBytesPerWorker * get_worker_count()) {
     group.is_flushed = true;
@@ -146,11 +145,11 @@ std::optional<std::uint32_t> RecordWriter::count_synced_domains(Step step) const
 }
 
 bool RecordWriter::is_congested() const {
-  std::uint64_t state_bytes = 0;
+  std::uint64_t oldest_step_bytes = 0;
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first == groups_.begin()->first; ++entry) {
-    state_bytes += entry->second.state_bytes;
+    oldest_step_bytes += entry->second.data_bytes;
   }
-  return held_bytes_ > std::min(state_bytes + kExtraHeldBytes, kMaxHeldBytesPerWorker * get_worker_count());
+  return held_bytes_ > std::min(oldest_step_bytes + kExtraHeldBytes, kMaxHeldBytesPerWorker * get_worker_count());
 }
 
 std::uint64_t RecordWriter::count_unsynced_bytes() const {

@@ -35,7 +35,6 @@ class RecordWriter {
   struct RecordGroup {
     std::vector<PatchRecord> records;
     std::uint64_t data_bytes = 0;
-    std::uint64_t state_bytes = 0;  ///< Of all blocks, uncompressed.
     bool is_flushed = false;
     bool is_modified = false;  ///< The application has changed its bytes, so it is never stored.
     SegmentPointer segment;    ///< Null until the group is appended.
