@@ -52,11 +52,11 @@ def test_damaged_spill_files_restart_their_node(processes: ProcessGroup, damage:
     assert "cannot read the retained messages" in cluster.run.read_stderr()
 
 
-@pytest.mark.parametrize(("step_count", "solver_round_count"), [(250, 0), (1, 400)])
-def test_memory_stays_bounded_in_a_recovery_from_spilled_messages(processes: ProcessGroup, tmp_path: Path,
-                                                                  step_count: int, solver_round_count: int) -> None:
+@pytest.mark.parametrize(("step_count", "solver_round_count", "spilled_mib"), [(250, 0, 40), (1, 1000, 150)])
+def test_memory_stays_bounded_in_a_recovery_from_spilled_messages(
+        processes: ProcessGroup, tmp_path: Path, step_count: int, solver_round_count: int, spilled_mib: int) -> None:
     cluster = start_run(processes, step_count, solver_round_count)
-    cluster.run.wait_for_output(lambda: len(list_files(cluster, 0, "messages-*")) > 40, "node 0 has spilled 40 MiB")
+    cluster.run.wait_for_output(lambda: len(list_files(cluster, 0, "messages-*")) > spilled_mib, "node 0 has spilled")
     cluster.kill_nodes(1, 3)
     check_digest(cluster, step_count)
     report = json.loads((tmp_path / "report.json").read_text())

@@ -14,6 +14,12 @@ constexpr Duration kMaxLightTaskTime = std::chrono::milliseconds(5);
 /// The ranges of the workers are computed again once one in this many patches is new.
 constexpr std::size_t kPatchesPerUnassignedPatch = 8;
 
+/// False while a visit owns the execution. The visit that follows drops such a message.
+bool is_repeated_message(const Activation& activation, const PatchMessage& message) {
+  return activation.phase == Activation::Phase::kInStage && !activation.mailbox.may_await(message) &&
+         activation.execution.is_repeated(message);
+}
+
 }  // namespace
 
 void EngineEffects::clear() {
@@ -116,9 +122,7 @@ bool EngineCore::deliver_message(PatchMessage& message) {
   Activation* activation = table_.find_predecessor(message.destination, Step{});
   // A new epoch repeats the messages to finished activations and stages, which drop them.
   if (activation == nullptr) return table_.find_admitted(message.destination).has_value();
-  const bool may_be_repeated =
-      activation->phase == Activation::Phase::kInStage && !activation->mailbox.may_await(message);
-  if (!may_be_repeated || !activation->execution.is_repeated(message)) add_message(*activation, message);
+  if (!is_repeated_message(*activation, message)) add_message(*activation, message);
   return true;
 }
 
@@ -140,8 +144,11 @@ void EngineCore::send_messages(std::span<SentMessage> messages) {
     if (destination != nullptr) destination->mailbox.prefetch_next_element();
   }
   for (std::size_t index = 0; index < messages.size(); ++index) {
-    if (destinations_[index] != nullptr) {
-      add_message(*destinations_[index], messages[index].message);
+    if (Activation* destination = destinations_[index]) {
+      // A patch that runs again repeats its messages. The check loads more of the destination, so it awaits a backlog.
+      const bool has_backlog = destination->mailbox.count_early_messages() > 2 * destination->port_count;
+      if (!has_backlog || !is_repeated_message(*destination, messages[index].message))
+        add_message(*destination, messages[index].message);
     } else {
       messages[index].sender->is_on_border = true;
       effects_.messages.push_back(std::move(messages[index]));
