@@ -79,7 +79,7 @@ Each row was found by logging every sample of a healthy run. They were fixed in 
 | CPUs at 3 to 5 times, on `edge`. | Probably noise in audits of microsecond tasks. | 200 us are added to both times, and the limit rose from 2.3 to 3. |
 | The tree root at 2.4 times. | Probably its own traffic. | The limits grow with a node's traffic. |
 | One of 6 equally slow links (simulated). | Queues in a saturated network differ by over 4. | The limit grows with the transfers under way. |
-| On Euler, the node with the refined region, in 3 of 5 runs. | Traffic stalls only a busy worker, and the median node was 65% idle. | The median has a floor, from the typical traffic. |
+| On Euler, a busy node at 1.7 to 2.9 times, in 4 of 5 runs. | Traffic stalls only a busy worker, and the median node was 65% idle. | The median has a floor, from the typical traffic. |
 | `light_kernel` with `--commit-interval 50` on 200 machines: 10 exclusions, and the run timed out. | Stalls of a few seconds, probably from first-touch page faults. Each epoch then replayed 4 to 17 s of messages, and that slowed further nodes. | The price includes the replay, rounds during it are ignored, and short slowdowns must cost more. |
 
 Afterwards `edge`, `light_kernel` and Euler at both commit intervals excluded none of 12 machines, in one run each. The cause of the first design's
@@ -105,7 +105,7 @@ On machines, a disk with syncs of 500 ms stalled Euler for 19 s after its exclus
 
 ### Probes
 
-- A megabyte a second passes a disk that is capped at 5 MiB/s, and failed for minutes on a healthy one, because a new file syncs more slowly per byte than a large batch. The node
+- A megabyte a second passes a disk that is capped at 5 MiB/s, and failed for minutes on a healthy one, probably because a new file syncs more slowly per byte than a large batch. The node
   now repeats its former load.
 - A megabyte on a link of 160 KB/s delayed heartbeats until the node was evicted (simulated). The size now adapts.
 - Two busy processes gave an idle node a CPU delay of 0.9, which is near what traffic gives a working one. The typical delay is now added to the probed one.

@@ -63,7 +63,7 @@ NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter
   messenger.subscribe<Echo>([this](NodeId source, const Echo& echo) {
     if (!echo.is_reply) return messenger_.send(source, Echo{true, echo.payload});
     probe_timer_.start(kEchoInterval);
-    if (echo.payload.size() == 0) return;
+    if (echo.payload.empty()) return;
     const double factor = platform_.clock.get_time() - large_probe_time_ < kMaxEchoTime ? 4 : 0.5;
     large_probe_bytes_ = std::clamp(factor * large_probe_bytes_, kMinLargeProbeBytes, kMaxLargeProbeBytes);
   });

@@ -101,7 +101,10 @@ Wait WaitMeter::take_disk_wait(double seconds, bool is_degraded) {
   const DiskLoad load = std::exchange(disk_load_, {});
   is_disk_wait_stale_ = load.write_count == 0;
   if (is_disk_wait_stale_) return disk_wait_;
-  if (!is_degraded && load.size_bytes > (peak_disk_load_.size_bytes *= kPeakDecay)) peak_disk_load_ = load;
+  if (!is_degraded) {
+    peak_disk_load_.size_bytes *= kPeakDecay;
+    if (load.size_bytes > peak_disk_load_.size_bytes) peak_disk_load_ = load;
+  }
   return disk_wait_ = disk_writes_.take_wait(seconds);
 }
 
