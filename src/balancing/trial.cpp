@@ -74,13 +74,19 @@ std::optional<PatchExecution> begin_first_stage(const Application& application, 
   return std::nullopt;
 }
 
-void receive_halos(const Application& application, PatchExecution& execution, PatchSample& sample) {
+/// Returns false if the neighbors take longer than a trial can last. Their initializers would only delay step 1.
+bool receive_halos(const Application& application, PatchExecution& execution, PatchSample& sample) {
   std::vector<TaskIndex> ready_tasks;
+  Duration cpu_time{};
   for (const PatchId source : sample.neighbors) {
     const std::uint64_t index = find_initial_index(application, source);
     if (index == application.get_initial_patch_count()) continue;
     TaskOutputs outputs;
-    if (auto neighbor = begin_first_stage(application, index)) run_ready_tasks(application, *neighbor, false, outputs);
+    cpu_time += measure_cpu_time([&] {
+      if (auto neighbor = begin_first_stage(application, index))
+        run_ready_tasks(application, *neighbor, false, outputs);
+    });
+    if (cpu_time > 2 * kTrialTimeout) return false;
     for (PatchMessage& message : outputs.messages) {
       const std::size_t size_bytes = message.payload.size();
       if (message.destination != execution.get_id() || !execution.deliver_message(message, ready_tasks)) continue;
@@ -88,6 +94,7 @@ void receive_halos(const Application& application, PatchExecution& execution, Pa
       sample.halo_bytes += size_bytes;
     }
   }
+  return true;
 }
 
 /// Returns nothing unless the first stage has both halos and compute tasks that can run.
@@ -98,8 +105,7 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
   for (const StageGraph::Port& port : execution->get_graph().get_receives()) {
     if (std::ranges::count(sample.neighbors, port.peer) == 0) sample.neighbors.push_back(port.peer);
   }
-  receive_halos(application, *execution, sample);
-  if (sample.halo_bytes == 0) return std::nullopt;
+  if (!receive_halos(application, *execution, sample) || sample.halo_bytes == 0) return std::nullopt;
 
   // Cold caches and interrupts only lengthen a run, so the shortest one counts, once another has come close to it.
   Duration min_time = Duration::max();

@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "nudge/mesh.h"
+#include "simulator/simulation_run.h"
+
+namespace nudge {
+namespace {
+
+TEST(TrialTest, InitializesNoFurtherNeighborAfterItsTimeout) {
+  constexpr int kNodeCount = 3;
+  int initializer_call_count = 0;
+  mesh::Simulation<3> simulation({.root_patches = {3, 3, 3}, .patch_cells = 2});
+  const mesh::Field field = simulation.add_field("value", {.halo_width = 1, .corner_ghosts = true});
+  simulation.set_initializer([&](mesh::Region&) {
+    ++initializer_call_count;
+    charge_simulated_time(std::chrono::milliseconds(100));
+  });
+  simulation.add_kernel("read", [](mesh::Region&) {}).reads(field);
+
+  SimulationOptions options;
+  options.cluster.node_count = kNodeCount;
+  options.cluster.node.control.settings.final_step = {1};
+  SimulationRun run(simulation, options);
+  run.start();
+  run.run_until_finished();
+  EXPECT_LE(initializer_call_count, 27 + 2 * kNodeCount);
+}
+
+}  // namespace
+}  // namespace nudge
