@@ -51,7 +51,8 @@ class FuzzingClient {
     const Buffer bytes = mutate_bytes(flatten_chain(encode(MessageTimes{}, Epoch{}, request)), random_);
     if constexpr (std::is_same_v<Request, CommandRequest>) {
       // A valid stop would rightly end the run.
-      if (bytes.get_bytes()[sizeof(Epoch) + sizeof(request.request_id)] == std::byte{0}) return;
+      const std::size_t kind_offset = get_size_bytes(encode(MessageTimes{}, Epoch{}, request.request_id));
+      if (static_cast<CommandKind>(bytes.get_bytes()[kind_offset]) == CommandKind::kStop) return;
     }
     network_.send_to_address(addresses_[random_() % addresses_.size()], Request::kTraits.lane,
                              Request::kTraits.get_type(),
