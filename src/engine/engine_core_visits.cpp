@@ -20,8 +20,8 @@ void EngineCore::queue_visit(Activation& activation) {
     ++new_job_count_;
     if (!activation.is_light) activation.queued_interior_time = interior_time_;
   }
-  activation.is_light&& activation.phase == Activation::Phase::kInStage ? visits_.push_compute_visit(activation)
-                                                                        : visits_.push_short_visit(activation);
+  const bool may_compute = activation.is_light && activation.phase == Activation::Phase::kInStage;
+  may_compute ? visits_.push_compute_visit(activation) : visits_.push_short_visit(activation);
 }
 
 bool EngineCore::assign_short_visits(VisitBatch& batch) {

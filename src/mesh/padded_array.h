@@ -20,8 +20,7 @@ enum class ArrayLayout : std::uint8_t {
 };
 
 /// Returns an array of this thread for `field` that is none of `in_use`. Fields of one shape share it, so it stays in
-/// the cache. Ghost cells that are never filled, and the
-/// margins, hold NaNs.
+/// the cache. Ghost cells that are never filled, and the margins, hold NaNs.
 [[nodiscard]] OutputView acquire_padded_array(const FieldSpec& field, ArrayLayout layout,
                                               std::span<const InputView> in_use);
 

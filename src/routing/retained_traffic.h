@@ -23,7 +23,7 @@ struct SentState {
 
 struct RetainedMessage {
   PatchMessage message;
-  NodeId recipient;  ///< Zero if the destination may get another owner although this one stays.
+  NodeId recipient;
   NUDGE_FIELDS(message, recipient)
 };
 

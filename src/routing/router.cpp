@@ -73,7 +73,9 @@ bool Router::send_message(PatchMessage message, bool is_deferrable) {
     receive_message(std::move(message));
     return false;
   }
-  retained_.add_message({message, message.destination.step <= newest_step_ ? owner : NodeId{}});
+  // A new epoch keeps the surviving owners of these steps, so a message that one of them has need not be sent again.
+  NUDGE_CHECK(message.destination.step <= newest_step_);
+  retained_.add_message({message, owner});
   if (has_table()) batcher_.add_message(owner, std::move(message), is_deferrable);
   return true;
 }

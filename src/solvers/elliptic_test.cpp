@@ -264,7 +264,6 @@ void check_direct_solve(const MeshOptions& options, int line_axis, int periodic_
   EXPECT_EQ(mesh.last_step.commit.reductions[0].values[0], 0);
   EXPECT_GT(mesh.last_step.commit.reductions[1].values[0], 0);
   EXPECT_LT(mesh.measure_max_error(source, get_zero), 1e-10);
-  std::cout << "multigrid: " << mesh.last_step.commit.reductions[1].values[0] << " cycles\n";
 }
 
 TEST(EllipticSolve, IsDirectIfTheCoefficientsAreUniformAlongAPeriodicAxisOfOnePatch) {

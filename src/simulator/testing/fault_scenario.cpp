@@ -56,7 +56,7 @@ NodeOptions draw_node_options(SeededRandom& random, std::uint64_t step_count) {
                              : choice < 0.7 ? "shuffle"
                                             : random.draw_element(list_policy_names())};
   node.audit_fraction = random.draw_boolean(0.05) ? 0.2 : 0;
-  // Few patches in shards, some, and all.
+  // Few light patches, some, and all.
   node.base_light_task_time = std::array<Duration, 3>{node.base_light_task_time, std::chrono::milliseconds(2),
                                                       std::chrono::hours(1)}[step_count % 3];
   RunSettings& settings = node.control.settings;
