@@ -11,3 +11,23 @@ Each was compared with release 0.1 by a model that had not changed it.
 | `RandomFaultTest` | It may run `recover`. | Right, by the new [restart rule](restart-rule.md). It does so only if at most 2 voters have their disks, and after a minute in which every node names that command. |
 | Balancing time on a slow link | 0.05% became 0.1%. | Kept; 0.053% is measured. Release 0.1 suspended its rounds in a mode of its own. Surveys now never stop, because they also extend the tile table, and their budget is 0.25%. |
 | `LinkEstimatorTest` | The background load fell from 25% to 5%. | That hid a defect: at 25%, the estimates were 2.4 and 2.9 times too high. Loans now divide the costs by the node's slowdown. Release 0.1's checks of the round trip and of a preempted write had gone, and are back. |
+
+## The tests that changed with visits, compression and the trial
+
+Each was compared with its version at 6ca6172, again by a model that had not changed it.
+
+| test | what had changed | verdict |
+|---|---|---|
+| `ClientFuzzTest` | Messages gained a prefix of times. The filter for valid stop commands kept its offset, read a zero there, and so skipped the commands whose prefix was intact. | Fixed. The offset now comes from the encoder. |
+| `check_export` | It omits exactly 2 disks, those that lost data first. It had omitted all of those. | Right: the promise is for 2. A third disk that lost data adds only what it still has. |
+| `RestartTest` | The case of a restored directory is now that of a snapshot. | Its body is unchanged. Backups have two new cases and a planted fault. |
+| The task count of a line solve | It has one more task per line of patches. | Still an exact count. |
+| The manufactured solution of `edge` | It gained shear, and its waves vanish at the walls. | The limits are unchanged, and the shear terms are new. It no longer checks a wall value that varies along the toroidal axis. |
+| `RouteBatcherTest` | It also runs with an open reduction. | The former case is unchanged. |
+| `MovesFewerLargePatchesOverASlowerLink` | 60 steps became 120. | The comparison is as strict. With 60 steps neither link moves a patch, since moves are now estimated to cost more. |
+| `FullArchiveLosesNoStep` | The archive shrank from 300 to 10 kB. | Right: compressed steps are smaller, and the test asserts that none fits. |
+| `LinkThatDelaysHeartbeats...` | It waits for the usual adaptation time instead of 90 s, and then measures 600 steps instead of 40. | The window starts earlier, but its length dilutes a slow start. |
+| `ChunkCodec` | A frame of noise is no longer refused. | The comparison of sizes moved to `RecordCompressor`. |
+| `ShardTest`, `LargePatchEndsABatchOfShortJobs` | Deleted with their code. | `EngineCoreTest` replaces the first. The byte limit of a batch of short visits has no test. |
+
+`RandomProgram` compares random nestings of loops, retries and subcycles with the same programs made to exchange every halo. 1,500 seeds agreed.
