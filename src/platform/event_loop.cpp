@@ -88,7 +88,7 @@ class EventLoop::Implementation final : private Waker {
     Duration previous_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
     for (TimePoint now = start_time; io_context_.poll_one() == 0;) {
       const Duration cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
-      polling_time_ = polling_time_.load() + (cpu_time - std::exchange(previous_cpu_time, cpu_time));
+      polling_ticks_ += (cpu_time - std::exchange(previous_cpu_time, cpu_time)).count();
       std::this_thread::yield();
       const TimePoint yield_time = std::exchange(now, std::chrono::steady_clock::now());
       if (now - yield_time > kMaxPollingTime) polling_resume_time_ = now + kContendedPollingBackoff;
@@ -136,7 +136,7 @@ class EventLoop::Implementation final : private Waker {
   asio::steady_timer system_timer_{io_context_};
   std::function<void()> turn_handler_;
   std::function<bool()> is_core_unused_;
-  std::atomic<Duration> polling_time_{};
+  std::atomic<Duration::rep> polling_ticks_ = 0;
   TimePoint polling_resume_time_;
   std::atomic<bool> is_stopped_ = false;
 
@@ -169,7 +169,8 @@ void EventLoop::set_polling_condition(std::function<bool()> is_core_unused) {
   implementation_->is_core_unused_ = std::move(is_core_unused);
 }
 
-Duration EventLoop::get_polling_time() const { return implementation_->polling_time_; }
+void EventLoop::add_polling_time(Duration cpu_time) { implementation_->polling_ticks_ += cpu_time.count(); }
+Duration EventLoop::get_polling_time() const { return Duration(implementation_->polling_ticks_); }
 
 NodeLock& EventLoop::get_lock() { return implementation_->lock_; }
 asio::io_context& EventLoop::get_io_context() { return implementation_->io_context_; }

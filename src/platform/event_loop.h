@@ -40,7 +40,8 @@ class EventLoop final : public Clock {
   /// After an event, the loop polls briefly for the next one if `is_core_unused`, which it calls under the node lock.
   /// That saves the sender an interrupt, and the core its sleep. Call before run().
   void set_polling_condition(std::function<bool()> is_core_unused);
-  /// Thread-safe. The CPU time of the polls that found nothing.
+  /// Thread-safe. The CPU time of the polls that found nothing, to which other threads may add theirs.
+  void add_polling_time(Duration cpu_time);
   [[nodiscard]] Duration get_polling_time() const;
 
   [[nodiscard]] NodeLock& get_lock();

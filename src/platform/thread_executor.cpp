@@ -20,6 +20,8 @@ namespace {
 /// With several workers the holder of the node lock runs on another core, and usually releases it sooner than a thread
 /// can sleep and wake. With one worker they may share a core, so nothing spins. See journal/worker-scheduling.md.
 constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
+/// A pinned worker that has no job polls for this long, since the node's other workers usually queue one soon.
+constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
 constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
@@ -58,6 +60,16 @@ struct ThreadExecutor::Worker final : Waker {
   ~Worker() { sem_destroy(&semaphore); }
 
   void wake() override { sem_post(&semaphore); }
+  /// Returns the CPU time that it took.
+  Duration poll_for_wake_up() {
+    const Duration start_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+    const TimePoint deadline = std::chrono::steady_clock::now() + kMaxJobPollingTime;
+    for (int wake_up_count = 0; wake_up_count == 0 && std::chrono::steady_clock::now() < deadline;) {
+      std::this_thread::yield();
+      sem_getvalue(&semaphore, &wake_up_count);
+    }
+    return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+  }
   void sleep() {
     while (sem_wait(&semaphore) != 0) continue;
     progress_count.fetch_add(1, std::memory_order_relaxed);
@@ -137,6 +149,7 @@ void ThreadExecutor::run_worker(Worker& worker) {
       monitor_.record_wake_up(worker.index);
       run_jobs(worker);
       monitor_.record_sleep(worker.index);
+      if (processors_.size() > 1) loop_.add_polling_time(worker.poll_for_wake_up());
     }
   } catch (...) {
     loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
