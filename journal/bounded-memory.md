@@ -39,3 +39,35 @@ and changes no control file format. It accumulates the reductions and work count
 
 The fault campaign gives a third of its seeds checkpoints, and a third a tiny spill limit. The first 2,800 seeds passed. With spilling added, seed 971 hung: the writer had
 forgotten a checkpoint's still empty segment at a new epoch, while its unchanged chunks were being fetched.
+
+## The memory of a recovery
+
+Peak resident MiB of the largest node, on one busy machine, with under 1 MiB of fields per node. Euler has 6 nodes and `--commit-interval 250`, and loses 2.
+The solver is one step of 800 rounds with wide halos on 4 nodes, and loses 1; the last two rows have 1,800 rounds.
+
+| | Euler | solver |
+|---|---|---|
+| before | 243 | 617 |
+| all parts are replayed under flow control, and repeated messages of earlier stages are dropped | 66 | 96 to 201 |
+| a pending batch is sent at 4 MiB | 59 | 70 to 306 |
+| repeated messages from the same node are dropped too | | 67, 68 |
+
+- The parts in memory were sent at once, in batches that one kept message held alive. Offers by step also cannot pace a single long step. A recipient now copies each
+  replayed payload, counts the bytes that no task has used, and answers an offer only below its limit. A stall raises that limit, so no order of messages can deadlock.
+- A survivor in the same step kept every repeated message as one for a later stage.
+- The last cause took three wrong guesses: the raised limit, heap fragmentation, and unsent batches, whose bound stayed. `heaptrack` blamed the replay's copies,
+  because a worker's buffer cache reuses them for the messages that it sends.
+
+A patch also kept the 16-byte name of each message of its step, to find a reused tag: 830 bytes a round with 26 neighbors. Rounds now share patterns of names.
+
+## The memory of a healthy run
+
+`nudge_flux_euler` with 10 MiB a node took 197 to 209 MiB on 16 nodes. A third was shared memory, which counts at both ends of a link, and so has four windows of copies.
+The window fell from 14 to 5 MiB, the records that may await their commit from 34 MiB to a compressed step plus 12, and the messages in memory from 42 to 18 MiB.
+Together they give 129 and 135 MiB, and 217 MiB with 40 MiB a node. They were not measured apart. Sending a link's first bursts through the socket saved about 10 MiB, and was not kept.
+
+## Spilling without the page cache
+
+On the one-core virtual machines, new pages of the page cache are expensive, and a direct write of 1 MiB takes 1 to 4 ms, mostly of waiting. Uniform Euler on 12 of them, without commits, took 240 ms a step
+through the cache and 215 ms directly; `light_kernel` took 410 and 443 against 425 and 406. Many nodes with fast kernels would saturate one disk, though, and rewrite their cached pages
+cheaply. So a node switches to the cache for good once its direct writes exceed an eighth of the time.

@@ -42,3 +42,31 @@ Reuse gains 10 to 24% while the disk is the limit, and nothing measurable here a
 
 On the 27 machines, the refined case stored 2.2x fewer bytes. Under `barrier` it took 645 and 669 ms a step, against 456 and 425 ms with one commit
 in its 20 steps. So committing every step adds about 215 ms. Workers had no work for over half of either run, which is a matter of placement.
+
+## Choosing the order and the codec per plane
+
+On separate machines [only fewer bytes](replication-timing.md#what-a-copy-costs) make a commit cheaper, so 1% of a chunk is worth 0.3 ns per byte.
+Stored size as a share of the raw one, with LZ4 and with Zstandard on every plane:
+
+| data | no differences | first | second, across the ends of rows (before) | second, within rows | ideal code of the bit lengths |
+|---|---|---|---|---|---|
+| refined Euler, step 16 | 0.602, 0.559 | 0.473, 0.443 | 0.465, 0.437 | 0.439, 0.413 | 0.449 |
+| uniform Euler, step 100 | 0.758, 0.720 | 0.663, 0.640 | 0.652, 0.624 | 0.637, 0.610 | 0.610 |
+| `uniform.toml` | 0.878, 0.870 | 0.879, 0.879 | 0.918, 0.910 | 0.911, 0.905 | 0.858 |
+| `drift.toml` | 0.876, 0.837 | 0.876, 0.861 | 0.915, 0.894 | 0.912, 0.892 | 0.858 |
+
+So a coder of our own would gain little, differences harm noisy fields, and most planes are not worth any codec. The samples now choose the order, and a codec for
+each plane. On the machines `drift` stores 12% fewer bytes than before, and refined Euler 5%. A sample tries 9 encodings, so samples become rarer with time, down to one in 2,039 chunks.
+
+The metadata of `uniform.toml` was 7% of a batch, half of it descriptors, so it is compressed too. That takes 0.2 ms a step. Its gain was not measured by itself.
+
+## The disk's time is not always lost
+
+Counting the disk's elapsed time was wrong after all. When 24 nodes sync on one disk together, each waits for the others' bytes too, though no worker waits. With the better
+ratio the synthetic fields then seemed worth compressing, which cost 1.5 to 2 points of lost time. The disk's share now has a weight, which rises with each commit that
+the computation waits for, and falls by 3% with every other. `uniform` and `campaign` stay uncompressed on one machine, and Euler on 16 nodes is compressed 2.2 to 2.5x.
+
+## The archive
+
+It is written rarely and kept for long, so a byte is worth more there than on a fast link. Frames are copied as they are, which also saves their decompression. Other chunks
+are compressed under the node lock, 2 MiB at a time. Compressing kept steps in the workers was rejected, because the step at which a run stops is not known in advance.

@@ -87,3 +87,31 @@ Why the real gain is a sixth of the simulated one was not examined. The copies m
 The idle-time copies were removed again: they gained 0.4 points for two of storage's seven messages per node and step, and a second rule. So was the
 exception that steps over 150 ms are never grouped, which assumed 1.5 ms a flush, where separate machines pay 1 ms for each message. A group is now sent when it
 is full, by steps, time or bytes. The effect of these two removals was not measured by itself.
+
+## What a copy costs
+
+A probe on 12 one-core machines sent 3.3 MB to each of two partners every 300 ms, beside a spinning thread. That thread lost 80 to 130 ms more than without traffic, about 15 ns per
+copied byte, in every variant: writes of 256 KB, 1 MB or 3 MB; with and without `TCP_NOTSENT_LOWAT`, `MSG_MORE`, `SO_RCVLOWAT` or quick acknowledgements; delayed reads; `SCHED_BATCH`;
+one partner after the other. Three synced direct writes of that size were within the noise of 10 ms. The slowest machine needed 190 to 240 ms to receive its copies, and the fastest about 70.
+
+So the roofline of a commit is 30 ns per stored byte, and up to twice that where one slow link holds up a light kernel. The tunnel and the hypervisor take most of it. On `uniform.toml` the node's
+own threads took 10 ms a step for 1.1 MB: in a profile, 4 in socket calls, 2.3 in authentication, and 2.7 on the disk thread. Copying small chunks into one aligned buffer, in place of the
+disk's staging copy, changed the step time by less than the noise. [Compression](compression.md) is the one lever left.
+
+## Idle time again
+
+On 200 machines, most nodes waited 70 ms or more at each reduction, and the copies left only after it. Five schedules were built. Milliseconds per step of `drift.toml`, each against the present rule in the same batch:
+
+| schedule | machines | present rule | with it |
+|---|---|---|---|
+| 40 ms after the reduction | 12 | 502, 501 | 503, 510 |
+| fragments of 270 KB, paced to half of the core | 12 | 502, 501 | 521, 523 |
+| the same, and early whenever the writer is idle | 12 | 502, 501 | 510, 516 |
+| early while both ends are idle, one fragment per reply (commit 5e19ee9) | 12 | 522, 520 | 508, 508 |
+| | 27 | 459, 459, 474 | 456, 456, 475 |
+| | 200 | 503 | 533 |
+| | 128, simulated | 560 | 531 |
+| the same, and due copies wait up to a step for idle time | 27 | 459, 459, 474 | 462, 462, 475 |
+
+`turbulence_3d`, `solver` and uniform Euler gained nothing beyond the noise either. The copies did move: on 200 machines overhead fell from 28 to 18%, and idle time rose from 17 to 31%.
+Our explanation is that the last node is never idle, so it still pays in full in the next step, and is then the last again. Idle time is free only if the plan of loans counts each node's unsent copies. That was not built, and the code was removed.

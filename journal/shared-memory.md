@@ -28,3 +28,6 @@ against 12.2 to 16.8). The resident size counts a shared page in both processes.
 
 **`node` and Slurm.** These nodes first kept TCP on one host, so that a user's proxy would apply to them. Now the socket is named by the advertised address, which
 peers know without resolving it, and only a node whose advertised address is not its listening one stays on TCP. Firewall rules on loopback no longer apply.
+
+A profile under `run` still showed authentication. A node had tried a peer's Unix socket just before that peer listened, and its TCP port just after, and
+kept that link. A `--join` address with another name of the host does the same. So each TCP link to a member tries the Unix socket once more, and closes if it answers.
