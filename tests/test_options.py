@@ -62,10 +62,10 @@ def test_nodes_of_one_host_share_memory_unless_they_may_be_behind_a_proxy(proces
     ports = [processes.reserve_address().rpartition(":")[2] for _ in range(3)]
     # The second node has the addresses that Slurm gives it on several hosts.
     hosts = [("127.0.0.1", "127.0.0.1"), ("0.0.0.0", "localhost"), ("127.0.0.1", "localhost")]
-    nodes = [processes.start_nudge("node", SMALL_WORKLOAD, "--nodes", 3, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2,
+    nodes = [processes.start_nudge("node", SMALL_WORKLOAD, "--nodes", 3, "--steps", ENDLESS_STEP_COUNT,
                                    "--listen", f"{listen_host}:{port}", "--advertise", f"{advertised_host}:{port}",
                                    "--join", f"127.0.0.1:{ports[0]}", "--data-dir", tmp_path / port, "--secret-file",
-                                   tmp_path / "secret")
+                                   tmp_path / "secret", "--keep-last", 2)
              for port, (listen_host, advertised_host) in zip(ports, hosts)]
 
     def has_shared_memory(index: int) -> bool:
