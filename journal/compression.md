@@ -65,6 +65,7 @@ The metadata of `uniform.toml` was 7% of a batch, half of it descriptors, so it 
 Counting the disk's elapsed time was wrong after all. When 24 nodes sync on one disk together, each waits for the others' bytes too, though no worker waits. With the better
 ratio the synthetic fields then seemed worth compressing, which cost 1.5 to 2 points of lost time. The disk's share now has a weight, which rises with each commit that
 the computation waits for, and falls by 3% with every other. `uniform` and `campaign` stay uncompressed on one machine, and Euler on 16 nodes is compressed 2.2 to 2.5x.
+The final commit counts in advance: without that, heat with every 100th step committed wrote its last step uncompressed, while nothing else ran.
 
 ## The archive
 

@@ -58,7 +58,10 @@ void Engine::on_view(const ViewPointer& view) {
 void Engine::on_commit(const CommitRecord& commit) {
   // The commits of earlier invocations arrive before the first view.
   const Step computed_step = context_.counters.computed_step;
-  stored_byte_cost_.record_commit(computed_step >= commit.step && computed_step >= window_.get_storage_limit());
+  // The final commit is always awaited, so it counts in advance.
+  stored_byte_cost_.record_commit(computed_step >= commit.step &&
+                                  (computed_step >= window_.get_storage_limit() ||
+                                   window_.get_commit_step(commit.step + 1) == window_.get_final_step()));
   record_context_.compressor.set_stored_byte_seconds(stored_byte_cost_.estimate_seconds(context_.platform));
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
