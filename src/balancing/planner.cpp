@@ -107,7 +107,7 @@ TileMap create_initial_map(const PlannerContext& context, const TrialResult& tri
       LogLevel::kDebug,
       fmt::format("trial of {} patches: mean task time {:.3g} s, deviation {:.3g} s, {:.0f} halo bytes at {:.3g} s. "
                   "The placement is {}",
-                  trial.patch_count, trial.task_seconds / patch_count, std::sqrt(trial.squared_deviation / patch_count),
+                  trial.patch_count, trial.task_seconds / patch_count, trial.deviation_seconds / patch_count,
                   trial.halo_bytes / patch_count, trial.seconds_per_byte / patch_count, describe_layout(map)));
   return map;
 }

@@ -247,9 +247,9 @@ double estimate_first_step_seconds(const TrialResult& trial, double remote_share
                            .neighbors = std::vector<PatchId>(get_mean(trial.message_count))};
   const SurveyRequest request{CostFunction({.cpu_seconds_per_byte = trial.seconds_per_byte / trial.patch_count}, 1)};
   const double loan_share = estimate_loan_share(request.cost, sample);
-  const double deviation_seconds =
-      std::sqrt(std::max(trial.squared_deviation / trial.patch_count - std::pow(kTrialNoiseShare * task_seconds, 2),
-                         std::pow(kMinDeviationShare * task_seconds, 2)));
+  const double deviation_seconds = std::sqrt(
+      std::max(std::pow(trial.deviation_seconds / trial.patch_count, 2) - std::pow(kTrialNoiseShare * task_seconds, 2),
+               std::pow(kMinDeviationShare * task_seconds, 2)));
   const double surplus_seconds = kMaxDeviationCount * deviation_seconds / std::sqrt(blocks_per_node);
   double lost_share = blocks_per_node > 1 ? std::max(loan_share, kMinLoanShare) : loan_share + kMinUnlendableShare;
   if (loan_share == 1) {

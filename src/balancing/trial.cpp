@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "balancing/survey.h"
 #include "base/simulated_time.h"
@@ -127,7 +128,7 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
 void TrialResult::merge_result(const TrialResult& other) {
   patch_count += other.patch_count;
   task_seconds += other.task_seconds;
-  squared_deviation += other.squared_deviation;
+  deviation_seconds += other.deviation_seconds;
   size_bytes += other.size_bytes;
   halo_bytes += other.halo_bytes;
   message_count += other.message_count;
@@ -185,15 +186,15 @@ void Trial::finish_trial() {
   const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
   TrialResult result;
   for (const PatchSample& sample : samples_) {
-    result.merge_result(
-        {.patch_count = 1,
-         .task_seconds = sample.load.task_seconds,
-         .squared_deviation = std::pow(sample.load.task_seconds - mean_seconds, 2) * sample_count / (sample_count - 1),
-         .size_bytes = static_cast<double>(std::min(sample.size_bytes, kMaxCopiedBytes)),
-         .halo_bytes = static_cast<double>(sample.halo_bytes),
-         .message_count = static_cast<double>(sample.message_count),
-         .seconds_per_byte =
-             cost.estimate_seconds({.transferred_bytes = 1}) / cost.estimate_seconds({.task_seconds = 1})});
+    result.merge_result({.patch_count = 1,
+                         .task_seconds = sample.load.task_seconds,
+                         .deviation_seconds = std::abs(sample.load.task_seconds - mean_seconds) *
+                                              std::sqrt(std::numbers::pi / 2 * sample_count / (sample_count - 1)),
+                         .size_bytes = static_cast<double>(std::min(sample.size_bytes, kMaxCopiedBytes)),
+                         .halo_bytes = static_cast<double>(sample.halo_bytes),
+                         .message_count = static_cast<double>(sample.message_count),
+                         .seconds_per_byte = cost.estimate_seconds({.transferred_bytes = 1}) /
+                                             cost.estimate_seconds({.task_seconds = 1})});
   }
   cancel_trial();
   on_result_(result);

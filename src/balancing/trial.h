@@ -15,15 +15,16 @@ namespace nudge {
 struct TrialResult {
   double patch_count = 0;
   double task_seconds = 0;
-  /// Of each task time from the mean on its node, so that the speeds of the nodes do not count as variation.
-  double squared_deviation = 0;
+  /// Of each task time from the mean on its node, so that the speeds of the nodes do not count as variation. Scaled so
+  /// that its mean estimates a standard deviation, on which a few stalled samples have little effect.
+  double deviation_seconds = 0;
   double size_bytes = 0;
   double halo_bytes = 0;
   double message_count = 0;
   double seconds_per_byte = 0;  ///< By the link estimate of the patch's node.
 
   void merge_result(const TrialResult& other);
-  NUDGE_FIELDS(patch_count, task_seconds, squared_deviation, size_bytes, halo_bytes, message_count, seconds_per_byte)
+  NUDGE_FIELDS(patch_count, task_seconds, deviation_seconds, size_bytes, halo_bytes, message_count, seconds_per_byte)
 };
 
 /// For checkers: true while this thread runs the tasks of a trial.
