@@ -75,15 +75,17 @@ TEST_F(CostModelTest, AveragesNoiseAndFollowsAJump) {
   EXPECT_NEAR(estimate_task_ms(0), 100, 0.01);
 }
 
-TEST_F(CostModelTest, RunsProbesThenCheapPatchesThenTheLongestPatch) {
+TEST_F(CostModelTest, RunsProbesThenCheapPatchesThenTheLongestTask) {
   model.set_cheap_seconds_per_byte(1e-5F);
-  std::array<PatchCost, 4> costs;
+  std::array<PatchCost, 5> costs;
   run_step(costs[0], {1, 0});
   run_step(costs[1], {2, 3});
   run_step(costs[2], {20, 20});
   run_step(costs[3], {8, 3});
+  run_step(costs[4], {7, 7});
   std::vector<std::uint32_t> orders;
-  for (const auto& [patch_index, task_index] : {std::pair(0, 1), {1, 0}, {3, 1}, {0, 0}, {1, 1}, {2, 0}, {3, 0}}) {
+  for (const auto& [patch_index, task_index] :
+       {std::pair(0, 1), {1, 0}, {3, 1}, {2, 0}, {0, 0}, {1, 1}, {2, 1}, {3, 0}, {4, 1}}) {
     orders.push_back(model.get_task_order(kPatch, costs.at(patch_index), task_index));
   }
   EXPECT_EQ(std::ranges::adjacent_find(orders, std::greater_equal()), orders.end());
