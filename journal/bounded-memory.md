@@ -28,6 +28,19 @@ Sending all files again at the start of an epoch would only move them into the r
 reached its first step. Survivors used to keep the repeated messages of finished activations until the commit, and now drop them. A contribution to a reduction
 within the step is dropped once its result is known, since a new epoch spreads the results.
 
+## Replaying only what is missing
+
+At first every node sent all its retained messages again in each epoch. On 200 machines, 22 to 33 steps after the last commit of `light_kernel`, the steps
+with new epochs took 4 to 18 s instead of 0.55. Over 11 epochs each node replayed 1.4 GB, nearly all to nodes that had it.
+
+| option | outcome |
+|---|---|
+| The recipient names its oldest unfinished step. | Unsound: a state for an older step may still be on its way to it. |
+| The root derives a finished step from surveys or reductions. | Unsound: tiles that a lost node had given away are run again behind both. |
+| The recipient confirms the parts that have arrived (`DeliveryTracker`). | Chosen. It costs 16 bytes a batch, 8 a retained message, and a message per peer and epoch. |
+
+With one of 7 simulated nodes killed at step 25 of 60, the routed bytes fell from 2.0 times those of an undisturbed run to under 1.1 times.
+
 ## Checkpoints
 
 A checkpoint could have been a flagged commit, but then every reader of the history would have to skip it. As a control variable it is invisible to them,

@@ -18,6 +18,7 @@ The goal is missed, and most of the gain is that of tiles. What was tried in the
 | An acknowledgement of bulk data waits 0.2 s for the replica's answer | On 27 nodes, 0.6 messages became 0.2. |
 | Persistent peers replace the voters' dummy heartbeats, and the relay of halo batches is removed | Not measured alone. Connection state and the one relay are now inside the transport. |
 | A first burst of 58 KiB instead of 20, since the [burst limiter](slow-links.md) causes many of the extra writes | On 27 real machines `short_steps` took 165 and 168 ms against 168 to 172, and `drift` 500 to 580 against 517 to 527. Not adopted. |
+| Halo batches wait 50, 200 or 5,000 times their cost | On 27 machines, 3 runs each: `solver` 1,235, 1,206 and 1,170 ms; `short_steps` 160, 160 and 165; four other workloads within their noise. |
 | Heartbeats to one watcher instead of two | Not built. It would save 2.8 messages, or 0.15% of a core, and find two adjacent failures later. |
 | Heartbeats that ride on other messages | Not built. Watchers are neighbors by random id, so they rarely get other messages. |
 

@@ -4,6 +4,8 @@
 
 #include "base/hash.h"
 
+#include "health/wait_meter.h"
+
 namespace nudge {
 namespace {
 
@@ -73,8 +75,9 @@ void LoanScheduler::on_view(const ViewPointer& view) {
 }
 
 void LoanScheduler::update_costs() {
+  // Whatever slows this node more than the others, its own loans included, slows its transfers too.
   costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count(),
-            meter_.get_slowdown()};
+            std::min(meter_.get_slowdown(), median_slowdown_)};
   core_.get_cost_model().set_cheap_seconds_per_byte(static_cast<float>(costs_.get_cheap_seconds_per_byte()));
 }
 
@@ -156,6 +159,9 @@ PredictedLoad LoanScheduler::predict_load() {
 void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
   if (mode_ != LendingMode::kPriced || !graph_ || loads.size() != graph_->get_view().get_size()) return;
   poll_.on_loads();
+  std::vector<double> slowdowns(loads.size());
+  std::ranges::transform(loads, slowdowns.begin(), [](const PredictedLoad& load) { return load.slowdown.get_value(); });
+  median_slowdown_ = std::max(1.0, compute_median(std::move(slowdowns)));
   const double lendable_seconds = loads[rank_].lendable_seconds.get_value();
   const auto plan = lendable_seconds > 0 ? plan_loans(*graph_, loads, rank_) : std::map<Rank, double>();
   const double stage_count = std::max(

@@ -93,6 +93,7 @@ class LoanScheduler final : public TaskLender {
   LendingMode mode_;
   double worker_count_;
   LoanCosts costs_;
+  double median_slowdown_ = 1;
   LoadMeter meter_;
   LoanTable loans_;
   Borrower borrower_;

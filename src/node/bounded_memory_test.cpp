@@ -138,7 +138,7 @@ TEST(SpilledMessages, NewEpochDoesNotRepeatDeliveredMessages) {
   ASSERT_TRUE(run.wait_for_computed_step({25}));
   run.get_simulator().get_machine(6).kill();
   run.finish_run();
-  // Repeating the 25 steps would add 40%.
+  // Repeating all retained messages doubles the bytes.
   EXPECT_LT(run.count_routed_bytes(), undisturbed_run.count_routed_bytes() * 11 / 10);
 }
 
