@@ -84,6 +84,9 @@ Twelve of the 200 machines had another load, so those columns show only that no 
 `steal_storm` arrived within 37 ms and the latest after 245 ms; with 58 KB bursts, 38 and 237. An owner now runs a late loan itself, which a
 migration did not allow.
 
+Without the limiter, each frame of a large message still ended in a partial packet. `MSG_MORE` took `drift` on 27 machines from 505, 493 and 488 ms to 474,
+488 and 485, and `burst` from 1,257 and 1,340 to 1,191 and 1,274. Frames of 1 MiB gained as much, but would delay halos on a slow link.
+
 ## Links for a few halos
 
 At 280 machines a node opened 3.2 links a step, and first contact takes 30 to 70 ms there. Of those links, 88% were opened for a

@@ -288,7 +288,9 @@ void TcpConnection::write_socket() {
   msghdr header{.msg_iov = const_cast<iovec*>(ranges.data()), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
   DescriptorMessage control;
   if (const auto descriptor = arena_.get_descriptor()) control.prepare_send(header, *descriptor);
-  const ssize_t result = sendmsg(socket_.native_handle(), &header, MSG_DONTWAIT | MSG_NOSIGNAL);
+  // The next frame fills the last packet of this one.
+  const int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (writer_.has_messages() ? MSG_MORE : 0);
+  const ssize_t result = sendmsg(socket_.native_handle(), &header, flags);
   if (result < 0) {
     if (errno == EAGAIN) return;
     // The read side reports the failure, after it has delivered the peer's last messages.
