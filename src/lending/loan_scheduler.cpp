@@ -169,7 +169,11 @@ void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
   for (Partner& partner : partners_) {
     const double planned_seconds = plan.contains(partner.rank) ? plan.at(partner.rank) : 0;
     partner.slowdown = loads[partner.rank].slowdown.get_value();
-    partner.has_lendable_tasks = loads[partner.rank].lendable_seconds.get_value() > 0;
+    // A partner without work of its own may have borrowed some.
+    const auto can_lend = [&](Rank rank) { return loads[rank].lendable_seconds.get_value() > 0; };
+    partner.has_lendable_tasks = loads[partner.rank].task_seconds.get_value() > 0
+                                     ? can_lend(partner.rank)
+                                     : std::ranges::any_of(graph_->list_partners(partner.rank), can_lend);
     has_seen_lendable_work_ |= partner.has_lendable_tasks;
     partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
     partner.owed_seconds = 0;
