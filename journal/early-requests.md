@@ -52,3 +52,17 @@ A temporary log had every task, request, loan and result, with estimates and que
 On 64 machines, early requests cut the idle time of `drift` from 16-17% to 12-14% and that of `steal_storm` from 23% to 20%, but the step times
 only from 499 to 492 ms and not at all (two runs each): the further loans cost nearly what they gained. The last node there has usually stalled for
 15 to 25 ms in its last task, or started a 25 ms task just before the others finished. The prototype idles as much. Its lead is outside the idle time.
+
+Pricing by the node's own slowdown was a mistake: lending raises the slowdown, which made further loans look cheaper. On `light_kernel` with 198 machines
+the last node had lent all its tasks. With the slowdown capped at the median, a step took 505 ms instead of 614.
+
+## What is still missed
+
+[Performance](../docs/performance.md#one-machine) has the figures.
+
+- **One machine.** Idle time is 1 to 2 points, and the rest is overhead with a flat profile. With a single commit in the run, `drift` lost 6.5% instead of 11.4,
+  and `uniform` 8.1% instead of 14 to 17; compression of these chaotic fields took about 1.5 points of that at the time. So storage alone costs about the
+  third of Charm++'s lost time that was the target. Against release 0.1, `campaign` has 76% remote halos instead of 24%; that cause was not confirmed.
+- **2,000 nodes.** A steady step of `steal_storm` on 1,000 nodes has 140 ms of tasks. The median node ends at 148 ms, 99% of them by 151, and the last at 155, where
+  the target is 151. The timed trial before step 1 had added 90 ms to that step, which weighs heavily in runs of 8 to 12 steps.
+- **Messages.** Loans sent 21 messages per node and step on `campaign` with 200 machines, more than the 14.6 before. Every schedule with fewer was no faster.

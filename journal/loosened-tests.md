@@ -10,7 +10,7 @@ Each was compared with release 0.1 by a model that had not changed it.
 | The exactly-once checker | It ignores runs on private copies. | Right: backups and audits repeat tasks by design. Release 0.1 turned the same check off altogether with audits, which are now always on. A result applied twice changes the commit's task count, and a planted fault covers it. |
 | `RandomFaultTest` | It may run `recover`. | Right, by the new [restart rule](restart-rule.md). It does so only if at most 2 voters have their disks, and after a minute in which every node names that command. |
 | Balancing time on a slow link | 0.05% became 0.1%. | Kept; 0.053% is measured. Release 0.1 suspended its rounds in a mode of its own. Surveys now never stop, because they also extend the tile table, and their budget is 0.25%. |
-| `LinkEstimatorTest` | The background load fell from 25% to 5%. | That hid a defect: at 25%, the estimates were 2.4 and 2.9 times too high. Loans now divide the costs by the node's slowdown. Release 0.1's checks of the round trip and of a preempted write had gone, and are back. |
+| `LinkEstimatorTest` | The background load fell from 25% to 5%. | That hid a defect: at 25%, the estimates were 2.4 and 2.9 times too high. The estimator is fixed, and the load is 25% again. Release 0.1's checks of the round trip and of a preempted write had gone, and are back. |
 
 ## The tests that changed with visits, compression and the trial
 
