@@ -1,5 +1,7 @@
 # Shards: light patches without the node lock
 
+[Visits](visits.md) have replaced this design.
+
 **Problem.** A heat patch of 16^3 cells computes for about 9 us a step. Each step of it was four jobs through the ready queue, each
 taken and completed under the node lock, and at each the patch was cold again. Halos of one-stage steps were held back for up to 50 ms.
 The target was 2 to 3 us of runtime per patch and stage, and no loss from more workers per node.
