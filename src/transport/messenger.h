@@ -53,7 +53,9 @@ struct MessageTimes {
   Duration send_time{};
   std::optional<Duration> min_clock_difference;  ///< Of the recent messages in the opposite direction.
   float fastest_message_bytes = 0;               ///< Of the message that had it.
-  NUDGE_FIELDS(send_time, min_clock_difference, fastest_message_bytes)
+  /// Makes the encoded size a multiple of 8. Otherwise each received halo is copied to align it.
+  std::uint8_t padding = 0;
+  NUDGE_FIELDS(send_time, min_clock_difference, fastest_message_bytes, padding, padding, padding)
 };
 
 class MessageObserver {
