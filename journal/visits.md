@@ -34,6 +34,7 @@ measurable: 2.92 and 2.79 s against 2.85 and 3.00 s on 16^3 heat. The guess that
 | A delivery moves the payload, and does not touch its reference count | 2.8% of the samples to 0.7% |
 | `InputGuard` samples aligned cache lines, not 128 bytes at any offset | 4.8% to 2.6%. Without any guard, user time falls by 3%: the kernel needs those lines next |
 | Light tasks back up 4 KiB for `replay`, not 64 | `memmove` in `nudge_poisson`: 8.4% to 2.0% |
+| The message header is padded from 21 bytes to 24, so received halos need no copy to align them | `memmove` with 32^3 patches: 2.0% to 0.2%, in one profile. Their cache misses remain, in the unpacking |
 | No prefetch of a task's blocks | No change, so it was deleted |
 | Not adopted: retained halos copied into slabs, so that their buffers are reused | The copy took 3.8 to 4.1%, and saved 2% in the allocator and 2 to 6% in page faults. Wall time 1.83 and 2.02 s against 2.02 and 1.95 |
 | Not built: keeping a stage's graph between steps | Building it is a fifth of the instructions. It needs a promise in the core API, and a solver's tags change in every stage |
@@ -83,5 +84,6 @@ The next step would be a lock per mailbox, so that workers deliver to each other
 
 ## Faults found on the way
 
-- The back pressure of spilled messages had been put on the lender's notification, and not on the start of jobs, so it never slowed a node.
+- The back pressure of spilled messages had been put on the lender's notification, and not on the start of jobs, so it never slowed a node. Heat on 16 nodes with one disk
+  takes 4 to 12% longer with it, which is the price of the memory bound.
 - A mailbox that waits for as many messages as a task has empty ports never fills if the task declares one message twice.
