@@ -81,8 +81,9 @@ Each row was found by logging every sample of a healthy run. They were fixed in 
 | One of 6 equally slow links (simulated). | Queues in a saturated network differ by over 4. | The limit grows with the transfers under way. |
 | On Euler, a busy node at 1.7 to 2.9 times, in 4 of 5 runs. | Traffic stalls only a busy worker, and the median node was 65% idle. | The median has a floor, from the typical traffic. |
 | `light_kernel` with `--commit-interval 50` on 200 machines: 10 exclusions, and the run timed out. | Stalls of a few seconds, probably from first-touch page faults. Each epoch then replayed 4 to 17 s of messages, and that slowed further nodes. | The price includes the replay, rounds during it are ignored, and short slowdowns must cost more. |
+| `heavy_patch` on 27 machines: 4 nodes, one at 1.3 times, were excluded and then evicted during the first commit; 14 epochs. | Probably page faults again. Each recovery loaded the next node. | Only links evict, once a minute. Growing memory is discounted, at a guessed 10 ns a byte. The price includes the moved bytes. |
 
-Afterwards `edge`, `light_kernel` and Euler at both commit intervals excluded none of 12 machines, in one run each. The cause of the first design's
+Before the last row, `edge`, `light_kernel` and Euler at both commit intervals excluded none of 12 machines, in one run each. The cause of the first design's
 false exclusions is not confirmed. New links were then paced by a burst limiter, and some took 30 times the median for their first steps.
 
 ### Handing over

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <ranges>
 
 namespace nudge {
 namespace {
 
-/// For an epoch, and the moves of one node's tiles.
+/// For an epoch.
 constexpr double kMinExclusionSeconds = 0.5;
+/// About this share of a node's peak memory is patches, which an exclusion moves.
+constexpr double kMovedMemoryShare = 0.3;
 /// An epoch sends the messages of the uncommitted steps again, at up to this multiple of those steps' overhead.
 constexpr double kReplayFactor = 2;
 constexpr int kMinProbeRoundCount = 8;
@@ -24,6 +27,9 @@ constexpr std::uint64_t kHandoverStepCount = 12;
 constexpr double kStalledIdleFraction = 0.75;
 /// A member is evicted only once that equals a standstill of this long.
 constexpr double kMinEvictionSeconds = 2.2;
+constexpr double kMinEvictedDelayRatio = 10;
+/// A recovery stalls the cluster too, which must not evict the next member.
+constexpr Duration kMinEvictionInterval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -69,20 +75,26 @@ void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples, Ste
   uncommitted_task_seconds_ += task_fraction * seconds;
   uncommitted_overhead_seconds_ += std::max(1 - analyzer_.get_idle_fraction() - task_fraction, 0.0) * seconds;
   for (const NodeId node : degraded_nodes_) {
-    if (samples.contains(node) && !handover_end_steps_.contains(node)) count_probe_round(node);
+    if (samples.contains(node)) count_probe_round(node);
   }
-  check_handovers(samples, computed_step);
+  check_handovers(computed_step);
 }
 
 double ExclusionPolicy::estimate_replay_seconds() const { return kReplayFactor * uncommitted_overhead_seconds_; }
 
-/// Each recent exclusion of a node that then passed its probes at once raises the price.
+/// Each current or recent exclusion that no probes have confirmed doubles the price, which ends a cascade.
 double ExclusionPolicy::estimate_exclusion_seconds() const {
-  const auto needless_count =
-      std::ranges::count_if(std::views::values(exclusions_), [this](const Exclusion& exclusion) {
-        return is_recently_readmitted(exclusion) && exclusion.failed_round_count <= 1;
-      });
-  return static_cast<double>(1 + needless_count) * (kMinExclusionSeconds + estimate_replay_seconds());
+  std::set<std::string_view> degraded_names;
+  for (const NodeId node : degraded_nodes_) degraded_names.insert(get_member(node).name);
+  const auto unconfirmed_count = std::ranges::count_if(exclusions_, [&](const auto& entry) {
+    return entry.second.failed_round_count <= 1 &&
+           (degraded_names.contains(entry.first) || is_recently_readmitted(entry.second));
+  });
+  const double moved_bytes = kMovedMemoryShare * static_cast<double>(platform_.process.get_peak_rss_bytes());
+  const double bytes_per_second = platform_.network.get_link_estimate().bytes_per_second;
+  const double move_seconds = bytes_per_second > 0 ? moved_bytes / bytes_per_second : 0;
+  return std::ldexp(kMinExclusionSeconds + move_seconds + estimate_replay_seconds(),
+                    static_cast<int>(unconfirmed_count));
 }
 
 bool ExclusionPolicy::is_recently_readmitted(const Exclusion& exclusion) const {
@@ -93,7 +105,7 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
   std::set<NodeId> excluded_nodes = degraded_nodes_;
   for (const Suspect& suspect : suspects) {
     const std::string finding = fmt::format(
-        "{} has a slow {}: it takes {:.1f} times as long as the median, and has cost the run {:.1f} s",
+        "{} has a slow {}: it takes up to {:.1f} times as long as the median, and has cost the run {:.1f} s",
         get_member(suspect.node).name, get_resource_name(suspect.resource), suspect.delay_ratio, suspect.lost_seconds);
     excluded_nodes.insert(suspect.node);
     if (!can_exclude(excluded_nodes)) {
@@ -109,6 +121,7 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
     exclusion = {is_recently_readmitted(exclusion)
                      ? std::min(kBackoffFactor * exclusion.required_round_count, kMaxProbeRoundCount)
                      : 0};
+    exclusion.is_evictable = suspect.delay_ratio >= kMinEvictedDelayRatio;
     request_change(suspect.node, suspect.resource);
   }
 }
@@ -117,6 +130,7 @@ void ExclusionPolicy::count_probe_round(NodeId node) {
   Exclusion& exclusion = exclusions_[get_member(node).name];
   exclusion.required_round_count = std::max(exclusion.required_round_count, kMinProbeRoundCount);
   if (!analyzer_.has_passed_probes(node)) ++exclusion.failed_round_count;
+  if (handover_end_steps_.contains(node)) return;
   exclusion.passed_round_count =
       std::max(exclusion.passed_round_count + (analyzer_.has_passed_probes(node) ? 1 : -kFailedRoundPenalty), 0);
   if (exclusion.passed_round_count < exclusion.required_round_count) return;
@@ -126,7 +140,7 @@ void ExclusionPolicy::count_probe_round(NodeId node) {
   request_change(node, Resource::kNone);
 }
 
-void ExclusionPolicy::check_handovers(const std::map<NodeId, WaitSample>& samples, Step computed_step) {
+void ExclusionPolicy::check_handovers(Step computed_step) {
   for (auto& [node, end_step] : handover_end_steps_) {
     if (end_step == Step{}) end_step = computed_step + kHandoverStepCount;
   }
@@ -140,13 +154,14 @@ void ExclusionPolicy::check_handovers(const std::map<NodeId, WaitSample>& sample
   const double rerun_seconds = uncommitted_task_seconds_ + estimate_replay_seconds();
   if (stalled_seconds_ / (1 - kStalledIdleFraction) <= std::max(kMinEvictionSeconds, rerun_seconds) || !has_all_copies_)
     return;
-  // One member at a time. Links come first, because their backlog is the largest, and shows in no sample.
-  for (const Resource resource : {Resource::kLink, Resource::kCpu}) {
-    for (const auto& [node, end_step] : handover_end_steps_) {
-      const bool is_idle = samples.contains(node) && samples.at(node).idle_fraction > kStalledIdleFraction;
-      if (get_member(node).slow_resource == resource && (resource == Resource::kLink || !is_idle))
-        return request_change(node, resource);
-    }
+  // A slow CPU has only the steps left that have begun, but a slow link also has the records of all uncommitted ones.
+  const TimePoint now = platform_.clock.get_time();
+  for (const auto& [node, end_step] : handover_end_steps_) {
+    const Member& member = get_member(node);
+    if (now < next_eviction_time_ || member.slow_resource != Resource::kLink || !exclusions_[member.name].is_evictable)
+      continue;
+    next_eviction_time_ = now + kMinEvictionInterval;
+    request_change(node, Resource::kLink);
   }
 }
 

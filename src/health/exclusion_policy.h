@@ -26,6 +26,7 @@ class ExclusionPolicy {
     int required_round_count = 0;
     int passed_round_count = 0;  ///< Less a penalty for each failed one.
     int failed_round_count = 0;
+    bool is_evictable = true;
     std::optional<TimePoint> readmission_time;
   };
 
@@ -34,7 +35,7 @@ class ExclusionPolicy {
   [[nodiscard]] bool is_recently_readmitted(const Exclusion& exclusion) const;
   void exclude_suspects(const std::vector<Suspect>& suspects);
   void count_probe_round(NodeId node);
-  void check_handovers(const std::map<NodeId, WaitSample>& samples, Step computed_step);
+  void check_handovers(Step computed_step);
   void request_change(NodeId node, Resource slow_resource);
   /// Whether enough members and failure domains would be active without `excluded_nodes`.
   [[nodiscard]] bool can_exclude(const std::set<NodeId>& excluded_nodes) const;
@@ -52,6 +53,7 @@ class ExclusionPolicy {
   std::map<std::string, Exclusion> exclusions_;   ///< By name, which outlasts an eviction.
   /// The degraded members that may still have uncommitted steps, with the step by which they have none.
   std::map<NodeId, Step> handover_end_steps_;
+  TimePoint next_eviction_time_;
   bool has_all_copies_ = true;
   double stalled_seconds_ = 0;            ///< In this epoch.
   std::set<NodeId> indispensable_nodes_;  ///< Slow members that this epoch has logged as such.

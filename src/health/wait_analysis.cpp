@@ -16,6 +16,8 @@ constexpr double kMinExcessFraction = 0.1;
 constexpr double kMinDiskExcessFraction = 0.4;
 /// The share of a transfer's time for which the kernel and the hypervisor take a core.
 constexpr double kTrafficCpuShare = 0.4;
+/// Tile moves and loans absorb less than this, however small the median stall is.
+constexpr double kMinCpuSlowdown = 1.45;
 /// A probe must stay below this share of both limits.
 constexpr double kProbeLimitShare = 0.6;
 /// Every round deducts this from a node's loss.
@@ -74,7 +76,7 @@ std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>&
     record.lost_seconds += loss_fraction * seconds;
     for (const auto& [resource, excess] : excesses_.at(node)) {
       Excess& sum = record.excess_sums[resource];
-      sum = {sum.time_fraction + excess.time_fraction, excess.delay_ratio};
+      sum = {sum.time_fraction + excess.time_fraction, std::max(sum.delay_ratio, excess.delay_ratio)};
     }
     const int missing_round_count = std::max(kLastingRoundCount - ++record.suspect_round_count, 0);
     if (record.suspect_round_count >= kMinSuspectRoundCount &&
@@ -134,6 +136,7 @@ std::optional<WaitAnalyzer::Excess> WaitAnalyzer::find_excess(Resource resource,
       std::max(get_units_per_second(wait), is_probe ? typical_.units_per_second.at(resource) : 0);
   const Excess excess{units_per_second * (wait.delay - typical_delay),
                       resource == Resource::kCpu ? (1 + wait.delay) / (1 + typical_delay) : wait.delay / typical_delay};
+  if (resource == Resource::kCpu && !is_probe && excess.delay_ratio < kMinCpuSlowdown) return std::nullopt;
   const double min_fraction = resource == Resource::kDisk ? kMinDiskExcessFraction : kMinExcessFraction;
   return excess.time_fraction > limit_share * min_fraction ? std::optional(excess) : std::nullopt;
 }

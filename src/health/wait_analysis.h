@@ -55,7 +55,7 @@ class WaitAnalyzer {
   struct NodeRecord {
     double lost_seconds = 0;
     int suspect_round_count = 0;
-    Excesses excess_sums;  ///< With the latest `delay_ratio`.
+    Excesses excess_sums;  ///< With the largest `delay_ratio`.
   };
 
   void update_typical_node(const std::map<NodeId, WaitSample>& samples);

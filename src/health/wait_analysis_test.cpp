@@ -72,6 +72,12 @@ TEST_F(WaitAnalyzerTest, SlowCpuThatIsAsIdleAsTheOthersKeepsItsWork) {
   EXPECT_THAT(add_rounds(50), IsEmpty());
 }
 
+TEST_F(WaitAnalyzerTest, MildStallsExcludeNoNodeOfAQuietCluster) {
+  for (auto& [node, sample] : samples_) sample = {.node = node, .idle_fraction = 1};
+  stall_cpu(0.3F);
+  EXPECT_THAT(add_rounds(50), IsEmpty());
+}
+
 TEST_F(WaitAnalyzerTest, TreeParentIsNotChargedForItsTraffic) {
   stall_cpu(2);
   samples_[kSlowNode].slowest_links = {{NodeId{20}, {0.05F, 0.5F}}, {NodeId{21}, {0.05F, 0.5F}}};

@@ -8,6 +8,8 @@ namespace {
 constexpr double kBytesPerUnit = 256 << 10;
 constexpr Duration kClockDifferenceLifetime = std::chrono::seconds(30);
 constexpr std::size_t kReportedLinkCount = 2;
+/// A hypervisor may stall a machine while it maps new memory. That would follow the work to any other node.
+constexpr double kSecondsPerNewByte = 10e-9;
 constexpr double kPeakDecay = 0.97;
 
 }  // namespace
@@ -70,8 +72,11 @@ void WaitMeter::add_disk_write(TimePoint start_time, std::uint64_t size_bytes) {
 WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio) {
   const IdleTimes& idle = counters.idle_times;
   const Reading end{platform_.clock.get_time(),
-                    idle.halo_wait + idle.reduction_wait + idle.no_work + idle.storage + idle.recovery, idle.storage,
-                    platform_.process.get_cpu_time(), counters.task_cpu_time};
+                    idle.halo_wait + idle.reduction_wait + idle.no_work + idle.storage + idle.recovery,
+                    idle.storage,
+                    platform_.process.get_cpu_time(),
+                    counters.task_cpu_time,
+                    platform_.process.get_peak_rss_bytes()};
   const Reading start = std::exchange(start_, end);
   const double seconds = to_seconds(std::max(end.time - start.time, Duration(1)));
   const auto compute_fraction = [&](Duration Reading::*time) {
@@ -87,7 +92,9 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
   constexpr double kMinRunningFraction = 0.15;
   const double busy_fraction = probed_stall_ratio ? 1 : 1 - sample.idle_fraction;
   const double running_fraction = compute_fraction(&Reading::process_cpu_time);
-  stall_ratio_ = probed_stall_ratio.value_or(std::max(busy_fraction - running_fraction, 0.0) /
+  const double grown_bytes = static_cast<double>(end.peak_rss_bytes) - static_cast<double>(start.peak_rss_bytes);
+  const double page_fault_fraction = kSecondsPerNewByte * grown_bytes / seconds;
+  stall_ratio_ = probed_stall_ratio.value_or(std::max(busy_fraction - running_fraction - page_fault_fraction, 0.0) /
                                              std::max(running_fraction, kMinRunningFraction));
   const double slowdown = (1 + stall_ratio_) * task_slowdown;
   sample.cpu = {static_cast<float>(slowdown - 1), static_cast<float>(busy_fraction * (1 - 1 / slowdown))};

@@ -90,6 +90,7 @@ class WaitMeter final : public MessageObserver {
     Duration storage_idle_time{};
     Duration process_cpu_time{};
     Duration task_cpu_time{};
+    std::uint64_t peak_rss_bytes = 0;
   };
   struct Peer {
     /// See MessageTimes. It expires, because clocks drift.

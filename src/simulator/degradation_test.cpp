@@ -151,6 +151,14 @@ TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNode) {
   expect_rate_without_node(index, degraded_rate);
 }
 
+TEST_F(DegradedClusterTest, NodeWithASlowCpuHandsOverWithoutAnEviction) {
+  start_cluster(6, 3);
+  degrade_node(2, {.task_slowdown = 1000});
+  wait_for_adaptation();
+  EXPECT_EQ(get_member(2).slow_resource, Resource::kCpu);
+  EXPECT_EQ(get_simulator().get_machine(2).get_incarnation_count(), 1U);
+}
+
 TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {
   start_cluster(6);
   const Epoch first_epoch = get_epoch();
