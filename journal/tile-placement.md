@@ -42,6 +42,7 @@ What went wrong on the way:
 - The trial first chose the block side too. It rarely sees a flare on 2.5% of the area, so `steal_storm` got blocks of 2, and took 345 against about 250.
 - With the shorter of two runs and 15 ms of elapsed time, a machine timed 2.5 patches, and `uniform` varied by 13 to 14% against 17% for the cold patches of
   `steal_storm`: one run in two chose wrongly. Repeating until two times agree, and counting task time, gave 5 to 11% against 16 to 19%, and 6 right choices in 6.
+- On 200 machines `uniform` still got a lattice, probably from a few stalled samples among the squares. The trial now uses the mean absolute deviation, which was checked only in the simulator.
 - On one host, a loan's copies and the retention of remote bytes outweigh the link. Without them in the estimate, heat and Euler started as lattices, and lost up to 25%.
 
 The trial delays the first task by up to 40 ms, or 80 on a small cluster.
@@ -121,6 +122,34 @@ long delay now applies only while a reduction is open.
 A report had the load of every node under each of four layouts, so the root merged about 4 N numbers from each child. Now 128 evenly spaced nodes stand for all, and a node sends 36 bytes of its
 own. Under a lattice only nodes with a surplus list tiles, for a few times that surplus. The first version listed the largest that fit, which no destination accepted. Idle surveys
 take 0.25% of the root instead of 0.5%. A new cut still needs 32 tiles from every node, but then moves about as many.
+
+Simulated on `fast`, survey messages take the busiest node 0.40% on `steal_storm` and 0.53% on `short_steps` with 600 nodes, and 0.68% on `short_steps` with
+small patches on 2,000. Those runs had 20 to 40 steps, so most of it is the frequent first surveys.
+
+## Targets missed
+
+[performance.md](../docs/performance.md#separate-machines) has the figures.
+
+**The stiff source is 1.23x `barrier`, not 2x.** Without the source, the default took 222 in one run. With the source's 53 ms of tasks spread perfectly and at no cost, that
+makes 275, or 1.7x. The other 100 ms are the flare, which moves by a finest patch every 2 steps, so the busiest node has twice the mean CPU time. A hot patch costs an estimated 3 ms more per step, and moving
+or lending it costs these machines as much. Half the tolerance gave 347 and 365 against 370 and 367.
+
+**`light_kernel` takes 419 on 27 machines, against 356 on 200.** Once balanced, the mean core is busy for 307 ms: 166 in tasks, and the rest on 4.6 MB of incompressible halos, 22 batches and retention.
+Removing retention gave 426 against 454. The other 80 to 110 ms are the wait for whichever machine is slow in that stage, and the moves. Compact boxes instead of id ranges
+would save an estimated 25 ms, and were not built. One run on 198 machines took 551, while one link may have been capped.
+
+**Some random workloads are slower.** Of 24 fresh ones, simulated on `slow` at c59d99b, the mean is 1.34x `barrier` and 1.67x `none` (worst 1.02), but three give 0.81, 0.91 and 0.96x `barrier`
+(seeds 789395489, 789395500, 789395494). All three refine deeply, with costs for which equal counts are right at once. Tried on them, and not kept for lack of a run of the suite:
+
+| | 789395489 | 789395500 | 789395494 |
+|---|---|---|---|
+| `barrier` | 110 | 410 | 366 |
+| default | 135 | 450 | 382 |
+| Unsurveyed regrids do not count as noise, and a large surplus is less lendable | 131 | 450 | 392 |
+| That, a barrier at every regrid, and half the tolerance | 132 | 456 | 351 |
+
+On the 27 machines, single runs of five fresh ones gave 1.10, 0.98, 0.92, 0.98 and 1.04x release 0.1, and 3 steps of `interior_backlog` 0.94x. `heavy_patch` stopped at step 4 at c59d99b,
+because healthy nodes were evicted as slow during its first commit.
 
 ## Not built
 
