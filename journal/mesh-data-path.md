@@ -17,14 +17,16 @@ Nanoseconds of core time per cell and step, on 16 cores of an idle machine with 
 | staging and packing halos | 1.2 | 1.6 | 25 | 24 |
 | the divergence | | | 19 | 17 |
 | zero fill and the check for NaN | 0.4 | 0.4 | 9 | 8 |
-| the engine, transport and storage | 1.4 | 4.2 | 28 | 52 |
+| other user code: engine, transport, storage | 1.4 | 4.2 | 28 | 52 |
 | the operating system | 1.1 | 1.3 | 29 | 45 |
 | idle, as a share of the run | 21% | 12% | 20% | 26% |
-| the prototype, in all | 2.2 | | 115 | |
+| the prototype in all, as two runs of 8 threads | 2.2 | | 115 | |
 
 The first four rows are the mesh library's, and are 1.2 to 1.3x the prototype. The guess that the gap lay there was wrong: half of a run is
 the other three. They are halos between processes, which are also retained and spilled; waits; first page faults; and the last commit, which
 nothing overlaps. The changes to the [engine](visits.md) and to the first layout came after this table.
+The [later comparison](../docs/performance.md#real-kernels) supports that reading, since 4 nodes of 4 workers are 1.2 to 1.5x as fast as 16 nodes. But it shows
+no gain on 16 nodes, where the ratios to AMReX are 8 to 19% below those of commit 74d1593. The two commits were not timed alternately, and the cause is unknown.
 
 ## Adopted
 
@@ -50,7 +52,7 @@ nothing overlaps. The changes to the [engine](visits.md) and to the first layout
 | Copies of each cell loop for rows of 16 and 32. | 0 to 2%. With `ivdep` 6%, but that breaks a kernel that fills a histogram. |
 | A cell loop in any order, on request. | Nothing for heat, and 14% for Euler with general kernels, where `add_flux_update` gains more. |
 | Two vectors at a time in the flux loop, to hide the latency of division and square root. | 20 to 50% slower, from spills. |
-| Aligned rows of fluxes; a buffer cache of 16 MiB in place of 4; huge pages for the whole heap. | Nothing. |
+| Aligned rows of fluxes; a buffer cache of 16 MiB in place of 4; huge pages for the whole heap; prefetches in the staging copy. | Nothing. |
 | An idle node asks its peers to send their batches. | Nothing. Sending the halos of older stages early is what [helps](visits.md). |
 | Exact index checks reduced to one range per row, for loops that a kernel writes itself. | The flux 61 to 51 ns, but heat 6.5 to 8.6, and an axis known only at run time 8 to 20. |
 | Accepting offsets whose range, not value, the compiler knows. | No further loop vectorized. |
