@@ -131,7 +131,9 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
     reply.task_warnings = IncidentLog(reply.variables, *view_, reply.status.committed_step).list_warnings();
     std::ranges::move(list_health_warnings(*view_), std::back_inserter(reply.task_warnings));
   }
-  if (reply.status.state == RunState::kRunning && clock_.get_time() - progress_time_ > kStuckTime) {
+  // A census waits for the workers too.
+  const bool is_active = reply.status.state == RunState::kRunning || reply.status.state == RunState::kRecovering;
+  if (is_active && clock_.get_time() - progress_time_ > kStuckTime) {
     reply.waiting_tasks = node_.describe_waiting_tasks();
   }
   return reply;

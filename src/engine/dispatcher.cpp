@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "graph/application_call.h"
+
 namespace nudge {
 namespace {
 
@@ -34,13 +36,10 @@ Dispatcher::Dispatcher(const EngineContext& context, Engine& engine)
 
 std::string Dispatcher::describe_running_tasks() const {
   std::string text;
-  for (const Worker& worker : workers_) {
-    if (worker.idle_cause != nullptr) continue;
-    const JobBatch& batch = worker.has_taken_reserve ? *worker.reserve : *worker.batch;
-    const std::string task = worker.job == &worker.visits && !worker.has_taken_reserve
-                                 ? worker.visits.describe_current_task()
-                                 : batch.describe_current_task();
-    if (!task.empty()) text += task + " is running\n";
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    context_.platform.executor.inspect_call(index, [&](const ApplicationCall& call) {
+      text += call.describe_call(context_.application, true) + " is running\n";
+    });
   }
   return text;
 }

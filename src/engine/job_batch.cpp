@@ -55,10 +55,4 @@ Duration JobBatch::get_expected_time() const {
   return index + 1 < item_count_ ? from_seconds(items_[index].work.estimated_seconds) : Duration{};
 }
 
-std::string JobBatch::describe_current_task() const {
-  if (item_count_ == 0) return {};
-  const ReadyWork& work = items_[item_index_].work;
-  return work.activation->execution.describe_task(application_, work.task);
-}
-
 }  // namespace nudge

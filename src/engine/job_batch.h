@@ -55,8 +55,6 @@ class JobBatch final : public Job {
   [[nodiscard]] bool advance(Duration cpu_time) override;
   [[nodiscard]] bool is_measured() const override { return item_count_ > 0; }
   [[nodiscard]] Duration get_expected_time() const override;
-  /// Empty for a background job. Safe under the node lock while the batch runs.
-  [[nodiscard]] std::string describe_current_task() const;
 
  private:
   const Application& application_;

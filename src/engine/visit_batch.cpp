@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "engine/job_error.h"
-#include "graph/application_call.h"
 
 namespace nudge {
 namespace {
@@ -34,7 +33,6 @@ const ResolvedReduction* VisitBatch::find_reduction(ReductionKey key) const {
 }
 
 void VisitBatch::prepare() {
-  call_slot_.store(&CallSlot::get_for_this_thread(), std::memory_order_release);
   prefetch_visit(0);
   prefetch_visit(1);
   results_.messages.clear();
@@ -63,16 +61,7 @@ bool VisitBatch::advance(Duration cpu_time) {
   if (visit.error) outputs_ = {};
   next_part_ = Part::kStart;
   if (++visit_index_ < visit_count_) return true;
-  call_slot_.store(nullptr, std::memory_order_relaxed);
   return false;
-}
-
-std::string VisitBatch::describe_current_task() const {
-  std::string description;
-  if (CallSlot* slot = call_slot_) {
-    slot->inspect_call([&](const ApplicationCall& call) { description = call.describe_call(application_, true); });
-  }
-  return description;
 }
 
 void VisitBatch::prefetch_visit(std::size_t index) const {

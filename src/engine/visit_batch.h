@@ -1,7 +1,6 @@
 // Advances activations without the node lock.
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <optional>
 #include <span>
@@ -11,7 +10,6 @@
 #include "engine/finished_step.h"
 #include "engine/kernel_times.h"
 #include "engine/trace_recorder.h"
-#include "platform/call_scope.h"
 #include "platform/executor.h"
 #include "routing/route_batcher.h"
 
@@ -96,8 +94,6 @@ class VisitBatch final : public Job {
   void run() override;
   [[nodiscard]] bool advance(Duration cpu_time) override;
   [[nodiscard]] bool is_measured() const override { return next_part_ == Part::kComputeTask; }
-  /// Empty unless application code is running. Safe while the batch runs.
-  [[nodiscard]] std::string describe_current_task() const;
 
  private:
   enum class Part : std::uint8_t { kStart, kComputeTask, kContinuation, kNone };
@@ -131,7 +127,6 @@ class VisitBatch final : public Job {
   TaskIndex selected_task_ = 0;
   std::vector<TaskIndex> ready_tasks_;  ///< Of the current visit, and not yet among its compute_tasks.
   TaskOutputs outputs_;
-  std::atomic<CallSlot*> call_slot_ = nullptr;  ///< Of the thread that runs the batch.
 };
 
 }  // namespace nudge

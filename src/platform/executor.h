@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "base/ids.h"
+#include "platform/call_scope.h"
 
 namespace nudge {
 
@@ -50,6 +51,9 @@ class Executor {
   virtual void set_job_source(JobSource& source) = 0;
   /// Makes one sleeping worker, if there is one, call acquire_job later. Cheap when none sleeps.
   virtual void wake_worker() = 0;
+  /// See CallSlot::inspect_call. Does nothing if the workers are not threads.
+  virtual void inspect_call(std::size_t /*worker_index*/,
+                            const std::function<void(const ApplicationCall&)>& /*inspect*/) const {}
 };
 
 }  // namespace nudge

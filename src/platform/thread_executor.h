@@ -36,8 +36,8 @@ class ThreadExecutor final : public Executor {
   // For the detection of hung jobs, under the node lock.
   /// Changes with each part of a job. Nothing while the worker has no job and has not been woken.
   [[nodiscard]] std::optional<std::uint64_t> get_progress_count(std::size_t worker_index) const;
-  /// See CallSlot::inspect_call.
-  void inspect_call(std::size_t worker_index, const std::function<void(const ApplicationCall&)>& inspect) const;
+  void inspect_call(std::size_t worker_index,
+                    const std::function<void(const ApplicationCall&)>& inspect) const override;
   /// See CrashReporter::interrupt_thread.
   void interrupt_worker(std::size_t worker_index);
 
