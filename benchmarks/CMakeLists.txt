@@ -28,7 +28,8 @@ set(hash_bytes_symbol _ZN5nudge10hash_bytesESt4spanIKSt4byteLm184467440737095516
 set(verify_inputs_symbol _ZNK5nudge10InputGuard13verify_inputsERKNS_11ApplicationE)
 target_compile_definitions(nudge_aliased_payloads PRIVATE HASH_BYTES_SYMBOL="${hash_bytes_symbol}"
                                                           VERIFY_INPUTS_SYMBOL="${verify_inputs_symbol}")
-target_link_options(nudge_aliased_payloads PRIVATE LINKER:--wrap=${hash_bytes_symbol},--wrap=${verify_inputs_symbol})
+target_link_options(nudge_aliased_payloads PRIVATE LINKER:--wrap=${hash_bytes_symbol},--wrap=${verify_inputs_symbol}
+                                                   LINKER:--wrap=LZ4_compress_default,--wrap=LZ4_decompress_safe)
 
 add_executable(membership_benchmark membership_benchmark.cpp)
 target_link_libraries(membership_benchmark PRIVATE nudge_testing nudge_stencil)

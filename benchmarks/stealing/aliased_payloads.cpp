@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <cstring>
 #include <mutex>
 #include <new>
+#include <span>
 #include <vector>
 
 #include "base/check.h"
@@ -77,6 +79,20 @@ AliasedHeap& get_heap() {
   return heap;
 }
 
+/// Full chunks have the placeholder hash of `seed` 1.
+nudge::Hash128 create_placeholder_hash(std::uint64_t seed) { return {seed, ~nudge::mix_bits(seed ^ kPayloadBytes)}; }
+
+/// Gives each placeholder hash in `bytes` a seed that depends on its offset if `is_distinct`, and otherwise seed 1.
+void replace_placeholder_hashes(std::span<char> bytes, bool is_distinct) {
+  nudge::Hash128 hash;
+  for (std::size_t offset = 0; offset + sizeof hash <= bytes.size(); ++offset) {
+    std::memcpy(&hash, &bytes[offset], sizeof hash);
+    if (hash != create_placeholder_hash(hash.high)) continue;
+    hash = create_placeholder_hash(is_distinct ? nudge::mix_bits(offset) : 1);
+    std::memcpy(&bytes[offset], &hash, sizeof hash);
+  }
+}
+
 }  // namespace
 
 [[gnu::noinline]] void* operator new(std::size_t size_bytes) {
@@ -98,7 +114,29 @@ nudge::Hash128 hash_aliased_bytes(nudge::ConstBytes bytes, std::uint64_t seed) a
 
 /// Gives all full chunks one hash, so that a payload's chunks pass verification although other payloads overwrite them.
 nudge::Hash128 hash_aliased_bytes(nudge::ConstBytes bytes, std::uint64_t seed) {
-  return bytes.size() == nudge::kChunkSizeBytes ? nudge::Hash128{} : hash_real_bytes(bytes, seed);
+  return bytes.size() == nudge::kChunkSizeBytes ? create_placeholder_hash(1) : hash_real_bytes(bytes, seed);
+}
+
+int compress_real_bytes(const char* input, char* output, int size_bytes,
+                        int capacity_bytes) asm("__real_LZ4_compress_default");
+int compress_aliased_bytes(const char* input, char* output, int size_bytes,
+                           int capacity_bytes) asm("__wrap_LZ4_compress_default");
+int decompress_real_bytes(const char* input, char* output, int size_bytes,
+                          int capacity_bytes) asm("__real_LZ4_decompress_safe");
+int decompress_aliased_bytes(const char* input, char* output, int size_bytes,
+                             int capacity_bytes) asm("__wrap_LZ4_decompress_safe");
+
+/// Makes the placeholder hashes in a batch's metadata as incompressible as real hashes.
+int compress_aliased_bytes(const char* input, char* output, int size_bytes, int capacity_bytes) {
+  std::vector<char> bytes(input, input + size_bytes);
+  replace_placeholder_hashes(bytes, true);
+  return compress_real_bytes(bytes.data(), output, size_bytes, capacity_bytes);
+}
+
+int decompress_aliased_bytes(const char* input, char* output, int size_bytes, int capacity_bytes) {
+  const int output_bytes = decompress_real_bytes(input, output, size_bytes, capacity_bytes);
+  if (output_bytes > 0) replace_placeholder_hashes({output, output + output_bytes}, false);
+  return output_bytes;
 }
 
 /// Replaces InputGuard::verify_inputs, because tasks on other simulator threads write to the shared pages. A unity
