@@ -16,11 +16,11 @@ payload = {patch_fraction = 0.1, size_kib = 65536, modified_kib = 64}
 """
 
 
-def simulate_report(program: str, directory: Path) -> Any:
+def simulate_report(program: str, directory: Path, policy: str = "tiles") -> Any:
     workload_path, report_path = directory / "workload.toml", directory / "report.json"
     workload_path.write_text(WORKLOAD)
-    subprocess.run([BINARY_DIRECTORY / program, "simulate", workload_path, "--nodes", "3", "--report", report_path],
-                   check=True, capture_output=True, timeout=TIMEOUT_S)
+    subprocess.run([BINARY_DIRECTORY / program, "simulate", workload_path, "--nodes", "3", "--report", report_path,
+                    "--policy", policy], check=True, capture_output=True, timeout=TIMEOUT_S)
     return json.loads(report_path.read_text())
 
 
@@ -31,8 +31,15 @@ def test_aliased_payloads_do_not_change_the_report(tmp_path: Path) -> None:
 
 
 def test_payload_counts_for_the_heap_of_its_node_alone(tmp_path: Path) -> None:
-    commit = simulate_report("nudge_heap_accounting", tmp_path)["commits"][0]
+    """`none` has no trial, which initializes patches on nodes that do not own them."""
+    commit = simulate_report("nudge_heap_accounting", tmp_path, "none")["commits"][0]
     assert commit["peer_count"] == {"mean": 2, "max": 2}
     peak_bytes = commit["peak_heap_bytes"]
     assert peak_bytes["max"] > PAYLOAD_BYTES
     assert 3 * peak_bytes["mean"] - peak_bytes["max"] < PAYLOAD_BYTES / 4
+
+
+def test_trial_does_not_raise_the_maximum_peak_heap(tmp_path: Path) -> None:
+    peak_bytes = {policy: simulate_report("nudge_heap_accounting", tmp_path, policy)["commits"][0]["peak_heap_bytes"]
+                  for policy in ("none", "tiles")}
+    assert peak_bytes["tiles"]["max"] - peak_bytes["none"]["max"] < PAYLOAD_BYTES / 4
