@@ -28,6 +28,6 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 | `FullArchiveLosesNoStep` | The archive shrank from 300 to 10 kB. | Right: compressed steps are smaller, and the test asserts that none fits. |
 | `LinkThatDelaysHeartbeats...` | It waits for the usual adaptation time instead of 90 s, and then measures 600 steps instead of 40. | The window starts earlier, but its length dilutes a slow start. |
 | `ChunkCodec` | A frame of noise is no longer refused. | The comparison of sizes moved to `RecordCompressor`. |
-| `ShardTest`, `LargePatchEndsABatchOfShortJobs` | Deleted with their code. | `EngineCoreTest` replaces the first. The byte limit of a batch of short visits has no test. |
+| `ShardTest`, `LargePatchEndsABatchOfShortJobs` | Deleted with their code. | `EngineCoreTest` replaces the first. The second is restored there, since short visits have the same limit. |
 
 `RandomProgram` compares random nestings of loops, retries and subcycles with the same programs made to exchange every halo. 1,500 seeds agreed.

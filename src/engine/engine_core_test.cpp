@@ -164,6 +164,16 @@ TEST_F(EngineCoreTest, LightPatchesBypassTheReadyQueueAfterOneStepAndRunTwoSteps
   EXPECT_LE(visit_count, kPatchCount * (kLastStep.value / 2 + 2));
 }
 
+TEST_F(EngineCoreTest, LargePatchEndsABatchOfShortVisits) {
+  ActivationState state = core.remove_activation(*core.get_table().find_live({{1}, Step{1}}), undelivered_messages);
+  state.execution.get_state().resize_block(1, 1 << 20, Lifetime::kPersistent);
+  core.add_activation(std::move(state));
+  add_patch(0, Step{1});
+  ASSERT_TRUE(assign_visits(0));
+  EXPECT_EQ(batches[0].get_visits().size(), kPatchCount - 1);
+  EXPECT_EQ(core.get_visits().get_short_visit_count(), 1U);
+}
+
 TEST_F(EngineCoreTest, EveryLongTaskPassesThroughTheReadyQueue) {
   add_patch(0, Step{1});
   task_time = 3ms;
