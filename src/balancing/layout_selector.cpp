@@ -76,7 +76,7 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
         estimate_step_seconds(mean_seconds, max_seconds, estimate_unlendable_share(survey, layouts_.maps[index]));
     const double decay = std::exp(-std::min(step_count / kMemoryStepCount, 0.5));
     const double threshold_seconds =
-        threshold_factor_ * (survey.layouts[index].price_seconds / node_count + kMinSavedStepCount * step_seconds);
+        threshold_factor_ * (survey.layouts[index].migration_seconds / node_count + kMinSavedStepCount * step_seconds);
     saved_seconds_[index] =
         decay * saved_seconds_[index] + std::min(step_count * saving_seconds, kMaxObservationShare * threshold_seconds);
     const double gain_seconds = saved_seconds_[index] - threshold_seconds;

@@ -21,7 +21,7 @@ namespace nudge {
 
 [[nodiscard]] std::string describe_layout(const TileMap& map);
 
-/// Sums the time that each other layout would have saved, and changes to one once that exceeds the price of the change.
+/// Sums the time that each other layout would have saved, and changes to one once that exceeds the cost of the change.
 /// Each change doubles the threshold, so layouts cannot alternate.
 class LayoutSelector {
  public:
@@ -29,7 +29,7 @@ class LayoutSelector {
     const Survey& survey;
     const std::vector<MoveProblem::Node>& nodes;
     double step_count = 1;  ///< Since the previous observation.
-    /// Per step under the current map, with the price of its moves.
+    /// Per step under the current map, with the cost of its moves.
     double step_seconds = 0;
     double min_imbalance = 1;  ///< The busiest node's load over the mean that noise causes under any layout.
   };

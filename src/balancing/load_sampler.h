@@ -14,7 +14,7 @@ namespace nudge {
 /// A patch's measured cost per step. It travels with the patch, spawned patches inherit it, and it is never stored.
 struct PatchLoad {
   float task_seconds = 0;  ///< A moving average.
-  /// The price of the patch's last move, less the task time since. The move is unprofitable while this is positive.
+  /// The cost of the patch's last move, less the task time since. The move is unprofitable while this is positive.
   float unamortized_seconds = 0;
   std::uint64_t last_record_bytes = 0;
   /// The smaller of the last two records, because the first record on a node also has the unchanged chunks.

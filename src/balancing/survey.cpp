@@ -130,26 +130,26 @@ LayoutLoad estimate_layout(const SurveyContext& context, std::span<const PatchSa
     if (const auto index = indices.find(owner); index != indices.end())
       layout.sampled_seconds[index->second] += static_cast<float>(seconds);
     if (owner == context.self) continue;
-    layout.price_seconds += 2 * estimate_move_delay_seconds(cost, sample);
+    layout.migration_seconds += 2 * estimate_move_delay_seconds(cost, sample);
     if (!recipients.insert(owner).second) continue;
-    layout.price_seconds +=
+    layout.migration_seconds +=
         cost.estimate_seconds({.message_count = 2, .new_link_count = context.is_connected(owner) ? 0.0 : 1.0});
   }
-  layout.price_seconds *= context.request.overhead_factor;
+  layout.migration_seconds *= context.request.overhead_factor;
   return layout;
 }
 
-struct PricedSample {
+struct EstimatedSample {
   const PatchSample* sample;
   double seconds;
 };
 
-std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector<PricedSample> patches,
+std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector<EstimatedSample> patches,
                                        double total_seconds) {
   const std::uint64_t max_tile_count = std::max(kTargetTileCount / context.node_count, kMinTilesPerNode);
   const double max_seconds =
       std::max(*context.request.max_tile_seconds, total_seconds / static_cast<double>(max_tile_count));
-  std::ranges::sort(patches, {}, [](const PricedSample& patch) { return patch.sample->id; });
+  std::ranges::sort(patches, {}, [](const EstimatedSample& patch) { return patch.sample->id; });
   std::vector<TileLoad> tiles;
   const PatchSample* previous = nullptr;
   for (const auto& [sample, seconds] : patches) {
@@ -166,8 +166,8 @@ std::vector<TileLoad> group_into_tiles(const SurveyContext& context, std::vector
     if (context.map.find_owner(context.application, sample->id) != context.self)
       tile.patches = {sample->id, sample->id};
     tile.seconds += static_cast<float>(seconds);
-    tile.price_seconds += static_cast<float>(context.request.overhead_factor *
-                                             estimate_move_delay_seconds(context.request.cost, *sample));
+    tile.migration_seconds += static_cast<float>(context.request.overhead_factor *
+                                                 estimate_move_delay_seconds(context.request.cost, *sample));
     tile.size_bytes += static_cast<float>(sample->size_bytes);
     tile.local_halo_seconds += static_cast<float>(estimate_patch_seconds(context.request, *sample, 1) - seconds);
     previous = sample;
@@ -217,7 +217,7 @@ void Survey::merge_survey(Survey other) {
     seconds.resize(other.layouts[index].sampled_seconds.size());
     std::ranges::transform(seconds, other.layouts[index].sampled_seconds, seconds.begin(), std::plus());
     layouts[index].seconds += other.layouts[index].seconds;
-    layouts[index].price_seconds += other.layouts[index].price_seconds;
+    layouts[index].migration_seconds += other.layouts[index].migration_seconds;
   }
 }
 
@@ -264,7 +264,7 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
   const SurveyRequest& request = context.request;
   Survey survey;
   NodeLoad& node = survey.nodes[context.self];
-  std::vector<PricedSample> patches;
+  std::vector<EstimatedSample> patches;
   std::map<NodeId, double> exchange_counts;
   for (const PatchSample& sample : samples) {
     const auto count_peer = [&](NodeId peer) {
@@ -285,7 +285,7 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
     survey.message_seconds += request.estimate_overhead_seconds({.message_count = 2 * count});
   }
   double seconds = survey.message_seconds;
-  for (const PricedSample& patch : patches) seconds += patch.seconds;
+  for (const EstimatedSample& patch : patches) seconds += patch.seconds;
   node.seconds = static_cast<float>(seconds);
   node.time_factor = static_cast<float>(context.time_factor);
   node.finished_seconds = node.finished_task_seconds =

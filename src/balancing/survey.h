@@ -42,11 +42,11 @@ struct SurveyRequest {
 struct TileLoad {
   PatchRange patches;
   NodeId owner;
-  float seconds = 0;        ///< Per step, with its halos and copies.
-  float price_seconds = 0;  ///< What a move takes at each end.
+  float seconds = 0;            ///< Per step, with its halos and copies.
+  float migration_seconds = 0;  ///< What a move takes at each end.
   float size_bytes = 0;
   float local_halo_seconds = 0;  ///< What its halos within the node would take per step if they were remote.
-  NUDGE_FIELDS(patches, owner, seconds, price_seconds, size_bytes, local_halo_seconds)
+  NUDGE_FIELDS(patches, owner, seconds, migration_seconds, size_bytes, local_halo_seconds)
 };
 
 struct NodeLoad {
@@ -65,10 +65,10 @@ struct NodeLoad {
 /// The loads under another TileMap, without the fixed costs of messages.
 struct LayoutLoad {
   std::vector<float> sampled_seconds;  ///< See Layouts::sample_indices.
-  /// Sums over all nodes. The price is that of changing to the map.
+  /// Sums over all nodes. The cost is that of changing to the map.
   double seconds = 0;
-  double price_seconds = 0;
-  NUDGE_FIELDS(sampled_seconds, seconds, price_seconds)
+  double migration_seconds = 0;
+  NUDGE_FIELDS(sampled_seconds, seconds, migration_seconds)
 };
 
 /// Surveys of disjoint sets of patches merge in any order. The members that are not containers are sums.

@@ -21,7 +21,7 @@ void sort_by_id(std::vector<TileLoad>& tiles) {
 
 /// A node while tiles are assigned.
 struct NodeBalance : MoveProblem::Node {
-  double price_seconds = 0;
+  double migration_seconds = 0;
 
   [[nodiscard]] double get_elapsed_seconds(double added_seconds = 0) const {
     return (seconds + added_seconds) * time_factor;
@@ -60,7 +60,7 @@ class NodeBalances {
         [this](NodeId id) { return indices_.contains(id) ? id : nodes[id.value % nodes.size()].id; });
     for (const NodeBalance& node : nodes) {
       plan.node_seconds.push_back(node.seconds);
-      plan.price_seconds = std::max(plan.price_seconds, node.price_seconds);
+      plan.migration_seconds = std::max(plan.migration_seconds, node.migration_seconds);
     }
     const auto [min_seconds, max_seconds] = find_elapsed_range();
     plan.gain_seconds = initial_range_.max - std::max(max_seconds, noise_floor_seconds_);
@@ -112,7 +112,7 @@ class TileMover {
   }
 
  private:
-  /// Returns false if no set of tiles is worth its price.
+  /// Returns false if no set of tiles is worth its cost.
   bool move_between(NodeBalance& source, NodeBalance& destination) {
     std::vector<const TileLoad*>& tiles = tiles_by_owner_[source.id];
     std::vector<const TileLoad*> chosen;
@@ -121,24 +121,25 @@ class TileMover {
     NodeBalance new_destination = destination;
     new_destination.seconds += problem_.new_peers_seconds;
     const double step_count = std::max(source.imbalanced_step_count, destination.imbalanced_step_count);
-    double price_seconds = problem_.new_peers_price_seconds;
+    double migration_seconds = problem_.new_peers_migration_seconds;
     double halo_seconds = 0;
     for (const TileLoad* tile : tiles) {
       // Each end comes closer to the mean, and the destination does not become the busier one.
       const bool is_chosen = new_source.get_elapsed_seconds(-tile->seconds / 2) > mean_seconds_ &&
                              new_destination.get_elapsed_seconds(tile->seconds / 2) < mean_seconds_ &&
                              new_destination.get_elapsed_seconds(tile->seconds) < new_source.get_elapsed_seconds() &&
-                             new_destination.has_memory_for(*tile) && tile->price_seconds <= step_count * tile->seconds;
+                             new_destination.has_memory_for(*tile) &&
+                             tile->migration_seconds <= step_count * tile->seconds;
       (is_chosen ? chosen : remaining).push_back(tile);
       if (!is_chosen) continue;
       new_source.add_tile(*tile, -1);
       new_destination.add_tile(*tile);
-      price_seconds += tile->price_seconds;
+      migration_seconds += tile->migration_seconds;
       halo_seconds += tile->local_halo_seconds;
     }
-    const double budget_seconds =
-        std::max(source.lost_seconds - source.price_seconds, destination.lost_seconds - destination.price_seconds);
-    if (chosen.empty() || price_seconds > budget_seconds) return false;
+    const double budget_seconds = std::max(source.lost_seconds - source.migration_seconds,
+                                           destination.lost_seconds - destination.migration_seconds);
+    if (chosen.empty() || migration_seconds > budget_seconds) return false;
     // Of the halos of consecutive tiles, those at their surface become remote, about half of them toward the source.
     halo_seconds *= std::pow(static_cast<double>(chosen.size()), -1.0 / problem_.dimension_count) / 2;
     new_source.seconds += halo_seconds;
@@ -148,8 +149,8 @@ class TileMover {
     for (const TileLoad* tile : chosen) assign_tile(*tile, destination);
     change_node(destination, [&] { destination.seconds += problem_.new_peers_seconds + halo_seconds; });
     change_node(source, [&] { source = new_source; });
-    source.price_seconds += price_seconds;
-    destination.price_seconds += price_seconds;
+    source.migration_seconds += migration_seconds;
+    destination.migration_seconds += migration_seconds;
     tiles = std::move(remaining);
     return true;
   }
@@ -250,7 +251,7 @@ MovePlan cut_nearest_ranges(MoveProblem problem) {
     return plan;
   };
   return std::ranges::min(cut_in_order(order_by_position(overlaps, nodes.size())),
-                          cut_in_order(order_by_overlap(overlaps, nodes.size())), {}, &MovePlan::price_seconds);
+                          cut_in_order(order_by_overlap(overlaps, nodes.size())), {}, &MovePlan::migration_seconds);
 }
 
 MovePlan cut_ranges(MoveProblem problem) {
@@ -277,7 +278,8 @@ MovePlan cut_ranges(MoveProblem problem) {
   std::erase_if(problem.tiles, [&](const TileLoad& tile) {
     total_seconds += tile.seconds;
     NodeBalance* owner = balances.find_node(tile.owner);
-    if (owner == nullptr || step_count == kUnlimited || tile.price_seconds <= step_count * tile.seconds) return false;
+    if (owner == nullptr || step_count == kUnlimited || tile.migration_seconds <= step_count * tile.seconds)
+      return false;
     pin_tile(tile, *owner);
     return true;
   });
@@ -301,8 +303,9 @@ MovePlan cut_ranges(MoveProblem problem) {
     node->add_tile(tile);
     if (owner == &*node) continue;
     // A whole new range has only new halo peers, of which there are two for each of a tile.
-    node->price_seconds += tile.price_seconds + 2 * problem.new_peers_price_seconds * tile.seconds / mean_seconds;
-    if (owner != nullptr) owner->price_seconds += tile.price_seconds;
+    node->migration_seconds +=
+        tile.migration_seconds + 2 * problem.new_peers_migration_seconds * tile.seconds / mean_seconds;
+    if (owner != nullptr) owner->migration_seconds += tile.migration_seconds;
   }
   assignments.insert(assignments.end(), pinned.begin(), pinned.end());
   return balances.create_plan(TileMap(nodes.front().id), assignments);

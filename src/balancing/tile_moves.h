@@ -23,11 +23,11 @@ struct MoveProblem {
     double imbalanced_step_count = kUnlimited;
   };
 
-  /// The nodes that may own tiles, in rank order. The tiles of other nodes move at any price.
+  /// The nodes that may own tiles, in rank order. The tiles of other nodes move at any cost.
   std::vector<Node> nodes;
   std::vector<TileLoad> tiles;
   /// The first tile that a node takes from another one brings new halo peers, which cost this once and per step.
-  double new_peers_price_seconds = 0;
+  double new_peers_migration_seconds = 0;
   double new_peers_seconds = 0;
   int dimension_count = 1;
   double noise_floor_seconds = 0;  ///< Some node takes this long under any placement.
@@ -38,7 +38,7 @@ struct MovePlan {
   std::vector<double> node_seconds;  ///< Afterwards, in the order of the problem's nodes.
   /// By how much the busiest node's elapsed time falls, or that of an empty node rises while the former does not.
   double gain_seconds = 0;
-  double price_seconds = 0;  ///< Of the node for which the moves take longest.
+  double migration_seconds = 0;  ///< Of the node for which the moves take longest.
 };
 
 /// Gives each node, in their order, one range of ids with an equal elapsed time. `tiles` are all tiles. One that is too

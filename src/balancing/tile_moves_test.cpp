@@ -42,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(RangesAndSingleTiles, TileMovesTest, testing::Bool());
 TEST_P(TileMovesTest, EqualLoadsMoveNothing) {
   add_nodes({10, 10, 10});
   EXPECT_EQ(plan_moves().map, map_);
-  EXPECT_EQ(plan_moves().price_seconds, 0);
+  EXPECT_EQ(plan_moves().migration_seconds, 0);
 }
 
 TEST_P(TileMovesTest, FillsAnEmptyNode) {
@@ -59,16 +59,16 @@ TEST_P(TileMovesTest, SlowNodeGetsLess) {
 
 TEST_P(TileMovesTest, LargePayloadStaysWhileItsNeighborsMove) {
   add_nodes({20, 0});
-  for (const int index : {0, 19}) problem_.tiles[index].price_seconds = 11;
+  for (const int index : {0, 19}) problem_.tiles[index].migration_seconds = 11;
   const MovePlan plan = plan_moves();
   EXPECT_THAT(plan.node_seconds, ElementsAre(10, 10));
   for (const std::uint64_t patch : {0, 19}) EXPECT_EQ(plan.map.find_owner(application_, {patch}), NodeId{1});
 }
 
-TEST_P(TileMovesTest, DrainingNodeIsEmptiedAtAnyPrice) {
+TEST_P(TileMovesTest, DrainingNodeIsEmptiedAtAnyCost) {
   add_nodes({10, 10, 10});
   problem_.nodes.pop_back();
-  problem_.tiles.back().price_seconds = 1e6;
+  problem_.tiles.back().migration_seconds = 1e6;
   const MovePlan plan = plan_moves();
   EXPECT_THAT(plan.node_seconds, ElementsAre(15, 15));
   for (std::uint64_t patch = 0; patch < 40; ++patch) EXPECT_NE(plan.map.find_owner(application_, {patch}), NodeId{3});

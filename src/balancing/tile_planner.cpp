@@ -22,7 +22,7 @@ constexpr double kInitialPredictionError = 0.05;
 constexpr double kNoiseFloorShare = 0.8;
 /// Bounds the effect of a node's measured overhead on its share of the work.
 constexpr double kMaxExcessFactor = 2;
-/// For sampling a patch, which interrupts its run in a shard.
+/// For sampling a patch, which ends its visit.
 constexpr double kSurveySecondsPerPatch = 5e-6;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
 constexpr double kMaxLatticeTileShare = 1.0 / 4;
@@ -174,12 +174,12 @@ class TilePlanner final : public Planner {
   }
 
   [[nodiscard]] std::optional<TileMap> select_layout(const Survey& survey, const TileMap& map) {
-    // New ranges remove any imbalance that they can foresee, at a price.
+    // New ranges remove any imbalance that they can foresee, at a cost.
     const double min_imbalance = 1 + get_tolerance();
     const double max_seconds =
         std::max(map.is_compact() ? mean_seconds_ + unpredicted_seconds_ : max_seconds_, min_imbalance * mean_seconds_);
     const double step_seconds = estimate_step_seconds(mean_seconds_, max_seconds, unlendable_share_) +
-                                std::exchange(price_seconds_, 0) / schedule_.get_step_count();
+                                std::exchange(migration_seconds_, 0) / schedule_.get_step_count();
     std::optional<TileMap> new_map = layout_selector_.add_observation(
         {survey, nodes_, schedule_.get_step_count(), step_seconds, min_imbalance}, map);
     if (!new_map) return std::nullopt;
@@ -222,7 +222,7 @@ class TilePlanner final : public Planner {
       return std::nullopt;
     }
     retry_lost_seconds_ = 0;
-    price_seconds_ = is_move_required_ ? 0 : moves.price_seconds;
+    migration_seconds_ = is_move_required_ ? 0 : moves.migration_seconds;
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       MoveProblem::Node& node = nodes_[index];
       if (std::exchange(node.seconds, moves.node_seconds[index]) == moves.node_seconds[index]) continue;
@@ -231,12 +231,12 @@ class TilePlanner final : public Planner {
     return std::move(moves.map);
   }
 
-  /// What `moves` would have saved since the imbalance began, or can save in the rest of the run, less their price.
+  /// What `moves` would have saved since the imbalance began, or can save in the rest of the run, less their cost.
   [[nodiscard]] double estimate_profit_seconds(const MovePlan& moves, double saved_halo_seconds) const {
     const double step_count =
         std::min(std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).imbalanced_step_count,
                  static_cast<double>(context_.final_step.value - surveyed_step_.value));
-    return step_count * (unlendable_share_ * moves.gain_seconds + saved_halo_seconds) - moves.price_seconds;
+    return step_count * (unlendable_share_ * moves.gain_seconds + saved_halo_seconds) - moves.migration_seconds;
   }
 
   [[nodiscard]] double get_tolerance() const {
@@ -283,7 +283,7 @@ class TilePlanner final : public Planner {
   bool has_measured_tasks_ = false;
   bool is_move_required_ = false;
   bool has_requested_tiles_ = false;  ///< For the surveyed step.
-  double price_seconds_ = 0;          ///< Of the moves after the last survey.
+  double migration_seconds_ = 0;      ///< Of the moves after the last survey.
   double retry_lost_seconds_ = 0;     ///< After no move was found, the loss at which to search again.
 };
 

@@ -29,7 +29,6 @@ class Dispatcher final : private JobSource {
 
   /// One line for each task that a worker is running.
   [[nodiscard]] std::string describe_running_tasks() const;
-  [[nodiscard]] std::size_t get_idle_worker_count() const { return idle_worker_count_; }
   [[nodiscard]] bool are_all_workers_idle() const { return idle_worker_count_ == workers_.size(); }
   [[nodiscard]] std::uint64_t get_started_job_count() const { return started_job_count_; }
 

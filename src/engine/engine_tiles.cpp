@@ -67,11 +67,11 @@ void Engine::receive_state(const RoutedState& routed) {
   if (is_repeated(state)) return;
   state.last_repeated_step = std::max(state.last_repeated_step, routed.last_repeated_step);
   state.load.unamortized_seconds = 0;
-  const double price_seconds = estimate_move_seconds(CostFunction(context_.platform.network.get_link_estimate(), 1),
-                                                     state.load, state.execution.get_state().get_size_bytes());
+  const double migration_seconds = estimate_move_seconds(CostFunction(context_.platform.network.get_link_estimate(), 1),
+                                                         state.load, state.execution.get_state().get_size_bytes());
   admit_activation(std::move(state));
   if (Activation* activation = core_.get_table().find_live(id)) {
-    activation->load.unamortized_seconds = static_cast<float>(price_seconds);
+    activation->load.unamortized_seconds = static_cast<float>(migration_seconds);
     context_.counters.unprofitable_migrations += activation->load.unamortized_seconds > 0 ? 1 : 0;
   }
 }

@@ -107,16 +107,6 @@ std::uint64_t PatchState::get_size_bytes() const {
   return size_bytes;
 }
 
-std::uint64_t PatchState::count_stored_bytes() const {
-  std::uint64_t size_bytes = 0;
-  for (const Block& block : blocks_) {
-    // A block of one chunk is assumed to change in every step.
-    if (block.chunks.size() < 2) continue;
-    size_bytes += kChunkSizeBytes * std::ranges::count(block.chunks, ChunkStatus::kStored, &ChunkState::status);
-  }
-  return size_bytes;
-}
-
 void PatchState::add_blocks_through(BlockId block) {
   if (block >= kMaxBlockCount) throw_error("block id {} is not below kMaxBlockCount, {}", block, kMaxBlockCount);
   blocks_.resize(block + 1);
@@ -149,14 +139,6 @@ void PatchState::discard_step_blocks() {
   for (BlockId block = 0; block < blocks_.size(); ++block) {
     if (blocks_[block].lifetime == Lifetime::kStep) clear_block(block);
   }
-}
-
-std::optional<ChunkKey> PatchState::find_chunk_key(BlockId block, std::uint64_t chunk_index) const {
-  const auto& chunks = blocks_[block].chunks;
-  if (chunk_index >= chunks.size() || chunks[chunk_index].status == ChunkStatus::kChanged ||
-      chunks[chunk_index].serial == 0)
-    return std::nullopt;
-  return ChunkKey{chunks[chunk_index].hash, chunks[chunk_index].serial};
 }
 
 std::optional<std::uint64_t> PatchState::verify_unchanged_chunks(BlockId block_id, std::uint64_t max_chunk_count,

@@ -35,8 +35,6 @@ class PatchState final : public PatchEditor {
   void set_token(const Token& token) { token_ = token; }
   [[nodiscard]] ConstBytes get_descriptor() const override { return descriptor_.get_bytes(); }
   [[nodiscard]] std::uint64_t get_size_bytes() const;
-  /// Bytes that the next record would not have to store again.
-  [[nodiscard]] std::uint64_t count_stored_bytes() const;
 
   /// After this, tasks may use different blocks up to `block` concurrently.
   void reserve_block(BlockId block) {
@@ -51,8 +49,6 @@ class PatchState final : public PatchEditor {
 
   [[nodiscard]] Lifetime get_lifetime(BlockId block) const { return blocks_[block].lifetime; }
   [[nodiscard]] BlockId get_block_count() const { return static_cast<BlockId>(blocks_.size()); }
-  /// Nothing if the chunk has changed since its last record in this process, or may be changing.
-  [[nodiscard]] std::optional<ChunkKey> find_chunk_key(BlockId block, std::uint64_t chunk_index) const;
   /// Hashes up to `max_chunk_count` chunks of `block` again that no write was declared for since they were hashed.
   /// `seed` selects them. Returns how many bytes it hashed, or nothing if a hash differs.
   [[nodiscard]] std::optional<std::uint64_t> verify_unchanged_chunks(BlockId block, std::uint64_t max_chunk_count,

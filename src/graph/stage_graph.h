@@ -81,7 +81,6 @@ class StageGraph final : public StageBuilder {
   [[nodiscard]] std::span<const ContributionSpec> get_contributions() const { return contributions_; }
   [[nodiscard]] std::span<const Scratch> get_scratch_blocks() const { return scratch_blocks_; }
   [[nodiscard]] bool is_created_by(BlockId block, TaskIndex task) const;
-  void prefetch_receives() const { prefetch_object(receives_); }
 
   /// Calls `visit(successor)` once for each edge that predecessor_count counts.
   template <typename Visitor>

@@ -24,7 +24,7 @@ constexpr int kSearchIntervalFactor = 200;
 
 LendingMode get_lending_mode(std::string_view policy_name) {
   if (policy_name == "none" || policy_name == "barrier") return LendingMode::kOff;
-  return policy_name == "shuffle" ? LendingMode::kAlways : LendingMode::kPriced;
+  return policy_name == "shuffle" ? LendingMode::kAlways : LendingMode::kCostBased;
 }
 
 LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction)
@@ -86,7 +86,7 @@ void LoanScheduler::begin_step(Step step) {
   newest_step_ = step;
   requests_.begin_step();
   update_costs();
-  if (mode_ == LendingMode::kPriced) poll_.on_step(step);
+  if (mode_ == LendingMode::kCostBased) poll_.on_step(step);
 }
 
 void LoanScheduler::on_task_ready(const Activation& activation, TaskIndex task) {
@@ -101,7 +101,7 @@ void LoanScheduler::on_task_ready(const Activation& activation, TaskIndex task) 
 void LoanScheduler::on_dispatch(std::size_t worker_index, double estimated_seconds) {
   const TimePoint now = context_.platform.clock.get_time();
   meter_.start_work(worker_index, now, estimated_seconds);
-  if (mode_ == LendingMode::kPriced) request_tasks(now);
+  if (mode_ == LendingMode::kCostBased) request_tasks(now);
 }
 
 void LoanScheduler::offer_ready_tasks() {
@@ -153,11 +153,11 @@ std::optional<TaskPriority> LoanScheduler::find_own_priority() {
 }
 
 PredictedLoad LoanScheduler::predict_load() {
-  return mode_ == LendingMode::kPriced ? meter_.predict_load(costs_) : PredictedLoad{};
+  return mode_ == LendingMode::kCostBased ? meter_.predict_load(costs_) : PredictedLoad{};
 }
 
 void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
-  if (mode_ != LendingMode::kPriced || !graph_ || loads.size() != graph_->get_view().get_size()) return;
+  if (mode_ != LendingMode::kCostBased || !graph_ || loads.size() != graph_->get_view().get_size()) return;
   poll_.on_loads();
   std::vector<double> slowdowns(loads.size());
   std::ranges::transform(loads, slowdowns.begin(), [](const PredictedLoad& load) { return load.slowdown.get_value(); });

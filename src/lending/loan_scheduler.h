@@ -17,9 +17,9 @@
 namespace nudge {
 
 enum class LendingMode : std::uint8_t {
-  kOff,     ///< Only audits.
-  kPriced,  ///< By the plan and on request.
-  kAlways,  ///< At every opportunity and at any cost, for tests.
+  kOff,        ///< Only audits.
+  kCostBased,  ///< By the plan and on request.
+  kAlways,     ///< At every opportunity and at any cost, for tests.
 };
 
 [[nodiscard]] LendingMode get_lending_mode(std::string_view policy_name);
