@@ -238,7 +238,9 @@ void LoanScheduler::lend_planned_tasks() {
 void LoanScheduler::lend_random_tasks() {
   const double seconds = core_.get_queue().get_ready_seconds();
   Partner& thief = partners_[context_.platform.process.generate_random() % partners_.size()];
-  lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false});
+  if (lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false}) == 0)
+    return;
+  // Only together with a loan, or each forwarded task would be forwarded again until it found an idle worker.
   borrower_.forward_tasks(thief.id, {.seconds = borrower_.get_queued_seconds() / 2,
                                      .size_bytes = loans_.count_free_bytes(thief.id),
                                      .requires_profit = false});
