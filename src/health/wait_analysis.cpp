@@ -35,7 +35,7 @@ constexpr double kLossDecay = 0.75;
 /// A disk that is busy for this share of the time cannot keep up, even if its writers have turned to other replicas.
 constexpr double kSaturatedFraction = 0.9;
 /// A CPU this slow contributes less than the loans that relieve it cost.
-constexpr double kUselessSlowdown = 5;
+constexpr double kUselessSlowdown = 3;
 
 double get_units_per_second(const Wait& wait) { return wait.delay > 0 ? wait.time_fraction / wait.delay : 0; }
 
