@@ -65,6 +65,15 @@ TEST(PolicyTest, BalancesStepsOfManySolverRounds) {
   EXPECT_LT(simulate_lost_fraction(workload, make_options("tiles", 6, 8)), 0.2);
 }
 
+TEST(PolicyTest, ShuffleDoesNotForwardTasksInCyclesBetweenBusyNodes) {
+  const std::string workload = R"(
+mesh = {patches_per_node = 64, patch_cells = 8, fields = 1}
+cost = {min_ms = 20.0, max_ms = 20.0}
+)";
+  const RunTotals totals = simulate(workload, make_options("shuffle", 3, 2));
+  EXPECT_LT(totals.usage.steal_cpu_time_max, totals.wall_time / 500);
+}
+
 TEST(PolicyTest, GivesWorkToAddedNodes) {
   SimulationOptions options = make_options("tiles", 4, 60);
   const Duration wall_time = simulate(kDriftingFlare, options).wall_time;

@@ -197,20 +197,6 @@ TEST_F(LoanTest, ForwardsTasksBeyondThePartnersAndSurvivesTheFailureOfSuchAThief
   }
 }
 
-TEST_F(LoanTest, TrafficUnderShuffleDoesNotGrowWithTheTaskTime) {
-  options.cluster.node.policy = "shuffle";
-  const auto count_loan_bytes = [&](Duration task_time) {
-    application.task_time = task_time;
-    start_run();
-    run->run_until_finished();
-    std::uint64_t size_bytes = 0;
-    for (const MachineTraffic& traffic : run->get_cluster().list_traffic())
-      size_bytes += traffic.at(static_cast<std::size_t>(Protocol::kStealing)).sent_bytes;
-    return size_bytes;
-  };
-  EXPECT_LT(count_loan_bytes(100ms), 2 * count_loan_bytes(5ms));
-}
-
 TEST_F(LoanTest, NamesATaskThatThrowsOnAThiefAndCommitsTheStepsBefore) {
   on_borrowed_task = [](Machine&, TaskContext& task) {
     if (task.get_stage().step == Step{3}) throw Error("negative density");
