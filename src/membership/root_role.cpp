@@ -72,7 +72,8 @@ void RootRole::handle_tick(Duration delay_margin) {
 /// Only the first seed founds a run in less time than an election takes. Some voter survives any 2 failures to tell it.
 void RootRole::send_run_notice() {
   if (!state_ || state_->outcome != Outcome::kNone || options_.join_addresses.empty() || tree_.is_founder()) return;
-  if (find_server(state_->configuration, messenger_.get_self()) == nullptr) return;
+  // A log without an epoch cannot be restarted, so it must not prevent another founding.
+  if (state_->epoch == Epoch{} || find_server(state_->configuration, messenger_.get_self()) == nullptr) return;
   messenger_.send_to_address(options_.join_addresses.front(), RunNotice{options_.address});
 }
 
