@@ -67,3 +67,10 @@ def test_two_nodes_commit_nothing_and_say_why() -> None:
     result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 2, expected_code=1)
     assert result.stdout == ""
     assert "a commit needs 3" in result.stderr
+
+
+def test_run_is_founded_again_after_most_voters_lose_power_before_the_first_epoch() -> None:
+    outages = [f"--outage=power-loss,1,{times}" for times in ("0.7837,0.2", "0.8536,0.02", "0.8728,0.001")]
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 6, "--seed", 560, "--network", "slow", "--steps", 2,
+                       "--verbose", *outages)
+    assert result.stderr.count("founding run") == 2
