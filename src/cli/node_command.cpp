@@ -1,4 +1,5 @@
 // `node`: one node, which forms a cluster with the nodes of --join or joins their running cluster.
+#include <sys/resource.h>
 #include <algorithm>
 #include <random>
 #include <thread>
@@ -29,6 +30,12 @@
 
 namespace nudge {
 namespace {
+
+/// A node that cannot map a peer's shared memory would reset their link until the coordinator evicted one of them.
+bool has_address_space_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+}
 
 using namespace std::chrono_literals;
 
@@ -160,7 +167,8 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   std::jthread shutdown_deadline;  // It outlives the disks.
   Host host({.listen_address = config.listen_address,
              .secret = secret,
-             .uses_unix_sockets = is_direct_address(config.advertised_address, config.listen_address),
+             .uses_unix_sockets =
+                 is_direct_address(config.advertised_address, config.listen_address) && !has_address_space_limit(),
              .advertised_address = config.advertised_address,
              .worker_count = config.run.worker_count,
              .first_pinned_core = config.process.is_pinned ? std::optional(config.first_core) : std::nullopt,
