@@ -311,3 +311,50 @@ After a stop, the last progress line of that run shows 4,000 steps per hour, whe
 | The exactly-once checker ignores executions on private copies. | It follows loans, and now also checks runs with audits. A result that is applied twice shows only in the task total and the digest. |
 | `StealStormTest` lost its comparison with a policy that floods the victims. | That policy is deleted. The limits are unchanged, but nothing shows any more that the test can fail. |
 | The tests of brokers, patch selection, defragmentation, the batch relay and the idle flusher are deleted, and those of the cost model and the link estimator rewritten. | They follow their code. |
+
+# Fifth audit: visits, replay, forwarding, compression and degraded nodes
+
+It covers the changes after `74d1593`, with the checks of the fourth audit. Its auditor had written none of them. No wrong digest, wrong
+byte, gap, repeat, rollback or wrong task total was seen. One run failed with a false error, and [its cause is unknown](#the-open-defect).
+
+| defect | how it was shown | fix |
+|---|---|---|
+| A power loss of 3 of 5 voters during the founding hung the run. The other voters' notices prevented a new founding, and their log had no epoch to restart from. | 1 of 1,580 simulations with faults in the first step. | A voter sends no notice before the first epoch. |
+| Under `shuffle`, forwarded tasks circled between busy nodes. | Campaign seed 51000244 exceeded its timeout. It now takes 1.5 s. | Tasks are forwarded only together with a loan. |
+| A node under `ulimit -v` got healthy nodes of its host evicted for failing links. By the code, it resets a link whose shared memory it cannot map. | The logs of the reproducer of a memory limit. | Such a node uses TCP. |
+| `status` named no task that hung in the trial. It also omitted borrowed tasks. | `test_status_of_stuck_run_names_its_tasks` | It asks the workers for their current calls, also while the state is `recovering`. |
+| `nudge_aliased_payloads` stored 16 KiB too little per payload and step, because metadata is now compressed and its chunk hashes are equal. | `test_scale_benchmarks.py` | The hashes are made distinct for LZ4. |
+| The trial initializes patches of any size on nodes that do not own them. | The same file | None: a size is unknown before the initializer has run. `docs/storage.md` states it. The test of the heap accounting keeps its limits under `none`, and a new one bounds the maximum under `tiles`. |
+
+The first tests that I wrote for the first two defects passed without the fixes too. Their replacements fail without them.
+
+## What ran in the fifth audit
+
+All at `-O1`, at load averages of 30 to 120 on 32 cores.
+
+| record | commit | seeds | result |
+|---|---|---|---|
+| CTest and pytest | `7fb48ea` | | 2 of 46 and 3 of 757 failed |
+| The same | `9ad2e74` | | 46 and 758 passed |
+| `test_fault_matrix.py`, `test_promises.py`, `test_random_campaign.py`, `test_broken_links.py` | `9ad2e74` | 54000-54015, 54100-54107, 54200-54215, 54300-54301 | 48 passed |
+| The one-off matrix below | `9cad507`, `9ad2e74` | 52000-52023, 53000-53029 | 54 passed |
+| Simulated campaign | `9cad507` | 5,000 from 52,000,000 | 0 failed |
+| Simulated campaign, default and `--turnover` | `9ad2e74` | 10,000 from 53,000,000, 500 from 53,100,000 | 0 failed |
+| The 20 scripts that reproduce 0.1's faults of clusters, saved steps and kernels | `9ad2e74` | | 19 passed |
+| The 4 examples, 2 complete programs of the manual and the C and Fortran rings of 0.1, against the current SDK | `9ad2e74` | | `reference --check`, `run` and `simulate --faults` agree. The manual's C++ and Python clients work. |
+
+The one-off matrix ran refined Euler with a cyclic refinement, `edge`, random stencils and a stencil with large halos. It had 6 to 12 nodes with 1 to 4 workers, under
+`run` or with 1 to 3 nodes per host, and commit intervals of 1 to 600. Its 439 faults overlapped: kills of nodes and hosts, empty disks, pauses, partitions,
+periodic freezes, slow syncs and slow links. 29 runs spilled, 8 had checkpoints, 12 had links of 400 Mbit/s, and `status` named a degraded node in 39.
+All 444 exports succeeded and equal the reference's. The largest resident size was 116 MiB.
+
+Not covered: separate machines, and power loss outside the simulator. Nothing counted how many halos were compressed.
+
+## The open defect
+
+Once, at a load average above 100, the reproducer of a memory limit failed the whole run after step 0 with "an initial patch is in no tile". So the
+census found a wrong token sum. The logs were lost. In other runs, the limited node's link resets caused 7 epochs and 2 evictions within 1.5 s, all before the first
+commit. Over 150 further starts near that limit and the 1,580 simulations did not repeat it, and reading the census found no cause. TCP removes those resets, but not the cause.
+
+One of those simulations, with steps of 80 s and 40 epochs, committed nothing within the checker's 170 s. It was not shown to be only slow. Before the first commit, one
+survivor gets all tiles of a lost node, which would explain it.
