@@ -84,3 +84,12 @@ Together they give 129 and 135 MiB, and 217 MiB with 40 MiB a node. They were no
 On the one-core virtual machines, new pages of the page cache are expensive, and a direct write of 1 MiB takes 1 to 4 ms, mostly of waiting. Uniform Euler on 12 of them, without commits, took 240 ms a step
 through the cache and 215 ms directly; `light_kernel` took 410 and 443 against 425 and 406. Many nodes with fast kernels would saturate one disk, though, and rewrite their cached pages
 cheaply. So a node switches to the cache for good once its direct writes exceed an eighth of the time.
+
+That switch comes too late for short runs. Seconds on 16 nodes of an idle machine, medians of 3 alternating runs with every 100th step committed:
+
+| | heat, 32^3 | heat, 16^3 | Euler | refined Euler |
+|---|---|---|---|---|
+| 6ca6172 | 3.36 | 3.29 | 7.53 | 4.06 |
+| 9cad507 | 2.93 | 2.86 | 5.99 | 3.69 |
+| the same, always through the cache | 2.47 | 2.65 | 6.26 | 3.47 |
+| the same, without spilling | 2.69 | 2.76 | 5.05 | 3.40 |

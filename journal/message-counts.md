@@ -10,6 +10,8 @@ Simulated, 200 nodes on `slow`, 24 steps of 1.4 s, commit 286bcd0, per node and 
 | messages | 20.6 | 14.6 | 10.8 | 8.2 | 2.2 | 1.9 | 1.0 | 0.9 | 60 | 82 |
 | writes | 29.0 | 24.6 | 10.9 | 32.7 | 2.2 | 1.9 | 0.1 | 1.0 | 102 | 123 |
 
+At 5147e5c, over 12 steps, the messages were 10.9, 20.7, 10.4, 8.4, 2.0, 0.7, 1.0 and 2.0, or 56 in all: halos have halved, but earlier requests add 6.
+
 The goal is missed, and most of the gain is that of tiles. What was tried in the transport:
 
 | change | result |
