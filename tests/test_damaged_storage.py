@@ -222,7 +222,9 @@ def test_lost_triple_is_named_by_verify_and_by_the_pause(processes: ProcessGroup
                  "none"]
     run_nudge(*arguments, "--steps", 8)
     segment = max(data_directory.glob("n*/*.segment"), key=lambda path: path.stat().st_size)
-    for copy in data_directory.glob(f"n*/{segment.name}"):
+    # The writer may have begun another segment before step 8.
+    writer_id = segment.name.partition("-")[0]
+    for copy in list(data_directory.glob(f"n*/{writer_id}-*.segment")):
         copy.unlink()
     output = run_nudge("verify", "--data-dir", data_directory, expected_code=1).stdout
     assert re.search(r"step 8 is incomplete: .* the initial patches \d+[^,]* \(ids [^,]*\)$", output, re.MULTILINE)
