@@ -8,6 +8,8 @@
 #include "balancing/survey_schedule.h"
 #include "collective/tree.h"
 
+#include "base/median.h"
+
 namespace nudge {
 namespace {
 
@@ -27,13 +29,6 @@ constexpr double kSurveySecondsPerPatch = 5e-6;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
 constexpr double kMaxLatticeTileShare = 1.0 / 4;
 constexpr double kMaxCompactTileShare = 1.0 / 128;
-
-template <typename Value, typename Projection = std::identity>
-Value find_median(std::vector<Value> values, Projection projection = {}) {
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median, {}, projection);
-  return *median;
-}
 
 class TilePlanner final : public Planner {
  public:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/median.h"
+
 namespace nudge {
 namespace {
 
@@ -14,12 +16,7 @@ constexpr double kPeakDecay = 0.97;
 
 }  // namespace
 
-double compute_median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
-}
+double compute_median(std::vector<double> values) { return values.empty() ? 0 : find_median(std::move(values)); }
 
 void TransferMeter::add_transfer(TimePoint start_time, TimePoint now, std::uint64_t size_bytes) {
   unit_count_ += (start_time > end_time_ ? 1 : 0) + static_cast<double>(size_bytes) / kBytesPerUnit;
