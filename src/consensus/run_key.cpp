@@ -1,0 +1,27 @@
+#include "consensus/run_key.h"
+
+#include <fmt/format.h>
+
+namespace nudge {
+namespace {
+
+std::string describe_key_origin(const RunKey& key) {
+  return key.origin_digest.empty() ? "step 0"
+                                   : fmt::format("step {} with digest {}", key.origin_step, key.origin_digest);
+}
+
+}  // namespace
+
+RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables) {
+  const RunOrigin origin = find_run_origin(variables).value_or(RunOrigin{});
+  return {identity, origin.step, origin.digest};
+}
+
+std::string describe_key_difference(const RunKey& run, const RunKey& local) {
+  std::string difference = describe_identity_difference(run.identity, local.identity);
+  if (run.origin_step == local.origin_step && run.origin_digest == local.origin_digest) return difference;
+  return fmt::format("{}{}the origin (--from) is {} in the run and {} on this node", difference,
+                     difference.empty() ? "" : "; ", describe_key_origin(run), describe_key_origin(local));
+}
+
+}  // namespace nudge

@@ -1,0 +1,23 @@
+// What data directories, archives and clients compare to tell runs apart.
+#pragma once
+
+#include "consensus/run_origin.h"
+
+namespace nudge {
+
+/// Runs with equal keys commit equal steps. Unlike the RunId, the key survives a resume from the archive.
+struct RunKey {
+  RunIdentity identity;
+  Step origin_step;           ///< Zero without --from.
+  std::string origin_digest;  ///< Empty without --from.
+
+  friend bool operator==(const RunKey&, const RunKey&) = default;
+  NUDGE_FIELDS(identity, origin_step, origin_digest)
+};
+
+/// Takes the origin from the control variables. Throws Error if it is malformed.
+[[nodiscard]] RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables);
+/// As describe_identity_difference, and also names the origins if they differ. Empty if the keys are equal.
+[[nodiscard]] std::string describe_key_difference(const RunKey& run, const RunKey& local);
+
+}  // namespace nudge

@@ -1,0 +1,26 @@
+// Determines the run that an archive directory belongs to.
+#pragma once
+
+#include "consensus/run_key.h"
+#include "storage/archive_format.h"
+
+namespace nudge {
+
+/// The content of kArchiveIdentityName for the run with `identity` and the control variables `variables`.
+[[nodiscard]] ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables);
+/// Of a step's manifest or of the identity file. Nothing for an identity file of an earlier version, without the
+/// origin.
+[[nodiscard]] std::optional<RunKey> find_manifest_key(const ArchiveManifest& manifest);
+/// Empty if `manifest`, of a step or the identity file, may be of the run with `key`.
+[[nodiscard]] std::string describe_owner_difference(const ArchiveManifest& manifest, const RunKey& key);
+
+// The functions below block. They use the identity file, or the newest intact manifest if that file is missing, corrupt
+// or without the origin. They throw Error after an I/O error, or if the archive has steps but no intact file names a
+// run.
+
+/// Nothing if the archive records no key yet.
+[[nodiscard]] std::optional<RunKey> find_archive_key(Disk& archive);
+/// Empty if the archive belongs to the run with `key`, or to no run yet.
+[[nodiscard]] std::string describe_owner_difference(Disk& archive, const RunKey& key);
+
+}  // namespace nudge
