@@ -53,6 +53,12 @@ double compute_distance_in_cells(const TwistShift& twist, const PatchGeometry& g
 void shift_along_axis(Region& region, FieldComponent source, FieldComponent result, const TwistShift& shift) {
   const PatchGeometry& geometry = region.get_geometry();
   check_range("shift_along_axis", "the axis", shift.axis, 0, geometry.dimension_count - 1);
+  if (geometry.position[shift.axis] != 0 ||
+      2 * geometry.center_offset[shift.axis] != 1 - geometry.patch_shape[shift.axis]) {
+    throw Error(fmt::format(
+        "shift_along_axis needs each patch to span axis {}; give that axis 1 root patch, and do not refine it",
+        shift.axis));
+  }
   const InputView input = region.read(source.field);
   const OutputView output = region.write(result.field);
   const Box cells{{}, geometry.patch_shape};

@@ -23,7 +23,7 @@ void check_handles(const Operation& operation, const std::vector<Handle>& handle
 void reserve_field_blocks(Program& program) {
   program.reserve_block("payload");
   for (const FieldSpec& field : program.fields) program.reserve_block(fmt::format("field '{}'", field.name));
-  std::size_t output_count = program.is_adaptive() ? program.persistent_fields.size() : 0;
+  std::size_t output_count = program.topology.get_options().max_level > 0 ? program.persistent_fields.size() : 0;
   for (const auto& operation : program.operations) {
     output_count = std::max(output_count, operation->accesses.written_fields.size());
   }

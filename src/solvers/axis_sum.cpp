@@ -26,8 +26,32 @@ double estimate_profile_slope(const ConstArray& profile, const Index& cell, int 
   const double lower = get_value(center) - get_value(center - 1);
   const double upper = get_value(center + 1) - get_value(center);
   if ((lower > 0) != (upper > 0)) return 0;
+  // No value bounds the outer side of an outermost cell, so only a smooth profile is extrapolated.
+  if (const int inward = center - cell[axis]; inward != 0) {
+    for (int depth = 1; depth < std::min(extent - 1, 3); ++depth) {
+      const int index = cell[axis] + depth * inward;
+      const double near = std::abs(get_value(index) - get_value(index - inward));
+      const double far = std::abs(get_value(index + inward) - get_value(index));
+      if (near > 2 * far || far > 2 * near) return 0;
+    }
+  }
   return std::copysign(std::min({2 * std::abs(lower), 2 * std::abs(upper), std::abs(lower + upper) / 2}),
                        lower + upper);
+}
+
+/// The value at `offsets` from the center of `cell`. With `keeps_sign`, it is at least a quarter of the cell's value.
+double interpolate_profile(const ConstArray& profile, const Index& cell, const Point& offsets, bool keeps_sign) {
+  Point changes{};
+  double max_change = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (offsets[axis] != 0) changes[axis] = offsets[axis] * estimate_profile_slope(profile, cell, axis);
+    max_change += std::abs(changes[axis]);
+  }
+  double value = profile[cell];
+  const double limit = 0.75 * std::abs(value);
+  const double factor = keeps_sign && max_change > limit ? limit / max_change : 1;
+  for (const double change : changes) value += factor * change;
+  return value;
 }
 
 class ProfileTiles {
@@ -89,13 +113,12 @@ class ProfileTiles {
   }
 
   void add_coarser_profiles(const PatchLocation& location, const ProfileTile& parent, ProfileTile& tile) const {
+    bool has_one_sign = false;
     for_each_value(location, tile, [&](std::size_t index, std::size_t start, const Index& cell, const Point& offsets) {
-      const ConstArray profile = view_dense(&parent.own_and_coarser[start], extents_);
-      double value = profile[cell];
-      for (int axis = 0; axis < 3; ++axis) {
-        if (split_axes_[axis]) value += offsets[axis] * estimate_profile_slope(profile, cell, axis);
-      }
-      tile.own_and_coarser[index] += value;
+      const auto values = std::span(parent.own_and_coarser).subspan(start, count_elements(extents_));
+      if (index == start) has_one_sign = std::ranges::min(values) >= 0 || std::ranges::max(values) <= 0;
+      tile.own_and_coarser[index] +=
+          interpolate_profile(view_dense(values.data(), extents_), cell, offsets, has_one_sign);
     });
   }
 

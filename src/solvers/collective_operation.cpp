@@ -170,9 +170,11 @@ WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, c
   };
   const double offset = get_ghost(0);
   const double small_probe = -1 - std::abs(offset);
-  // The offset vanishes in the rounding of this probe, so a Neumann condition gets a slope of exactly 1.
+  // The offset vanishes in the rounding of this probe, so it does not affect the slope.
   const double large_probe = -0x1p60 * small_probe;
-  const double slope = get_ghost(large_probe) / large_probe;
+  double slope = get_ghost(large_probe) / large_probe;
+  // A Neumann condition needs a slope of exactly 1, however its function rounds.
+  if (std::abs(slope - 1) <= 8 * std::numeric_limits<double>::epsilon()) slope = 1;
   if (!(std::abs(get_ghost(small_probe) - slope * small_probe - offset) <= -1e-9 * small_probe) || slope > 1) {
     throw Error(fmt::format(
         "'{}' needs the wall function of field '{}' to be slope * mirror_value + offset with a slope of at most 1, but "

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "mesh/transfer.h"
 #include "mesh/vector_loops.h"
 #include "solvers/krylov.h"
 
@@ -153,6 +154,27 @@ bool EllipticOperation::is_b_on_cells(const Program& program, int axis) const {
   return values && !program.fields[values->field.index].face_axis;
 }
 
+void EllipticOperation::check_volume_weight(const PatchStage& stage, const ConstArray& masses) const {
+  const FieldSpec& spec = stage.program.fields[problem_.solution.field.index];
+  if (!spec.volume_weight) return;
+  const PatchGeometry geometry = stage.get_geometry();
+  get_grid().for_each_axis([&](int axis) {
+    const Box cells{{}, shift_index(masses.extents, axis, -1)};
+    bool is_uniform = true;
+    cells.for_each_index([&](const Index& cell) { is_uniform &= masses[cell] == masses[shift_index(cell, axis, 1)]; });
+    if (!is_uniform) return;
+    cells.for_each_index([&](const Index& cell) {
+      if (masses[cell] == 0) return;
+      const double weight = get_volume_weight(spec, geometry, cell);
+      if (std::abs(get_volume_weight(spec, geometry, shift_index(cell, axis, 1)) - weight) <= 1e-12 * weight) return;
+      throw Error(fmt::format(
+          "'{}' would not conserve field '{}': its volume_weight varies along axis {}, but a is constant; make a, b "
+          "and the source fields that are multiplied by the volume_weight",
+          name, spec.name, axis));
+    });
+  });
+}
+
 void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskContext& task,
                                            const Conductances& conductances, const MutableArray& sources) const {
   const PatchGeometry geometry = stage.get_geometry();
@@ -185,6 +207,7 @@ void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskCo
     });
   });
   load_operand(stage, task, "a", problem_.a, conductances.masses, volume, true);
+  check_volume_weight(stage, conductances.masses);
   load_operand(stage, task, "the source", problem_.source, sources, volume);
 }
 

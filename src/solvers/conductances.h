@@ -10,7 +10,10 @@ namespace nudge::mesh {
 inline constexpr double kNegligibleConductance = 1e-150;
 
 [[nodiscard]] inline double combine_in_series(double first, double second) {
-  return first * second / (first + second + kNegligibleConductance);
+  const double sum = first + second;
+  const double product = first * second;
+  if (product >= std::numeric_limits<double>::min()) return product / sum;
+  return sum == 0 ? 0 : first * (second / sum);
 }
 
 /// A view of the coefficients at one multigrid level. A face on a side of the patch holds the conductance from the
@@ -55,6 +58,8 @@ class EllipticOperation : public CollectiveOperation {
  private:
   [[nodiscard]] const Operand& get_b(int axis) const;
   [[nodiscard]] bool is_b_on_cells(const Program& program, int axis) const;
+  /// Throws Error if `masses` are positive and constant along an axis on which the solution's volume_weight varies.
+  void check_volume_weight(const PatchStage& stage, const ConstArray& masses) const;
 
   EllipticProblem problem_;
 };

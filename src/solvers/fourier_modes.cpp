@@ -65,7 +65,7 @@ std::optional<FourierModes> FourierModes::create_for_grid(const Program& program
   const MeshOptions& mesh = program.topology.get_options();
   for (int axis = 2; grid.axes.count() == 2 && axis >= 0; --axis) {
     if (grid.axes[axis] && mesh.boundaries[axis] == Boundary::kPeriodic && mesh.root_patches[axis] == 1 &&
-        !(program.is_adaptive() && mesh.refined_axes[axis]) &&
+        !(can_have_levels(program) && mesh.refined_axes[axis]) &&
         std::ranges::count(mesh.connections, axis, &Connection::axis) == 0) {
       return FourierModes(axis, std::countr_zero(AxisSet(grid.axes).reset(axis).to_ulong()), grid.extents[axis]);
     }

@@ -40,11 +40,12 @@ void LineEquations::load_conductances(const PatchStage& stage, const Conductance
 }
 
 /// Afterwards an inner cell's value is its source, minus its off_diagonals times the values at the ends of its line.
+/// Its diagonal is replaced by the result of propagate_magnitude, which is eliminated like the source.
 void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stage, ArrayPacker& record) const {
   double* lower = off_diagonals[0].origin;
   double* upper = off_diagonals[1].origin;
   double* values = sources.origin;
-  const double* center = diagonals.origin;
+  double* center = diagonals.origin;
   const std::ptrdiff_t stride = sources.strides[axis];
   const int last = sources.extents[axis] - 1;
   // All lines advance together, so that their divisions overlap.
@@ -55,16 +56,19 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
   for (int depth = 1; depth < last; ++depth) {
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       const double factor = depth == 1 ? 0 : lower[cell];
-      const double inverse = invert_pivot(name, center[cell] - factor * upper[cell - stride], std::abs(center[cell]));
+      const double magnitude = std::abs(center[cell]) + std::abs(factor * center[cell - stride]);
+      const double inverse = invert_pivot(name, center[cell] - factor * upper[cell - stride], magnitude);
       lower[cell] = (depth == 1 ? lower[cell] : -factor * lower[cell - stride]) * inverse;
       values[cell] = (values[cell] - factor * values[cell - stride]) * inverse;
       upper[cell] *= inverse;
+      center[cell] = propagate_magnitude(magnitude, inverse, upper[cell], lower[cell]);
     });
   }
   for (int depth = last - 2; depth > 0; --depth) {
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       lower[cell] -= upper[cell] * lower[cell + stride];
       values[cell] -= upper[cell] * values[cell + stride];
+      center[cell] += std::abs(upper[cell]) * center[cell + stride];
       upper[cell] *= -upper[cell + stride];
     });
   }
@@ -72,11 +76,12 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
   ends.reserve(2 * get_grid().count_layer_cells(axis));
   const auto add_ends = [&](int depth, std::ptrdiff_t step, const double* outward, const double* inward) {
     for_each_line(depth, [&](std::ptrdiff_t cell) {
-      LineEnd& end =
-          ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell]});
+      LineEnd& end = ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell],
+                                               std::abs(center[cell]) + std::abs(outward[cell])});
       if (last == 1) return;
       end.diagonal -= inward[cell] * outward[cell + step];
       end.source -= inward[cell] * values[cell + step];
+      end.magnitude += std::abs(inward[cell]) * center[cell + step];
       end.inner *= -inward[cell + step];
     });
   };

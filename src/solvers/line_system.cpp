@@ -50,7 +50,7 @@ class LineSystem {
       cells_.reserve(records.size() * ends.size());
       for (int end = 0; end < 2 * line_count_; ++end) {
         const int other_end = (end + line_count_) % (2 * line_count_);
-        cells_.push_back({level, ends[end].diagonal, std::abs(ends[end].diagonal) + std::abs(ends[end].outer)});
+        cells_.push_back({level, ends[end].diagonal, ends[end].magnitude});
         cells_.back().neighbors[end < other_end ? 1 : 0] = {start + other_end, ends[end].inner, ends[other_end].inner};
         sources_.push_back(ends[end].source);
         outer_coefficients.push_back(ends[end].outer);
@@ -67,6 +67,7 @@ class LineSystem {
   /// far as its branches are alike, so each pass settles about one level.
   [[nodiscard]] std::vector<double> compute_solution() const {
     std::vector<double> terms(branch_faces_.size());
+    double previous_change = std::numeric_limits<double>::infinity();
     for (int pass = 0;; ++pass) {
       std::vector<double> values = sources_;
       for (std::size_t index = 0; index < terms.size(); ++index) {
@@ -83,6 +84,7 @@ class LineSystem {
       }
       for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
       if (change <= kInterpolationTolerance * magnitude) return values;
+      if (change >= std::exchange(previous_change, change) && change <= rounding_error_ * magnitude) return values;
       if (pass == kMaxInterpolationPassCount) {
         throw Error(fmt::format(
             "'{}' has not converged at the faces between levels: after {} passes, values of up to {:g} still change by "
@@ -139,12 +141,17 @@ class LineSystem {
       if (neighbor.cell == index) cell.diagonal += std::exchange(neighbor, {}).coefficient;
     }
     cell.diagonal = invert_pivot(name_, cell.diagonal, cell.magnitude);
+    rounding_error_ =
+        std::max(rounding_error_, std::numeric_limits<double>::epsilon() * cell.magnitude * std::abs(cell.diagonal));
     for (const int side : {0, 1}) {
       const ReducedNeighbor& near = cell.neighbors[side];
       const ReducedNeighbor& far = cell.neighbors[1 - side];
       if (near.cell == kNoCell) continue;
       ReducedCell& neighbor = cells_[near.cell];
       neighbor.diagonal -= near.reverse_coefficient * cell.diagonal * near.coefficient;
+      neighbor.magnitude += std::abs(near.reverse_coefficient) * propagate_magnitude(cell.magnitude, cell.diagonal,
+                                                                                     cell.diagonal * near.coefficient,
+                                                                                     cell.diagonal * far.coefficient);
       ReducedNeighbor& bypass = neighbor.neighbors[1 - side];
       // A coarser neighbor collects the couplings of all its branches.
       if (neighbor.level == cell.level) {
@@ -199,6 +206,7 @@ class LineSystem {
   std::vector<ReducedCell> cells_;
   std::vector<double> sources_;
   std::vector<BranchFace> branch_faces_;
+  double rounding_error_ = 0;  ///< The largest relative one of a pivot, which the solution of each pass has too.
 };
 
 }  // namespace

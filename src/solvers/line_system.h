@@ -17,6 +17,7 @@ struct LineEnd {
   double inner = 0;
   double outer = 0;
   double source = 0;
+  double magnitude = 0;  ///< Of the terms whose rounding errors `diagonal` has, including those of the inner cells.
 };
 
 /// Where u_beyond lies.
@@ -31,6 +32,13 @@ enum class OuterCoupling : std::uint8_t {
 [[nodiscard]] inline double invert_pivot(std::string_view name, double pivot, double magnitude) {
   if (std::abs(pivot) > 16 * std::numeric_limits<double>::epsilon() * magnitude) return 1 / pivot;
   throw_pivot_error(name, pivot, magnitude);
+}
+
+/// The magnitude that an eliminated cell adds to an equation in which its coefficient is 1. `near` and `far` are its
+/// coefficients, divided by its pivot, of that equation's cell and of its other neighbor. The last pivot of a singular
+/// line has the rounding errors of all its cells, so its own terms do not bound it.
+[[nodiscard]] inline double propagate_magnitude(double magnitude, double inverse_pivot, double near, double far) {
+  return magnitude * std::abs(inverse_pivot) * std::min(std::abs(near) + std::abs(far), std::max(1.0, std::abs(near)));
 }
 
 /// A record has its patch's links, its level, and the LineEnds of its lower and then its upper side. Returns the values

@@ -52,9 +52,10 @@ struct MultigridSolve::CycleStatus {
   }
 
   std::uint32_t cycle : 16 = 0;
-  std::uint32_t gathered_index : 8 = 0;
-  std::uint32_t action : 7 = 0;
+  std::uint32_t gathered_index : 7 = 0;
+  std::uint32_t action : 3 = 0;
   std::uint32_t is_nonsingular : 1 = 0;
+  std::int32_t scale_index : 5 = 0;  ///< Of the right-hand side.
 };
 
 void MultigridSolve::compile(Program& program) {
@@ -181,10 +182,13 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   const std::span<double> residual = resize_values(task, blocks_.residual, grid.count_cells());
   const MutableArray sources = view_dense(residual.data(), grid.extents);
   discretize_problem(stage, task, conductances, sources);
-  const double source_square = compute_inner_product(residual, residual) / stage.get_geometry().get_cell_volume();
+  ScaledSquare source_square = ScaledSquare::sum_squares(residual, stage.get_geometry().get_cell_volume());
   apply_wall_conditions(stage, conductances, sources);
+  // The terms of the walls count for the scale, but not for the norm.
+  source_square.add_square({0, find_scale_index(residual)});
   ArrayPacker record;
-  record.append_array(survey_patch(stage, conductances, sources, source_square));
+  record.append_value(source_square);
+  record.append_array(survey_patch(stage, conductances, sources));
   record.append_array(sample_strengths(conductances));
   if (modes_ && modes_->are_independent(conductances)) {
     const LineEquations equations = open_mode_equations(task);
@@ -198,14 +202,17 @@ LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
   return {task, mode_equations_block_, get_grid().extents, modes_.value().get_line_axis()};
 }
 
-/// The reply has the extents of the levels and the means of the source, or no levels and the ends of the modes' lines.
+/// The reply has the extents of the levels, the scale index and the means of the source, or no levels and the ends of
+/// the modes' lines.
 void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   std::vector<GatheredRecord> records = tree.receive_records(task);
   std::vector<double> sums;
   std::vector<Point> strengths;
+  ScaledSquare source_square;
   for (GatheredRecord& gathered : records) {
     ArrayUnpacker arrays(gathered.bytes);
+    source_square.add_square(arrays.read_value<ScaledSquare>());
     accumulate_array(arrays, sums);
     std::ranges::copy(arrays.read_array<Point>(), std::back_inserter(strengths));
     gathered.bytes = arrays.get_unread_bytes();
@@ -228,9 +235,10 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
       cycle == 0 ? plan_levels(grid, std::move(strengths), records.size()) : std::vector(2, grid.extents);
   const bool can_start_again =
       extents.back() != grid.extents && records.size() * grid.count_cells() <= kMaxEarlyGatheredCellCount;
-  store_control(task, control_block_, KrylovControl(survey.source_norm, cycle, can_start_again), survey.mean_weights,
-                {});
+  store_control(task, control_block_, KrylovControl(std::sqrt(source_square.square), cycle, can_start_again),
+                survey.mean_weights, {});
   reply.append_array(extents);
+  reply.append_value(static_cast<int>(source_square.scale_index));
   reply.append_array(survey.source_means);
   tree.send_replies(task, records, reply, {});
 }
@@ -239,8 +247,9 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   const PatchGrid& grid = get_grid();
   ArrayUnpacker reply = get_tree(stage, kSurveyRoundTrip).receive_reply(task);
   const auto extents = reply.read_array<Index>();
-  get_status(stage).store_with_action(task, status_block_,
-                                      extents.empty() ? KrylovAction::kFinish : KrylovAction::kTestGuess);
+  CycleStatus status = get_status(stage);
+  status.scale_index = extents.empty() ? 0 : reply.read_value<int>();
+  status.store_with_action(task, status_block_, extents.empty() ? KrylovAction::kFinish : KrylovAction::kTestGuess);
   if (extents.empty()) {
     const MutableArray amplitudes = view_dense(write_values(task, blocks_.residual).data(), grid.extents);
     open_mode_equations(task).substitute_ends(reply.read_array(), amplitudes);
@@ -251,6 +260,7 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   store_bytes(task, level_extents_block_, std::as_bytes(extents));
   subtract_from_planes(grid, reply.read_array(), stage.get_geometry().get_cell_volume(),
                        view_dense(write_values(task, blocks_.residual).data(), grid.extents));
+  scale_values(-status.scale_index, write_values(task, blocks_.residual));
 }
 
 void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task) const {
@@ -261,6 +271,7 @@ void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task)
   const MutableArray solution = open_result(stage, task);
   const MutableArray guess = grid.view_padded(resize_values(task, blocks_.direction, grid.count_padded_cells()).data());
   for_each_row(grid.extents, [&](const Index& row) { std::copy_n(&solution[row], grid.extents[0], &guess[row]); });
+  scale_values(-get_status(stage).scale_index, write_values(task, blocks_.direction));
   for_each_interface(stage, grid, [&](const Link& link, const PatchInterface& interface) {
     ArrayPacker message;
     pack_side_conductances(stage, link, levels, message);
@@ -419,7 +430,7 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
 
   const int gathered_index = vectors.get_hierarchy().get_gathered_index();
   CycleStatus status{get_status(stage).cycle + 1U, static_cast<std::uint32_t>(gathered_index), 0,
-                     direction_means.empty()};
+                     direction_means.empty(), get_status(stage).scale_index};
   status.store_with_action(task, status_block_, update.step.action);
   if (status.has_action(KrylovAction::kFinish) || status.has_action(KrylovAction::kSurvey)) return;
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
@@ -430,7 +441,10 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
 void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) const {
   const MutableArray result = open_result(stage, task);
   const ConstArray solution = view_dense(read_values(task, solution_block_).data(), result.extents);
-  for_each_row(result.extents, [&](const Index& row) { std::copy_n(&solution[row], result.extents[0], &result[row]); });
+  for_each_row(result.extents, [&](const Index& row) {
+    std::copy_n(&solution[row], result.extents[0], &result[row]);
+    scale_values(get_status(stage).scale_index, std::span(&result[row], result.extents[0]));
+  });
   contribute_cycle_count(stage, task, std::max<std::uint32_t>(get_status(stage).cycle, 1) - 1);
 }
 

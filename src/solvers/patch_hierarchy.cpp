@@ -53,7 +53,7 @@ std::vector<double> compute_interface_weights(const PatchStage& stage, const Con
   auto weight = conductances.begin();
   for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface& interface) {
     interface.for_each_face(level.faces[link.get_face_axis()], 0,
-                            [&](double side, int) { *weight++ /= side + kNegligibleConductance; });
+                            [&](double side, int) { *weight++ /= side == 0 ? 1 : side; });
   });
   return conductances;
 }

@@ -10,7 +10,7 @@ namespace {
 
 /// The sums are these, then each plane's masses and wall conductances, then each
 /// plane's source.
-enum SurveySum : std::uint8_t { kSourceSquare, kVolume, kSplitPlaneCount, kFirstPlaneSum };
+enum SurveySum : std::uint8_t { kVolume, kSplitPlaneCount, kFirstPlaneSum };
 
 std::optional<int> find_normal_axis(const PatchGrid& grid) {
   for (int axis = 0; axis < 3; ++axis) {
@@ -50,6 +50,36 @@ void subtract_from_planes(const PatchGrid& grid, std::span<const double> plane_v
   });
 }
 
+int find_scale_index(std::span<const double> values) {
+  double magnitude = 0;
+  for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
+  return magnitude == 0 ? -kMaxScaleIndex : std::clamp(std::ilogb(magnitude) / 64, -kMaxScaleIndex, kMaxScaleIndex);
+}
+
+void scale_values(int scale_index, std::span<double> values) {
+  if (scale_index == 0) return;
+  const double factor = std::ldexp(1.0, 64 * scale_index);
+  for (double& value : values) value *= factor;
+}
+
+ScaledSquare ScaledSquare::sum_squares(std::span<const double> values, double cell_volume) {
+  const int scale_index = find_scale_index(values);
+  std::vector<double> scaled_values;
+  if (scale_index != 0) {
+    append_values(scaled_values, values);
+    scale_values(-scale_index, scaled_values);
+    values = scaled_values;
+  }
+  return {compute_inner_product(values, values) / cell_volume, scale_index};
+}
+
+void ScaledSquare::add_square(const ScaledSquare& other) {
+  const std::int64_t max_index = std::max(scale_index, other.scale_index);
+  square = std::ldexp(square, static_cast<int>(128 * (scale_index - max_index))) +
+           std::ldexp(other.square, static_cast<int>(128 * (other.scale_index - max_index)));
+  scale_index = max_index;
+}
+
 std::vector<Point> sample_strengths(const Conductances& conductances) {
   const Index& extents = conductances.grid.extents;
   std::vector<Point> samples;
@@ -73,12 +103,10 @@ std::vector<Point> sample_strengths(const Conductances& conductances) {
   return samples;
 }
 
-std::vector<double> survey_patch(const PatchStage& stage, const Conductances& conductances, const ConstArray& sources,
-                                 double source_square) {
+std::vector<double> survey_patch(const PatchStage& stage, const Conductances& conductances, const ConstArray& sources) {
   const PatchGrid& grid = conductances.grid;
   const Topology& topology = stage.program.topology;
   std::vector<double> sums(kFirstPlaneSum);
-  sums[kSourceSquare] = source_square;
   sums[kVolume] = stage.get_geometry().get_cell_volume() * static_cast<double>(grid.count_cells());
   sums[kSplitPlaneCount] = stage.get_location().level > 0 && (get_refined_axes(topology) & ~grid.axes).any() ? 1 : 0;
   const std::vector<double> row_sums = compute_row_sums(stage, conductances);
@@ -87,8 +115,7 @@ std::vector<double> survey_patch(const PatchStage& stage, const Conductances& co
   return sums;
 }
 
-ProblemSurvey::ProblemSurvey(std::string_view name, std::span<const double> sums)
-    : source_norm(std::sqrt(sums[kSourceSquare])) {
+ProblemSurvey::ProblemSurvey(std::string_view name, std::span<const double> sums) {
   const std::size_t plane_count = (sums.size() - kFirstPlaneSum) / 2;
   const std::span<const double> row_sums = sums.subspan(kFirstPlaneSum, plane_count);
   if (std::ranges::count(row_sums, 0.0) == 0) return;

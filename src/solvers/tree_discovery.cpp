@@ -21,7 +21,7 @@ std::span<const std::uint64_t> get_peers(const PatchStage& stage) {
 
 std::optional<int> find_slice_axis(const Program& program, AxisSet axes) {
   for (int axis = program.topology.get_dimension_count() - 1; axes.count() == 1 && axis >= 0; --axis) {
-    if (!axes[axis] && !(program.is_adaptive() && get_refined_axes(program.topology)[axis])) return axis;
+    if (!axes[axis] && !(can_have_levels(program) && get_refined_axes(program.topology)[axis])) return axis;
   }
   return std::nullopt;
 }
@@ -31,7 +31,7 @@ void TreeDiscovery::compile(Program& program) {
     const auto* other = dynamic_cast<const TreeDiscovery*>(program.operations[earlier].get());
     if (other != nullptr && other->axes_ == axes_) partition_ = other->partition_;
   }
-  if (!partition_) partition_ = std::make_shared<RootPartition>(program.topology, axes_, program.is_adaptive());
+  if (!partition_) partition_ = std::make_shared<RootPartition>(program.topology, axes_, can_have_levels(program));
   task_type_ = program.add_task_type(name, std::bind_front(&TreeDiscovery::run_phase, this));
   neighbors_block_ = program.reserve_block("gather tree " + axes_.to_string());
   search_block_ = program.reserve_block("gather tree search");
@@ -74,7 +74,8 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
   };
   if (state.empty()) {
     const auto stored = view_as<std::uint64_t>(outcome.get_patch().read_block(neighbors_block_));
-    const bool is_known = !stage.program.is_adaptive() || (!stored.empty() && stored.front() == count_regrids(stage));
+    const bool is_known =
+        !can_have_levels(stage.program) || (!stored.empty() && stored.front() == count_regrids(stage));
     return is_known ? index + 1 : start_phase(kElectLeaders, {});
   }
   if (state.front() == kElectLeaders) {
@@ -94,7 +95,7 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
 }
 
 TreeNeighbors TreeDiscovery::get_neighbors(const PatchStage& stage, const PatchEditor& patch) const {
-  if (stage.program.is_adaptive()) {
+  if (can_have_levels(stage.program)) {
     const auto neighbors = view_as<std::uint64_t>(patch.read_block(neighbors_block_)).subspan(1);
     return {neighbors.begin(), neighbors.end()};
   }

@@ -15,6 +15,11 @@
 
 namespace nudge::mesh {
 
+/// Also without a refinement criterion, because --from keeps the refined patches of its source.
+[[nodiscard]] inline bool can_have_levels(const Program& program) {
+  return program.topology.get_options().max_level > 0;
+}
+
 /// If `axes` is one axis, the other one along which its lines can be cut into slices that no interpolation couples.
 [[nodiscard]] std::optional<int> find_slice_axis(const Program& program, AxisSet axes);
 

@@ -1,0 +1,199 @@
+// Singular, stiff, badly scaled and steep problems give a right answer or an error.
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "reference/reference.h"
+#include "solvers/testing/test_mesh.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// In patch order.
+std::vector<double> collect_values(const TestMesh& mesh, Field field) {
+  std::vector<double> values;
+  for (const PatchSnapshot& patch : mesh.last_step.patches) {
+    std::ranges::copy(patch.get_values(field), std::back_inserter(values));
+  }
+  return values;
+}
+
+void check_singular_line(const MeshOptions& options, double contrast) {
+  SCOPED_TRACE(fmt::format("{} patches of {} cells, {} levels, contrast {}", options.root_patches[0],
+                           options.patch_cells, options.max_level, contrast));
+  for (const double a : {0.0, 1e-3 * contrast}) {
+    TestMesh mesh(2, options);
+    const Field solution = mesh.add_field(get_zero);
+    const Field b = mesh.add_field([=](const Point& point) { return 0.7 * std::pow(contrast, get_noise({point[0]})); });
+    mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = 1.0, .a = a, .b = {b}, .axes = {0}});
+    const std::string message = mesh.get_error_message();
+    EXPECT_TRUE(a == 0 ? message.find("singular") != std::string::npos : message.empty()) << a << message;
+  }
+  TestMesh mesh(2, options);
+  const double r = 0.1 * contrast;
+  mesh.simulation.add_tridiagonal_solve("solve", {mesh.add_field(get_zero), 0, -r, 2 * r, -r, 1.0});
+  EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("singular"));
+}
+
+TEST(Conditioning, EverySingularLineIsAnError) {
+  for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
+    for (const int patch_count : {1, 2, 3, 17}) {
+      for (const int patch_cells : {4, 12, 32, 50}) {
+        MeshOptions options{.root_patches = {patch_count, 1}, .patch_cells = patch_cells};
+        options.boundaries[0] = boundary;
+        for (const double contrast : {1.0, 3.0, 1e4}) check_singular_line(options, contrast);
+        options.max_level = 2;
+        check_singular_line(options, 3);
+      }
+    }
+  }
+}
+
+TEST(Conditioning, IsolatedRegionWithoutSolutionFailsTheDirectSolve) {
+  for (const int patch_cells : {16, 24, 32, 40}) {
+    MeshOptions options{.root_patches = {4, 1}, .patch_cells = patch_cells};
+    options.boundaries[0] = Boundary::kWall;
+    TestMesh mesh(2, options);
+    const Field solution = mesh.add_field(get_zero, {.wall = reflect_odd});
+    const Field b = mesh.add_field(
+        [](const Point& point) { return std::abs(std::abs(point[0] - 0.5) - 0.25) < 1e-9 ? 0 : 1; }, {.face_axis = 0});
+    mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = 1.0, .b = {b, 1.0}});
+    EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("has not converged")) << patch_cells;
+  }
+}
+
+TEST(Conditioning, StiffLinesConvergeOnARefinedMesh) {
+  for (const double stiffness : {1e4, 1e5, 1e6, 1e7}) {
+    TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2});
+    const Field solution = mesh.add_field([](const Point& point) { return 100 + 90 * std::sin(kTwoPi * point[0]); });
+    const Field b = mesh.add_field([=](const Point& point) { return stiffness * (1 + get_noise(point)); });
+    mesh.simulation.add_elliptic_solve("solve",
+                                       {.solution = solution, .source = solution, .a = 1.0, .b = {b}, .axes = {1}});
+    ASSERT_EQ(mesh.get_error_message(), "") << stiffness;
+    EXPECT_LT(
+        mesh.measure_max_error(solution, [](const Point& point) { return 100 + 90 * std::sin(kTwoPi * point[0]); }), 1);
+  }
+}
+
+TEST(Conditioning, NeumannWallInRobinFormEqualsThePlainForm) {
+  const auto compute_solution = [](const std::function<double(const WallGhost&)>& wall) {
+    TestMesh mesh(2, {.root_patches = {2, 1}, .patch_cells = 6, .boundaries = kAllWalls});
+    const Field solution = mesh.add_field(get_zero, {.wall = wall});
+    mesh.simulation.add_elliptic_solve("solve", {.solution = solution});
+    mesh.run_steps();
+    return collect_values(mesh, solution);
+  };
+  for (int gradient = 1; gradient <= 100; ++gradient) {
+    const auto get_robin_ghost = [=](const WallGhost& ghost) {
+      const double factor = 0.7 / ghost.cell_size[ghost.axis];
+      return (0.7 * gradient + factor * ghost.mirror_value) / factor;
+    };
+    const auto get_ghost = [=](const WallGhost& ghost) {
+      return ghost.mirror_value + gradient * ghost.cell_size[ghost.axis];
+    };
+    ASSERT_THAT(compute_solution(get_robin_ghost),
+                testing::Pointwise(testing::DoubleNear(1e-6), compute_solution(get_ghost)));
+  }
+}
+
+std::vector<double> solve_scaled_problem(double source_scale, double wall_value, double coefficient,
+                                         const std::vector<int>& axes = {}) {
+  TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 8, .max_level = 1, .boundaries = kAllWalls});
+  const Field solution =
+      mesh.add_field(get_noise, {.wall = [=](const WallGhost& ghost) { return 2 * wall_value - ghost.mirror_value; }});
+  const Field source = mesh.add_field([](const Point& point) { return point[0] < 0.5 ? get_noise(point) : 0; });
+  mesh.simulation.add_elliptic_solve(
+      "solve",
+      {.solution = solution, .source = {source, 0, source_scale}, .a = coefficient, .b = {coefficient}, .axes = axes});
+  mesh.run_steps();
+  return collect_values(mesh, solution);
+}
+
+TEST(Conditioning, SolutionIsProportionalToATinyOrHugeRightSide) {
+  for (const auto& [source, wall_value] : {std::pair{1.0, 0.0}, {0.0, 1.0}, {1.0, 1.0}}) {
+    const std::vector<double> expected = solve_scaled_problem(source, wall_value, 1);
+    for (const double scale : {1e-300, 1e-160, 1e-150, 1e-20, 1e160, 1e280}) {
+      std::vector<double> values = solve_scaled_problem(scale * source, scale * wall_value, 1);
+      for (double& value : values) value /= scale;
+      ASSERT_THAT(values, testing::Pointwise(testing::DoubleNear(1e-8), expected)) << scale;
+    }
+  }
+  EXPECT_THAT(solve_scaled_problem(0, 0, 1), testing::Each(0.0));
+}
+
+TEST(Conditioning, LinesWithTinyCoefficientsStayCoupled) {
+  EXPECT_THAT(solve_scaled_problem(1e-170, 0, 1e-170, {0}),
+              testing::Pointwise(testing::DoubleNear(1e-12), solve_scaled_problem(1, 0, 1, {0})));
+}
+
+TEST(Conditioning, AxisSumOfASteepProfileStaysWithinItsRange) {
+  for (int position = 0; position < 128; ++position) {
+    for (const bool is_ramp : {false, true}) {
+      TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2});
+      const Field values = mesh.add_field([=](const Point& point) {
+        const double distance = 32 * point[0] - position / 4.0;
+        return 0.001 + (is_ramp ? std::max(0.0, distance) : 1 + std::tanh(2 * distance));
+      });
+      mesh.simulation.add_axis_sum("sum", {.result = values, .source = values, .axes = {1}});
+      mesh.run_steps();
+      const auto [min_value, max_value] = std::ranges::minmax(collect_values(mesh, values));
+      ASSERT_GT(min_value, is_ramp ? 0 : 0.001 - 1e-12) << position;
+      ASSERT_LT(max_value, is_ramp ? 33 : 2.001 + 1e-12) << position;
+    }
+  }
+}
+
+TEST(Conditioning, SolversWorkOnARefinedMeshWithoutACriterion) {
+  ReferenceStart start;
+  std::vector<Hash128> digests;
+  for (const bool has_criterion : {true, false}) {
+    TestMesh mesh(2, {.root_patches = {4, 1}, .patch_cells = 8, .max_level = 1});
+    if (!has_criterion) mesh.simulation.set_refinement_criterion({});
+    const Field values = mesh.add_field(get_noise);
+    mesh.simulation.add_elliptic_solve("plane", {.solution = values, .source = values, .a = 1.0});
+    mesh.simulation.add_elliptic_solve("line", {.solution = values, .source = values, .a = 1.0, .axes = {0}});
+    mesh.simulation.add_axis_sum("sum", {.result = values, .source = values, .axes = {0}});
+    const auto record_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+      if (commit.step == Step{2}) start = {commit.step, std::vector<PatchState>(records.begin(), records.end())};
+      if (commit.step == Step{4}) digests.push_back(commit.digest);
+    };
+    run_reference(mesh.simulation,
+                  {.final_step = Step{4}, .needs_records = [](Step) { return true; }, .on_step = record_step},
+                  std::exchange(start, {}));
+  }
+  EXPECT_EQ(digests.at(0), digests.at(1));
+}
+
+TEST(Conditioning, ShiftNeedsPatchesThatSpanItsAxis) {
+  for (const MeshOptions& options : {MeshOptions{.root_patches = {1, 2}, .patch_cells = 8},
+                                     MeshOptions{.root_patches = {1, 1}, .patch_cells = 8, .max_level = 1}}) {
+    TestMesh mesh(2, options);
+    const Field values = mesh.add_field(get_noise);
+    const TwistShift shift{1, [](const Point&) { return 0.1; }};
+    mesh.simulation.add_kernel("shift", [&](Region& region) { shift_along_axis(region, values, values, shift); })
+        .reads_local(values)
+        .writes(values)
+        .set_interior_task_count(0);
+    EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("needs each patch to span axis 1"));
+  }
+}
+
+TEST(Conditioning, DiffusionNeedsTheVolumeWeightInItsCoefficients) {
+  const auto solve_diffusion = [](const std::vector<int>& axes, const PointFunction& get_coefficient) {
+    TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 8, .boundaries = kAllWalls});
+    const Field solution =
+        mesh.add_field(get_noise, {.volume_weight = [](const Point& center, const Point&) { return center[0]; }});
+    const Field factor = mesh.add_field(get_coefficient);
+    mesh.simulation.add_elliptic_solve(
+        "solve", {.solution = solution, .source = factor, .a = factor, .b = {factor}, .axes = axes});
+    return mesh.get_error_message();
+  };
+  const auto get_one = [](const Point&) { return 1.0; };
+  EXPECT_THAT(solve_diffusion({}, get_one), testing::HasSubstr("volume_weight varies along axis 0"));
+  EXPECT_THAT(solve_diffusion({0}, get_one), testing::HasSubstr("volume_weight varies along axis 0"));
+  EXPECT_EQ(solve_diffusion({1}, get_one), "");
+  EXPECT_EQ(solve_diffusion({}, [](const Point& point) { return point[0]; }), "");
+}
+
+}  // namespace
+}  // namespace nudge::mesh
