@@ -43,6 +43,12 @@ find_package(OpenMP REQUIRED COMPONENTS CXX)
 add_executable(rule_breaking_application tests/rule_breaking_application.cpp)
 target_link_libraries(rule_breaking_application PRIVATE nudge OpenMP::OpenMP_CXX)
 
+add_executable(spawning_application tests/spawning_application.cpp)
+target_link_libraries(spawning_application PRIVATE nudge)
+
+add_executable(enum_application tests/enum_application.c)
+target_link_libraries(enum_application PRIVATE nudge)
+
 add_executable(client_reader tests/client_reader.cpp)
 target_link_libraries(client_reader PRIVATE nudge::nudge)
 

@@ -46,7 +46,7 @@ def write_stored_run(version: str, directory: Path) -> None:
 
 
 @pytest.mark.parametrize("location", SAVED_STEPS)
-@pytest.mark.parametrize("version", ["0.1"])
+@pytest.mark.parametrize("version", ["0.1", "format-2"])
 def test_stored_run_is_read_whole(version: str, location: str, tmp_path: Path) -> None:
     with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:
         tar_file.extractall(tmp_path)

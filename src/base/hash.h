@@ -43,7 +43,7 @@ struct Hash128 {
 using Token = Hash128;
 inline constexpr Token kTotalToken{0x6e75646765746f6bULL, 0x9e3779b97f4a7c15ULL};
 
-/// XXH3-128.
+/// XXH3-128. It XORs `seed` into an input of 16 bytes, so nearby seeds with nearby inputs collide.
 [[nodiscard]] Hash128 hash_bytes(ConstBytes bytes, std::uint64_t seed = 0);
 /// 32 hexadecimal digits.
 [[nodiscard]] std::string format_hex(const Hash128& hash);

@@ -13,6 +13,13 @@ Token compute_initial_token(std::uint64_t index, std::uint64_t count) {
   return token -= get_prefix_sum(index);
 }
 
+Token compute_continued_token(const Token& token, const Hash128& record_hash, const Hash128& step_digest) {
+  constexpr std::uint64_t kInverseTotal = 0xf1de83e19937733dULL;
+  static_assert(kInverseTotal * kTotalToken.low == 1);
+  // Over a step, record_hash.low sums to step_digest.low, and token.low * kInverseTotal to 1.
+  return {token.high + record_hash.low - token.low * kInverseTotal * step_digest.low, token.low};
+}
+
 Hash128 compute_patch_hash(const PatchRecord& record) {
   const Hash128 descriptor_hash = hash_bytes(record.descriptor.get_bytes());
   absl::InlinedVector<std::uint64_t, 32> words{record.patch.value, descriptor_hash.high, descriptor_hash.low,

@@ -52,6 +52,9 @@ struct PatchRecord {
 
 /// The tokens of the `count` initial patches sum to kTotalToken. Only that of the last one depends on `count`.
 [[nodiscard]] Token compute_initial_token(std::uint64_t index, std::uint64_t count);
+/// The token with which a record enters a run that continues its step. Stored tokens may be zero or cancel each other,
+/// so this adds a pseudorandom term to the high word. The terms of all records sum to 0, and the low word is unchanged.
+[[nodiscard]] Token compute_continued_token(const Token& token, const Hash128& record_hash, const Hash128& step_digest);
 
 /// Hashes the patch id, descriptor, block sizes and chunk hashes. A step's digest is the sum over its patches.
 [[nodiscard]] Hash128 compute_patch_hash(const PatchRecord& record);

@@ -1,14 +1,14 @@
 // The functions of nudge/nudge.h that forward to a method of nudge/core.h.
 #include "c_api/handles.h"
 
-using nudge::Lifetime;
+using nudge::c_api::convert_enum;
 using nudge::c_api::from_handle;
 using nudge::c_api::to_handle;
 using nudge::c_api::to_input;
 using nudge::c_api::to_output;
 
 void nudge_add_task(nudge_builder* builder, uint32_t kernel, uint64_t argument, nudge_task_kind kind) {
-  from_handle(builder).add_task(kernel, argument, static_cast<nudge::TaskKind>(kind));
+  from_handle(builder).add_task(kernel, argument, convert_enum(kind));
 }
 void nudge_declare_read(nudge_builder* builder, uint32_t block, uint64_t offset, uint64_t size_bytes) {
   from_handle(builder).reads(block, {offset, size_bytes});
@@ -32,7 +32,7 @@ void nudge_declare_await(nudge_builder* builder, uint64_t step, uint64_t round) 
   from_handle(builder).awaits({{step}, round});
 }
 void nudge_declare_contribution(nudge_builder* builder, uint64_t round, nudge_operator op, nudge_lifetime lifetime) {
-  from_handle(builder).contributes(round, static_cast<nudge::ReductionOperator>(op), static_cast<Lifetime>(lifetime));
+  from_handle(builder).contributes(round, convert_enum(op), convert_enum(lifetime));
 }
 void nudge_allocate_scratch(nudge_builder* builder, uint32_t block, uint64_t size_bytes) {
   from_handle(builder).allocate_scratch(block, size_bytes);
@@ -45,7 +45,7 @@ nudge_output nudge_write_block(nudge_task* task, uint32_t block, uint64_t offset
   return to_output(from_handle(task).write_block(block, {offset, size_bytes}));
 }
 nudge_output nudge_resize_block(nudge_task* task, uint32_t block, uint64_t size_bytes, nudge_lifetime lifetime) {
-  return to_output(from_handle(task).resize_block(block, size_bytes, static_cast<Lifetime>(lifetime)));
+  return to_output(from_handle(task).resize_block(block, size_bytes, convert_enum(lifetime)));
 }
 nudge_input nudge_receive_message(const nudge_task* task, uint64_t source_id, uint64_t tag) {
   return to_input(from_handle(task).receive({source_id}, tag));
@@ -71,11 +71,11 @@ nudge_output nudge_write_patch_block(nudge_patch* patch, uint32_t block, uint64_
 }
 nudge_output nudge_resize_patch_block(nudge_patch* patch, uint32_t block, uint64_t size_bytes,
                                       nudge_lifetime lifetime) {
-  return to_output(from_handle(patch).resize_block(block, size_bytes, static_cast<Lifetime>(lifetime)));
+  return to_output(from_handle(patch).resize_block(block, size_bytes, convert_enum(lifetime)));
 }
 void nudge_move_patch_block(nudge_patch* patch, uint32_t block, nudge_lifetime lifetime, nudge_patch* source,
                             uint32_t source_block) {
-  from_handle(patch).move_block(block, static_cast<Lifetime>(lifetime), from_handle(source), source_block);
+  from_handle(patch).move_block(block, convert_enum(lifetime), from_handle(source), source_block);
 }
 
 nudge_patch* nudge_get_patch(nudge_outcome* outcome) { return to_handle(from_handle(outcome).get_patch()); }

@@ -1,6 +1,9 @@
 // Conversions between the types of nudge/nudge.h and those of nudge/core.h.
 #pragma once
 
+#include <cstring>
+
+#include "base/check.h"
 #include "nudge/core.h"
 #include "nudge/nudge.h"
 
@@ -11,6 +14,26 @@ static_assert(static_cast<ReductionOperator>(NUDGE_MIN) == ReductionOperator::kM
 static_assert(static_cast<ReductionOperator>(NUDGE_MAX) == ReductionOperator::kMax);
 static_assert(static_cast<TaskKind>(NUDGE_COMMUNICATION) == TaskKind::kCommunication);
 static_assert(NUDGE_WHOLE_BLOCK == ByteRange{}.size);
+
+/// C and Fortran can pass any integer, which C++ must not load as an enumeration. Throws Error unless it is valid.
+template <typename Target, typename Source>
+Target convert_checked_enum(const Source& source, int max_value, const char* type_name) {
+  int value = 0;
+  static_assert(sizeof(source) == sizeof(value));
+  std::memcpy(&value, &source, sizeof(value));
+  if (value < 0 || value > max_value)
+    throw_error("{} is not a {}, whose values are 0 to {}", value, type_name, max_value);
+  return static_cast<Target>(value);
+}
+inline Lifetime convert_enum(const nudge_lifetime& lifetime) {
+  return convert_checked_enum<Lifetime>(lifetime, NUDGE_LIFETIME_STEP, "nudge_lifetime");
+}
+inline ReductionOperator convert_enum(const nudge_operator& op) {
+  return convert_checked_enum<ReductionOperator>(op, NUDGE_MAX, "nudge_operator");
+}
+inline TaskKind convert_enum(const nudge_task_kind& kind) {
+  return convert_checked_enum<TaskKind>(kind, NUDGE_COMMUNICATION, "nudge_task_kind");
+}
 
 inline nudge_builder* to_handle(StageBuilder& builder) { return reinterpret_cast<nudge_builder*>(&builder); }
 inline nudge_task* to_handle(TaskContext& task) { return reinterpret_cast<nudge_task*>(&task); }

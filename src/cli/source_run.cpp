@@ -15,7 +15,7 @@ void check_initial_patch_count(const Application& application, const RecordSumma
   const std::uint64_t patch_count = application.get_initial_patch_count();
   const std::uint64_t index = find_initial_index(application, record.patch);
   const bool is_last = index + 1 >= patch_count;
-  if (record.token != compute_initial_token(index, is_last ? index + 2 : index + 1)) return;
+  if (record.token.low != compute_initial_token(index, is_last ? index + 2 : index + 1).low) return;
   throw_error("--from cannot change the number of initial patches: this input has {}, and the source has {}",
               patch_count, is_last ? "more" : "fewer");
 }
@@ -83,7 +83,11 @@ std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
 
 std::vector<RecordSummary> SourceRun::list_share(std::optional<PatchRange> share) {
   if (stored_.is_one_node()) share = kAllPatches;
-  return share ? list_summaries(list_range(*share)) : std::vector<RecordSummary>();
+  if (!share) return {};
+  std::vector<RecordSummary> records = list_summaries(list_range(*share));
+  for (RecordSummary& record : records)
+    record.token = compute_continued_token(record.token, record.hash, commit_.digest);
+  return records;
 }
 
 std::vector<RecordSummary> SourceRun::list_all_records() {
@@ -104,8 +108,9 @@ PatchRecord SourceRun::read_record(PatchId patch) const {
 
 PatchState SourceRun::convert_record(const PatchRecord& record) const {
   PatchState former(record);
+  former.set_token(compute_continued_token(record.token, record.hash, commit_.digest));
   if (!continuation_.convert_patch) return former;
-  PatchState patch(record.patch, record.token);
+  PatchState patch(record.patch, former.get_token());
   try {
     const ApplicationCall call{"convert_patch", patch};
     const CallScope call_scope(call);

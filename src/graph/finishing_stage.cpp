@@ -1,12 +1,24 @@
 #include "graph/finishing_stage.h"
 
 #include <array>
+#include <set>
+
+#include "base/step_summary.h"
 
 namespace nudge {
 namespace {
 
 /// Far above any solver's need. It turns a finish_stage that never ends the step into an error.
 constexpr std::uint32_t kMaxStageCount = 1'000'000;
+
+/// Siblings with one id would get one token, so the runtime would take the second for a repetition of the first.
+std::optional<PatchId> find_repeated_id(std::span<const PatchState> siblings) {
+  std::set<PatchId> ids;
+  for (const PatchState& sibling : siblings) {
+    if (!ids.insert(sibling.get_id()).second) return sibling.get_id();
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -28,14 +40,16 @@ std::optional<StepEnd> FinishingStage::take_step_end() {
   if (!has_successor && !execution_.has_merge_target_)
     throw_error("retire needs a spawned patch or a sends_to_merge_target message");
   if (!has_successor) return step_end;
+  if (const std::optional<PatchId> id = find_repeated_id(step_end.spawned))
+    throw Error(describe_duplicate_id({*id, stage_.step + 1}));
 
   // Spawned patches get pseudorandom tokens, and the first successor gets the remainder.
   Token remainder = execution_.output_token_;
   PatchState& first = step_end.continues ? execution_.state_ : step_end.spawned.front();
   for (PatchState& child : step_end.spawned) {
     if (&child == &first) continue;
-    const std::array words{child.get_id().value, stage_.patch.value};
-    child.set_token(hash_bytes(as_bytes(std::span(words)), stage_.step.value));
+    const std::array words{child.get_id().value, stage_.patch.value, stage_.step.value};
+    child.set_token(hash_bytes(as_bytes(std::span(words))));
     child.discard_step_blocks();
     remainder -= child.get_token();
   }

@@ -210,11 +210,13 @@ Hash128 PatchExecution::hash_task_effects(TaskIndex task, const TaskOutputs& out
   std::uint64_t seed = 0;
   for (const StageGraph::Access& access : graph_.get_accesses()) {
     if (access.task == task && access.mode != AccessMode::kRead) {
-      hash += hash_bytes(state_.read_block(access.block), ++seed);
+      hash += hash_bytes(state_.read_block(access.block), mix_bits(++seed));
     }
   }
-  for (const PatchMessage& message : outputs.messages) hash += hash_bytes(message.payload.get_bytes(), ++seed);
-  for (const Contribution& part : outputs.contributions) hash += hash_bytes(as_bytes(std::span(part.values)), ++seed);
+  for (const PatchMessage& message : outputs.messages)
+    hash += hash_bytes(message.payload.get_bytes(), mix_bits(++seed));
+  for (const Contribution& part : outputs.contributions)
+    hash += hash_bytes(as_bytes(std::span(part.values)), mix_bits(++seed));
   return hash;
 }
 

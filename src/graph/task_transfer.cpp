@@ -114,9 +114,11 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
 Hash128 TaskEffects::compute_hash() const {
   Hash128 hash;
   std::uint64_t seed = 0;
-  for (const BlockEffect& block : blocks) hash += hash_bytes(block.data.get_bytes(), ++seed);
-  for (const PatchMessage& message : outputs.messages) hash += hash_bytes(message.payload.get_bytes(), ++seed);
-  for (const Contribution& part : outputs.contributions) hash += hash_bytes(as_bytes(std::span(part.values)), ++seed);
+  for (const BlockEffect& block : blocks) hash += hash_bytes(block.data.get_bytes(), mix_bits(++seed));
+  for (const PatchMessage& message : outputs.messages)
+    hash += hash_bytes(message.payload.get_bytes(), mix_bits(++seed));
+  for (const Contribution& part : outputs.contributions)
+    hash += hash_bytes(as_bytes(std::span(part.values)), mix_bits(++seed));
   return hash;
 }
 
