@@ -11,8 +11,10 @@ namespace nudge::mesh {
 namespace {
 
 /// Replaces value i of a periodic line by the cubic interpolant at i + `distance`. The weights are the same for all
-/// values and add up to 1, so the line's sum is conserved.
-void shift_periodic_line(double* line, std::ptrdiff_t stride, int cell_count, double distance) {
+/// values and add up to 1, so the line's sum is conserved, unless `is_clamped` limits each result to the range of the
+/// two nearest values.
+void shift_periodic_line(double* line, std::ptrdiff_t stride, int cell_count, double distance,
+                         bool is_clamped = false) {
   const double t = distance - std::floor(distance);
   const int first = static_cast<int>(std::fmod(std::floor(distance), cell_count)) + 2 * cell_count - 1;
   const std::array weights{-t * (t - 1) * (t - 2) / 6, (t + 1) * (t - 1) * (t - 2) / 2, -(t + 1) * t * (t - 2) / 2,
@@ -24,7 +26,9 @@ void shift_periodic_line(double* line, std::ptrdiff_t stride, int cell_count, do
     if (++index == cell_count) index = 0;
   }
   for (int i = 0; i < cell_count; ++i) {
-    line[i * stride] = std::inner_product(weights.begin(), weights.end(), values.begin() + i, 0.0);
+    const double value = std::inner_product(weights.begin(), weights.end(), values.begin() + i, 0.0);
+    const auto [min_value, max_value] = std::minmax(values[i + 1], values[i + 2]);
+    line[i * stride] = is_clamped ? std::clamp(value, min_value, max_value) : value;
   }
 }
 
@@ -85,7 +89,8 @@ void apply_transform(const Topology& topology, const Connection& connection, con
       const double distance = compute_distance_in_cells(twist, crossing.geometry, point);
       for (int component = 0; component < spec.component_count; ++component) {
         double* line = crossing.values.get_address(start, component);
-        shift_periodic_line(line, stride, cell_count, crossing.is_upper ? distance : -distance);
+        shift_periodic_line(line, stride, cell_count, crossing.is_upper ? distance : -distance,
+                            spec.clamps_twist_shift);
         if (spec.face_axis == twist.axis) line[cell_count * stride] = line[0];
       }
     });

@@ -42,7 +42,8 @@ class PatchConverter {
   PatchConverter(std::shared_ptr<const Program> program, const Configuration& former, const Configuration& current)
       : program_(std::move(program)),
         former_fields_(find_stored_indices(former, "amr.field.")),
-        former_scalars_(find_stored_indices(former, "amr.scalar.")) {
+        former_scalars_(find_stored_indices(former, "amr.scalar.")),
+        reductions_(*program_, former) {
     for (const Field field : program_->persistent_fields) {
       const std::string& name = program_->fields[field.index].name;
       if (!former_fields_.contains(name)) {
@@ -80,6 +81,7 @@ class PatchConverter {
       const auto match = former_scalars_.find(program_->scalars[index].name);
       if (match != former_scalars_.end()) stage.descriptor.scalars[index] = stored.scalars.at(match->second);
     }
+    reductions_.convert_descriptor(stored, stage.descriptor);
     stage.descriptor.store_to(patch);
   }
 
@@ -107,6 +109,7 @@ class PatchConverter {
   std::shared_ptr<const Program> program_;
   StoredIndices former_fields_;
   StoredIndices former_scalars_;
+  InheritedReductions reductions_;
   std::vector<Field> new_fields_;
 };
 

@@ -73,6 +73,7 @@ class RetryBackupOperation final : public Operation {
         copy_block(outcome.get_patch(), current, backups_[slot], Lifetime::kStep);
       }
     }
+    back_up_open_contributions(stage.program, outcome.get_patch(), restores_);
     if (restores_) ++stage.get_cursor().attempt;
     return index + 1;
   }

@@ -70,7 +70,10 @@ void Descriptor::set_links(std::span<const Link> links) {
 
 void Descriptor::reset_step_state() {
   header.cursor = {};
-  std::fill_n(reduction_rounds.begin(), header.reduction_count, 0);
+  for (ReductionRound& round : std::span(reduction_rounds).first(header.reduction_count)) {
+    round.latest = 0;
+    round.unplanned_regrids >>= ReductionRound::kBitsPerStep;
+  }
 }
 
 }  // namespace nudge::mesh

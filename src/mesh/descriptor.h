@@ -26,7 +26,9 @@ struct Cursor {
   std::uint8_t has_regrid_plan = 0;
   std::uint32_t branch_count = 0;    ///< With `operation`, identifies one execution of it on all patches.
   std::uint32_t exchange_count = 0;  ///< Halo exchanges completed or abandoned. A whole subcycle counts as one.
-  std::uint32_t substep = 0;
+  std::uint16_t substep = 0;
+  std::uint8_t is_predicting = 0;        ///< 1 while a substep runs without its flux corrections. See subcycle.cpp.
+  std::uint8_t has_source_schedule = 0;  ///< Only in a patch that --from has converted. See inherited_reductions.h.
   std::uint32_t attempt = 0;
   std::array<std::uint32_t, kMaxLoopDepth> iterations{};  ///< By loop depth - 1.
 
@@ -39,6 +41,20 @@ struct Cursor {
     return {static_cast<Refinement>(iterations[0]), iterations[1] | std::uint64_t{iterations[2]} << 32U};
   }
 };
+
+/// Selects the result that an await of one reduction gives.
+struct ReductionRound {
+  static constexpr int kBitsPerStep = 4;
+
+  /// The regrids for which the lagged result that is awaited `step_offset` steps from now has no allowance.
+  [[nodiscard]] int count_unplanned_regrids(int step_offset = 0) const {
+    return static_cast<int>(unplanned_regrids >> kBitsPerStep * step_offset) % (1 << kBitsPerStep);
+  }
+
+  std::uint64_t latest : 48;             ///< 1 + the round of this step's latest contribution, or 0.
+  std::uint64_t unplanned_regrids : 16;  ///< One count per step, from this one on. See inherited_reductions.h.
+};
+static_assert(sizeof(ReductionRound) == 8 && ReductionRound::kBitsPerStep * kMaxReductionLag <= 16);
 
 struct DescriptorHeader {
   std::uint32_t version = kDescriptorVersion;
@@ -67,8 +83,7 @@ class Descriptor {
 
   DescriptorHeader header;
   std::array<double, kMaxScalarCount> scalars;
-  /// By reduction: 1 + the round of this step's latest contribution, or 0.
-  std::array<std::uint64_t, kMaxReductionCount> reduction_rounds;
+  std::array<ReductionRound, kMaxReductionCount> reduction_rounds;
   /// What an operation of several stages builds them from. It is empty again when the operation ends.
   std::vector<std::uint64_t> operation_state;
 

@@ -82,12 +82,11 @@ void SimulationBase::add_flux_correction(Field state, const std::vector<Field>& 
 }
 
 void append_flux_correction(Program& program, std::unique_ptr<FluxCorrection> correction) {
-  if (program.open_scope.is_in_subcycle) {
-    // It needs the finer neighbors' second substep, whose ghost values need all kernels of this one.
-    program.substep_epilogue.push_back(std::move(correction));
-  } else {
-    program.append_operation(std::move(correction));
+  if (program.prediction_start) {
+    program.append_operation(std::move(program.prediction_start));
+    program.open_scope.first_correction = program.count_operations();
   }
+  program.append_operation(std::move(correction));
 }
 
 std::vector<FieldSpec> create_flux_specs(const Program& program, Field state) {

@@ -43,7 +43,7 @@ class FluxCorrection : public Operation {
   TaskType apply_task_ = 0;
 };
 
-/// Appends `correction`. Inside a subcycle it follows the substep's last kernel.
+/// Appends `correction`. Inside a subcycle, the first one starts the prediction that subcycle.cpp describes.
 void append_flux_correction(Program& program, std::unique_ptr<FluxCorrection> correction);
 
 }  // namespace nudge::mesh

@@ -46,9 +46,12 @@ FaceFlags find_known_faces(const Topology& topology, const FieldSpec& field, con
   return is_known;
 }
 
-/// Fills `box` of the message for a finer neighbor.
-void pack_coarse_values(const FieldSpec& field, const FaceFlags& is_known, const InputView& source,
+/// Fills `box` of the message for the finer neighbor at `link`. get_send_depth must cover what this reads.
+void pack_coarse_values(const PatchStage& stage, const FieldSpec& field, const Link& link, const InputView& source,
                         const OutputView& message, const Box& box) {
+  const Topology& topology = stage.program.topology;
+  const PatchLocation& location = stage.get_location();
+  const FaceFlags is_known = find_known_faces(topology, field, location, link, topology.find_transform(location, link));
   Box owned = box;
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     owned.lower[axis] = std::max(box.lower[axis], 0);
@@ -58,15 +61,18 @@ void pack_coarse_values(const FieldSpec& field, const FaceFlags& is_known, const
   copy_values(field, source, message, owned);
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     if (box.lower[axis] < 0 && !is_known[axis][0]) {
-      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, -1));
+      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, -1),
+                        topology.touches_wall(location, axis, false));
     }
     if (box.upper[axis] > owned.upper[axis] && !is_known[axis][1]) {
-      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, owned.upper[axis]));
+      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, owned.upper[axis]),
+                        topology.touches_wall(location, axis, true));
     }
   }
 }
 
 /// Fills the ghost cells under coarser neighbors. `padded` has all other values but those beyond walls.
+/// For a face field it also overwrites the faces that those neighbors share with finer patches.
 void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<const ReceivedHalo> halos,
                     const OutputView& padded) {
   const Topology& topology = stage.program.topology;
@@ -88,10 +94,13 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
       prolong_values(field, {halo.get_view(), {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
     });
   };
-  if (!field.prolongs_from_ghosts) return prolong_into(padded);
-  for_each_halo([&](const ReceivedHalo& halo, const auto& shift, const Box& ghosts) {
-    prolong_constant(field, halo.get_view(), shift(padded), ghosts);
-  });
+  // The ghost box of a face field includes own faces, which the prolongation of another halo reads.
+  if (!field.prolongs_from_ghosts && !field.face_axis) return prolong_into(padded);
+  if (field.prolongs_from_ghosts) {
+    for_each_halo([&](const ReceivedHalo& halo, const auto& shift, const Box& ghosts) {
+      prolong_constant(field, halo.get_view(), shift(padded), ghosts);
+    });
+  }
   thread_local std::vector<double> buffer;
   const OutputView results = make_scratch_view(buffer, field, field.grow_box(field.owned_box, field.exchange_width));
   prolong_into(results);
@@ -125,6 +134,20 @@ Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& 
 Box get_sent_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   const Box box = shift_box(get_ghost_box(topology, field, link), get_origin_in_neighbor(topology, link));
   return link.is_coarser() && !box.is_empty() ? get_prolongation_stencil(field, box) : box;
+}
+
+int get_send_depth(const Topology& topology, const FieldSpec& field) {
+  if (field.halo_width == 0) return 0;
+  int depth = field.exchange_width;
+  if (topology.get_options().max_level > 0) {
+    // Restriction reads two layers per ghost layer, which also covers the centered stencils of prolongation.
+    depth = std::max(2 * field.exchange_width, kQuadraticCellCount);
+    // find_known_faces makes the sender extrapolate along the normal only at a transform.
+    if (field.prolongation == Prolongation::kLimited && topology.has_transforms()) {
+      depth = std::max(depth, kSmoothnessCellCount);
+    }
+  }
+  return depth + (field.face_axis ? 1 : 0);
 }
 
 std::vector<InputView>& get_source_list() {
@@ -175,10 +198,7 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
       const Box& box = boxes[index];
       if (box.is_empty()) continue;
       if (link.is_finer()) {
-        pack_coarse_values(spec,
-                           find_known_faces(program.topology, spec, stage_.get_location(), link,
-                                            program.topology.find_transform(stage_.get_location(), link)),
-                           sources[index], make_view(values, box), box);
+        pack_coarse_values(stage_, spec, link, sources[index], make_view(values, box), box);
       } else if (link.is_coarser()) {
         restrict_values(spec, sources[index], make_view(values, box), box);
       } else {
@@ -243,28 +263,35 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayL
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
   const std::span<const ReceivedHalo> halos = list_received_halos(task);
+  thread_local std::vector<PaddedField> wall_fields;
+  wall_fields.clear();
   for (std::size_t field_index = 0; field_index < all_fields_.size(); ++field_index) {
     const FieldSpec& field = specs_[all_fields_[field_index].index];
     const InputView current = view_field(field, task.read_block(get_current_block(all_fields_[field_index])));
     const OutputView padded = acquire_padded_array(field, layout, std::span(views).first(field_index));
     thread_local std::vector<ReceivedHalo> coarse_halos;
     coarse_halos.clear();
-    for (const ReceivedHalo& halo : halos) {
-      if (halo.slot != field_index) continue;
-      if (halo.link->is_coarser()) {
-        coarse_halos.push_back(halo);
-        continue;
+    std::ranges::copy_if(halos, std::back_inserter(coarse_halos),
+                         [&](const ReceivedHalo& halo) { return halo.slot == field_index && halo.link->is_coarser(); });
+    const auto copy_unprolonged_values = [&] {
+      for (const ReceivedHalo& halo : halos) {
+        if (halo.slot != field_index || halo.link->is_coarser()) continue;
+        copy_values(field, halo.get_view(), padded, halo.box);
+        if (field.repeats_last_ghost && halo.link->is_finer()) repeat_last_ghost(field, *halo.link, halo.box, padded);
       }
-      copy_values(field, halo.get_view(), padded, halo.box);
-      if (field.repeats_last_ghost && halo.link->is_finer()) repeat_last_ghost(field, *halo.link, halo.box, padded);
+      // After the halos, so that the patch keeps its own values on the faces that it shares.
+      copy_values(field, current, padded, field.owned_box);
+    };
+    copy_unprolonged_values();
+    if (!coarse_halos.empty()) {
+      prolong_ghosts(stage_, field, coarse_halos, padded);
+      if (field.face_axis) copy_unprolonged_values();
     }
-    // After the halos, so that the patch keeps its own values on the faces that it shares.
-    copy_values(field, current, padded, field.owned_box);
-    if (!coarse_halos.empty()) prolong_ghosts(stage_, field, coarse_halos, padded);
     if (program.topology.has_transforms()) transform_ghosts(stage_, all_fields_[field_index], field, padded);
-    if (field.wall) fill_walls(stage_, task, all_fields_[field_index], padded);
+    if (field.wall) wall_fields.push_back({all_fields_[field_index], padded});
     views[field_index] = make_input_view(padded);
   }
+  fill_walls(stage_, task, wall_fields);
   return std::span(views).first(all_fields_.size());
 }
 

@@ -15,6 +15,8 @@ namespace nudge::mesh {
 [[nodiscard]] Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link);
 /// What the owner receives over `link`, at the coarser resolution, with index 0 at the sender's lower corner.
 [[nodiscard]] Box get_sent_box(const Topology& topology, const FieldSpec& field, const Link& link);
+/// Sending the halos of `field` reads only cells within this many layers of the sender's faces.
+[[nodiscard]] int get_send_depth(const Topology& topology, const FieldSpec& field);
 
 /// By index into a patch's links.
 using LinkSet = std::bitset<kMaxLinkCount>;

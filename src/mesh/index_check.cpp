@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "mesh/padded_array.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -127,26 +129,38 @@ std::string AccessRule::describe_violation(const Index& index, int component) co
                      describe_cause(*this, index));
 }
 
+InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<double[]>& storage) {
+  const double* first = view.get_address(box.lower);
+  const double* end = view.get_address({box.upper[0], box.upper[1] - 1, box.upper[2] - 1}, view.component_count - 1);
+  const std::ptrdiff_t margin =
+      (detail::kMaxConstantOffset + 1) * (1 + view.strides[1] + view.strides[2]) + kCacheLineValueCount;
+  storage = std::make_unique_for_overwrite<double[]>(end - first + 2 * margin);
+  double* copy = align_down(storage.get() + margin) + get_cache_line_offset(first);
+  std::copy(first, end, copy);
+  view.origin = copy + (view.origin - first);
+  return view;
+}
+
 void SpeculationControl::run_kernel(const std::function<void(bool is_speculative)>& function) {
   using detail::loop_state;
   const auto take_violations = [] { return std::exchange(loop_state.violations, {}) != detail::LoopFlags{}; };
   take_violations();
-  if (state_ == State::kSpeculative) {
-    thread_local std::vector<double> discarded_row(detail::kMaxPatchCells + 1);
-    detail::discarded_row = discarded_row.data();
-    try {
-      function(true);
-      if (!take_violations()) return;
-    } catch (const std::bad_alloc&) {
-      throw;
-    } catch (const std::exception&) {
-      // An invalid read may be the cause, and the exact checks name it. Any other error recurs.
+  thread_local std::vector<double> discarded_row(detail::kMaxPatchCells + 1);
+  detail::discarded_row = discarded_row.data();
+  try {
+    function(true);
+    if (!take_violations()) {
+      State expected = State::kUntested;
+      if (state_ == expected) state_.compare_exchange_strong(expected, State::kPassed);
+      return;
     }
-    state_ = State::kExact;
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (const std::exception&) {
+    // An invalid read may be the cause, and the exact checks name it. Any other error recurs.
   }
+  state_ = State::kFailed;
   function(false);
-  State expected = State::kUntested;
-  state_.compare_exchange_strong(expected, take_violations() ? State::kExact : State::kSpeculative);
 }
 
 [[gnu::flatten]] bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept {

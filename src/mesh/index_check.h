@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "mesh/transfer.h"
@@ -25,15 +26,21 @@ struct AccessRule {
   bool is_interior_task = false;
 };
 
-/// Decides whether the loops of one kernel may be speculative. That changes no result. See mesh_index_limits.h.
+/// Copies `box` of `view` to `storage`, with the same strides and alignment, and with margins that contain every read
+/// of a speculative loop.
+[[nodiscard]] InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<double[]>& storage);
+
+/// Runs the speculative loops of one kernel, and its exact loops if those fail. See mesh_index_limits.h. The two copies
+/// of a loop may round differently, as with a vector exp, so the choice depends on nothing but the task's inputs.
 class SpeculationControl {
  public:
-  /// Calls `function` a second time if a speculative call has failed. It must then discard the first one's effects.
+  /// Calls `function` a second time if the speculative call has failed. It must then discard the first one's effects.
   void run_kernel(const std::function<void(bool is_speculative)>& function);
+  /// True if a speculative call needs its inputs from copy_with_margins, because an offset may be invalid.
+  [[nodiscard]] bool needs_margins() const { return state_ != State::kPassed; }
 
  private:
-  /// The first call is exact, so that an offset which is always wrong never reads memory.
-  enum class State : std::uint8_t { kUntested, kSpeculative, kExact };
+  enum class State : std::uint8_t { kUntested, kPassed, kFailed };
 
   std::atomic<State> state_ = State::kUntested;
 };

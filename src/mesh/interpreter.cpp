@@ -70,10 +70,13 @@ void SimulationBase::finish_stage(StageOutcome& outcome) const {
   count_halo_exchanges(stage);
   do {
     const Operation& operation = stage.get_operation();
-    const int next_operation = operation.finish_stage(stage, outcome);
+    close_awaited_results(stage, outcome.get_patch());
+    int next_operation = operation.finish_stage(stage, outcome);
     if (next_operation == kNoOperation) return;
-    // An operation of several stages follows itself.
-    if (next_operation != operation.index) {
+    if (stage.get_cursor().is_predicting != 0) {
+      // No field is dead yet, because the predicted operations run again.
+      while (stage.program.operations[next_operation]->is_skipped_in_prediction) ++next_operation;
+    } else if (next_operation != operation.index) {  // An operation of several stages follows itself.
       for (const Field field : operation.dead_fields)
         outcome.get_patch().resize_block(get_current_block(field), 0, Lifetime::kStep);
     }

@@ -10,8 +10,6 @@
 namespace nudge::mesh {
 namespace {
 
-/// Prolongation reads this many coarse cells at a patch's edge.
-constexpr int kProlongationDepth = 3;
 constexpr int kMaxInteriorTaskCount = 1'000'000;
 
 class FunctionKernel final : public KernelOperation {
@@ -29,13 +27,8 @@ class FunctionKernel final : public KernelOperation {
 
 /// The depth of the boundary task's cells: all those from which any halo is computed.
 int compute_boundary_width(const Program& program) {
-  const bool has_levels = program.topology.get_options().max_level > 0;
   int width = 0;
-  for (const FieldSpec& field : program.fields) {
-    if (field.halo_width == 0) continue;
-    const int depth = has_levels ? std::max(2 * field.halo_width, kProlongationDepth) : field.halo_width;
-    width = std::max(width, depth + (field.face_axis ? 1 : 0));
-  }
+  for (const FieldSpec& field : program.fields) width = std::max(width, get_send_depth(program.topology, field));
   return width;
 }
 
@@ -160,6 +153,8 @@ void KernelOperation::split_patch(const Program& program) {
 
 /// The agreement on a regrid runs beside the step's first compute kernel.
 const Operation* KernelOperation::find_overlapped_agreement(const PatchStage& stage) const {
+  // A coarser neighbor would join the agreement only after it has the fluxes of this patch's next substep.
+  if (scope.first_correction != kNoOperation) return nullptr;
   const Operation& agreement = *stage.program.operations[stage.program.agreement_operation];
   return task_kind == TaskKind::kCompute && agreement.has_tasks(stage) ? &agreement : nullptr;
 }
@@ -235,6 +230,7 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     reset_contributions(stage, contributions);
     TaskRegion region(stage, *this, task, shape, padded_views, outputs, contributions);
     region.set_speculative(is_speculative);
+    if (is_speculative && speculation_.needs_margins()) region.enable_input_margins();
     update_region(stage, task, region);
     if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   };
@@ -242,11 +238,13 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
   outputs.clear();
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     outputs.push_back(task.write_block(stage.program.get_output_block(slot)));
-    if (interior_task_count == 0 && !fills_outputs()) std::memset(outputs.back().data(), 0, outputs.back().size());
   }
-  bool has_run = false;
   const auto run_from_zero = [&](bool is_speculative) {
-    if (std::exchange(has_run, true)) clear_outputs(stage, shape, outputs);
+    if (interior_task_count > 0) {
+      if (!is_speculative) clear_outputs(stage, shape, outputs);
+    } else if (!fills_outputs()) {
+      for (const MutableBytes output : outputs) std::memset(output.data(), 0, output.size());
+    }
     run_kernel(outputs, is_speculative);
   };
   // A payload changes in place, so its kernel cannot run twice.

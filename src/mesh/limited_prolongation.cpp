@@ -6,17 +6,17 @@
 namespace nudge::mesh {
 namespace {
 
-/// Data counts as smooth to the extent that this many cells lie on one parabola.
-constexpr int kSmoothnessCellCount = 6;
 /// The foot of a captured shock misses a parabola by more than this share of its slope.
 constexpr double kMaxSmoothError = 1.0 / 32;
+/// As kMaxSmoothError, for monotone data at a wall. A half sine on 16 cells has less than half of it.
+constexpr double kMaxMonotoneError = 1.0 / 8;
 
 double compute_minmod(double left, double right) {
   return std::max(std::min(left, right), 0.0) + std::min(std::max(left, right), 0.0);
 }
 
 /// `edge` is the cell at the face, and `stride` leads away from it.
-double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_count) {
+double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_count, bool is_wall) {
   if (cell_count < 4) return edge[0];
   const auto get_difference = [&](int index) { return edge[index * stride] - edge[(index + 1) * stride]; };
   const auto predict_difference = [&](int index) { return 2 * get_difference(index + 1) - get_difference(index + 2); };
@@ -25,10 +25,33 @@ double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_cou
     max_error = std::max(max_error, std::abs(get_difference(index) - predict_difference(index)));
   }
   const double difference = predict_difference(-1);
-  // Noise passes one test as often as it passes three with the cube root of the tolerance.
-  const double tolerance =
-      kMaxSmoothError * (cell_count < kSmoothnessCellCount ? kMaxSmoothError * kMaxSmoothError : 1);
-  return edge[0] + std::copysign(std::max(std::abs(difference) - max_error / tolerance, 0.0), difference);
+  const double magnitude = std::abs(difference);
+  const auto add_to_edge = [&](double change) { return edge[0] + std::copysign(std::max(change, 0.0), difference); };
+  const bool has_all_cells = cell_count >= kSmoothnessCellCount;
+  if (has_all_cells && !is_wall) return add_to_edge(magnitude - max_error / kMaxSmoothError);
+
+  // An error of up to half of `tolerance` changes nothing, so that repeated refinements do not amplify rounding errors.
+  const auto limit_change = [&](double tolerance) {
+    return std::min(magnitude, 2 * (magnitude - max_error / tolerance));
+  };
+  bool is_monotone = true;
+  for (int index = 0; index + 1 < std::min(cell_count, kSmoothnessCellCount - 1); ++index) {
+    is_monotone = is_monotone && compute_minmod(difference, get_difference(index)) != 0;
+  }
+  if (!has_all_cells) {
+    // Noise passes one test as often as it passes three with the cube root of the tolerance. The two jumps of
+    // 0, 1, 1, 0 pass it exactly.
+    constexpr double kTolerance = kMaxSmoothError * kMaxSmoothError * kMaxSmoothError;
+    if (!is_monotone) return edge[0];
+    return add_to_edge(is_wall ? limit_change(kTolerance) : magnitude - max_error / kTolerance);
+  }
+  double monotone_change = is_monotone ? limit_change(kMaxMonotoneError) : 0;
+  // A ramp that ends in a vacuum can pass the wider tolerance. A change of 2 |edge| gives 0 at the wall, and larger
+  // changes toward 0 fade out at 3 |edge|.
+  if (compute_minmod(difference, edge[0]) == 0) {
+    monotone_change = std::min(monotone_change, 2 * (3 * std::abs(edge[0]) - magnitude));
+  }
+  return add_to_edge(std::max(limit_change(kMaxSmoothError), monotone_change));
 }
 
 /// Divides the coarse cells of one field along `AxisCount` axes.
@@ -113,28 +136,23 @@ class CellDivider {
   [[nodiscard]] std::array<double, kChildCount> compute_children(const Index& cell, const Index& first_child,
                                                                  int component) const {
     const double* center = source_.get_address(cell, component);
-    double min_bound = *center;
-    double max_bound = *center;
-    const auto include_in_bounds = [&](double value) {
-      min_bound = std::min(min_bound, value);
-      max_bound = std::max(max_bound, value);
-      return value;
-    };
+    ValueRange bounds(*center);
     const auto get_side = [&](int axis, bool is_upper) {
       if (has_fine_side(cell, axis, is_upper)) {
         const double nearest =
-            include_in_bounds(average_fine_layer(first_child, component, axis, is_upper, 0, axis)[0]);
+            bounds.include_value(average_fine_layer(first_child, component, axis, is_upper, 0, axis)[0]);
         const double next = average_fine_layer(first_child, component, axis, is_upper, 1, axis)[0];
         return Side{0.5 * (nearest + next) - *center, nearest - *center};
       }
-      const double coarse_difference = include_in_bounds(center[(is_upper ? 1 : -1) * source_.strides[axis]]) - *center;
+      const double coarse_difference =
+          bounds.include_value(center[(is_upper ? 1 : -1) * source_.strides[axis]]) - *center;
       double max_rise = std::max(coarse_difference, 0.0);
       double max_fall = std::min(coarse_difference, 0.0);
       // That neighbor was extrapolated, with caution. Fine cells beyond another face show the slope too.
       for (int face = 0; face < 2 * AxisCount && is_at_edge(cell, axis, is_upper); ++face) {
         if (!has_fine_side(cell, axes_[face / 2], face % 2 == 1)) continue;
         const std::array halves = average_fine_layer(first_child, component, axes_[face / 2], face % 2 == 1, 0, axis);
-        const double fine_difference = 2 * (include_in_bounds(halves[is_upper]) - halves[!is_upper]);
+        const double fine_difference = 2 * (bounds.include_value(halves[is_upper]) - halves[!is_upper]);
         max_rise = std::max(max_rise, fine_difference);
         max_fall = std::min(max_fall, fine_difference);
       }
@@ -159,11 +177,9 @@ class CellDivider {
           (x * linear[0] + y * linear[1] + z * linear[2]) + (x * y * cross[0] + (x * z * cross[1] + y * z * cross[2]));
     }
     const auto [min_change, max_change] = std::ranges::minmax(values);
-    double scale = 1;
-    if (max_change > max_bound - *center) scale = (max_bound - *center) / max_change;
-    if (min_change < min_bound - *center) scale = std::min(scale, (min_bound - *center) / min_change);
+    const double scale = bounds.compute_scale(*center, min_change, max_change);
     // The clamp only removes the rounding error, which could otherwise make a zero density negative.
-    for (double& value : values) value = std::min(std::max(*center + scale * value, min_bound), max_bound);
+    for (double& value : values) value = bounds.clamp_value(*center + scale * value);
     return values;
   }
 
@@ -192,13 +208,13 @@ Box coarsen_box(const FieldSpec& field, Box box) {
 }
 
 void extrapolate_layer(const FieldSpec& field, const InputView& source, const OutputView& target, int axis,
-                       const Box& layer) {
+                       const Box& layer, bool is_wall) {
   const int inward = layer.lower[axis] < 0 ? 1 : -1;
   for (int component = 0; component < field.component_count; ++component) {
     layer.for_each_index([&](const Index& index) {
       *target.get_address(index, component) =
           extrapolate_value(source.get_address(shift_index(index, axis, inward), component),
-                            inward * source.strides[axis], field.owned_box.upper[axis]);
+                            inward * source.strides[axis], field.owned_box.upper[axis], is_wall);
     });
   }
 }

@@ -21,6 +21,8 @@ struct Scope {
   bool is_in_subcycle = false;
   /// The first operation of the innermost loop or subcycle.
   int repeat_start = kNoOperation;
+  /// The first flux correction of the subcycle, for that operation and those after it.
+  int first_correction = kNoOperation;
 };
 
 /// What an operation declares. Halo prefetching and the plans of reductions follow from these.
@@ -71,7 +73,8 @@ class Operation {
   int prefetch_target = kNoOperation;
   std::size_t reused_halo_count = 0;  ///< Of the last halo_fields. See halo_reuse.h.
   std::vector<Field> saved_halo_fields;
-  std::vector<Field> dead_fields;  ///< The temporary fields whose values no later operation uses.
+  std::vector<Field> dead_fields;         ///< The temporary fields whose values no later operation uses.
+  bool is_skipped_in_prediction = false;  ///< See Cursor::is_predicting.
 };
 
 /// An operation without tasks.

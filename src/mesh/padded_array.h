@@ -9,10 +9,12 @@ namespace nudge::mesh {
 
 inline constexpr int kCacheLineValueCount = 8;
 
-/// Returns the start of the cache line of `value`.
-[[nodiscard]] inline double* align_down(double* value) {
-  return value - reinterpret_cast<std::uintptr_t>(value) / sizeof(double) % kCacheLineValueCount;
+/// The number of values before `value` in its cache line.
+[[nodiscard]] inline std::size_t get_cache_line_offset(const double* value) {
+  return reinterpret_cast<std::uintptr_t>(value) / sizeof(double) % kCacheLineValueCount;
 }
+/// Returns the start of the cache line of `value`.
+[[nodiscard]] inline double* align_down(double* value) { return value - get_cache_line_offset(value); }
 
 enum class ArrayLayout : std::uint8_t {
   kAlignedRows,  ///< Each row's first cell starts a cache line.

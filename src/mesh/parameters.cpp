@@ -16,6 +16,7 @@ struct Parameters::Document {
     for (const auto& [name, node] : parent) {
       const std::string key = prefix + std::string(name.str());
       if (node.is_table()) {
+        tables.emplace(key, &node);
         add_values(*node.as_table(), key + ".");
       } else if (!values.emplace(key, &node).second) {
         throw Error(fmt::format("{}: {} is given twice", describe_location(node), key));
@@ -29,6 +30,7 @@ struct Parameters::Document {
 
   [[nodiscard]] static std::string describe_value(const toml::node& node) {
     if (node.is_floating_point()) return fmt::to_string(node.ref<double>());
+    if (node.is_table()) return "a table";
     std::ostringstream text;
     text << "the " << node.type() << ' ' << toml::toml_formatter(node, toml::format_flags::none);
     return text.str();
@@ -37,6 +39,7 @@ struct Parameters::Document {
   std::string path;
   toml::table table;
   std::map<std::string, const toml::node*> values;  ///< By dotted key.
+  std::map<std::string, const toml::node*> tables;  ///< By dotted key.
 };
 
 Parameters::Parameters(const std::filesystem::path& path) {
@@ -58,7 +61,10 @@ template <typename Value, typename Reader>
 Value Parameters::get_value(const std::string& key, Value default_value, const Reader& read_value,
                             const std::string& allowed) {
   Value value = std::move(default_value);
-  if (const auto entry = document_->values.find(key); entry != document_->values.end()) {
+  // No reader accepts a table.
+  for (const auto* nodes : {&document_->tables, &document_->values}) {
+    const auto entry = nodes->find(key);
+    if (entry == nodes->end()) continue;
     const toml::node& node = *entry->second;
     std::optional<Value> given = read_value(node);
     if (!given) {

@@ -32,6 +32,14 @@ TEST(Parameters, ReturnsAndRecordsGivenAndDefaultValues) {
   EXPECT_EQ(parameters.get_used_values(), expected);
 }
 
+TEST(Parameters, RefusesATableInPlaceOfAValue) {
+  for (const char* text : {"g = {}", "[g]", "[g.h]"}) {
+    EXPECT_THAT([&] { parse_text(text).get_number("g", 0, 0, 1); },
+                ThrowsMessage<Error>(HasSubstr("line 1: g must be a number from 0 to 1, but is a table")));
+  }
+  EXPECT_EQ(parse_text("[blob]").get_number("blob.radius", 2), 2);
+}
+
 TEST(Parameters, RefusesBadValuesWithTheKeyLineAndRange) {
   Parameters parameters = parse_text("a = 1.5\nb = nan\nc = 5000000000\nd = true\n");
   EXPECT_THAT([&] { parameters.get_number("a", 0, 0, 1); },

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "mesh/descriptor.h"
+#include "mesh/inherited_reductions.h"
 #include "mesh/program.h"
 
 namespace nudge::mesh {
@@ -30,6 +31,7 @@ class MessageChannel {
 struct PatchStage {
   PatchStage(const Program& stage_program, const StageInfo& info)
       : program(stage_program), id(info.patch), step(info.step), descriptor(info.descriptor) {
+    if (get_cursor().has_source_schedule != 0) plan_inherited_reductions(*this);
     if (is_setup_step() && get_cursor().operation == 0) {
       get_cursor().operation = static_cast<std::uint16_t>(program.agreement_operation);
     }
@@ -78,7 +80,9 @@ class StageGlobals : public Interface {
     if (!key) return spec.initial_value;
     // The source of --from may lack the reduction, or its last elements.
     const std::span<const double> values = source_->get_reduction(*key);
-    return index < std::ssize(values) ? values[index] : spec.initial_value;
+    if (index >= std::ssize(values)) return spec.initial_value;
+    return scale_for_refinements(spec, values[index],
+                                 stage_.descriptor.reduction_rounds[reduction.index].count_unplanned_regrids());
   }
 
  protected:

@@ -111,9 +111,19 @@ std::uint64_t Program::count_setup_steps() const {
   return criterion && topology.get_options().refine_initial_state ? topology.get_options().max_level : 0;
 }
 
-bool Program::is_regrid_step(Step step) const {
-  return is_adaptive() &&
-         (step.value <= count_setup_steps() || step.value % topology.get_options().regrid_interval == 0);
+RegridSchedule Program::get_regrid_schedule() const {
+  if (!is_adaptive()) return {};
+  return {static_cast<std::uint32_t>(topology.get_options().regrid_interval),
+          static_cast<std::uint32_t>(count_setup_steps())};
+}
+
+int RegridSchedule::count_regrids(Step first_step, int step_count) const {
+  int regrid_count = 0;
+  for (int offset = 0; interval > 0 && offset < step_count; ++offset) {
+    const Step step = first_step + offset;
+    if (step.value <= setup_step_count || step.value % interval == 0) ++regrid_count;
+  }
+  return regrid_count;
 }
 
 }  // namespace nudge::mesh

@@ -35,6 +35,15 @@ inline constexpr BlockId kPayloadBlock = 0;
 using TaskType = std::uint32_t;
 using TaskFunction = std::function<void(const PatchStage&, TaskContext&)>;
 
+/// The steps that end with a regrid.
+struct RegridSchedule {
+  [[nodiscard]] int count_regrids(Step first_step, int step_count) const;
+  friend bool operator==(const RegridSchedule&, const RegridSchedule&) = default;
+
+  std::uint32_t interval = 0;  ///< 0 if the mesh is not adaptive.
+  std::uint32_t setup_step_count = 0;
+};
+
 struct Program {
   Program(int dimension_count, const MeshOptions& options) : topology(dimension_count, options) {}
 
@@ -62,7 +71,8 @@ struct Program {
   [[nodiscard]] bool is_adaptive() const { return criterion && topology.get_options().max_level > 0; }
   /// The number of steps that only refine the initial state.
   [[nodiscard]] std::uint64_t count_setup_steps() const;
-  [[nodiscard]] bool is_regrid_step(Step step) const;
+  [[nodiscard]] RegridSchedule get_regrid_schedule() const;
+  [[nodiscard]] bool is_regrid_step(Step step) const { return get_regrid_schedule().count_regrids(step, 1) > 0; }
 
   Topology topology;
   std::vector<FieldSpec> fields;
@@ -78,8 +88,8 @@ struct Program {
 
   // While operations are added.
   Scope open_scope;
-  /// Appended when the open subcycle's body ends.
-  std::vector<std::unique_ptr<Operation>> substep_epilogue;
+  /// Appended before the open subcycle's first flux correction.
+  std::unique_ptr<Operation> prediction_start;
 
   // Set by compile.
   std::vector<std::pair<std::string, TaskFunction>> task_types;

@@ -132,6 +132,7 @@ class ChildCells {
       double excess = 0;
       for (int child = 0; child < count_; ++child) excess += weights_[child] * (get_value(child, component) - mean);
       for (int child = 0; child < count_; ++child) get_value(child, component) -= excess / total_weight_;
+      if (field_.prolongation == Prolongation::kLimited) restore_bounds(component);
     }
   }
 
@@ -152,6 +153,25 @@ class ChildCells {
   }
 
  private:
+  /// Scales the deviations from the weighted mean into the range of the coarse cell and its face neighbors.
+  void restore_bounds(int component) const {
+    const double mean = get_mean(component);
+    ValueRange bounds(mean);
+    for (int axis = 0; axis < field_.dimension_count; ++axis) {
+      if (!field_.is_divided(axis)) continue;
+      for (const int distance : {-1, 0, 1}) {
+        bounds.include_value(*parent_.get_address(shift_index({}, axis, distance), component));
+      }
+    }
+    ValueRange changes(0);
+    for (int child = 0; child < count_; ++child) changes.include_value(get_value(child, component) - mean);
+    const double scale = bounds.compute_scale(mean, changes.min_value, changes.max_value);
+    for (int child = 0; child < count_; ++child) {
+      double& value = get_value(child, component);
+      value = bounds.clamp_value(scale < 1 ? mean + scale * (value - mean) : value);
+    }
+  }
+
   [[nodiscard]] double get_mean(int component) const { return mean_factor_ * *parent_.get_address({}, component); }
   [[nodiscard]] double& get_value(int child, int component) const {
     return addresses_[child][component * component_stride_];
@@ -182,8 +202,8 @@ Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
       --stencil.lower[axis];
       ++stencil.upper[axis];
     } else if (field.prolongation == Prolongation::kQuadratic) {
-      stencil.lower[axis] = std::max(std::min(stencil.lower[axis] - 1, count - 3), 0);
-      stencil.upper[axis] = std::min(std::max(stencil.upper[axis] + 1, 3), count);
+      stencil.lower[axis] = std::max(std::min(stencil.lower[axis] - 1, count - kQuadraticCellCount), 0);
+      stencil.upper[axis] = std::min(std::max(stencil.upper[axis] + 1, kQuadraticCellCount), count);
     }
   }
   return stencil;

@@ -8,6 +8,9 @@
 
 namespace nudge::mesh {
 
+/// Prolongation::kQuadratic reads this many coarse cells at a patch's edge.
+inline constexpr int kQuadraticCellCount = 3;
+
 /// The source of a prolongation. Index 0 of every view is the coarse patch's lower corner.
 struct CoarsePatch {
   InputView values;  ///< Covers get_prolongation_stencil.

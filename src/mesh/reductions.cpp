@@ -15,32 +15,65 @@ void combine_elements(const ReductionSpec& spec, const double* values, double* t
   for (int index = 0; index < spec.size; ++index) totals[index] = combine_values(spec.op, totals[index], values[index]);
 }
 
-int count_regrids(const Program& program, Step first_step, int step_count) {
-  int regrid_count = 0;
-  for (int offset = 0; offset < step_count; ++offset)
-    regrid_count += program.is_regrid_step(first_step + offset) ? 1 : 0;
-  return regrid_count;
-}
-
 /// Contributes the step's last `values`, with allowance for the patch's refinements before a later step uses them.
 void submit_stored_round(const PatchStage& stage, TaskContext& task, Reduction reduction, std::span<double> values) {
   const ReductionSpec& spec = stage.program.reductions[reduction.index];
   if (spec.cell_size_exponent.value_or(0) != 0) {
     const int level_count = std::min(stage.program.topology.get_options().max_level - stage.get_location().level,
-                                     count_regrids(stage.program, stage.step, spec.lag));
-    for (double& value : values) {
-      value = combine_values(spec.op, value, std::ldexp(value, -*spec.cell_size_exponent * level_count));
-    }
+                                     stage.program.get_regrid_schedule().count_regrids(stage.step, spec.lag));
+    for (double& value : values) value = scale_for_refinements(spec, value, level_count);
   }
   task.contribute(reduction.index, values);
 }
 
-std::span<double> open_history(const ReductionSpec& spec, TaskContext& task) {
-  if (!task.read_block(*spec.history_block).empty()) return view_as<double>(task.write_block(*spec.history_block));
-  const std::size_t size_bytes = (1 + spec.contributors.size()) * spec.size * sizeof(double);
-  const auto history = view_as<double>(task.resize_block(*spec.history_block, size_bytes, Lifetime::kStep));
-  std::ranges::fill(history, get_identity(spec.op));
+struct ContributionFlags {
+  bool is_open;
+  bool was_open_before_retry;
+};
+
+/// A view of a reduction's history_block.
+class ReductionHistory {
+ public:
+  ReductionHistory(const ReductionSpec& spec, MutableBytes bytes)
+      : size_(spec.size),
+        values_(view_as<double>(bytes.first(get_flags_offset(spec)))),
+        flags_(view_as<ContributionFlags>(bytes.subspan(get_flags_offset(spec)))) {}
+
+  [[nodiscard]] static std::size_t get_size_bytes(const ReductionSpec& spec) {
+    return get_flags_offset(spec) + spec.contributors.size() * sizeof(ContributionFlags);
+  }
+  [[nodiscard]] std::span<double> get_combined_values() const { return values_.first(size_); }
+  [[nodiscard]] std::span<double> get_contribution(std::size_t index) const {
+    return values_.subspan((1 + index) * size_, size_);
+  }
+  /// By contributor.
+  [[nodiscard]] std::span<ContributionFlags> get_flags() const { return flags_; }
+  void close_contributions() const {
+    for (ContributionFlags& flags : flags_) flags.is_open = false;
+  }
+
+ private:
+  [[nodiscard]] static std::size_t get_flags_offset(const ReductionSpec& spec) {
+    return (1 + spec.contributors.size()) * spec.size * sizeof(double);
+  }
+
+  std::size_t size_;
+  std::span<double> values_;
+  std::span<ContributionFlags> flags_;
+};
+
+ReductionHistory open_history(const ReductionSpec& spec, TaskContext& task) {
+  if (!task.read_block(*spec.history_block).empty()) return {spec, task.write_block(*spec.history_block)};
+  const ReductionHistory history(
+      spec, task.resize_block(*spec.history_block, ReductionHistory::get_size_bytes(spec), Lifetime::kStep));
+  std::ranges::fill(history.get_combined_values(), get_identity(spec.op));
   return history;
+}
+
+/// Empty if the reduction needs no history, or has had no contribution in this step.
+std::optional<ReductionHistory> find_history(const ReductionSpec& spec, PatchEditor& patch) {
+  if (!spec.history_block || patch.read_block(*spec.history_block).empty()) return std::nullopt;
+  return ReductionHistory(spec, patch.write_block(*spec.history_block));
 }
 
 /// Repeats the last contribution of a loop or retry, which was not known to be the last, as the stored round.
@@ -54,7 +87,7 @@ class StoreReductionsOperation final : public Operation {
     task_type_ = program.add_task_type(name, [this](const PatchStage& stage, TaskContext& task) {
       for (const Reduction reduction : reductions_) {
         const ReductionSpec& spec = stage.program.reductions[reduction.index];
-        submit_stored_round(stage, task, reduction, open_history(spec, task).first(spec.size));
+        submit_stored_round(stage, task, reduction, open_history(spec, task).get_combined_values());
       }
       const std::size_t scalar_count = stage.program.scalars.size();
       if (scalar_count > 0) task.contribute(kScalarRound, std::span(stage.descriptor.scalars).first(scalar_count));
@@ -96,29 +129,31 @@ std::set<int> find_next_uses(const Program& program, int source, Reduction reduc
   return uses;
 }
 
-/// An await of a lagged reduction reads an earlier step, so all its contributors stay one group.
-void split_groups_at_awaits(const Program& program, Reduction reduction, std::vector<Contributor>& contributors) {
-  for (std::size_t index = 0; index < contributors.size(); ++index) contributors[index].group_start = index;
+/// Sets is_awaited of `contributors`. Returns true if one of them can follow another with no await between them.
+bool plan_awaits(const Program& program, Reduction reduction, std::vector<Contributor>& contributors) {
+  bool can_combine = false;
   for (Contributor& contributor : contributors) {
     for (const int use : find_next_uses(program, contributor.operation, reduction)) {
       if (contains_handle(program.operations[use]->accesses.awaited_reductions, reduction)) {
         contributor.is_awaited = true;
-      } else if (use > contributor.operation) {
-        std::size_t& group_start = std::ranges::find(contributors, use, &Contributor::operation)->group_start;
-        group_start = std::min(group_start, contributor.group_start);
+      } else if (use != contributor.operation) {
+        can_combine = true;
       }
     }
   }
+  return can_combine;
 }
 
 /// A timestep limit of coarse cells is too large for their children.
 void plan_lag_across_regrids(const Program& program, Reduction reduction, ReductionSpec& spec) {
-  if (spec.op == ReductionOperator::kSum || spec.cell_size_exponent || !program.is_adaptive()) return;
+  if (spec.op == ReductionOperator::kSum || spec.cell_size_exponent) return;
   spec.is_refreshed_after_regrid = true;
   const Contributor& last = spec.contributors.back();
   for (const auto& operation : program.operations) {
     if (!contains_handle(operation->accesses.awaited_reductions, reduction)) continue;
     if (last.is_stored && operation->index > last.operation) continue;
+    spec.is_refreshed_after_regrid = false;
+    if (!program.is_adaptive()) return;
     throw Error(fmt::format(
         "reduction '{}' has lag {}, so after a refinement '{}' would get the result of coarser cells; set its "
         "cell_size_exponent: 1 for a CFL timestep, 2 for a diffusive one, or 0 if it does not depend on the cell size",
@@ -157,16 +192,15 @@ void compile_reductions(Program& program) {
     const Scope& scope = program.operations[last.operation]->scope;
     last.is_stored = is_persistent && scope.loop_depth == 0 && !scope.is_in_retry;
     if (is_persistent != last.is_stored) stored_at_end.push_back(reduction);
+    // An await of a lagged reduction reads an earlier step, so all its contributions stay open.
+    bool can_combine = spec.contributors.size() > 1;
     if (spec.lag == 0) {
-      split_groups_at_awaits(program, reduction, spec.contributors);
+      can_combine = plan_awaits(program, reduction, spec.contributors);
     } else {
       plan_lag_across_regrids(program, reduction, spec);
     }
-    bool needs_history = is_persistent != last.is_stored;
-    for (std::size_t index = 0; index < spec.contributors.size(); ++index) {
-      needs_history = needs_history || spec.contributors[index].group_start < index;
-    }
-    if (needs_history) spec.history_block = program.reserve_block(fmt::format("reduction '{}'", spec.name));
+    if (can_combine || is_persistent != last.is_stored)
+      spec.history_block = program.reserve_block(fmt::format("reduction '{}'", spec.name));
   }
   if (!stored_at_end.empty() || !program.scalars.empty())
     program.add_operation<StoreReductionsOperation>(std::move(stored_at_end));
@@ -177,13 +211,15 @@ std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction r
   if (spec.lag > 0) {
     if (stage.step.value <= stage.program.count_setup_steps() + spec.lag) return std::nullopt;
     const Step lagged_step = stage.step - spec.lag;
-    const bool is_stale = spec.is_refreshed_after_regrid && count_regrids(stage.program, lagged_step, spec.lag) > 0;
+    const bool is_stale = spec.is_refreshed_after_regrid &&
+                          (stage.program.get_regrid_schedule().count_regrids(lagged_step, spec.lag) > 0 ||
+                           stage.descriptor.reduction_rounds[reduction.index].count_unplanned_regrids() > 0);
     return ReductionKey{is_stale ? stage.step : lagged_step, reduction.index};
   }
-  if (stage.descriptor.reduction_rounds[reduction.index] == 0) {
+  if (stage.descriptor.reduction_rounds[reduction.index].latest == 0) {
     throw Error(fmt::format("reduction '{}' is awaited before any kernel of this step contributed", spec.name));
   }
-  return ReductionKey{stage.step, stage.descriptor.reduction_rounds[reduction.index] - 1};
+  return ReductionKey{stage.step, std::uint64_t{stage.descriptor.reduction_rounds[reduction.index].latest} - 1};
 }
 
 void declare_awaits(const PatchStage& stage, StageBuilder& builder) {
@@ -235,14 +271,18 @@ void submit_contributions(const PatchStage& stage, TaskContext& task, std::span<
     const std::span<double> elements = values.first(spec.size);
     values = values.subspan(spec.size);
     if (spec.history_block) {
-      const std::span<double> history = open_history(spec, task);
-      const auto own_index = static_cast<std::size_t>(&contributor - spec.contributors.data());
-      std::ranges::copy(elements, &history[(1 + own_index) * spec.size]);
-      for (std::size_t index = contributor.group_start; index < own_index; ++index) {
-        if (spec.contributors[index].group_start != contributor.group_start) continue;
-        combine_elements(spec, &history[(1 + index) * spec.size], elements.data());
+      const ReductionHistory history = open_history(spec, task);
+      if (spec.lag == 0 && contains_handle(stage.get_operation().accesses.awaited_reductions, reduction)) {
+        history.close_contributions();
       }
-      std::ranges::copy(elements, history.begin());
+      const auto own_index = static_cast<std::size_t>(&contributor - spec.contributors.data());
+      std::ranges::copy(elements, history.get_contribution(own_index).begin());
+      history.get_flags()[own_index].is_open = true;
+      for (std::size_t index = 0; index < spec.contributors.size(); ++index) {
+        if (index == own_index || !history.get_flags()[index].is_open) continue;
+        combine_elements(spec, history.get_contribution(index).data(), elements.data());
+      }
+      std::ranges::copy(elements, history.get_combined_values().begin());
     }
     if (contributor.is_stored) {
       submit_stored_round(stage, task, reduction, elements);
@@ -256,8 +296,37 @@ void record_contributions(PatchStage& stage) {
   for (const Reduction reduction : stage.get_operation().accesses.contributed_reductions) {
     const Contributor& contributor = get_contributor(stage, stage.program.reductions[reduction.index]);
     if (!contributor.starts_round()) continue;
-    stage.descriptor.reduction_rounds[reduction.index] = 1 + get_round(stage, reduction, contributor);
+    stage.descriptor.reduction_rounds[reduction.index].latest = 1 + get_round(stage, reduction, contributor);
   }
+}
+
+void close_awaited_results(const PatchStage& stage, PatchEditor& patch) {
+  const Accesses& accesses = stage.get_operation().accesses;
+  for (const Reduction reduction : accesses.awaited_reductions) {
+    const ReductionSpec& spec = stage.program.reductions[reduction.index];
+    // submit_contributions closes the result for a kernel that also contributes.
+    if (spec.lag > 0 || contains_handle(accesses.contributed_reductions, reduction)) continue;
+    if (const std::optional<ReductionHistory> history = find_history(spec, patch)) history->close_contributions();
+  }
+}
+
+void back_up_open_contributions(const Program& program, PatchEditor& patch, bool restores) {
+  for (const ReductionSpec& spec : program.reductions) {
+    const std::optional<ReductionHistory> history = find_history(spec, patch);
+    if (!history) continue;
+    for (ContributionFlags& flags : history->get_flags()) {
+      if (restores) {
+        flags.is_open = flags.is_open || flags.was_open_before_retry;
+      } else {
+        flags.was_open_before_retry = flags.is_open;
+      }
+    }
+  }
+}
+
+double scale_for_refinements(const ReductionSpec& spec, double value, int level_count) {
+  const int exponent = spec.cell_size_exponent.value_or(0) * level_count;
+  return exponent == 0 ? value : combine_values(spec.op, value, std::ldexp(value, -exponent));
 }
 
 double combine_values(ReductionOperator op, double left, double right) {

@@ -10,13 +10,12 @@
 
 namespace nudge::mesh {
 
-/// A kernel that contributes to a reduction. Kernels with no await between them form a group, whose members count with
-/// their latest contribution.
+/// A kernel that contributes to a reduction. Its latest contribution stays open until the next await, and a result
+/// combines all open ones. Which those are depends on the branches taken, so the history block tracks it.
 struct Contributor {
   int operation = kNoOperation;
-  std::size_t group_start = 0;  ///< The first contributor of its group.
-  bool is_awaited = false;      ///< An await can follow before the next contribution.
-  bool is_stored = false;       ///< It is the step's last contribution, so its round is the reduction's index.
+  bool is_awaited = false;  ///< An await can follow before the next contribution.
+  bool is_stored = false;   ///< It is the step's last contribution, so its round is the reduction's index.
 
   [[nodiscard]] bool starts_round() const { return is_awaited || is_stored; }
 };
@@ -27,7 +26,7 @@ struct ReductionSpec : ReductionOptions {
 
   // Set by compile_reductions.
   std::vector<Contributor> contributors;
-  /// The patch's latest combined values, then those of each contributor. Only if a later task needs them.
+  /// The patch's latest combined values, those of each contributor, and their flags. Only if a later task needs them.
   std::optional<BlockId> history_block;
   /// The `lag` steps after a regrid await their own result.
   bool is_refreshed_after_regrid = false;
@@ -52,7 +51,13 @@ void declare_contributions(const PatchStage& stage, StageBuilder& builder);
 void submit_contributions(const PatchStage& stage, TaskContext& task, std::span<double> values);
 /// Makes the submitted rounds those that awaits gives.
 void record_contributions(PatchStage& stage);
+/// Makes the next contribution to each awaited reduction start a new result.
+void close_awaited_results(const PatchStage& stage, PatchEditor& patch);
+/// Saves which contributions are open before a retry. With `restores`, opens them again for its next attempt.
+void back_up_open_contributions(const Program& program, PatchEditor& patch, bool restores);
 
+/// The stricter of the limit `value` and its equivalent after `level_count` refinements. See cell_size_exponent.
+[[nodiscard]] double scale_for_refinements(const ReductionSpec& spec, double value, int level_count);
 /// Treats NaN and signed zeros as the core's reductions do.
 [[nodiscard]] double combine_values(ReductionOperator op, double left, double right);
 

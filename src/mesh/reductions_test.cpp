@@ -102,6 +102,47 @@ TEST_F(Reductions, KeepsTheContributionBeforeALoopThatNeverRuns) {
   EXPECT_THAT(list_results(2), testing::ElementsAre(7, 7));
 }
 
+bool is_before_iteration_2(Control& control) { return control.get_iteration() < 2; }
+
+TEST_F(Reductions, CombinesTheEndOfALoopBodyWithTheNextIteration) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{});
+  simulation.add_while(is_before_iteration_2, [&] {
+    add_contributor(sum, 8);
+    add_reader(sum);
+    add_contributor(sum, 2);
+  });
+  EXPECT_THAT(list_results(), testing::ElementsAre(2 * (2 + 1008)));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(2 * 1002));
+}
+
+TEST_F(Reductions, AnAwaitInALoopEndsTheResultFromBeforeIt) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{});
+  add_contributor(sum, 4);
+  simulation.add_while([](Control& control) { return control.get_step() == Step{2} && is_before_iteration_2(control); },
+                       [&] {
+                         add_reader(sum);
+                         add_contributor(sum, 2);
+                       });
+  add_contributor(sum, 8);
+  add_reader(sum);
+  EXPECT_THAT(list_results(2), testing::ElementsAre(0, 2 * (4 + 8), 2 * 2, 2 * (1002 + 8)));
+}
+
+TEST_F(Reductions, LagIncludesAKernelThatTheLastIterationSkips) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{}, {.lag = 1});
+  add_reader(sum);
+  const Scalar has_run = simulation.add_scalar("has_run");
+  simulation.add_while(is_before_iteration_2, [&] {
+    add_contributor(sum, 8);
+    simulation.add_while([=](Control& control) { return control.get_scalar(has_run) == 0; },
+                         [&] {
+                           add_contributor(sum, 2);
+                           simulation.add_control([=](Control& control) { control.set_scalar(has_run, 1); });
+                         });
+  });
+  EXPECT_THAT(list_results(2), testing::ElementsAre(0, 2 * (2 + 1008)));
+}
+
 TEST_F(Reductions, LaggedMinimumIsRefreshedAfterARegrid) {
   const Reduction dt = simulation.add_reduction("dt", Min{}, {.lag = 2});
   refine_in_step_3();

@@ -103,11 +103,16 @@ const FieldSpec& PatchRegion::check_field(const std::vector<Field>& declared, co
 }
 
 InputView TaskRegion::read(Field field) const {
-  for (std::size_t index = 0; index < padded_views_.size(); ++index) {
-    if (get_operation().accesses.halo_fields[index] == field) return attach_checks(padded_views_[index], field);
-  }
-  const FieldSpec& spec = check_field(get_operation().accesses.read_fields, "reads", field);
-  return attach_checks(view_field(spec, task_.read_block(get_current_block(field))), field);
+  const std::size_t slot = find_handle(get_operation().accesses.halo_fields, field);
+  const bool is_padded = slot < padded_views_.size();
+  const FieldSpec& spec = is_padded ? get_stage().program.fields[field.index]
+                                    : check_field(get_operation().accesses.read_fields, "reads", field);
+  const InputView view = is_padded ? padded_views_[slot] : view_field(spec, task_.read_block(get_current_block(field)));
+  if (input_copies_.empty()) return attach_checks(view, field);
+  InputCopy& copy = input_copies_[field.index];
+  if (!copy.storage)
+    copy.view = copy_with_margins(view, is_padded ? spec.get_padded_box() : spec.owned_box, copy.storage);
+  return attach_checks(copy.view, field);
 }
 
 OutputView TaskRegion::write(Field field) {

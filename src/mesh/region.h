@@ -1,6 +1,7 @@
 // The Region objects that user code receives.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -87,8 +88,16 @@ class TaskRegion final : public PatchRegion {
   [[nodiscard]] ConstBytes read_payload() const override;
   [[nodiscard]] MutableBytes write_payload(ByteRange range) override;
   MutableBytes create_payload(std::uint64_t size_bytes) override;
+  /// Makes read return the results of copy_with_margins.
+  void enable_input_margins() { input_copies_.resize(get_stage().program.fields.size()); }
 
  private:
+  struct InputCopy {
+    std::unique_ptr<double[]> storage;
+    InputView view;
+  };
+
+  mutable std::vector<InputCopy> input_copies_;  ///< By field index. Empty without enable_input_margins.
   TaskContext& task_;
   std::span<const InputView> padded_views_;
   std::span<const MutableBytes> outputs_;

@@ -121,6 +121,7 @@ class RefineOperation final : public ApplyPlanOperation {
       spec.corner_ghosts = spec.repeats_last_ghost = false;
       spec.wall = {};
       spec = create_field_spec(program.topology, spec.name, static_cast<const FieldOptions&>(spec));
+      spec.clamps_twist_shift = true;
     }
     send_task_ = program.add_task_type("send_regrid_halos", [this](const PatchStage& stage, TaskContext& task) {
       get_exchange(stage).send_current_halos(task);
@@ -190,7 +191,7 @@ class RefineOperation final : public ApplyPlanOperation {
           const Box layer = get_layer(spec.owned_box, axis, is_upper ? spec.owned_box.upper[axis] : -1);
           // The wall function is the condition of a stencil, which a field without a halo does not have.
           if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) {
-            extrapolate_layer(spec, views[slot], padded, axis, layer);
+            extrapolate_layer(spec, views[slot], padded, axis, layer, true);
           } else {
             copy_values(spec, views[slot], padded, layer);
           }

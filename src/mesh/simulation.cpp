@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "mesh/descriptor.h"
+#include "mesh/inherited_reductions.h"
 #include "mesh/program.h"
 #include "nudge/mesh.h"
 
@@ -138,6 +139,7 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
   for (std::size_t index = 0; index < program.reductions.size(); ++index) {
     configuration[fmt::format("amr.reduction.{}.name", index)] = program.reductions[index].name;
   }
+  add_regrid_allowances(program, configuration);
   return configuration;
 }
 

@@ -1,7 +1,12 @@
 // add_subcycle: each level takes two substeps for one of the next coarser level.
+//
+// A flux correction needs the second substep of the finer neighbors, whose ghost values need the end of this substep.
+// So a patch with finer neighbors first predicts that end: it skips the corrections, and runs those later kernels on
+// which the ghost values depend. It then undoes them, and returns to the first correction.
 #include <algorithm>
 
 #include "mesh/halo.h"
+#include "mesh/kernel_operation.h"
 
 namespace nudge::mesh {
 namespace {
@@ -27,11 +32,12 @@ class MidpointOperation final : public Operation {
     for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
       backups_.push_back(program.reserve_block(fmt::format("substep backup {}", slot)));
     }
+    if (scope.first_correction != kNoOperation) plan_prediction(program);
     task_type_ = program.add_task_type(name, std::bind_front(&MidpointOperation::send_halos, this));
   }
 
   [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
-    return !fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
+    return scope.first_correction == kNoOperation ? has_receivers(stage) : stage.get_cursor().is_predicting != 0;
   }
 
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
@@ -44,13 +50,66 @@ class MidpointOperation final : public Operation {
 
   /// Saves the values at the start of the substep.
   void save_fields(const PatchStage& stage, PatchEditor& patch) const {
-    if (!has_tasks(stage)) return;
+    if (!has_receivers(stage)) return;
     for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
       copy_block(patch, get_current_block(fields_[slot]), backups_[slot], Lifetime::kStep);
     }
   }
 
+  void begin_prediction(PatchStage& stage, PatchEditor& patch) const {
+    if (!has_receivers(stage)) return;
+    stage.get_cursor().is_predicting = 1;
+    for (const PredictedBlock& block : predicted_blocks_)
+      copy_block(patch, block.current, block.backup, Lifetime::kStep);
+  }
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    if (std::exchange(stage.get_cursor().is_predicting, 0) == 0) return index + 1;
+    for (const PredictedBlock& block : predicted_blocks_) {
+      copy_block(outcome.get_patch(), block.backup, block.current, block.lifetime);
+    }
+    return scope.first_correction;
+  }
+
  private:
+  /// A block that the prediction changes.
+  struct PredictedBlock {
+    BlockId current;
+    BlockId backup;
+    Lifetime lifetime;
+  };
+
+  [[nodiscard]] bool has_receivers(const PatchStage& stage) const {
+    return !fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
+  }
+
+  /// Selects the kernels after the first correction on which fields_ depend, and reserves backups of their outputs.
+  void plan_prediction(Program& program) {
+    const auto add_block = [&](BlockId block, Lifetime lifetime) {
+      if (std::ranges::count(predicted_blocks_, block, &PredictedBlock::current) > 0) return;
+      const BlockId backup = program.reserve_block(fmt::format("prediction backup {}", predicted_blocks_.size()));
+      predicted_blocks_.push_back({block, backup, lifetime});
+    };
+    std::vector<Field> needed_fields = fields_;
+    bool needs_payload = false;
+    const auto is_needed = [&](Field field) { return contains_handle(needed_fields, field); };
+    for (int operation_index = index - 1; operation_index >= scope.first_correction; --operation_index) {
+      Operation& operation = *program.operations[operation_index];
+      const Accesses& used = operation.accesses;
+      const auto* kernel = dynamic_cast<const KernelOperation*>(&operation);
+      const bool writes_payload = kernel != nullptr && !kernel->payload_windows.empty();
+      const bool has_needed_output =
+          std::ranges::any_of(used.written_fields, is_needed) || (writes_payload && needs_payload);
+      operation.is_skipped_in_prediction = kernel == nullptr || !has_needed_output;
+      if (operation.is_skipped_in_prediction) continue;
+      for (const Field field : used.read_fields) add_handle(needed_fields, field);
+      for (const Field field : used.written_fields)
+        add_block(get_current_block(field), program.fields[field.index].lifetime);
+      needs_payload = needs_payload || used.reads_payload || writes_payload;
+      if (writes_payload) add_block(kPayloadBlock, Lifetime::kPersistent);
+    }
+  }
+
   [[nodiscard]] HaloExchange get_exchange(const PatchStage& stage) const {
     const MessageChannel channel(scope.repeat_start + 1, stage.get_cursor().exchange_count,
                                  stage.get_substep_time(true));
@@ -71,6 +130,7 @@ class MidpointOperation final : public Operation {
 
   std::vector<Field> fields_;
   std::vector<BlockId> backups_;
+  std::vector<PredictedBlock> predicted_blocks_;
   TaskType task_type_ = 0;
 };
 
@@ -97,11 +157,11 @@ void SimulationBase::add_subcycle(const Body& body) {
   auto midpoint = std::make_unique<MidpointOperation>();
   program_->add_operation<ActionOperation>("begin_substep",
                                            std::bind_front(&MidpointOperation::save_fields, midpoint.get()));
+  program_->prediction_start = std::make_unique<ActionOperation>(
+      "begin_prediction", std::bind_front(&MidpointOperation::begin_prediction, midpoint.get()));
   body();
+  program_->prediction_start.reset();
   program_->append_operation(std::move(midpoint));
-  for (auto& operation : std::exchange(program_->substep_epilogue, {})) {
-    program_->append_operation(std::move(operation));
-  }
   program_->add_operation<EndSubstepOperation>();
   program_->open_scope = outer_scope;
 }

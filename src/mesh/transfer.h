@@ -24,6 +24,8 @@ struct FieldSpec : FieldOptions {
   std::array<BoundaryKernel, 3> boundary_kernels;  ///< By axis.
   std::vector<Field> boundary_inputs;
   std::optional<BlockId> halo_block;  ///< The received halos in the order of the links. See halo_reuse.h.
+  /// Keeps a shifted ghost value between the two nearest values, because it becomes a bound of the limiter.
+  bool clamps_twist_shift = false;
 
   /// True if a coarse value has two fine ones along `axis`.
   [[nodiscard]] bool is_divided(int axis) const { return level_shifts[axis] != 0 && face_axis != axis; }

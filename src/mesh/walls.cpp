@@ -1,5 +1,7 @@
 #include "mesh/walls.h"
 
+#include "mesh/index_check.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -26,20 +28,21 @@ const Operation& get_boundary_operation() {
 
 class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
  public:
-  PatchWall(const PatchStage& stage, const TaskContext& task, Field field, int axis, bool is_upper,
-            const OutputView& padded)
+  PatchWall(const PatchStage& stage, const TaskContext& task, std::span<const PaddedField> fields,
+            const PaddedField& padded, int axis, bool is_upper)
       : StageGlobals(stage, get_boundary_operation(), &task),
         task_(task),
-        field_(field),
-        spec_(stage.program.fields[field.index]),
+        fields_(fields),
+        field_(padded.field),
+        spec_(stage.program.fields[field_.index]),
         axis_(axis),
         is_upper_(is_upper),
-        padded_(padded),
+        padded_(padded.values),
         geometry_(stage.get_geometry()),
         ghosts_(get_wall_ghost_box(stage, spec_, axis, is_upper)),
         index_sum_((is_upper ? 2 * geometry_.patch_shape[axis] : 0) - (spec_.face_axis == axis ? 0 : 1)) {}
 
-  void fill_ghosts() {
+  void apply_wall_function() {
     ghosts_.for_each_index([&](const Index& index) {
       WallGhost ghost{axis_, is_upper_, 0, get_coordinates(spec_, geometry_, index), geometry_.cell_size};
       const Index mirror = get_mirror_index(index);
@@ -48,6 +51,14 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
         *padded_.get_address(index, ghost.component) = spec_.wall(ghost);
       }
     });
+  }
+
+  void run_boundary_kernel() {
+    // The corners mirror the ghost cells of earlier axes, which their kernels have changed.
+    const auto is_set = [](const BoundaryKernel& kernel) { return kernel != nullptr; };
+    if (spec_.corner_ghosts && std::ranges::any_of(std::span(spec_.boundary_kernels).first(axis_), is_set)) {
+      apply_wall_function();
+    }
     if (spec_.boundary_kernels[axis_]) spec_.boundary_kernels[axis_](*this);
   }
 
@@ -58,13 +69,19 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
     return shift_index(ghost, axis_, index_sum_ - 2 * ghost[axis_]);
   }
   [[nodiscard]] InputView read(Field field) const override {
-    if (field == field_) return make_input_view(padded_);
     const FieldSpec& input = get_stage().program.fields.at(field.index);
-    if (!contains_handle(spec_.boundary_inputs, field)) {
+    if (field != field_ && !contains_handle(spec_.boundary_inputs, field)) {
       throw Error(fmt::format("undeclared access: field '{}' is not among the inputs of the boundary kernel of '{}'",
                               input.name, spec_.name));
     }
-    return view_field(input, task_.read_block(get_current_block(field)));
+    const auto padded = std::ranges::find(fields_, field, &PaddedField::field);
+    const bool has_ghosts = padded != fields_.end();
+    InputView view =
+        has_ghosts ? make_input_view(padded->values) : view_field(input, task_.read_block(get_current_block(field)));
+    thread_local constinit std::array<AccessRule, kMaxFieldCount> rules;
+    rules[field.index] = {.field = &input, .has_ghosts = has_ghosts};
+    view.limits = rules[field.index].get_limits();
+    return view;
   }
   [[nodiscard]] OutputView write_ghosts() override {
     OutputView view = padded_;
@@ -74,6 +91,7 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
 
  private:
   const TaskContext& task_;
+  std::span<const PaddedField> fields_;
   Field field_;
   const FieldSpec& spec_;
   int axis_;
@@ -99,14 +117,20 @@ void SimulationBase::set_boundary_kernel(Field field, int axis, const std::vecto
   for (const Field input : inputs) add_handle(spec.boundary_inputs, input);
 }
 
-void fill_walls(const PatchStage& stage, const TaskContext& task, Field field, const OutputView& padded) {
+void fill_walls(const PatchStage& stage, const TaskContext& task, std::span<PaddedField> fields) {
   const Topology& topology = stage.program.topology;
-  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
-    for (const bool is_upper : {false, true}) {
-      if (!topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
-      PatchWall(stage, task, field, axis, is_upper, padded).fill_ghosts();
+  const auto for_each_wall = [&](const PaddedField& padded, void (PatchWall::*function)()) {
+    for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+      for (const bool is_upper : {false, true}) {
+        if (!topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
+        std::invoke(function, PatchWall(stage, task, fields, padded, axis, is_upper));
+      }
     }
-  }
+  };
+  std::ranges::sort(fields, {}, [](const PaddedField& padded) { return padded.field.index; });
+  // A boundary kernel may read the ghost cells of any wall, which until now hold the values of another task.
+  for (const PaddedField& padded : fields) for_each_wall(padded, &PatchWall::apply_wall_function);
+  for (const PaddedField& padded : fields) for_each_wall(padded, &PatchWall::run_boundary_kernel);
 }
 
 }  // namespace nudge::mesh

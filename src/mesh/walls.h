@@ -5,7 +5,13 @@
 
 namespace nudge::mesh {
 
-/// `padded` has all other values of `field`. `task` must have declared reads of the field's boundary_inputs.
-void fill_walls(const PatchStage& stage, const TaskContext& task, Field field, const OutputView& padded);
+struct PaddedField {
+  Field field;
+  OutputView values;
+};
+
+/// `fields` have all other values. Applies all wall functions, and then the boundary kernels by field index and axis.
+/// `task` must have declared reads of their boundary_inputs. Sorts `fields`.
+void fill_walls(const PatchStage& stage, const TaskContext& task, std::span<PaddedField> fields);
 
 }  // namespace nudge::mesh

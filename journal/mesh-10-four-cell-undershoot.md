@@ -1,0 +1,15 @@
+# Four cells passed for a parabola
+
+**Found by.** A model tester of the mesh library.
+
+**Symptom.** Refining 0, 1, 1, 0 at a wall gave -0.375.
+
+**Cause.** Four cells allow one smoothness test, which two jumps pass exactly.
+
+**Fix.** They must also be strictly monotone. At walls, errors below half the tolerance are ignored. Doing that at patch
+corners too raised the asymmetry of the 3D advection test to 1.26e-13, above its limit, so corners keep their formula.
+
+**Cost and limits.** A smooth extremum within such a patch gets no extrapolated slope.
+
+**Test.** `LimitedProlongation.KeepsItsBoundsWithFourCellsAtAWall`. Seen to fail when linked with the library of
+48feb99.

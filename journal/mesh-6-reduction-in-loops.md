@@ -1,0 +1,16 @@
+# A reduction dropped contributions in loops
+
+**Found by.** A model tester of the mesh library.
+
+**Symptom.** A timestep limit at the end of a loop body was ignored.
+
+**Cause.** Groups of contributors were static, although they depend on the branches taken. Lagged reductions also
+skipped contributors with a higher index.
+
+**Fix.** The history block has a flag per contributor, which an await clears. A rejected attempt reopens what was open
+before its retry, as `StoresTheAcceptedAttemptOfARetry` requires.
+
+**Cost and limits.** A contribution from before a loop no longer counts after an await in that loop.
+
+**Test.** `Reductions.CombinesTheEndOfALoopBodyWithTheNextIteration` and the two after it. Seen to fail when linked with
+the library of 48feb99.

@@ -1,0 +1,91 @@
+// A lagged timestep stays valid when a continued run regrids on another schedule.
+#include <gtest/gtest.h>
+
+#include "mesh/testing/profiles.h"
+#include "reference/reference.h"
+
+namespace nudge::mesh {
+namespace {
+
+struct RunSegment {
+  std::uint64_t final_step;
+  int regrid_interval;  ///< 0 for a program without a criterion.
+  ReductionOptions options;
+};
+
+/// Each regrid refines all patches. Scalar 0 is the lagged smallest cell size over the current one.
+SimulationBase create_courant_simulation(const RunSegment& segment) {
+  SimulationBase simulation(2, {.root_patches = {1, 1},
+                                .patch_cells = 2,
+                                .max_level = 3,
+                                .regrid_interval = std::max(segment.regrid_interval, 1)});
+  simulation.set_initializer([](Region&) {});
+  if (segment.regrid_interval > 0) simulation.set_refinement_criterion(create_half_space_criterion(0, 1));
+  const Reduction lagged = simulation.add_reduction("lagged", Min{}, segment.options);
+  const Reduction current = simulation.add_reduction("current", Min{});
+  const Scalar ratio = simulation.add_scalar("courant_number");
+  for (const Reduction reduction : {lagged, current}) {
+    simulation
+        .add_kernel("limit", [=](Region& region) { region.contribute(reduction, region.get_geometry().cell_size[0]); })
+        .contributes(reduction);
+  }
+  const auto set_ratio = [=](Control& control) {
+    control.set_scalar(ratio, control.get_reduction(lagged) / control.get_reduction(current));
+  };
+  simulation.add_control(set_ratio).awaits(lagged).awaits(current);
+  return simulation;
+}
+
+/// Continues each segment from the one before it. Returns the Courant numbers of the last.
+std::vector<double> list_courant_numbers(const std::vector<RunSegment>& segments) {
+  Step step;
+  std::map<std::string, std::string> configuration;
+  std::vector<PatchRecord> records;
+  std::vector<ReductionResult> reductions;
+  std::vector<double> courant_numbers;
+  const auto save_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& step_records) {
+    step = commit.step;
+    records = step_records;
+    std::ranges::copy(commit.reductions, std::back_inserter(reductions));
+    courant_numbers.push_back(Descriptor(records[0].descriptor.get_bytes()).scalars[0]);
+  };
+  for (const RunSegment& segment : segments) {
+    const SimulationBase simulation = create_courant_simulation(segment);
+    ReferenceStart start{step, {}, reductions};
+    for (const PatchRecord& record : records) {
+      PatchState former(record);
+      simulation.plan_continuation(configuration)
+          .convert_patch(former, start.patches.emplace_back(record.patch, record.token));
+    }
+    courant_numbers.clear();
+    run_reference(
+        simulation,
+        {.final_step = {segment.final_step}, .needs_records = [](Step) { return true; }, .on_step = save_step},
+        std::move(start));
+    configuration = simulation.get_configuration();
+  }
+  return courant_numbers;
+}
+
+TEST(InheritedReductions, AreRefreshedAfterARegridOfTheSource) {
+  for (const int interval : {0, 4, 10}) {
+    for (const int lag : {1, 3}) {
+      EXPECT_EQ(list_courant_numbers({{4, 4, {.lag = lag}}, {7, interval, {.lag = lag}}}), std::vector(3, 1.0))
+          << interval << ", " << lag;
+    }
+  }
+}
+
+TEST(InheritedReductions, AreRefreshedAfterTwoContinuations) {
+  EXPECT_EQ(list_courant_numbers({{4, 4, {.lag = 3}}, {5, 10, {.lag = 3}}, {8, 10, {.lag = 3}}}), std::vector(3, 1.0));
+}
+
+TEST(InheritedReductions, AreScaledForTheRegridsThatTheSourceDidNotPlan) {
+  const ReductionOptions options{.lag = 3, .cell_size_exponent = 1};
+  EXPECT_EQ(list_courant_numbers({{4, 10, options}, {9, 1, options}}), std::vector(5, 1.0));
+  EXPECT_EQ(list_courant_numbers({{4, 0, options}, {9, 1, options}}), std::vector(5, 1.0));
+  EXPECT_EQ(list_courant_numbers({{4, 4, {.lag = 1, .cell_size_exponent = 1}}, {9, 4, options}}), std::vector(5, 1.0));
+}
+
+}  // namespace
+}  // namespace nudge::mesh
