@@ -35,13 +35,16 @@ std::string describe_incomplete_archive(const std::filesystem::path& archive_dir
 
 }  // namespace
 
+std::string describe_unwritable_archive(const std::filesystem::path& archive_directory) {
+  if (archive_directory.empty()) return {};
+  const std::error_code error = probe_archive_directory(archive_directory);
+  return error ? fmt::format("cannot write to the directory {}: {}", archive_directory.string(), error.message()) : "";
+}
+
 void prepare_archive_directory(const std::filesystem::path& archive_directory,
                                const std::filesystem::path& data_directory) {
-  if (archive_directory.empty()) return;
-  const std::error_code error = probe_archive_directory(archive_directory);
-  if (!error) return;
-  const std::string message =
-      fmt::format("cannot write to the directory {}: {}", archive_directory.string(), error.message());
+  const std::string message = describe_unwritable_archive(archive_directory);
+  if (message.empty()) return;
   std::error_code ignored_error;
   const bool has_run = std::filesystem::exists(archive_directory / kArchiveIdentityName, ignored_error) ||
                        find_stored_identity({data_directory});

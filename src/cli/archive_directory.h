@@ -9,6 +9,9 @@ namespace nudge {
 
 // Each function ignores an empty `archive_directory`.
 
+/// Creates it, and returns why it is not writable, or an empty string. Throws Error if its file system does not answer.
+[[nodiscard]] std::string describe_unwritable_archive(const std::filesystem::path& archive_directory);
+
 /// Creates it. Throws Error if its file system does not answer, or if a new run cannot write it. An existing run, in
 /// `data_directory` or in the archive, starts with a warning and archives its steps when it can.
 void prepare_archive_directory(const std::filesystem::path& archive_directory,

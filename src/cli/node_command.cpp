@@ -15,6 +15,7 @@
 #include "cli/setting_options.h"
 #include "cli/slurm.h"
 #include "cli/source_options.h"
+#include "cli/start_survey.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
@@ -46,6 +47,13 @@ constexpr std::size_t kMaxQueryCount = 8;
 constexpr Duration kExitShutdownTimeout = 5s;
 /// The next incarnation must not use the directory while they may still run, so after this the node exits instead.
 constexpr Duration kRestartShutdownTimeout = 60s;
+
+/// What the incarnations of a process start from.
+struct NodeStart {
+  StartSources sources;
+  ScaleClaim scale_claim;
+  bool is_scale_assumed = false;  ///< Neither the node's options nor its directories determine it.
+};
 
 void bind_options(CLI::App& command, NodeConfig& config) {
   add_run_options(command, config.run);
@@ -96,11 +104,10 @@ bool inherit_options(ClientConnection& connection, const std::vector<Address>& a
   return false;
 }
 
-/// With --scale and --nodes the options are complete. Otherwise those of the nodes that are already running apply.
+/// For a node without --scale or without --nodes: the options of the nodes that are already running apply.
 /// Returns false if a stop signal ends the wait for them.
 bool complete_options(NodeConfig& config, const std::string& secret, StopSignalLatch& signal_latch) {
   RunOptions& options = config.run;
-  if (options.workload.scale && options.node_count > 0) return true;
   std::vector<Address> peers = config.join_addresses;
   const bool is_listed =
       std::erase_if(peers, [&](const Address& address) {
@@ -128,9 +135,7 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
     options.node_count =
         std::max<std::uint32_t>(kMinNodeCount, static_cast<std::uint32_t>(config.join_addresses.size()));
   }
-  if (options.workload.scale) return true;
-  const std::optional<RunIdentity> stored = find_stored_identity({config.data_directory, options.archive_directory});
-  options.workload.scale = stored ? find_scale(*stored) : config.default_scale.value_or(options.node_count);
+  if (!options.workload.scale) options.workload.scale = config.default_scale.value_or(options.node_count);
   return true;
 }
 
@@ -160,7 +165,7 @@ std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome
   exit_immediately(static_cast<int>(outcome.exit_code));
 }
 
-HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity,
+HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity, NodeStart& start,
                             const std::string& secret, ProcessState& state,
                             const std::shared_ptr<TimelineRecorder>& timeline) {
   NodeSource source(config.run.source, workload, identity.run);
@@ -187,8 +192,12 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
     const bool needs_restart = adopt_settings({.assumed = settings, .is_resume = true}, config.run);
     workload.final_step.value = config.run.workload.step_count.value_or(workload.application->get_step_count());
     config.run.workload.step_count = workload.final_step.value;
+    start.sources.archive_read_error.clear();
     return needs_restart;
   };
+  options.control.start_sources = start.sources;
+  options.control.scale_claim = start.scale_claim;
+  if (start.is_scale_assumed) options.control.adopt_scale = [&](const ScaleClaim& claim) { start.scale_claim = claim; };
   options.origin_source = &source;
   options.control.open_origin = std::bind_front(&NodeSource::open_origin, &source);
   options.control.name = config.name;
@@ -252,6 +261,17 @@ void warn_if_cores_are_shared(const NodeConfig& config) {
              core_count);
 }
 
+/// With an --archive, only the other nodes can tell a new run from a missing mount.
+void choose_batch_scale(NodeConfig& config, const Workload& workload, const ApplicationFactory& create_application,
+                        StartSources& sources) {
+  try {
+    choose_slurm_scale(config, workload, create_application);
+  } catch (const Error& error) {
+    if (config.run.archive_directory.empty() || config.run.node_count < kMinNodeCount) throw;
+    sources.founding_error = error.what();
+  }
+}
+
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
   ProcessState state;
   NodeConfig config = arguments;
@@ -272,38 +292,46 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   endpoint_file.publish({{config.advertised_address}, config.secret_file});
   check_output_path(config.run.workload.report_path);
   initialize_settings(config.run, config.process.consumers);
-  keep_stored_settings(config.data_directory, config.run);
-  prepare_archive_directory(config.run.archive_directory, config.data_directory);
-  keep_stored_settings(config.run.archive_directory, config.run);
-  if (std::error_code error; std::filesystem::equivalent(config.run.archive_directory, config.data_directory, error)) {
-    throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
-  }
-  prepare_node_source(config, create_application);
+  const StartSurvey survey = survey_start_sources(config, create_application);
 
   WorkloadOptions& workload_options = config.run.workload;
+  const bool has_complete_options = workload_options.scale && config.run.node_count > 0;
+  if (!workload_options.scale) workload_options.scale = survey.stored_scale;
+  NodeStart start{.sources = survey.sources, .is_scale_assumed = !workload_options.scale};
   // A bad workload is reported before any wait for other nodes.
   Workload workload = load_workload(workload_options, std::max<std::uint32_t>(kMinNodeCount, config.run.node_count),
                                     create_application);
-  if (arguments.listen_address.empty()) choose_slurm_scale(config, workload, create_application);
+  if (arguments.listen_address.empty()) choose_batch_scale(config, workload, create_application, start.sources);
   const Buffer given_options = encode_shared_options(config.run);
-  if (!complete_options(config, secret, state.signal_latch)) {
+  if (!has_complete_options && !complete_options(config, secret, state.signal_latch)) {
     fmt::print(stderr, "{}: stopped by a signal before a node of --join answered\n", config.name);
     return ExitCode::kResumable;
   }
   if (encode_shared_options(config.run) != given_options) {
     workload = load_workload(workload_options, 0, create_application);
   }
-  workload_options.step_count = workload.final_step.value;
+  const std::optional<std::uint64_t> given_step_count =
+      std::exchange(workload_options.step_count, workload.final_step.value);
+  start.scale_claim = {workload.scale, start.is_scale_assumed ? ScaleSource::kDefault : ScaleSource::kOption};
 
   std::filesystem::remove(config.data_directory / kDrainedFileName);
   std::filesystem::remove(config.data_directory / kTimelineFileName);
   // Hashed once: a later incarnation still computes with what this process has loaded.
-  const NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
+  NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
+  start.sources.has_matching_archive = survey.archived_identity == identity.run;
   const auto timeline = std::make_shared<TimelineRecorder>();
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
-    outcome = run_incarnation(config, workload, identity, secret, state, timeline);
-    config.is_new_run = false;
+    outcome = run_incarnation(config, workload, identity, start, secret, state, timeline);
+    if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
+      config.is_new_run = false;
+      continue;
+    }
+    workload_options.scale = start.scale_claim.scale;
+    workload_options.step_count = given_step_count;
+    workload = load_workload(workload_options, 0, create_application);
+    workload_options.step_count = workload.final_step.value;
+    identity = build_node_identity(*workload.application, workload.scale);
   }
   // `run` archives from the directories of all its nodes at once.
   if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {

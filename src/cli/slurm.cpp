@@ -12,7 +12,6 @@
 
 #include "base/hash.h"
 #include "cli/addresses.h"
-#include "client/stored_cluster.h"
 #include "membership/join_list.h"
 #include "platform/process_tuning.h"
 
@@ -156,7 +155,6 @@ void apply_slurm_environment(NodeConfig& config) {
 void choose_slurm_scale(NodeConfig& config, const Workload& workload, const ApplicationFactory& create_application) {
   if (config.run.workload.scale || config.default_scale) return;
   config.default_scale = 1;
-  if (find_stored_identity({config.data_directory, config.run.archive_directory})) return;
   const auto describe_problem = [](const Workload& scaled) {
     const Application& application = *scaled.application;
     return std::tuple(application.get_initial_patch_count(), application.get_configuration(), scaled.final_step);

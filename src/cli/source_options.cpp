@@ -41,9 +41,10 @@ bool may_name_origin(const SourceOptions& options, const RunOrigin& origin) {
 }
 
 /// True if --from starts a new run.
-bool check_stored_origin(const std::filesystem::path& data_directory, const RunOptions& options) {
+bool check_stored_origin(const std::filesystem::path& data_directory, const std::filesystem::path& archive_directory,
+                         const RunOptions& options) {
   const std::optional<Variables> on_nodes = find_stored_variables(data_directory);
-  const std::optional<Variables> in_archive = find_stored_variables(options.archive_directory);
+  const std::optional<Variables> in_archive = find_stored_variables(archive_directory);
   if (!on_nodes && !in_archive) return !options.source.directories.empty();
   const std::optional<RunOrigin> origin = find_run_origin(on_nodes ? *on_nodes : *in_archive);
   // An archive whose manifests are all damaged has no such variable.
@@ -65,7 +66,11 @@ bool wait_for_existing_run(const NodeConfig& config) {
   const TimePoint deadline = std::chrono::steady_clock::now() + kRunSearchTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     const std::optional<StatusReply> reply = cluster.query_nodes(0);
-    if (reply && reply->status.committed_step > Step{}) return true;
+    if (reply) {
+      RunOptions peer_options;
+      decode_shared_options(reply->shared_options, peer_options);
+      if (reply->status.committed_step > Step{} || peer_options.settings.is_resume) return true;
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
   return false;
@@ -111,7 +116,7 @@ std::unique_ptr<SourceRun> open_source_run(const SourceOptions& options, Workloa
 
 void prepare_run_source(const std::filesystem::path& data_directory, RunOptions& options,
                         const ApplicationFactory& create_application) {
-  if (!check_stored_origin(data_directory, options)) return;
+  if (!check_stored_origin(data_directory, options.archive_directory, options)) return;
   const std::unique_ptr<SourceRun> source = open_source_run(options.source, options.workload, create_application);
   const std::vector<RecordSummary> records = source->list_all_records();
   // Some refusals need a patch.
@@ -121,16 +126,17 @@ void prepare_run_source(const std::filesystem::path& data_directory, RunOptions&
              describe_run_origin(source->get_origin()));
 }
 
-void prepare_node_source(NodeConfig& config, const ApplicationFactory& create_application) {
-  if (!check_stored_origin(config.data_directory, config.run)) return;
+std::optional<RunOrigin> prepare_node_source(NodeConfig& config, const std::filesystem::path& archive_directory,
+                                             const ApplicationFactory& create_application) {
+  if (!check_stored_origin(config.data_directory, archive_directory, config.run)) return std::nullopt;
   try {
     std::ignore = SourceRun(config.run.source);
   } catch (const Error&) {
     // A node with an empty disk may join with the run's command line after the source is gone.
-    if (wait_for_existing_run(config)) return;
+    if (wait_for_existing_run(config)) return std::nullopt;
     throw;
   }
-  std::ignore = open_source_run(config.run.source, config.run.workload, create_application);
+  return open_source_run(config.run.source, config.run.workload, create_application)->get_origin();
 }
 
 }  // namespace nudge

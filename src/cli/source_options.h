@@ -24,6 +24,9 @@ void check_source_is_separate(const RunOptions& options, const std::filesystem::
 // they need no source, and throw Error if that run has another origin.
 void prepare_run_source(const std::filesystem::path& data_directory, RunOptions& options,
                         const ApplicationFactory& create_application);
-void prepare_node_source(NodeConfig& config, const ApplicationFactory& create_application);
+/// Returns the origin of a new run. `archive_directory` is empty if this node cannot read it.
+[[nodiscard]] std::optional<RunOrigin> prepare_node_source(NodeConfig& config,
+                                                           const std::filesystem::path& archive_directory,
+                                                           const ApplicationFactory& create_application);
 
 }  // namespace nudge

@@ -18,6 +18,14 @@ std::optional<ArchivedRun> open_archive_or_origin(const ControlOptions& options,
 
 }  // namespace
 
+void check_archive_is_not_ahead(Step committed_step, Step archived_step) {
+  if (archived_step <= committed_step) return;
+  throw_error(
+      "the data directories end at step {}, but the --archive directory has step {}. Give a new --data-dir to resume "
+      "from there",
+      committed_step, archived_step);
+}
+
 ReplicatedState ArchiveImporter::create_first_state() {
   ReplicatedState state{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
   const std::optional<ArchivedRun> archive = open_archive_or_origin(options_, state);
@@ -25,7 +33,7 @@ ReplicatedState ArchiveImporter::create_first_state() {
   return state;
 }
 
-/// Resuming from disks that end before the archive would take back commits that clients have seen.
+/// After a read error, check_start_sources still compares the steps that the nodes have listed at their start.
 void ArchiveImporter::reconcile_with_archive(ReplicatedState& state) {
   std::optional<ArchivedRun> archive;
   try {
@@ -34,12 +42,8 @@ void ArchiveImporter::reconcile_with_archive(ReplicatedState& state) {
     platform_.process.log(LogLevel::kWarning, fmt::format("resuming without the archive: {}", error.what()));
   }
   if (!archive || archive->identity != options_.run_identity || archive->base_step <= state.committed_step) return;
-  if (state.committed_step == Step{}) return import_archive(*archive, state);
-  state.outcome = Outcome::kFailed;
-  state.outcome_reason = fmt::format(
-      "the data directories end at step {}, but the --archive directory has step {}. Give a new --data-dir to resume "
-      "from there",
-      state.committed_step, archive->base_step);
+  if (state.committed_step > Step{}) check_archive_is_not_ahead(state.committed_step, archive->base_step);
+  import_archive(*archive, state);
 }
 
 void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState& state) {

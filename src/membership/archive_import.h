@@ -7,6 +7,10 @@
 
 namespace nudge {
 
+/// Throws Error if `archived_step` exceeds `committed_step`: a start there would take back commits that clients have
+/// seen.
+void check_archive_is_not_ahead(Step committed_step, Step archived_step);
+
 class ArchiveImporter {
  public:
   /// The references must stay valid.
@@ -15,7 +19,7 @@ class ArchiveImporter {
 
   /// The state of a new run: at the archive's last step, or at step 0. Throws Error if the archive is unusable.
   [[nodiscard]] ReplicatedState create_first_state();
-  /// For a `state` from the disks. Fails the invocation if the archive has a later step.
+  /// For a `state` from the disks. Throws Error if the archive has a later step.
   void reconcile_with_archive(ReplicatedState& state);
   /// Continues the commit history of `state` from the archive or the source of --from, in the background.
   void complete_history(const ReplicatedState& state);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/pause_reason.h"
+#include "membership/start_check.h"
 #include "membership/voter_plan.h"
 
 namespace nudge {
@@ -62,6 +63,7 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
 }
 
 RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
+  if (refusal_) return {.state = RootState::kPaused, .reason = *refusal_, .is_refusal = true};
   const TimePoint now = platform_.clock.get_time();
   if (round_ && now > round_->deadline) {
     for (const NodeId id : round_->participants) {
@@ -191,7 +193,7 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
                     *run_holder_name_, options_.name));
   }
   if (platform_.clock.get_time() < notice_expiry_time_)
-    return announce_formation(fmt::format("{} is a voter of an existing run, and has not joined", notice_address_));
+    return announce_pause(fmt::format("{} is a voter of an existing run, and has not joined.", notice_address_));
   const std::size_t expected_count = options_.expected_node_count;
   // No disk held a run when the nodes started, but those behind a partition may have founded one since.
   const bool has_node_quorum =
@@ -280,7 +282,7 @@ void Bootstrapper::receive_promise(NodeId source, Promise promise) {
   try {
     finish_round(round);
   } catch (const Error& error) {
-    platform_.process.exit(ExitCode::kFailed, error.what());
+    refusal_ = error.what();
   }
 }
 
@@ -313,6 +315,7 @@ void Bootstrapper::finish_round(const Round& round) {
     state.outcome_reason.clear();
     if (previous) archive_.reconcile_with_archive(state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
+    check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));
   }
   state.position = {round.generation, kBaseTerm, kBaseIndex};
   state.lineage.add_generation(round.generation, state.committed_step);
@@ -345,6 +348,7 @@ void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, Link
 
 void Bootstrapper::cancel_round() {
   round_.reset();
+  refusal_.reset();
   refusing_addresses_.clear();
   unanswering_ids_.clear();
 }

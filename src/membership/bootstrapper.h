@@ -76,6 +76,7 @@ class Bootstrapper {
   TimePoint founding_time_;
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
+  std::optional<std::string> refusal_;  ///< Why the invocation cannot start.
   std::set<Address> refusing_addresses_;
   std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out.
   /// The last joiner that had commits. It prevents a founding even after its join request has expired.

@@ -12,6 +12,7 @@
 #include "base/commit_record.h"
 #include "collective/view.h"
 #include "consensus/stored_settings.h"
+#include "membership/start_sources.h"
 #include "membership/timeouts.h"
 #include "platform/platform.h"
 #include "transport/messenger.h"
@@ -53,6 +54,10 @@ struct ControlOptions {
   std::function<std::optional<ArchivedRun>()> open_archive;
   /// Optional. As open_archive, for the source of --from. `variables` are the run's, or empty when it is founded.
   std::function<std::optional<ArchivedRun>(const std::map<std::string, std::string>& variables)> open_origin;
+  StartSources start_sources;
+  ScaleClaim scale_claim;  ///< Of the scale in `run_identity`.
+  /// Set if this node has only assumed its scale. Called before it restarts to take on that of a peer.
+  std::function<void(const ScaleClaim&)> adopt_scale;
   Timeouts timeouts;
 };
 

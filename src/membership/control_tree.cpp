@@ -13,10 +13,15 @@ constexpr std::size_t kMaxJoinerChildCount = 24;
 constexpr std::uint64_t kSearchTickCount = 8;
 /// A node that is being added may meet another starting node first. It has this long to find the coordinator.
 constexpr std::uint64_t kMaxConflictTickCount = 4;
+/// A refused node stays for this many ticks, in which the refusal reaches its descendants.
+constexpr std::uint64_t kRefusalTickCount = 3;
+
+/// Among roots without a coordinator, the one that knows the latest state to start from is best.
+auto rank_starting_root(const Route& route) { return std::tuple(route.root_source_rank, ~route.root_seed_index); }
 
 /// Greater is better. Earlier seeds win among equals, and then lower ids, as in the overlay.
 auto rank_root(const Route& route) {
-  return std::tuple(route.root.generation, route.root.term, ~route.root_seed_index, ~route.path.front().value);
+  return std::tuple(route.root.generation, route.root.term, rank_starting_root(route), ~route.path.front().value);
 }
 
 }  // namespace
@@ -51,6 +56,7 @@ void ControlTree::handle_tick(Duration delay_margin) {
   const TimePoint now = platform_.clock.get_time();
   ++tick_count_;
   refuse_if_settings_conflict();
+  exit_if_start_is_refused();
   std::erase_if(children_, [&](const auto& child) {
     return now - child.second.arrival_time >
            options_.timeouts.get_tree_expiry_time() + delay_margin + get_joiner_margin();
@@ -204,7 +210,7 @@ void ControlTree::receive_advertisement(NodeId source, const Advertisement& adve
     }
   }
   if (advertisement.needs_reply && is_route_confirmed()) messenger_.send(source, build_advertisement(false));
-  if (!is_same_identity) refuse_if_outranked(advertisement);
+  if (!is_same_identity && !resolve_scale_conflict(advertisement)) refuse_if_outranked(advertisement);
   if (!advertisement.needs_reply && !advertisement.route.has_coordinator()) close_probe_link(source);
 }
 
@@ -223,6 +229,19 @@ void ControlTree::handle_other_history(NodeId source, const Advertisement& adver
   if (guard_.can_follow_coordinator(advertisement.route.root, advertisement.acknowledged_step)) return;
   if (is_member() && advertisement.acknowledged_step < get_acknowledged_step()) advertise_to({source});
   guard_.log_other_history(advertisement);
+}
+
+bool ControlTree::resolve_scale_conflict(const Advertisement& advertisement) {
+  const ScaleClaim own = get_scale_claim();
+  const ScaleClaim& other = advertisement.scale_claim;
+  if (other.scale == own.scale) return false;
+  const bool is_outranked = std::pair(other.source, advertisement.authority) > std::pair(own.source, get_authority());
+  if (!is_outranked || !options_.adopt_scale || get_authority() > Authority::kFounder) return other.source < own.source;
+  platform_.process.log(LogLevel::kInfo,
+                        fmt::format("restarting with the scale {} of {}", other.scale, advertisement.address));
+  options_.adopt_scale(other);
+  platform_.process.restart();
+  return true;
 }
 
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
@@ -255,6 +274,12 @@ void ControlTree::refuse_if_settings_conflict() {
                                      route_.root.name, conflict));
 }
 
+void ControlTree::exit_if_start_is_refused() {
+  if (route_.has_coordinator() || is_member()) refusal_.reset();
+  refusal_tick_count_ = refusal_ ? refusal_tick_count_ + 1 : 0;
+  if (refusal_ && refusal_tick_count_ >= kRefusalTickCount) platform_.process.exit(ExitCode::kFailed, *refusal_);
+}
+
 void ControlTree::receive_subscription(NodeId source, Subscribe subscription) {
   if (!subscription.is_member && !children_.contains(source)) {
     std::vector<NodeId> joiners;
@@ -273,7 +298,7 @@ void ControlTree::receive_subscription(NodeId source, Subscribe subscription) {
 void ControlTree::receive_route(NodeId source, const RouteUpdate& update) {
   if (!parent_ || source != parent_->id) return messenger_.send(source, Unsubscribe{});
   if (!is_usable_route(update.route, update.acknowledged_step)) return drop_parent(false);
-  if (!update.route.has_coordinator() && build_own_route().root_seed_index < update.route.root_seed_index) {
+  if (!update.route.has_coordinator() && rank_starting_root(build_own_route()) > rank_starting_root(update.route)) {
     drop_parent(false);
     return advertise_to({source});
   }
@@ -326,6 +351,7 @@ void ControlTree::set_route(Route route) {
   if (route == route_) return;
   if (route_.has_coordinator()) coordinator_loss_time_ = platform_.clock.get_time();
   route_ = std::move(route);
+  if (route_.root.is_refusal) refusal_ = route_.root.reason;
   for (const auto& [id, child] : children_) send_route(id, child);
   callbacks_.on_route_change();
 }
@@ -352,12 +378,16 @@ Advertisement ControlTree::build_advertisement(bool needs_reply) const {
           needs_reply,
           {},
           options_.invocation_identity,
-          get_acknowledged_step()};
+          get_acknowledged_step(),
+          get_scale_claim()};
 }
 
 Route ControlTree::build_own_route() const {
   Route route{announcement_, is_member() ? kUnlistedIndex : join_list_.get_own_index(), {self_}};
-  if (!is_member() && !route.has_coordinator()) route.root_settings = options_.settings_request;
+  if (!is_member() && !route.has_coordinator()) {
+    route.root_settings = options_.settings_request;
+    route.root_source_rank = options_.start_sources.rank;
+  }
   return route;
 }
 
@@ -408,7 +438,13 @@ Duration ControlTree::get_joiner_margin() const {
 Authority ControlTree::get_authority() const {
   if (is_member()) return Authority::kMember;
   if (stored_.state || state_) return Authority::kStoredRun;
+  if (options_.start_sources.has_matching_archive) return Authority::kArchivedRun;
   return is_founder() ? Authority::kFounder : Authority::kNone;
+}
+
+ScaleClaim ControlTree::get_scale_claim() const {
+  const ScaleClaim& claim = options_.scale_claim;
+  return {claim.scale, get_authority() > Authority::kFounder ? ScaleSource::kStoredRun : claim.source};
 }
 
 std::optional<NodeId> ControlTree::get_parent() const { return parent_ ? std::optional(parent_->id) : std::nullopt; }

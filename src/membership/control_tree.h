@@ -76,7 +76,10 @@ class ControlTree {
   void receive_advertisement(NodeId source, const Advertisement& advertisement);
   void handle_other_history(NodeId source, const Advertisement& advertisement);
   void refuse_if_outranked(const Advertisement& advertisement);
+  /// Returns true if the scales differ, and one of the two nodes has only assumed its own. That one restarts.
+  [[nodiscard]] bool resolve_scale_conflict(const Advertisement& advertisement);
   void refuse_if_settings_conflict();
+  void exit_if_start_is_refused();
   void receive_subscription(NodeId source, Subscribe subscription);
   void receive_route(NodeId source, const RouteUpdate& update);
   void receive_redirect(NodeId source, const Redirect& redirect);
@@ -102,6 +105,7 @@ class ControlTree {
   [[nodiscard]] std::optional<NodeId> find_unexcluded_parent() const;
   [[nodiscard]] Duration get_joiner_margin() const;
   [[nodiscard]] Authority get_authority() const;
+  [[nodiscard]] ScaleClaim get_scale_claim() const;
 
   Platform platform_;
   Messenger& messenger_;
@@ -120,6 +124,8 @@ class ControlTree {
   std::map<NodeId, TimePoint> unreachable_until_;
   std::uint64_t tick_count_ = 0;
   std::uint64_t conflict_tick_count_ = 0;  ///< Consecutive ticks with a settings conflict.
+  std::optional<std::string> refusal_;     ///< As the root has announced it. It outlasts the root's exit.
+  std::uint64_t refusal_tick_count_ = 0;
   std::uint64_t redirect_count_ = 0;
   std::map<Address, TimePoint> seed_retry_times_;  ///< Of unanswered probes.
   Timer seed_timer_;

@@ -67,7 +67,11 @@ void JoinClient::request_admission(bool is_urgent) {
   const std::size_t node_count = std::max(options_.expected_node_count, state_ ? state_->member_count : 0);
   next_request_time_ = now + options_.timeouts.get_join_interval(node_count) - options_.timeouts.tick / 2;
   JoinRequest request = build_request(replica_.build_latest_state(state_));
-  if (route.has_coordinator()) request.log.reset();
+  if (route.has_coordinator()) {
+    request.log.reset();
+  } else {
+    request.sources = options_.start_sources;
+  }
   requests_.send_request({.join = std::move(request)});
 }
 

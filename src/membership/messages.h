@@ -7,6 +7,7 @@
 
 #include "consensus/replicated_state.h"
 #include "consensus/stored_settings.h"
+#include "membership/start_sources.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -38,8 +39,10 @@ struct RootAnnouncement {
   std::vector<NodeId> remaining_ids;
   Epoch pending_epoch;
   Lineage lineage;
+  bool is_refusal = false;  ///< With kPaused: the invocation cannot start, and its nodes exit with `reason`.
   friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
-  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, state, reason, remaining_ids, pending_epoch, lineage)
+  NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, state, reason, remaining_ids, pending_epoch, lineage,
+               is_refusal)
 };
 
 [[nodiscard]] inline RootAnnouncement announce_pause(std::string reason) {
@@ -54,14 +57,15 @@ struct Route {
   std::uint32_t root_seed_index = 0;
   std::vector<NodeId> path;                      ///< From the root to the sender.
   std::optional<SettingsRequest> root_settings;  ///< Present while the root may start an invocation.
+  SourceRank root_source_rank;                   ///< Zero without root_settings.
 
   [[nodiscard]] bool has_coordinator() const { return root.generation != Generation{}; }
   friend bool operator==(const Route&, const Route&) = default;
-  NUDGE_FIELDS(root, root_seed_index, path, root_settings)
+  NUDGE_FIELDS(root, root_seed_index, path, root_settings, root_source_rank)
 };
 
 /// Whose run identity holds when two nodes differ.
-enum class Authority : std::uint8_t { kNone, kFounder, kStoredRun, kMember };
+enum class Authority : std::uint8_t { kNone, kFounder, kArchivedRun, kStoredRun, kMember };
 
 struct Advertisement {
   static constexpr MessageTraits kTraits = make_membership_traits(0);
@@ -73,7 +77,9 @@ struct Advertisement {
   Address seed_address;  ///< To which it was sent, if that is a --join address.
   RunIdentity invocation_identity;
   Step acknowledged_step;  ///< Of the sender.
-  NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address, invocation_identity, acknowledged_step)
+  ScaleClaim scale_claim;
+  NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address, invocation_identity, acknowledged_step,
+               scale_claim)
 };
 
 /// Also the heartbeat to the parent.
@@ -148,7 +154,8 @@ struct LogSummary {
 
 struct JoinRequest {
   Member member;
-  RunId run_id;  ///< Zero on an empty disk.
+  StartSources sources;  ///< Sent only while there is no coordinator.
+  RunId run_id;          ///< Zero on an empty disk.
   Epoch known_epoch;
   /// The last of which this incarnation was a member. If nonzero, it holds soft state.
   Epoch member_epoch;
@@ -157,8 +164,8 @@ struct JoinRequest {
   bool is_log_intact = false;     ///< The disk has every entry and promise that it has synced under its id.
   bool is_log_copied = false;     ///< The log may be from a backup, and then only appears to be intact.
   bool has_commits = false;       ///< Also if only its commit history is readable.
-  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact, is_log_copied,
-               has_commits)
+  NUDGE_FIELDS(member, sources, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact,
+               is_log_copied, has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.

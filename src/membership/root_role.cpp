@@ -87,7 +87,8 @@ void RootRole::update_announcement() {
     return tree_.set_announcement({});
   }
   RootAnnouncement announcement = bootstrapper_.attempt_bootstrap(tree_.is_founder(), former);
-  if (tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period()) announcement = {};
+  if (tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period() && !announcement.is_refusal)
+    announcement = {};
   tree_.set_announcement(std::move(announcement));
 }
 

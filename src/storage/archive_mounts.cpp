@@ -117,7 +117,7 @@ void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request
       context_.bind_to_epoch([this, source, id = request.request_id](std::error_code error, const Buffer& data = {}) {
         context_.messenger.send(source, FileReply{id, error.value(), data});
       });
-  if (context_.archive == nullptr || request.name.starts_with('/') || request.name.find("..") != std::string::npos) {
+  if (context_.archive == nullptr || !is_relative_file_name(request.name)) {
     return send_reply(std::make_error_code(std::errc::invalid_argument));
   }
   switch (request.kind) {

@@ -33,6 +33,8 @@ enum class StorageMessage : std::uint8_t {
   kArchiveWaveReply,
   kArchiveFileRequest,
   kArchiveFileReply,
+  kPeerArchiveRequest,
+  kPeerArchiveReply,
   kListingWave,
   kListingWaveReply,
   kLookupRequest,
@@ -44,6 +46,11 @@ enum class StorageMessage : std::uint8_t {
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,
                                                     MessageScope scope = MessageScope::kEpoch) {
   return {Protocol::kStorage, static_cast<std::uint8_t>(index), lane, scope};
+}
+
+/// False if `name`, from a peer's request, could leave the directory in which it is opened.
+[[nodiscard]] inline bool is_relative_file_name(const std::string& name) {
+  return !name.starts_with('/') && name.find("..") == std::string::npos;
 }
 
 /// A chain that is encoded as one Buffer, and decoded without a copy.

@@ -134,12 +134,17 @@ void RecordSource::read_archive(const std::string& name, std::uint64_t offset, s
                                 Disk::ReadCallback callback) {
   ++archive_read_count_;
   archive_timer_.start_unless_pending(kListingTimeout);
-  context_.platform.archive->read(
-      name, offset, size_bytes, [this, callback = std::move(callback)](std::error_code error, Buffer bytes) {
-        --archive_read_count_ > 0 ? archive_timer_.start(kListingTimeout) : archive_timer_.cancel();
-        report_archive_wait(false);
-        callback(error, std::move(bytes));
-      });
+  const auto finish_read = [this, callback = std::move(callback)](std::error_code error, Buffer bytes) {
+    --archive_read_count_ > 0 ? archive_timer_.start(kListingTimeout) : archive_timer_.cancel();
+    report_archive_wait(false);
+    callback(error, std::move(bytes));
+  };
+  context_.platform.archive->read(name, offset, size_bytes, [=, this](std::error_code error, Buffer bytes) {
+    // After the horizon, the nodes' disks have the step too.
+    if (!error || context_.committed_step > context_.retention.get_logged_state().horizon)
+      return finish_read(error, std::move(bytes));
+    peer_reader_.read_file(name, offset, size_bytes, finish_read);
+  });
 }
 
 void RecordSource::report_archive_wait(bool is_waiting) {

@@ -1,6 +1,7 @@
 // Finds the records from which this node restores patches: on its disk, in the archive, or on other members.
 #pragma once
 
+#include "storage/peer_archive_reader.h"
 #include "storage/record_server.h"
 
 namespace nudge {
@@ -12,9 +13,13 @@ class RecordSource {
       : context_(context),
         store_(store),
         server_(server),
+        peer_reader_(context),
         archive_timer_(context.platform.clock, [this] { report_archive_wait(true); }) {}
 
-  void on_view() { is_pausing_run_ = false; }
+  void on_view() {
+    is_pausing_run_ = false;
+    peer_reader_.on_view();
+  }
   void on_commit() { archive_catalog_ = {}; }
   void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
   void read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
@@ -28,7 +33,7 @@ class RecordSource {
                                                     const ListingCallback& callback);
   void list_archived_records(Step step, PatchRange range,
                              const std::function<void(std::vector<RecordSummary>)>& callback);
-  /// Pauses the run, with the reason, while the archive does not answer.
+  /// Pauses the run, with the reason, while the archive does not answer. After an error, reads through other members.
   void read_archive(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
                     Disk::ReadCallback callback);
   void report_archive_wait(bool is_waiting);
@@ -36,6 +41,7 @@ class RecordSource {
   StorageContext& context_;
   ReplicaStore& store_;
   RecordServer& server_;
+  PeerArchiveReader peer_reader_;
   std::pair<Step, CatalogPointer> archive_catalog_;  ///< Of the last listing.
   std::size_t archive_read_count_ = 0;               ///< Unfinished ones.
   bool is_pausing_run_ = false;

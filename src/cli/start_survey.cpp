@@ -1,0 +1,60 @@
+#include "cli/start_survey.h"
+
+#include "cli/archive_directory.h"
+#include "cli/run_identity.h"
+#include "cli/setting_options.h"
+#include "cli/source_options.h"
+#include "consensus/run_key.h"
+#include "platform/linux_disk.h"
+#include "platform/linux_process.h"
+#include "storage/archive_format.h"
+#include "storage/archive_owner.h"
+
+namespace nudge {
+namespace {
+
+/// Leaves `survey` unchanged if `directory` is absent or has no step. Throws if it cannot be read.
+void read_archived_run(const std::filesystem::path& directory, StartSurvey& survey) {
+  if (!std::filesystem::is_directory(directory)) return;
+  const std::unique_ptr<Disk> archive = open_directory_read_only(directory);
+  const std::vector<Step> steps = list_archived_steps(*archive);
+  const std::optional<RunKey> key = steps.empty() ? std::nullopt : find_archive_key(*archive);
+  if (!key) return;
+  std::ignore = archive->read_blocking(format_manifest_name(steps.back()), 0, kMaxManifestBytes);
+  survey.sources.rank = {steps.back(), key->origin_step};
+  survey.sources.origin_digest = key->origin_digest;
+  survey.archived_identity = key->identity;
+}
+
+}  // namespace
+
+StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& create_application) {
+  keep_stored_settings(config.data_directory, config.run);
+  const std::filesystem::path directory = config.run.archive_directory;
+  StartSurvey survey{{.archive_directory = directory, .founding_error = describe_unwritable_archive(directory)}};
+  StartSources& sources = survey.sources;
+  if (std::error_code error; std::filesystem::equivalent(directory, config.data_directory, error)) {
+    throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
+  }
+  try {
+    read_archived_run(directory, survey);
+  } catch (const std::exception& error) {
+    sources.archive_read_error = fmt::format("cannot read the --archive directory: {}", error.what());
+  }
+  for (const std::string& error : {sources.founding_error, sources.archive_read_error}) {
+    if (!error.empty()) fmt::print(stderr, "{}{}\n", kWarningPrefix, error);
+  }
+
+  const std::filesystem::path readable_directory = sources.archive_read_error.empty() ? directory : "";
+  keep_stored_settings(readable_directory, config.run);
+  if (const std::optional<RunOrigin> origin = prepare_node_source(config, readable_directory, create_application)) {
+    sources.rank.origin_step = origin->step;
+    sources.origin_digest = origin->digest;
+  }
+  std::optional<RunIdentity> identity = find_stored_identity({config.data_directory});
+  if (!identity) identity = survey.archived_identity;
+  if (identity) survey.stored_scale = find_scale(*identity);
+  return survey;
+}
+
+}  // namespace nudge

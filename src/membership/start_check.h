@@ -1,0 +1,12 @@
+// Compares the first state of an invocation with what its nodes know of the archive and of --from.
+#pragma once
+
+#include "membership/voter_quorum.h"
+
+namespace nudge {
+
+/// Throws Error if the StartSources of `joiners` contradict each other or `state`, which has the invocation's settings.
+/// `has_stored_log` tells whether `state` is from a data directory.
+void check_start_sources(const ReplicatedState& state, bool has_stored_log, Joiners joiners);
+
+}  // namespace nudge

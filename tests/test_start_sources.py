@@ -1,0 +1,154 @@
+"""A start uses what all its nodes know of the archive, the origin and the scale, in any order of arrival."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import NUDGE, SMALL_WORKLOAD, compute_reference, get_status, run_nudge
+
+# One --archive setting that each node resolves in its own working directory, as a mount point on its own host.
+MOUNTED_ARCHIVE = "--archive", "/proc/self/cwd/mount/archive"
+
+
+class Job:
+    """The `node` processes of one invocation."""
+
+    def __init__(self, processes, directory, node_count):
+        self.processes = processes
+        self.directory = directory
+        self.secret_file = directory.parent / "secret"
+        self.secret_file.write_text("the secret of the nodes in this test\n")
+        self.addresses = [processes.reserve_address() for _ in range(node_count)]
+        self.nodes = []
+
+    def start_node(self, index, *options, mount="shared", workload=SMALL_WORKLOAD):
+        host_directory = self.directory.parent
+        if mount != "shared":
+            host_directory /= f"host{index}"
+            host_directory.mkdir()
+        if mount == "unwritable":
+            (host_directory / "mount").touch()
+        if mount == "unreadable":
+            (host_directory / "mount").symlink_to("mount")
+        self.nodes.append(self.processes.start_process(
+            "env", "-C", host_directory, NUDGE, "node", workload, "--listen", self.addresses[index], "--join",
+            ",".join(self.addresses), "--nodes", len(self.addresses), "--name", f"n{index:02}", "--data-dir",
+            self.directory / f"n{index:02}", "--secret-file", self.secret_file, "--cost-scale", 0, *options))
+        return self.nodes[-1]
+
+    def wait_for_success(self):
+        for node in self.nodes:
+            node.wait_for_exit()
+
+    def wait_for_refusal(self, expected_cause):
+        for node in self.nodes:
+            node.wait_for_exit(1)
+            assert expected_cause in node.read_stderr().splitlines()[-1]
+
+    def read_digests(self):
+        return run_nudge("watch", "--data-dir", self.directory).stdout.splitlines()
+
+
+def run_steps(directory, step_count, *options):
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--cost-scale", 0, "--data-dir", directory, "--steps", step_count,
+              *options)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.fixture
+def archive(tmp_path) -> Path:
+    """Has step 6 of the run in `first`, whose scale is 3."""
+    run_steps(tmp_path / "first", 6, "--archive", tmp_path / "mount" / "archive", "--keep-last", 2)
+    return tmp_path / "mount" / "archive"
+
+
+@pytest.mark.parametrize("mounts", [{0: "empty", 1: "empty"}, {0: "unwritable", 3: "unreadable"}, {3: "empty"}])
+def test_resume_from_archive_with_bad_mounts(processes, tmp_path, archive, mounts):
+    job = Job(processes, tmp_path / "second", 5)
+    for index, mount in mounts.items():
+        job.start_node(index, *MOUNTED_ARCHIVE, mount=mount).wait_for_stderr("paused")
+    for index in set(range(5)) - set(mounts):
+        job.start_node(index, *MOUNTED_ARCHIVE)
+    job.wait_for_success()
+    assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3)
+    logs = "".join(path.read_text() for path in job.directory.glob("*/node.log"))
+    assert "starts after step 6" in logs and "starts after step 0" not in logs
+    status = get_status("--archive", archive)
+    assert (status["committed_step"], status["settings"]["keep_last"]) == (12, 2)
+
+
+def test_origin_survives_a_missing_first_mount(processes, tmp_path):
+    archive = tmp_path / "mount" / "archive"
+    run_steps(tmp_path / "source", 3)
+    run_steps(tmp_path / "first", 6, "--from", tmp_path / "source", "--archive", archive)
+    job = Job(processes, tmp_path / "second", 3)
+    for index in range(3):
+        job.start_node(index, *MOUNTED_ARCHIVE, mount="shared" if index else "empty")
+    job.wait_for_success()
+    assert get_status("--archive", archive)["origin"]["step"] == 3
+
+
+def test_new_run_with_an_unwritable_mount_is_refused_on_all_nodes(processes, tmp_path):
+    job = Job(processes, tmp_path / "first", 3)
+    for index in range(3):
+        job.start_node(index, *MOUNTED_ARCHIVE, mount="unwritable" if index == 1 else "shared")
+    job.wait_for_refusal("n01: cannot write to the directory")
+
+
+def test_from_applies_although_the_first_node_omits_it(processes, tmp_path):
+    run_steps(tmp_path / "source", 6)
+    job = Job(processes, tmp_path / "continued", 4)
+    job.start_node(0).wait_for_stderr("paused")
+    for index in range(1, 4):
+        job.start_node(index, "--from", tmp_path / "source")
+    job.wait_for_success()
+    assert get_status("--data-dir", job.directory)["origin"]["step"] == 6
+
+
+def test_different_origins_are_refused_on_all_nodes(processes, tmp_path):
+    run_steps(tmp_path / "source", 6)
+    job = Job(processes, tmp_path / "continued", 3)
+    for index, step in enumerate([6, 6, 5]):
+        job.start_node(index, "--from", tmp_path / "source", "--from-step", step)
+    job.wait_for_refusal("the --from of n02 differs")
+
+
+@pytest.mark.parametrize("empty_indexes", [(3, 4), (0, 1)])
+def test_stored_scale_applies_although_empty_nodes_start_first(processes, tmp_path, empty_indexes):
+    run_steps(tmp_path / "first", 6)
+    job = Job(processes, tmp_path / "second", 5)
+    for index in empty_indexes:
+        job.start_node(index).wait_for_stderr("paused")
+    for former_index, index in enumerate(set(range(5)) - set(empty_indexes)):
+        (tmp_path / "first" / f"n{former_index:02}").rename(job.directory / f"n{index:02}")
+        job.start_node(index)
+    job.wait_for_success()
+    assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3)
+
+
+@pytest.mark.parametrize("is_first_disk_empty", [False, True])
+def test_directories_behind_the_archive_are_refused_and_write_nothing(processes, tmp_path, archive,
+                                                                      is_first_disk_empty):
+    shutil.rmtree(archive)
+    run_steps(tmp_path / "second", 10, "--archive", archive, "--commit-interval", 5)
+    if is_first_disk_empty:
+        shutil.rmtree(tmp_path / "first" / "n00")
+    expected_files = read_files(archive)
+    job = Job(processes, tmp_path / "first", 3)
+    for index in range(3):
+        job.start_node(index, "--scale", 3)
+    job.wait_for_refusal("end at step 6, but the --archive directory has step 10")
+    assert read_files(archive) == expected_files
+
+
+def test_archive_of_another_workload_is_refused_on_all_nodes(processes, tmp_path, archive):
+    workload = tmp_path / "edited.toml"
+    workload.write_text(SMALL_WORKLOAD.read_text().replace("seed = 11", "seed = 12"))
+    job = Job(processes, tmp_path / "second", 5)
+    for index in range(5):
+        job.start_node(index, *MOUNTED_ARCHIVE, workload=workload, mount="empty" if index == 4 else "shared")
+    job.wait_for_refusal("the archive holds a different run")
