@@ -76,7 +76,7 @@ def test_nodes_behind_archive_do_not_resume(processes: ProcessGroup, data_direct
     for node in nodes:
         node.wait_for_exit(1)
         assert "end at step 12, but the --archive directory has step 15" in node.read_stderr()
-    assert len(run_nudge("watch", "--data-dir", data_directory, expected_code=1).stdout.splitlines()) == 12
+    assert len(run_nudge("watch", "--data-dir", data_directory).stdout.splitlines()) == 12
 
 
 def test_finished_run_fills_a_lost_archive_again(data_directory: Path, archive: Path, tmp_path: Path) -> None:
