@@ -40,7 +40,8 @@ int count_degenerate_tokens(const Application& application) {
   const auto check_step = [&](const CommitRecord&, const std::vector<PatchRecord>& records) {
     std::set<Token> tokens;
     for (const PatchRecord& record : records) {
-      if (!tokens.insert(record.token).second || !tokens.insert(Token{} -= record.token).second) ++count;
+      const Token opposite = Token{} -= record.token;
+      if (!tokens.insert(record.token).second || !tokens.insert(opposite).second) ++count;
     }
   };
   run_reference(application, {.final_step = Step{application.get_step_count()},
