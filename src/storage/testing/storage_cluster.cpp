@@ -53,6 +53,7 @@ class StorageCluster::TestNode final : public ControlPlane {
   [[nodiscard]] bool is_log_available() const override { return true; }
   [[nodiscard]] const RunSettings& get_settings() const override { return log_.settings; }
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
+  [[nodiscard]] RunTag get_run_tag() const override { return {}; }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
   void report_recovered(Epoch /*epoch*/) override {}
   void set_exit_hooks(ExitHooks /*hooks*/) override {}
