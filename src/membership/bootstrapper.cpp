@@ -312,6 +312,7 @@ void Bootstrapper::finish_round(const Round& round) {
     state.outcome = Outcome::kNone;
     state.outcome_reason.clear();
     if (previous) archive_.reconcile_with_archive(state);
+    if (previous) apply_prune_marks(joiners_.list_prune_marks(), state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
   }
   state.position = {round.generation, kBaseTerm, kBaseIndex};

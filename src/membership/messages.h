@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/prune_marks.h"
 #include "consensus/replicated_state.h"
 #include "consensus/stored_settings.h"
 #include "transport/messenger.h"
@@ -157,8 +158,9 @@ struct JoinRequest {
   bool is_log_intact = false;     ///< The disk has every entry and promise that it has synced under its id.
   bool is_log_copied = false;     ///< The log may be from a backup, and then only appears to be intact.
   bool has_commits = false;       ///< Also if only its commit history is readable.
-  NUDGE_FIELDS(member, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact, is_log_copied,
-               has_commits)
+  std::vector<PruneMark> prune_marks;
+  NUDGE_FIELDS(member, prune_marks, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact,
+               is_log_copied, has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.
