@@ -39,6 +39,10 @@ add_test(NAME turnover_campaign COMMAND fault_campaign --turnover --seeds 60 --t
 add_executable(crashing_application tests/crashing_application.cpp)
 target_link_libraries(crashing_application PRIVATE nudge)
 
+add_executable(spectrum_application tests/spectrum_application.cpp)
+target_include_directories(spectrum_application PRIVATE src)
+target_link_libraries(spectrum_application PRIVATE nudge)
+
 find_package(OpenMP REQUIRED COMPONENTS CXX)
 add_executable(rule_breaking_application tests/rule_breaking_application.cpp)
 target_link_libraries(rule_breaking_application PRIVATE nudge OpenMP::OpenMP_CXX)

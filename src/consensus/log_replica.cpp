@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr LogIndex kCompactionEntryCount = 2048;
+/// Large entries cause a compaction once they exceed twice the snapshot by this much.
+constexpr std::uint64_t kCompactionBytes = 8 << 20;
 /// libraft's deadline stays in the past while it has nothing to send to an unresponsive server.
 constexpr Duration kMinTimerDelay = 2ms;
 
@@ -157,6 +159,7 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
     records.push_back(encode_log_record(index, core_->get_entry(index)));
   }
   written_index_ = last_index;
+  appended_bytes_ = first_index ? appended_bytes_ + get_size_bytes(records) : 0;
   auto callback = [this, position, truncation_count = truncation_count_](bool is_synced) {
     if (!is_synced) return write_retry_timer_.start_unless_pending(election_timeout_ / 4);
     if (std::max(generation_, promised_generation_) != position.generation) return;
@@ -173,7 +176,9 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
 void LogReplica::compact_log(const ReplicatedState& state, bool is_forced) {
   if (get_server() == nullptr || state.position.generation != generation_) return;
   const LogIndex index = state.position.index;
-  if (index < core_->get_snapshot().position.index + (is_forced ? 1 : kCompactionEntryCount)) return;
+  const Snapshot& snapshot = core_->get_snapshot();
+  const bool is_oversized = appended_bytes_ >= kCompactionBytes + 2 * snapshot.state.size();
+  if (index < snapshot.position.index + (is_forced || is_oversized ? 1 : kCompactionEntryCount)) return;
   if (core_->find_term(index) != state.position.term) return;
   if (index > std::min(core_->get_commit_index(), core_->get_persisted_index())) return;
   std::erase_if(peers_,

@@ -37,7 +37,7 @@ class LogReplica {
   void install_generation(const Snapshot& snapshot);
   /// Stops serving every generation before `generation`, for the rest of this incarnation.
   void promise_generation(Generation generation);
-  /// Compacts a server's log up to the acknowledged `state` if enough entries precede it, or if `is_forced`.
+  /// Compacts a server's log up to the acknowledged `state` if enough entries or bytes precede it, or if `is_forced`.
   void compact_log(const ReplicatedState& state, bool is_forced);
   /// Saves the acknowledged `state`, unless it may lack an entry that the file has or had. `callback` may run inside
   /// the call.
@@ -93,6 +93,7 @@ class LogReplica {
   bool is_file_of_server_ = false;
   LogIndex written_index_ = 0;          ///< The end of the last write that was started.
   std::uint64_t truncation_count_ = 0;  ///< Of the writes that superseded entries of earlier ones.
+  std::uint64_t appended_bytes_ = 0;    ///< Since the file was last replaced.
   std::unique_ptr<RaftCore> core_;
   bool is_retired_ = false;  ///< The core is kept, because it must remember its votes if it is added again.
   Generation generation_;

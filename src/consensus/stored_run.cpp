@@ -23,6 +23,26 @@ std::vector<CommitRecord> read_last_commits(Disk& disk) {
   return commits;
 }
 
+/// Includes the files that are missing before the last.
+std::vector<std::string> find_damaged_history_files(Disk& disk) {
+  const std::vector<Step> base_steps = list_history_segments(disk);
+  std::vector<std::string> names;
+  if (base_steps.empty()) return names;
+  if (base_steps.front() != Step{}) names.push_back(format_history_file_name({}));
+  for (std::size_t index = 0; index + 1 < base_steps.size(); ++index) {
+    const HistorySegment segment = read_history_segment(disk, base_steps[index]);
+    if (segment.get_last_step() >= base_steps[index + 1]) continue;
+    const bool is_full = segment.size_bytes >= kHistorySegmentBytes;
+    names.push_back(format_history_file_name(is_full ? segment.get_last_step() : segment.base_step));
+  }
+  const std::string last_name = format_history_file_name(base_steps.back());
+  if (read_record_file(disk, last_name).is_corrupt ||
+      !read_history_segment(disk, base_steps.back()).detached_commits.empty()) {
+    names.push_back(last_name);
+  }
+  return names;
+}
+
 }  // namespace
 
 StoredLog read_stored_log(Disk& disk) {
@@ -69,6 +89,7 @@ const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {
 std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::size_t max_count) {
   const HistorySegment segment = read_history_segment(disk, find_segment_base(list_history_segments(disk), first_step));
   std::vector<CommitRecord> commits = select_commits(segment.commits, first_step, max_count);
+  if (commits.empty()) commits = select_commits(segment.detached_commits, first_step, max_count);
   if (!commits.empty()) return commits;
   const std::optional<ReplicatedState> state = read_log_file(disk).state;
   return state ? select_commits(state->recent_commits, first_step, max_count) : commits;
@@ -76,8 +97,8 @@ std::vector<CommitRecord> read_stored_commits(Disk& disk, Step first_step, std::
 
 std::vector<std::string> find_corrupt_control_files(Disk& disk) {
   std::vector<std::string> names{kLabelFileName};
-  for (const Step base_step : list_history_segments(disk)) names.push_back(format_history_file_name(base_step));
   std::erase_if(names, [&](const std::string& name) { return !read_record_file(disk, name).is_corrupt; });
+  std::ranges::move(find_damaged_history_files(disk), std::back_inserter(names));
   if (read_log_file(disk).is_corrupt) names.emplace_back(kControlLogFileName);
   return names;
 }

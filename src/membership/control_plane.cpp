@@ -31,7 +31,7 @@ class ReplicatedControlPlane final : public ControlPlane {
         stored_(read_matching_log(platform.disk, options_.run_identity)),
         history_(platform.disk),
         replica_(platform, messenger, options_.timeouts.election, history_, stored_,
-                 [this] { root_.handle_server_change(); }),
+                 [this] { handle_server_change(); }),
         tree_(platform, messenger, options_, state_, stored_,
               {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
                .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
@@ -113,6 +113,11 @@ class ReplicatedControlPlane final : public ControlPlane {
     });
   }
 
+  [[nodiscard]] HistoryHealth get_history_health() const override { return history_service_.get_health(); }
+  [[nodiscard]] std::optional<TimePoint> get_history_verification_time() const override {
+    return history_service_.get_verification_time();
+  }
+
   void propose_commit(Epoch epoch, CommitRecord commit) override { requests_.submit_commit(epoch, std::move(commit)); }
   void report_recovered(Epoch epoch) override { requests_.submit_command("recovered", MarkRecovered{epoch}); }
   void report_pause(Epoch epoch, const std::string& source, const std::string& reason) override {
@@ -159,6 +164,12 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
     shutdown_.handle_tick();
+  }
+
+  void handle_server_change() {
+    root_.handle_server_change();
+    // A follower often learns that an entry is committed only after the state has applied it.
+    if (state_) replica_.compact_log(*state_, false);
   }
 
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
@@ -266,7 +277,11 @@ class ReplicatedControlPlane final : public ControlPlane {
                                 status.coordinator != notified_status_.coordinator;
     const bool has_new_settings = std::exchange(notified_settings_, get_settings()) != get_settings();
     notified_status_ = std::move(status);
-    if (std::exchange(has_new_variables_, false) || has_new_status || has_new_settings) observer_->on_status_change();
+    const std::uint64_t damage_count = history_.get_damage_count();
+    const bool has_new_damage = std::exchange(notified_damage_count_, damage_count) != damage_count;
+    if (std::exchange(has_new_variables_, false) || has_new_status || has_new_settings || has_new_damage) {
+      observer_->on_status_change();
+    }
   }
 
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const {
@@ -309,6 +324,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   TimePoint last_leaderless_time_;
   RunStatus notified_status_;
   RunSettings notified_settings_;
+  std::uint64_t notified_damage_count_ = 0;
   bool has_new_variables_ = false;
   bool has_unsaved_state_ = false;
   bool has_saved_run_ = false;

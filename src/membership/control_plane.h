@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/commit_record.h"
+#include "base/history_health.h"
 #include "collective/view.h"
 #include "consensus/stored_settings.h"
 #include "membership/start_sources.h"
@@ -98,7 +99,7 @@ class ControlObserver {
   virtual void on_view(const ViewPointer& view) = 0;
   /// The step is acknowledged. Steps increase, and have no gaps after this incarnation's first view.
   virtual void on_commit(const CommitRecord& commit) = 0;
-  /// The status, the settings or the variables changed.
+  /// The status, the settings, the variables or the damage count of the commit history changed.
   virtual void on_status_change() = 0;
 
  protected:
@@ -125,6 +126,9 @@ class ControlPlane {
   /// node does not have them yet.
   virtual void read_commits(Step first_step, std::size_t max_count,
                             std::function<void(std::vector<CommitRecord>)> callback) = 0;
+  [[nodiscard]] virtual HistoryHealth get_history_health() const = 0;
+  /// Every commit file of this node has been written or read at or after this time. Nothing while some are unchecked.
+  [[nodiscard]] virtual std::optional<TimePoint> get_history_verification_time() const = 0;
 
   /// From the tree root, in step order: the step is on 3 disks of `epoch`'s members. Void if the epoch has changed.
   virtual void propose_commit(Epoch epoch, CommitRecord commit) = 0;

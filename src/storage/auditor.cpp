@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// Also the delay of an epoch's first round, which leaves the network to the recovery.
 constexpr Duration kMinRoundInterval = 250ms;
 constexpr Duration kMaxRoundInterval = 4s;
+/// Commits that no member has may be on their way from the archive, or behind a read error that passes.
+constexpr Duration kAbsentCommitTimeout = 20s;
 /// The progress before an epoch's first round.
 constexpr const char* kCountingProgress = "counting";
 
@@ -34,6 +36,17 @@ NodeId find_home(const View& view, const SegmentId& segment) {
   return view.get_id(view.find_ring_successor(segment.writer));
 }
 
+/// Changes whenever the check or the copying of the commit history advances. Empty if nothing is left to wait for.
+std::string describe_history_progress(const HistoryCopies& history, bool has_lost_commits) {
+  std::uint64_t step_count = history.uncopied_step_count;
+  for (const CommitRange& range : history.absent_ranges) {
+    if (!has_lost_commits) step_count += kReplicaCount * (range.last_step.value - range.previous_step.value);
+  }
+  if (step_count == 0 && history.unchecked_file_count == 0) return "";
+  return fmt::format(", {} commit files to check, {} steps of the commit history to copy", history.unchecked_file_count,
+                     step_count);
+}
+
 }  // namespace
 
 bool is_repair_unfinished(const Variables& variables) {
@@ -44,6 +57,7 @@ bool is_repair_unfinished(const Variables& variables) {
 void Auditor::DiskSurvey::merge_result(const DiskSurvey& other) {
   std::ranges::copy(other.unwritable_ids, std::back_inserter(unwritable_ids));
   std::ranges::copy(other.file_systems, std::back_inserter(file_systems));
+  std::ranges::copy(other.incomplete_histories, std::back_inserter(incomplete_histories));
 }
 
 void Auditor::Findings::merge_result(const Findings& other) {
@@ -83,6 +97,7 @@ void Auditor::on_view() {
   copies_.clear();
   redundancy_.reset();
   unaudited_steps_.clear();
+  if (!context_.is_root()) absent_ranges_.clear();
   proposed_step_ = context_.committed_step;
   loss_detector_.on_view();
   is_round_running_ = false;
@@ -115,6 +130,15 @@ void Auditor::on_commit() {
   if (!uncovered_corrupt_step_ || *uncovered_corrupt_step_ > context_.committed_step) return;
   uncovered_corrupt_step_.reset();
   request_audit();
+}
+
+void Auditor::on_status_change() {
+  const std::uint64_t damage_count = context_.control.get_history_health().damage_count;
+  if (std::exchange(history_damage_count_, damage_count) != damage_count) request_audit();
+}
+
+bool Auditor::has_draining_member() const {
+  return std::ranges::any_of(context_.view->get_members(), &Member::is_draining);
 }
 
 void Auditor::request_audit() {
@@ -153,7 +177,8 @@ void Auditor::start_round() {
   // The later pages of a scan do not answer a request, because the earlier ones preceded it.
   if (loss_detector_.is_scan_complete()) is_round_requested_ = false;
   loss_detector_.prepare_page([this](StepPage counted_steps) {
-    const Scope scope{context_.committed_step, counted_steps, context_.retention.get_target_state()};
+    Scope scope{context_.committed_step, counted_steps, context_.retention.get_target_state()};
+    if (has_draining_member() && context_.durable_step > scope.last_step) scope.checkpoint_step = context_.durable_step;
     inventory_wave_.start_wave(scope, [this, scope](const DiskSurvey& survey) {
       evaluation_wave_.start_wave(survey.unwritable_ids, [this, scope, survey](const Findings& findings) {
         loss_detector_.check_page(scope.counted_steps, findings.record_sums,
@@ -166,12 +191,11 @@ void Auditor::start_round() {
 SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& scope) const {
   SegmentCopy copy{segment.get_id(), segment.get_intact_extents(),
                    segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount};
-  if (segment.get_id().is_checkpoint()) return copy;
+  const bool is_checkpoint = segment.get_id().is_checkpoint();
   for (const BatchLocation& batch : segment.get_batches()) {
-    if (batch.step > scope.last_step || scope.retention.is_dropped(batch.step) ||
-        !covers_extent(copy.intact_extents, {batch.offset, batch.get_end_offset()})) {
-      continue;
-    }
+    const bool is_needed = is_checkpoint ? batch.step == scope.checkpoint_step
+                                         : batch.step <= scope.last_step && !scope.retention.is_dropped(batch.step);
+    if (!is_needed || !covers_extent(copy.intact_extents, {batch.offset, batch.get_end_offset()})) continue;
     copy.needed_end = batch.get_end_offset();
     copy.last_step = std::max(copy.last_step, batch.step);
     if (scope.counted_steps.contains(batch.step) && covers_extent(copy.intact_extents, {0, copy.needed_end})) {
@@ -205,6 +229,9 @@ Auditor::DiskSurvey Auditor::survey_disk() const {
   if (const FileSystemInfo info = context_.platform.disk.get_file_system_info(); info.id != 0) {
     survey.file_systems = {{context_.tree.rank, info.id, info.is_in_memory}};
   }
+  if (HistoryHealth health = context_.control.get_history_health(); !health.is_complete()) {
+    survey.incomplete_histories = {{context_.tree.rank, std::move(health)}};
+  }
   return survey;
 }
 
@@ -216,6 +243,8 @@ Auditor::Findings Auditor::order_repairs(const std::vector<NodeId>& unwritable_i
     const RepairPlan plan = plan_repair(*context_.view, ring, copies, unwritable_ids);
     for (const auto& [source, order] : plan.orders) context_.messenger.send(context_.view->get_id(source), order);
     Findings of_segment{plan.copy_count, plan.domain_count, plan.needs_repair ? 1U : 0U, plan.missing_bytes};
+    // A checkpoint is no saved step.
+    if (segment.is_checkpoint()) of_segment.min_copies = of_segment.min_failure_domains = kReplicaCount;
     for (const auto& [holder, copy] : copies) {
       for (const auto& [step, sum] : copy.record_sums) {
         of_segment.record_sums[step] = std::max(of_segment.record_sums[step], sum);
@@ -245,19 +274,40 @@ void Auditor::update_redundancy(const DiskSurvey& survey, const Findings& findin
   if (!is_round_requested_) redundancy_ = std::move(redundancy);
 }
 
-void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, const Findings& findings) {
+bool Auditor::detect_lost_commits(const std::vector<CommitRange>& absent_ranges) {
+  const TimePoint now = context_.platform.clock.get_time();
+  if (std::exchange(absent_ranges_, absent_ranges) != absent_ranges) absence_start_time_ = now;
+  const bool was_loss_logged =
+      std::exchange(has_lost_commits_, !absent_ranges.empty() && now - absence_start_time_ >= kAbsentCommitTimeout);
+  if (has_lost_commits_ || context_.control.get_variables().contains(kLostCommitsVariable)) {
+    context_.control.set_variable(kLostCommitsVariable, has_lost_commits_ ? format_commit_ranges(absent_ranges) : "",
+                                  context_.view->get_epoch());
+  }
+  if (!has_lost_commits_) return false;
+  const std::string loss = describe_lost_commits(absent_ranges.front());
+  if (!was_loss_logged) context_.log(LogLevel::kError, "{}", loss);
+  redundancy_ = Redundancy{.warnings = {loss}};
+  return true;
+}
+
+void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Findings findings) {
   is_round_running_ = false;
-  const bool is_counted = loss_detector_.is_scan_complete();
-  if (!is_counted && scope.counted_steps.last_step > scope.counted_steps.after_step) return round_timer_.start({});
+  const bool is_scanned = loss_detector_.is_scan_complete();
+  if (!is_scanned && scope.counted_steps.last_step > scope.counted_steps.after_step) return round_timer_.start({});
+  const HistoryCopies history =
+      count_history_copies(*context_.view, survey.incomplete_histories, survey.unwritable_ids);
+  findings.merge_result({history.min_copies, history.min_failure_domains});
+  const std::string history_progress = describe_history_progress(history, detect_lost_commits(history.absent_ranges));
+  const bool is_counted = is_scanned && history.unchecked_file_count == 0 && history.absent_ranges.empty();
   if (is_counted) {
     std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });
     update_redundancy(survey, findings);
   }
-  const bool is_repaired = findings.incomplete_segment_count == 0;
+  const bool is_repaired = findings.incomplete_segment_count == 0 && history_progress.empty();
   publish_progress(is_repaired ? ""
-                               : fmt::format("{} segments left, {} bytes to copy", findings.incomplete_segment_count,
-                                             findings.missing_bytes));
-  if (is_repaired && std::ranges::any_of(context_.view->get_members(), &Member::is_draining)) {
+                               : fmt::format("{} segments left, {} bytes to copy{}", findings.incomplete_segment_count,
+                                             findings.missing_bytes, history_progress));
+  if (is_repaired && has_draining_member()) {
     const Epoch epoch = context_.view->get_epoch();
     context_.control.set_variable(kRepairedEpochVariable, fmt::format("{}", epoch), epoch);
   }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "collective/tree_wave.h"
+#include "storage/history_audit.h"
 #include "storage/loss_detector.h"
 #include "storage/messages.h"
 #include "storage/redundancy_warnings.h"
@@ -20,7 +21,8 @@ inline constexpr const char* kRepairProgressVariable = "storage/repair_progress"
 
 /// A round has two waves. In the first, every member describes its copies of each segment to the segment's home: its
 /// writer, or the member with the next id if that has left. In the second, the homes plan repairs. The root starts
-/// rounds after each new epoch or corruption, until nothing needs repair.
+/// rounds after each new epoch or corruption, until nothing needs repair. The first wave also collects the commits that
+/// each member lacks, which it fetches by itself.
 class Auditor {
  public:
   /// `on_round` is called on every member before a round's orders are sent.
@@ -31,6 +33,8 @@ class Auditor {
   void request_audit();
   /// Requests another round once a step with a corrupt batch here, which the last round did not cover, has committed.
   void on_commit();
+  /// Requests a round if this node has found a damaged commit file.
+  void on_status_change();
   /// On the root: some record of the proposed `step` is in only `domain_count` failure domains.
   void on_proposal(Step step, std::uint32_t domain_count);
   /// See Storage::get_redundancy.
@@ -41,13 +45,15 @@ class Auditor {
     Step last_step;
     StepPage counted_steps;
     RetentionState retention;
-    NUDGE_FIELDS(last_step, counted_steps, retention)
+    Step checkpoint_step;  ///< Of the checkpoint that a drain must hand over, or 0.
+    NUDGE_FIELDS(last_step, counted_steps, retention, checkpoint_step)
   };
   struct DiskSurvey {
     std::vector<NodeId> unwritable_ids;
     std::vector<MemberFileSystem> file_systems;
+    std::vector<IncompleteHistory> incomplete_histories;
     void merge_result(const DiskSurvey& other);
-    NUDGE_FIELDS(unwritable_ids, file_systems)
+    NUDGE_FIELDS(unwritable_ids, file_systems, incomplete_histories)
   };
   struct Findings {
     std::uint32_t min_copies = kReplicaCount;
@@ -66,8 +72,11 @@ class Auditor {
   [[nodiscard]] DiskSurvey survey_disk() const;
   [[nodiscard]] Findings order_repairs(const std::vector<NodeId>& unwritable_ids);
   void publish_progress(const std::string& progress);
-  void finish_round(const Scope& scope, const DiskSurvey& survey, const Findings& findings);
+  void finish_round(const Scope& scope, const DiskSurvey& survey, Findings findings);
   void update_redundancy(const DiskSurvey& survey, const Findings& findings);
+  /// Returns true, and reports the loss, once the same `absent_ranges` have had no copy for kAbsentCommitTimeout.
+  bool detect_lost_commits(const std::vector<CommitRange>& absent_ranges);
+  [[nodiscard]] bool has_draining_member() const;
 
   StorageContext& context_;
   const ReplicaStore& store_;
@@ -77,6 +86,7 @@ class Auditor {
   std::function<void()> join_inventory_reply_;
   std::map<SegmentId, std::map<Rank, SegmentCopy>> copies_;  ///< Of the segments whose home this node is.
   std::optional<Step> uncovered_corrupt_step_;
+  std::uint64_t history_damage_count_ = 0;
   bool has_had_view_ = false;
 
   // On the root.
@@ -93,6 +103,9 @@ class Auditor {
   std::optional<Redundancy> redundancy_;  ///< Of the steps that the last round covered.
   std::size_t logged_warning_count_ = 0;
   bool has_lost_steps_ = false;
+  std::vector<CommitRange> absent_ranges_;
+  TimePoint absence_start_time_;
+  bool has_lost_commits_ = false;
 };
 
 }  // namespace nudge

@@ -17,7 +17,9 @@ ScrubSurvey::ScrubSurvey(StorageContext& context, const Scrubber& scrubber)
     : context_(context),
       wave_(context.messenger, context.tree,
             [this, &scrubber](bool /*request*/, auto callback) {
-              callback(VerificationAge{compute_age(scrubber.get_verification_time())});
+              VerificationAge age{compute_age(scrubber.get_verification_time())};
+              age.merge_result({compute_age(context_.control.get_history_verification_time())});
+              callback(age);
             }),
       survey_timer_(context.platform.clock, [this] { start_survey(); }) {}
 

@@ -93,6 +93,7 @@ class NodeStorage final : public Storage {
     if (!context_.view) return;
     update_retention();
     store_.delete_dropped_segments();
+    auditor_.on_status_change();
     archiver_.start_next_job();
     if (context_.is_root()) reporter_.propose_complete_steps();
     if (exit_callback_) exit_timer_.start({});

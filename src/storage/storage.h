@@ -46,7 +46,8 @@ struct FinishedWork {
   NUDGE_FIELDS(applied, token_balance, summaries)
 };
 
-/// Lower bounds over all records of all saved steps, at most 3, as far as the members have detected their failures.
+/// Lower bounds over all commits and all records of saved steps, at most 3, as far as the members have detected their
+/// failures.
 struct Redundancy {
   std::uint32_t min_copies = 0;
   std::uint32_t min_failure_domains = 0;

@@ -54,6 +54,10 @@ class StorageCluster::TestNode final : public ControlPlane {
   [[nodiscard]] const RunSettings& get_settings() const override { return log_.settings; }
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
+  [[nodiscard]] HistoryHealth get_history_health() const override { return {}; }
+  [[nodiscard]] std::optional<TimePoint> get_history_verification_time() const override {
+    return platform.clock.get_time();
+  }
   void report_recovered(Epoch /*epoch*/) override {}
   void set_exit_hooks(ExitHooks /*hooks*/) override {}
   void request_exit(const std::string& /*reason*/) override {}

@@ -1,0 +1,32 @@
+#include "consensus/stored_commit_index.h"
+
+#include <algorithm>
+
+#include "consensus/history_segment.h"
+#include "consensus/log_file.h"
+
+namespace nudge {
+
+StoredCommitIndex::StoredCommitIndex(Disk& disk) : disk_(disk) {
+  // The log is read first, because a running voter drops commits from it once its commit files have them.
+  const std::optional<ReplicatedState> state = read_log_file(disk).state;
+  if (state && !state->recent_commits.empty()) {
+    log_range_ = {state->recent_commits.front().previous_step, state->committed_step};
+  }
+  base_steps_ = list_history_segments(disk);
+}
+
+bool StoredCommitIndex::has_commit(Step step) {
+  if (log_range_.contains(step)) return true;
+  const Step base_step = find_segment_base(base_steps_, step);
+  if (loaded_base_step_ != base_step) {
+    const HistorySegment segment = read_history_segment(disk_, base_step);
+    loaded_base_step_ = base_step;
+    loaded_steps_.clear();
+    std::ranges::transform(segment.commits, std::back_inserter(loaded_steps_), &CommitRecord::step);
+    std::ranges::transform(segment.detached_commits, std::back_inserter(loaded_steps_), &CommitRecord::step);
+  }
+  return std::ranges::binary_search(loaded_steps_, step);
+}
+
+}  // namespace nudge

@@ -1,0 +1,28 @@
+// Which commits one data directory holds intact, for counting their copies offline. Blocking and read-only.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/history_health.h"
+#include "platform/disk.h"
+
+namespace nudge {
+
+class StoredCommitIndex {
+ public:
+  /// Throws Error on a newer format or a failed read, as has_commit does.
+  explicit StoredCommitIndex(Disk& disk);
+
+  /// True if a commit file or control.log has the commit of `step`. Ascending calls read each file once.
+  [[nodiscard]] bool has_commit(Step step);
+
+ private:
+  Disk& disk_;
+  CommitRange log_range_;
+  std::vector<Step> base_steps_;
+  std::optional<Step> loaded_base_step_;
+  std::vector<Step> loaded_steps_;  ///< Ascending.
+};
+
+}  // namespace nudge

@@ -1,0 +1,46 @@
+// Counts the copies of the commits, without which no saved step can be read.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/history_health.h"
+#include "storage/placement.h"
+#include "storage/segment_format.h"
+
+namespace nudge {
+
+/// The commits that no member has, as format_commit_ranges gives them.
+inline constexpr const char* kLostCommitsVariable = "storage/lost_commits";
+
+struct IncompleteHistory {
+  Rank rank = 0;
+  HistoryHealth health;
+  NUDGE_FIELDS(rank, health)
+};
+
+struct HistoryCopies {
+  /// Of the commits that have a copy, at most 3.
+  std::uint32_t min_copies = kReplicaCount;
+  std::uint32_t min_failure_domains = kReplicaCount;
+  /// If positive, the other fields may be too optimistic.
+  std::uint64_t unchecked_file_count = 0;
+  /// The steps of the commits that have too few copies on members that stay, times the members that lack them.
+  std::uint64_t uncopied_step_count = 0;
+  std::vector<CommitRange> absent_ranges;  ///< No member has these. Ascending.
+};
+
+/// The members of `view` that `incomplete_histories` omits have every commit.
+[[nodiscard]] HistoryCopies count_history_copies(const View& view,
+                                                 const std::vector<IncompleteHistory>& incomplete_histories,
+                                                 const std::vector<NodeId>& unwritable_ids);
+
+[[nodiscard]] std::string format_commit_ranges(const std::vector<CommitRange>& ranges);
+/// The range of kLostCommitsVariable that contains `step`.
+[[nodiscard]] std::optional<CommitRange> find_lost_commits(const std::map<std::string, std::string>& variables,
+                                                           Step step);
+[[nodiscard]] std::string describe_lost_commits(const CommitRange& range);
+
+}  // namespace nudge
