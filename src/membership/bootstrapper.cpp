@@ -42,6 +42,15 @@ std::vector<const JoinRequest*> select_main_run(std::vector<const JoinRequest*> 
   return joiners;
 }
 
+/// False if the cluster was copied, or has other addresses. Its former seeds may then belong to another cluster.
+bool has_unmoved_voter(const Configuration& voters, Joiners joiners) {
+  return std::ranges::any_of(joiners, [&](const JoinRequest* joiner) {
+    return !joiner->is_log_copied && std::ranges::any_of(voters, [&](const Server& voter) {
+      return voter.disk == joiner->member.disk && voter.address == joiner->member.address;
+    });
+  });
+}
+
 Configuration choose_new_voters(Joiners joiners) { return choose_initial_voters(View({}, {}, list_members(joiners))); }
 
 }  // namespace
@@ -56,10 +65,11 @@ Bootstrapper::Bootstrapper(const Platform& platform, Messenger& messenger, const
       survey_(messenger, options.join_addresses, std::move(has_run)),
       founding_time_(platform.clock.get_time() + (options.is_new_run ? Duration{} : 7 * options_.timeouts.tick / 5)) {
   messenger.subscribe<Promise>([this](NodeId source, Promise promise) { receive_promise(source, std::move(promise)); });
-  messenger.subscribe<RunNotice>([this](NodeId /*source*/, RunNotice notice) {
-    notice_address_ = std::move(notice.address);
-    notice_expiry_time_ = platform_.clock.get_time() + options_.timeouts.startup;
-  });
+}
+
+void Bootstrapper::handle_run_notice(const Address& voter_address) {
+  notice_address_ = voter_address;
+  notice_expiry_time_ = platform_.clock.get_time() + options_.timeouts.startup;
 }
 
 RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<const Member> former) {
@@ -313,6 +323,7 @@ void Bootstrapper::finish_round(const Round& round) {
     const RunSettings former_settings = std::exchange(state.settings, options_.settings);
     state.outcome = Outcome::kNone;
     state.outcome_reason.clear();
+    store_seed_list(options_.join_addresses, previous && has_unmoved_voter(previous->configuration, acceptors), state);
     if (previous) archive_.reconcile_with_archive(state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
     check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));

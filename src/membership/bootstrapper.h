@@ -25,6 +25,7 @@ class Bootstrapper {
 
   /// Begins a round if the joiners allow one. Otherwise returns why not. `former` are the members of the last epoch.
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
+  void handle_run_notice(const Address& voter_address);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
   /// This node is no longer a root without a coordinator.
   void cancel_round();

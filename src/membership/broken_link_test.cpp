@@ -8,11 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void break_link(ControlCluster& cluster, MachineIndex first_index, MachineIndex second_index) {
-  cluster.get_simulator().get_fabric().block_direction(first_index, second_index);
-  cluster.get_simulator().get_fabric().block_direction(second_index, first_index);
-}
-
 void check_start_without_each_link(std::size_t node_count, bool is_resume) {
   for (MachineIndex first_index = 0; first_index < node_count; ++first_index) {
     for (MachineIndex second_index = first_index + 1; second_index < node_count; ++second_index) {
@@ -23,7 +18,7 @@ void check_start_without_each_link(std::size_t node_count, bool is_resume) {
         ASSERT_TRUE(cluster.wait_until_running(node_count));
         cluster.cut_all_power();
       }
-      break_link(cluster, first_index, second_index);
+      cluster.break_link(first_index, second_index);
       cluster.start_all_nodes();
       EXPECT_TRUE(cluster.wait_until_running(node_count));
     }
@@ -44,7 +39,7 @@ TEST(BrokenLinkTest, ResumeThatNeedsTheLinkPausesAndNamesIt) {
   ASSERT_TRUE(cluster.wait_until_running(3));
   cluster.cut_all_power();
   cluster.get_machine(1).get_volume().files.clear();
-  break_link(cluster, 0, 2);
+  cluster.break_link(0, 2);
   cluster.start_all_nodes();
   cluster.get_simulator().run_for(60s);
   EXPECT_EQ(cluster.get_status(1).state, RunState::kPaused);

@@ -238,8 +238,9 @@ class ReplicatedControlPlane final : public ControlPlane {
     replica_.compact_log(state, false);
     if (is_significant) {
       has_unsaved_state_ = true;
-      has_new_variables_ |= variables_ != state.variables;
-      variables_ = state.variables;
+      std::map<std::string, std::string> variables = erase_seed_lists(state.variables);
+      has_new_variables_ |= variables_ != variables;
+      variables_ = std::move(variables);
       join_client_.follow_state();
       replica_.retire_if_removed(state);
       if (state.has_epoch_in_generation() && state.members != members_) follow_members(state.members);

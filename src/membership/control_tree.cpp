@@ -133,32 +133,51 @@ void ControlTree::probe_for_parent() {
   seek_preferred_parent();
 }
 
-/// A coordinator probes too, so that a seed that lost its disk finds the run instead of founding another.
 void ControlTree::probe_seeds() {
-  const std::vector<Address>& seeds = options_.join_addresses;
-  if (parent_ || seeds.empty()) return;
-  if (is_member() && !route_.has_coordinator() && get_leaderless_time() < options_.timeouts.get_election_grace_period())
-    return;
-  const TimePoint now = platform_.clock.get_time();
-  const bool is_coordinating = route_.has_coordinator();
-  Advertisement advertisement = build_advertisement(!is_coordinating);
-  const auto probe_seed = [&](const std::optional<Address>& seed) {
-    if (!seed || now < seed_retry_times_[*seed]) return;
-    seed_retry_times_[*seed] = now + 3 * get_joiner_margin();
-    advertisement.seed_address = *seed;
-    messenger_.send_to_address(*seed, advertisement);
-  };
-  probe_seed(is_coordinating && !is_founder() ? seeds.front() : join_list_.find_entry_seed());
-  // That seed may be gone for good, and the nodes that a paused coordinator lacks may know only the other seeds.
-  if (is_coordinating ? announcement_.state == RootState::kPaused : is_fallback_due())
-    probe_seed(join_list_.find_fallback_seed(tick_count_));
-  if (is_coordinating) probe_seed(find_outside_seed());
+  if (parent_) return;
+  if (route_.has_coordinator()) return announce_to_seeds();
+  if (options_.join_addresses.empty()) return;
+  if (is_member() && get_leaderless_time() < options_.timeouts.get_election_grace_period()) return;
+  send_to_seed(join_list_.find_entry_seed(), build_advertisement(true));
+  // That seed may be gone for good.
+  if (is_fallback_due()) send_to_seed(join_list_.find_fallback_seed(tick_count_), build_advertisement(true));
 }
 
-/// Visits the seeds after the first that can found a run, one on each tick. Returns nothing if that one is a member.
-std::optional<Address> ControlTree::find_outside_seed() const {
+/// So that a seed that lost its disk finds the run instead of founding another.
+void ControlTree::announce_to_seeds() {
+  Advertisement advertisement = build_advertisement(false);
+  for (const SeedList& seeds : collect_seed_lists(state_, options_.join_addresses)) {
+    advertisement.announced_list = seeds;
+    if (!is_own_address(seeds.front())) send_to_seed(seeds.front(), advertisement);
+    send_to_seed(find_outside_seed(seeds), advertisement);
+  }
+  // The nodes that a paused coordinator lacks may know only the other seeds.
+  if (announcement_.state != RootState::kPaused) return;
+  advertisement.announced_list = select_founding_seeds(options_.join_addresses);
+  send_to_seed(join_list_.find_fallback_seed(tick_count_), advertisement);
+}
+
+void ControlTree::send_to_seed(const std::optional<Address>& seed, Advertisement advertisement) {
+  const TimePoint now = platform_.clock.get_time();
+  if (!seed || now < seed_retry_times_[*seed]) return;
+  seed_retry_times_[*seed] = now + 3 * get_joiner_margin();
+  advertisement.seed_address = *seed;
+  messenger_.send_to_address(*seed, advertisement);
+}
+
+void ControlTree::probe_address(const Address& address) {
+  if (!parent_ && !route_.has_coordinator()) messenger_.send_to_address(address, build_advertisement(true));
+}
+
+bool ControlTree::is_own_address(const Address& address) const {
   const std::vector<Address>& seeds = options_.join_addresses;
-  const std::size_t index = tick_count_ % std::min(seeds.size(), JoinList::kMaxFoundingSeedCount);
+  const std::size_t index = join_list_.get_own_index();
+  return address == options_.address || (index < seeds.size() && seeds[index] == address);
+}
+
+/// Visits the `seeds` after the first, one on each tick. Returns nothing if that one is a member.
+std::optional<Address> ControlTree::find_outside_seed(const SeedList& seeds) const {
+  const std::size_t index = tick_count_ % seeds.size();
   if (index == 0 || !is_member()) return std::nullopt;
   const bool is_outside =
       std::ranges::count(state_->members->get_view().get_members(), seeds[index], &Member::address) == 0;
@@ -188,6 +207,7 @@ void ControlTree::advertise_to(const std::vector<NodeId>& peers) {
 }
 
 void ControlTree::receive_advertisement(NodeId source, const Advertisement& advertisement) {
+  if (is_address_reused(advertisement.identity, advertisement.announced_list, options_)) return;
   join_list_.claim_address(advertisement.seed_address);
   if (!parent_) set_route(build_own_route());
   if (source == self_) return;

@@ -44,12 +44,17 @@ class ControlTree {
   void set_announcement(RootAnnouncement announcement);
   /// On a coordinator: offers itself as the parent.
   void advertise_to(const std::vector<NodeId>& peers);
+  /// On a root without a coordinator: asks the node at `address` for its route.
+  void probe_address(const Address& address);
 
   [[nodiscard]] const Route& get_route() const { return route_; }
   [[nodiscard]] std::optional<NodeId> get_parent() const;
   [[nodiscard]] std::vector<NodeId> get_children() const;
   [[nodiscard]] bool has_child(NodeId id) const { return children_.contains(id); }
   [[nodiscard]] bool is_founder() const { return join_list_.get_own_index() == 0; }
+  [[nodiscard]] bool is_seed() const { return join_list_.get_own_index() != kUnlistedIndex; }
+  /// Also true for the name that this node has in its --join list.
+  [[nodiscard]] bool is_own_address(const Address& address) const;
   /// True if the route to a coordinator was confirmed recently, and the state is as new as all on it were then.
   [[nodiscard]] bool is_current() const;
   [[nodiscard]] const HistoryGuard& get_history_guard() const { return guard_; }
@@ -89,6 +94,8 @@ class ControlTree {
   void set_route(Route route);
   void probe_for_parent();
   void probe_seeds();
+  void announce_to_seeds();
+  void send_to_seed(const std::optional<Address>& seed, Advertisement advertisement);
   void probe_as_orphan();
   void send_subscription();
   void send_route(NodeId id, const Child& child);
@@ -97,7 +104,7 @@ class ControlTree {
   [[nodiscard]] Route build_own_route() const;
   [[nodiscard]] bool is_usable_route(const Route& route, Step sender_step) const;
   [[nodiscard]] Step get_acknowledged_step() const { return state_ ? state_->committed_step : Step{}; }
-  [[nodiscard]] std::optional<Address> find_outside_seed() const;
+  [[nodiscard]] std::optional<Address> find_outside_seed(const SeedList& seeds) const;
   [[nodiscard]] bool is_route_confirmed() const;
   [[nodiscard]] bool is_fallback_due() const;
   [[nodiscard]] bool is_member() const { return state_ && state_->find_member(self_) != nullptr; }

@@ -209,5 +209,88 @@ TEST(FoundingTest, LargeClusterFormsInOneEpochWithFewLinksPerNode) {
   }
 }
 
+/// Founds a run on the machines 0 to 2, and replaces them with 4 to 6, whose --join list names only machine 3.
+void replace_seeds_with_unlisted_nodes(ControlCluster& cluster) {
+  std::vector<Address>& join_addresses = cluster.get_node_options().join_addresses;
+  const std::vector<Address> seeds = join_addresses;
+  cluster.get_node_options().expected_node_count = 3;
+  cluster.start_nodes({0, 1, 2});
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  join_addresses = {seeds[1]};
+  cluster.start_node(3);
+  join_addresses = {cluster.get_machine(3).get_address()};
+  cluster.start_nodes({4, 5, 6});
+  for (MachineIndex index = 0; index < 4; ++index) {
+    ASSERT_TRUE(cluster.wait_until_running(7 - index));
+    cluster.get_simulator().run_for(5s);
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files.clear();
+  }
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  join_addresses = seeds;
+}
+
+TEST(FoundingTest, EmptySeedsJoinVotersWithAnotherJoinList) {
+  for (const bool is_resumed : {false, true}) {
+    SCOPED_TRACE(is_resumed);
+    ControlCluster cluster({.node_count = 7, .seed_count = 3});
+    replace_seeds_with_unlisted_nodes(cluster);
+    if (is_resumed) {
+      for (const MachineIndex index : {4, 5, 6}) cluster.get_machine(index).kill();
+      std::vector<Address>& join_addresses = cluster.get_node_options().join_addresses;
+      const std::vector<Address> seeds = std::exchange(join_addresses, {cluster.get_machine(4).get_address()});
+      cluster.start_nodes({4, 5, 6});
+      ASSERT_TRUE(cluster.wait_until_running(3));
+      join_addresses = seeds;
+    }
+    cluster.start_nodes({0, 1, 2});
+    EXPECT_TRUE(cluster.wait_until_running(6));
+  }
+}
+
+TEST(FoundingTest, EmptySeedsJoinAVoterIfTheCoordinatorCannotReachThem) {
+  ControlCluster cluster({.node_count = 7, .seed_count = 3});
+  replace_seeds_with_unlisted_nodes(cluster);
+  const MachineIndex coordinator = cluster.find_coordinator(4);
+  for (const MachineIndex index : {0, 1, 2}) cluster.break_link(coordinator, index);
+  cluster.start_nodes({0, 1, 2});
+  EXPECT_TRUE(cluster.wait_until_running(6));
+}
+
+TEST(FoundingTest, AddedSeedsWithTheirOwnListReturnEmpty) {
+  ControlCluster cluster({.node_count = 8, .seed_count = 3});
+  cluster.get_node_options().expected_node_count = 3;
+  cluster.start_nodes({0, 1, 2, 3});
+  ASSERT_TRUE(cluster.wait_until_running(4));
+  cluster.get_node_options().join_addresses.clear();
+  for (MachineIndex index = 3; index < 8; ++index)
+    cluster.get_node_options().join_addresses.push_back(cluster.get_machine(index).get_address());
+  cluster.start_nodes({4, 5, 6, 7});
+  for (MachineIndex index = 3; index < 8; ++index) {
+    ASSERT_TRUE(cluster.wait_until_running(11 - index));
+    cluster.get_simulator().run_for(5s);
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files.clear();
+  }
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.start_nodes({3, 4, 5, 6, 7});
+  EXPECT_TRUE(cluster.wait_until_running(8));
+}
+
+TEST(FoundingTest, AnotherRunIsFoundedOnTheAddressOfAReplacedSeed) {
+  ControlCluster cluster({.node_count = 9, .seed_count = 3, .has_single_history = false});
+  replace_seeds_with_unlisted_nodes(cluster);
+  ControlOptions& options = cluster.get_node_options();
+  options.run_identity = {{"build", "other"}};
+  options.join_addresses.resize(1);
+  for (const MachineIndex index : {7, 8}) options.join_addresses.push_back(cluster.get_machine(index).get_address());
+  cluster.start_nodes({0, 7, 8});
+  cluster.get_simulator().run_for(30s);
+  for (const MachineIndex index : {0, 4}) {
+    ASSERT_NE(cluster.get_node(index), nullptr);
+    EXPECT_EQ(cluster.get_status(index).state, RunState::kRunning);
+  }
+}
+
 }  // namespace
 }  // namespace nudge

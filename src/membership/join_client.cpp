@@ -130,7 +130,10 @@ void JoinClient::receive_prepare(NodeId source, Generation generation) {
 
 void JoinClient::follow_state() {
   if (!state_ || state_->find_member(messenger_.get_self()) == nullptr) return;
-  member_epoch_ = state_->epoch;
+  if (std::exchange(member_epoch_, state_->epoch) == Epoch{} && tree_.is_seed()) {
+    if (const std::optional<SetVariable> command = create_seed_list_command(options_.join_addresses, *state_))
+      requests_.submit_command("seed_list", *command);
+  }
   member_generation_ = state_->position.generation;
   if (label_.abandoned_generation == Generation{}) return;
   label_.abandoned_generation = {};

@@ -7,6 +7,7 @@
 
 #include "consensus/replicated_state.h"
 #include "consensus/stored_settings.h"
+#include "membership/seed_lists.h"
 #include "membership/start_sources.h"
 #include "transport/messenger.h"
 
@@ -78,8 +79,9 @@ struct Advertisement {
   RunIdentity invocation_identity;
   Step acknowledged_step;  ///< Of the sender.
   ScaleClaim scale_claim;
+  SeedList announced_list;  ///< If not empty, the sender is a coordinator that contacts an address of this list.
   NUDGE_FIELDS(route, address, identity, authority, needs_reply, seed_address, invocation_identity, acknowledged_step,
-               scale_claim)
+               scale_claim, announced_list)
 };
 
 /// Also the heartbeat to the parent.
@@ -233,11 +235,13 @@ struct SeedAnswer {
   NUDGE_FIELDS(seed_index, has_run)
 };
 
-/// From each voter to the first seed, on every tick.
+/// From each voter to the first seed of each list, on every tick.
 struct RunNotice {
   static constexpr MessageTraits kTraits = make_membership_traits(21);
   Address address;  ///< Of the voter.
-  NUDGE_FIELDS(address)
+  RunIdentity identity;
+  SeedList announced_list;
+  NUDGE_FIELDS(address, identity, announced_list)
 };
 
 struct Prepare {

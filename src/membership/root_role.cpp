@@ -21,6 +21,12 @@ RootRole::RootRole(const Platform& platform, Messenger& messenger, const Control
   messenger.subscribe<ProbeReply>([this](NodeId source, ProbeReply /*message*/) {
     if (coordinator_) coordinator_->handle_probe_reply(source);
   });
+  messenger.subscribe<RunNotice>([this](NodeId /*source*/, const RunNotice& notice) {
+    if (is_address_reused(notice.identity, notice.announced_list, options_)) return;
+    bootstrapper_.handle_run_notice(notice.address);
+    // The coordinator may not know this address, or have no link to it.
+    if (!state_) tree_.probe_address(notice.address);
+  });
   platform.clock.start_timer(bootstrapper_.get_founding_time() - platform.clock.get_time(),
                              [this] { update_announcement(); });
 }
@@ -71,10 +77,13 @@ void RootRole::handle_tick(Duration delay_margin) {
 
 /// Only the first seed founds a run in less time than an election takes. Some voter survives any 2 failures to tell it.
 void RootRole::send_run_notice() {
-  if (!state_ || state_->outcome != Outcome::kNone || options_.join_addresses.empty() || tree_.is_founder()) return;
+  if (!state_ || state_->outcome != Outcome::kNone) return;
   // A log without an epoch cannot be restarted, so it must not prevent another founding.
   if (state_->epoch == Epoch{} || find_server(state_->configuration, messenger_.get_self()) == nullptr) return;
-  messenger_.send_to_address(options_.join_addresses.front(), RunNotice{options_.address});
+  for (const SeedList& seeds : collect_seed_lists(state_, options_.join_addresses)) {
+    if (!tree_.is_own_address(seeds.front()))
+      messenger_.send_to_address(seeds.front(), RunNotice{options_.address, options_.run_identity, seeds});
+  }
 }
 
 void RootRole::update_announcement() {

@@ -93,6 +93,11 @@ void ControlCluster::cut_all_power() {
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) get_machine(index).cut_power();
 }
 
+void ControlCluster::break_link(MachineIndex first_index, MachineIndex second_index) {
+  simulator_.get_fabric().block_direction(first_index, second_index);
+  simulator_.get_fabric().block_direction(second_index, first_index);
+}
+
 bool ControlCluster::recover_if_voters_are_lost() {
   std::vector<Machine*> machines;
   for (MachineIndex index = 0; index < simulator_.get_machine_count(); ++index) {

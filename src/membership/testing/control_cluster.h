@@ -62,6 +62,7 @@ class ControlCluster {
   void start_nodes(const std::vector<MachineIndex>& indexes);
   void start_all_nodes();
   void cut_all_power();
+  void break_link(MachineIndex first_index, MachineIndex second_index);
   /// If the running nodes have intact logs of at most half of the voters, expects them to pause and ask for `recover`,
   /// runs it, and returns true.
   bool recover_if_voters_are_lost();
