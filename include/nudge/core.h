@@ -127,11 +127,13 @@ class TaskContext {
 };
 
 /// Exclusive access to a patch's state while none of its tasks runs. A block that was never resized is empty.
+/// Spans of one block alias each other. They are valid until the callback returns, the block's size changes, or
+/// move_block replaces the block.
 class PatchEditor {
  public:
   [[nodiscard]] virtual PatchId get_id() const = 0;
   [[nodiscard]] virtual ConstBytes get_descriptor() const = 0;
-  /// Invalidates StageInfo::descriptor.
+  /// Invalidates StageInfo::descriptor. A new size also invalidates the results of get_descriptor.
   virtual void set_descriptor(ConstBytes descriptor) = 0;
   [[nodiscard]] virtual ConstBytes read_block(BlockId block) const = 0;
   [[nodiscard]] virtual MutableBytes write_block(BlockId block, ByteRange range = {}) = 0;

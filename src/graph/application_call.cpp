@@ -19,7 +19,7 @@ const InputBackup& InputBackup::create_for_task(const PatchExecution& execution,
           std::ranges::count(graph.get_scratch_blocks(), access.block, &StageGraph::Scratch::block) > 0;
       continue;
     }
-    const ConstBytes block = execution.get_state().read_block(access.block);
+    const ConstBytes block = execution.get_state().get_block_bytes(access.block);
     const std::uint64_t offset = std::min(access.range.offset, block.size());
     const std::uint64_t size_bytes = std::min(access.range.size, block.size() - offset);
     if (backup.bytes_.size() + size_bytes > max_size_bytes) {

@@ -80,6 +80,7 @@ std::optional<StepEnd> PatchExecution::finish_stage(const Application& applicati
     const ApplicationCall call{"finish_stage", state_, this};
     const CallScope call_scope(call);
     settle_tokens();
+    state_.unshare_descriptor();
     FinishingStage stage(*this);
     const ApplicationScope scope;
     application.finish_stage(stage);
@@ -210,7 +211,7 @@ Hash128 PatchExecution::hash_task_effects(TaskIndex task, const TaskOutputs& out
   std::uint64_t seed = 0;
   for (const StageGraph::Access& access : graph_.get_accesses()) {
     if (access.task == task && access.mode != AccessMode::kRead) {
-      hash += hash_bytes(state_.read_block(access.block), mix_bits(++seed));
+      hash += hash_bytes(state_.get_block_bytes(access.block), mix_bits(++seed));
     }
   }
   for (const PatchMessage& message : outputs.messages)
@@ -343,7 +344,7 @@ void PatchExecution::verify_large_inputs(const Application& application) {
     const auto is_read = [block](const StageGraph::Access& access) {
       return access.block == block && access.mode == AccessMode::kRead;
     };
-    if (state_.read_block(block).size() <= InputGuard::kMaxWholeInputBytes ||
+    if (state_.get_block_bytes(block).size() <= InputGuard::kMaxWholeInputBytes ||
         std::ranges::none_of(graph_.get_accesses(), is_read))
       continue;
     if (const auto hashed_bytes =

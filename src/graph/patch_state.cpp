@@ -14,6 +14,10 @@ constexpr std::uint64_t kHashedBytesPerNanosecond = 20;
 
 std::atomic<std::uint64_t> last_chunk_serial = 0;
 
+void unshare_buffer(Buffer& buffer) {
+  if (buffer.is_shared()) buffer = Buffer::copy_from(buffer.get_bytes());
+}
+
 }  // namespace
 
 std::uint64_t count_initial_patches(const Application& application) {
@@ -70,6 +74,13 @@ void PatchState::set_descriptor(ConstBytes descriptor) {
   }
 }
 
+void PatchState::unshare_descriptor() { unshare_buffer(descriptor_); }
+
+ConstBytes PatchState::read_block(BlockId block) const {
+  if (block < blocks_.size()) unshare_buffer(blocks_[block].data);
+  return get_block_bytes(block);
+}
+
 MutableBytes PatchState::write_block(BlockId block, ByteRange range) {
   prepare_write(block, range);
   return get_prepared_bytes(block, range);
@@ -116,7 +127,7 @@ void PatchState::prepare_write(BlockId block_id, ByteRange range) {
   reserve_block(block_id);
   Block& block = blocks_[block_id];
   if (range.offset >= block.data.size() || range.size == 0) return;
-  if (block.data.is_shared()) block.data = Buffer::copy_from(block.data.get_bytes());
+  unshare_buffer(block.data);
   const std::uint64_t end = range.offset + std::min(range.size, block.data.size() - range.offset);
   const std::uint64_t end_index = std::min(count_chunks(end), block.chunks.size());
   for (std::uint64_t index = range.offset / kChunkSizeBytes; index < end_index; ++index) {

@@ -24,9 +24,8 @@ class PatchState final : public PatchEditor {
 
   [[nodiscard]] PatchId get_id() const override { return id_; }
   void set_descriptor(ConstBytes descriptor) override;
-  [[nodiscard]] ConstBytes read_block(BlockId block) const override {
-    return block < blocks_.size() ? blocks_[block].data.get_bytes() : ConstBytes{};
-  }
+  /// Unshares the block, so that the result aliases a later write whether or not a record still holds the bytes.
+  [[nodiscard]] ConstBytes read_block(BlockId block) const override;
   [[nodiscard]] MutableBytes write_block(BlockId block, ByteRange range) override;
   MutableBytes resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) override;
   void move_block(BlockId block, Lifetime lifetime, PatchEditor& source, BlockId source_block) override;
@@ -35,6 +34,12 @@ class PatchState final : public PatchEditor {
   void set_token(const Token& token) { token_ = token; }
   [[nodiscard]] ConstBytes get_descriptor() const override { return descriptor_.get_bytes(); }
   [[nodiscard]] std::uint64_t get_size_bytes() const;
+  /// Changes nothing, so tasks may call it concurrently. prepare_write invalidates the result.
+  [[nodiscard]] ConstBytes get_block_bytes(BlockId block) const {
+    return block < blocks_.size() ? blocks_[block].data.get_bytes() : ConstBytes{};
+  }
+  /// After this, set_descriptor overwrites a descriptor of the same size in place.
+  void unshare_descriptor();
 
   /// After this, tasks may use different blocks up to `block` concurrently.
   void reserve_block(BlockId block) {
@@ -75,7 +80,7 @@ class PatchState final : public PatchEditor {
     NUDGE_FIELDS(hash, status)
   };
   struct Block {
-    Buffer data;
+    mutable Buffer data;  ///< read_block replaces it with a copy.
     Lifetime lifetime = Lifetime::kPersistent;
     SmallVector<ChunkState, 1> chunks;  ///< Empty if all have changed.
     NUDGE_FIELDS(data, lifetime, chunks)

@@ -47,7 +47,7 @@ RunningTask::RunningTask(PatchExecution& execution, TaskIndex task, TaskOutputs&
 
 ConstBytes RunningTask::read_block(BlockId block, ByteRange range) const {
   range = require_access(block, range, false);
-  return execution_.state_.read_block(block).subspan(range.offset, range.size);
+  return execution_.state_.get_block_bytes(block).subspan(range.offset, range.size);
 }
 
 MutableBytes RunningTask::write_block(BlockId block, ByteRange range) {
@@ -137,7 +137,7 @@ void RunningTask::guard_unwritten_bytes(const InputGuard& guard, BlockId block, 
     begin = std::max(begin, get_range_end(access.range));
   }
   if (begin >= end) return;
-  const ConstBytes bytes = execution_.state_.read_block(block);
+  const ConstBytes bytes = execution_.state_.get_block_bytes(block);
   if (begin >= bytes.size()) return;
   guard.add_input({InputName::Kind::kBlock, block}, bytes.subspan(begin, std::min(end, bytes.size()) - begin));
 }
@@ -145,7 +145,7 @@ void RunningTask::guard_unwritten_bytes(const InputGuard& guard, BlockId block, 
 ByteRange RunningTask::require_access(BlockId block, ByteRange range, bool is_write) const {
   for (const StageGraph::Access& access : accesses_) {
     if (access.block != block || (is_write && access.mode == AccessMode::kRead)) continue;
-    const ByteRange resolved = resolve_range(block, range, execution_.state_.read_block(block).size());
+    const ByteRange resolved = resolve_range(block, range, execution_.state_.get_block_bytes(block).size());
     if (access.range.offset <= resolved.offset && get_range_end(resolved) <= get_range_end(access.range)) {
       return resolved;
     }

@@ -19,7 +19,7 @@ SmallVector<WrittenBlock, 4> list_written_blocks(const PatchExecution& execution
   SmallVector<WrittenBlock, 4> blocks;
   for (const StageGraph::Access& access : execution.get_graph().get_accesses(task)) {
     if (access.mode == AccessMode::kRead) continue;
-    const std::uint64_t size_bytes = execution.get_state().read_block(access.block).size();
+    const std::uint64_t size_bytes = execution.get_state().get_block_bytes(access.block).size();
     std::uint64_t begin = std::min(access.range.offset, size_bytes);
     std::uint64_t end = std::min(get_range_end(access.range), size_bytes);
     auto found = std::ranges::find(blocks, access.block, &WrittenBlock::block);
@@ -38,7 +38,7 @@ void copy_words(const PatchState& state, const WrittenBlock& written, std::vecto
   words.resize((written.range.size + kWordBytes - 1) / kWordBytes);
   if (words.empty()) return;
   words.back() = 0;
-  std::memcpy(words.data(), state.read_block(written.block).data() + written.range.offset, written.range.size);
+  std::memcpy(words.data(), state.get_block_bytes(written.block).data() + written.range.offset, written.range.size);
 }
 
 /// Touches only the bytes that change, because a running task may own the others.
@@ -135,7 +135,7 @@ std::vector<BlockEffect> EffectRecorder::extract_effects(const PatchExecution& e
   std::vector<BlockEffect> effects;
   for (const WrittenBlock& written : list_written_blocks(execution, task)) {
     if (written.is_resizable) {
-      effects.push_back({Buffer::copy_from(state.read_block(written.block)), state.get_lifetime(written.block)});
+      effects.push_back({Buffer::copy_from(state.get_block_bytes(written.block)), state.get_lifetime(written.block)});
       continue;
     }
     const std::vector<std::uint64_t>& old_words = saved_words_[effects.size()];
@@ -181,7 +181,7 @@ std::uint64_t count_transfer_bytes(const PatchExecution& execution, std::span<co
   std::uint64_t size_bytes = execution.count_input_bytes();
   for (const TaskIndex task : tasks) {
     for (const StageGraph::Access& access : graph.get_accesses(task)) {
-      const std::uint64_t block_bytes = execution.get_state().read_block(access.block).size();
+      const std::uint64_t block_bytes = execution.get_state().get_block_bytes(access.block).size();
       if (!is_counted[access.block]) size_bytes += block_bytes;
       is_counted[access.block] = true;
       if (access.mode == AccessMode::kRead || is_written[access.block]) continue;
@@ -190,7 +190,7 @@ std::uint64_t count_transfer_bytes(const PatchExecution& execution, std::span<co
     }
   }
   for (const StageGraph::Scratch& scratch : graph.get_scratch_blocks()) {
-    if (is_written[scratch.block] && execution.get_state().read_block(scratch.block).empty()) {
+    if (is_written[scratch.block] && execution.get_state().get_block_bytes(scratch.block).empty()) {
       size_bytes += scratch.size_bytes;
     }
   }

@@ -8,7 +8,7 @@ void DisjointWriteChecker::begin_task(const PatchExecution& execution, TaskIndex
   previous_bytes_.clear();
   for (const StageGraph::Access& access : execution.get_graph().get_accesses(task)) {
     if (access.mode == AccessMode::kWriteDisjoint) {
-      previous_bytes_[access.block] = Buffer::copy_from(execution.get_state().read_block(access.block));
+      previous_bytes_[access.block] = Buffer::copy_from(execution.get_state().get_block_bytes(access.block));
     } else {
       writers_.erase(access.block);  // This access may order the later writers after the earlier ones.
     }
@@ -18,7 +18,7 @@ void DisjointWriteChecker::begin_task(const PatchExecution& execution, TaskIndex
 void DisjointWriteChecker::finish_task(const Application& application, const PatchExecution& execution,
                                        TaskIndex task) {
   for (const auto& [block, previous] : previous_bytes_) {
-    const ConstBytes current = execution.get_state().read_block(block);
+    const ConstBytes current = execution.get_state().get_block_bytes(block);
     if (current.size() != previous.size()) continue;
     std::vector<TaskIndex>& writers = writers_[block];
     writers.resize(current.size(), StageGraph::kNoIndex);
