@@ -1,13 +1,15 @@
 """Libraries and data files are identified by content, and Fortran code gets its local arrays on the stack."""
 
 import os
+import platform
 import re
 import shutil
 import subprocess
 
 import pytest
 
-from cluster_harness import BINARY_DIRECTORY, REPOSITORY
+from cluster_harness import BINARY_DIRECTORY, REPOSITORY, run_program
+from network_namespaces import require_namespaces
 
 PROGRAM = BINARY_DIRECTORY / "physics_application"
 
@@ -30,18 +32,18 @@ def start_node(processes, tmp_path):
     addresses = [processes.reserve_address() for _ in range(3)]
     for index in range(3):
         directory = tmp_path / f"host{index}"
-        directory.mkdir()
-        for name in ("libphysics.so", "libplugin.so", "libprofiler.so"):
+        (directory / "plugins").mkdir(parents=True)
+        for name in ("libphysics.so", "libplugin.so", "libprofiler.so", "plugins/libphysics.so"):
             shutil.copy(BINARY_DIRECTORY.parent / "libphysics.so", directory / name)
         for name in ("rates.dat", "grid.dat"):
             (directory / name).write_text("1 2 3\n")
 
-    def start(index, step_count, *variables):
+    def start(index, step_count, *command_prefix, options=()):
         directory = tmp_path / f"host{index}"
         return processes.start_process(
-            "env", "--chdir", directory, f"LD_LIBRARY_PATH={directory}", *variables, PROGRAM, "node", "--steps",
+            "env", "--chdir", directory, f"LD_LIBRARY_PATH={directory}", *command_prefix, PROGRAM, "node", "--steps",
             step_count, "--nodes", 3, "--scale", 1, "--listen", addresses[index], "--join", ",".join(addresses),
-            "--data-dir", "data", "--secret-file", tmp_path / "secret")
+            "--data-dir", "data", "--secret-file", tmp_path / "secret", *options)
 
     return start
 
@@ -51,29 +53,78 @@ def wait_for_success(*nodes):
         node.wait_for_exit()
 
 
-@pytest.mark.parametrize(("file_name", "expected_text", "blocks_resume"), [
-    ("libphysics.so", "library libphysics.so", True),
-    ("libplugin.so", "library libplugin.so", True),
-    ("rates.dat", "input.rates", True),
-    ("grid.dat", "the file grid.dat of input.grid", False),
-])
-def test_different_content_is_refused(start_node, tmp_path, file_name, expected_text, blocks_resume):
-    def check_refusal(node):
-        node.wait_for_exit(1)
-        assert expected_text in node.read_stderr()
+def check_refusal(node, expected_text):
+    node.wait_for_exit(1)
+    assert expected_text in node.read_stderr()
 
+
+@pytest.mark.parametrize(("file_name", "expected_text"), [
+    ("libphysics.so", "library libphysics.so"),
+    ("libplugin.so", "library libplugin.so"),
+    ("plugins/libphysics.so", "library libphysics.so"),
+    ("rates.dat", "input.rates"),
+    ("grid.dat", "the file grid.dat of input.grid"),
+])
+def test_different_content_is_refused(start_node, tmp_path, file_name, expected_text):
     # At the founding, and then at a resume.
     for step_count in (2, 4):
         nodes = [start_node(0, step_count), start_node(1, step_count)]
         append_byte(tmp_path / "host2" / file_name)
-        check_refusal(start_node(2, step_count))
-        shutil.copy(tmp_path / "host0" / file_name, tmp_path / "host2")
+        check_refusal(start_node(2, step_count), expected_text)
+        shutil.copy(tmp_path / "host0" / file_name, tmp_path / "host2" / file_name)
         wait_for_success(*nodes, start_node(2, step_count))
 
     for index in range(3):
         append_byte(tmp_path / f"host{index}" / file_name)
     for node in [start_node(index, 6) for index in range(3)]:
-        (check_refusal if blocks_resume else wait_for_success)(node)
+        check_refusal(node, expected_text)
+
+
+def test_archive_records_named_files_but_not_later_outputs(start_node, tmp_path):
+    def start_on_empty_disks(step_count, file_name):
+        for index in range(3):
+            shutil.rmtree(tmp_path / f"host{index}/data", ignore_errors=True)
+            append_byte(tmp_path / f"host{index}" / file_name)
+        return [start_node(index, step_count, options=["--archive", tmp_path / "archive"]) for index in range(3)]
+
+    wait_for_success(*start_on_empty_disks(2, "grid.dat"))
+    for step_count in (4, 6):
+        wait_for_success(*start_on_empty_disks(step_count, "summary.txt"))
+    for node in start_on_empty_disks(8, "grid.dat"):
+        check_refusal(node, "the file grid.dat of input.grid")
+
+
+@pytest.mark.usefixtures("start_node")
+def test_run_and_export_of_step_0_refuse_a_changed_named_file(tmp_path):
+    command = ["--chdir", tmp_path / "host0", f"LD_LIBRARY_PATH={tmp_path / 'host0'}", PROGRAM]
+    run_command = [*command, "run", "--nodes", 3, "--data-dir", "data", "--steps"]
+    export_command = [*command, "export", "--data-dir", "data", "--step", 0, "--output", "step.bin"]
+    run_program(shutil.which("env"), *run_command, 2)
+    run_program(shutil.which("env"), *export_command)
+    append_byte(tmp_path / "host0/grid.dat")
+    for arguments in ([*run_command, 4], export_command):
+        assert "the file grid.dat of input.grid" in run_program(shutil.which("env"), *arguments, expected_code=1).stderr
+
+
+def test_changed_system_library_is_refused_at_a_resume(start_node, tmp_path):
+    require_namespaces()
+    system_directory = tmp_path / "system"
+    system_directory.mkdir()
+    shutil.copy(tmp_path / "host0/libphysics.so", system_directory)
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c",
+              'mount --bind "$0" /usr/lib/gcc && LD_LIBRARY_PATH=/usr/lib/gcc:. exec "$@"', system_directory]
+    for step_count in (2, 4):
+        wait_for_success(*[start_node(index, step_count, *prefix) for index in range(3)])
+    append_byte(system_directory / "libphysics.so")
+    for node in [start_node(index, 6, *prefix) for index in range(3)]:
+        check_refusal(node, "library libphysics.so")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="other processors have one flag for operands and results")
+def test_denormals_are_zero_mode_is_refused_at_a_resume(start_node, tmp_path):
+    wait_for_success(*[start_node(index, 2) for index in range(3)])
+    (tmp_path / "host0/denormals_are_zero").touch()
+    check_refusal(start_node(0, 4), "numerical fingerprint")
 
 
 def test_updated_runtime_library_and_preloaded_tool_are_accepted(start_node, tmp_path):

@@ -24,12 +24,13 @@ void bind_options(CLI::App& command, ExportOptions& options) {
 }
 
 /// Throws Error unless this program and input are those of the run.
-Workload load_run_workload(const std::filesystem::path& path, const RunIdentity& identity,
+Workload load_run_workload(const std::filesystem::path& path, const RunIdentity& identity, const Variables& variables,
                            const ApplicationFactory& create_application) {
   try {
     Workload workload = load_workload({.path = path}, find_scale(identity).value_or(1), create_application);
-    const std::string difference =
+    std::string difference =
         describe_identity_difference(identity, build_run_identity(*workload.application, workload.scale));
+    if (difference.empty()) difference = describe_input_file_difference(identity, variables);
     if (!difference.empty()) throw Error(difference);
     return workload;
   } catch (const Error& error) {
@@ -46,7 +47,8 @@ ExitCode execute_export(const ExportOptions& options, const ApplicationFactory& 
     if (const std::optional<RunOrigin> origin = find_run_origin(cluster.get_variables())) {
       throw_error("the run has no step 0, as it started from {}", describe_run_origin(origin));
     }
-    const Workload workload = load_run_workload(options.workload_path, cluster.get_run_identity(), create_application);
+    const Workload workload = load_run_workload(options.workload_path, cluster.get_run_identity(),
+                                                cluster.get_variables(), create_application);
     create_initial_records(*workload.application, consume_record, selection);
   };
   export_step(

@@ -27,6 +27,16 @@ constexpr auto kRuntimeLibraryPrefixes = std::to_array<std::string_view>(
      "libabsl_", "libcpp-httplib.so", "libhttplib.so", "libcrypto.so", "libssl.so", "libz.so", "libbrotli", "libfmt.so",
      "libhwloc.so", "libraft.so", "libspdlog.so", "libtomlplusplus.so", "libxxhash.so", "liblz4.so", "libzstd.so"});
 
+/// Libraries for files and communication, which tasks must not use. In a system directory, their update does not block
+/// a resume.
+constexpr auto kIoLibraryPrefixes = std::to_array<std::string_view>(
+    {"libhdf5", "libnetcdf", "libpnetcdf", "libadios", "libmpi", "libpmi", "libcurl", "libxml2.so", "libexpat.so",
+     "libyaml", "libjson", "libsqlite3.so", "libpng", "libjpeg", "libtiff", "libbz2.so", "liblzma.so", "libnuma.so"});
+
+/// Numerical libraries that others open with dlopen, as FlexiBLAS and MKL do with their back ends.
+constexpr auto kNumericalLibraryPrefixes = std::to_array<std::string_view>(
+    {"libblas", "libcblas", "libopenblas", "libflexiblas", "libblis", "liblapack", "libmkl_", "libfftw", "libgsl"});
+
 constexpr auto kSystemLibraryDirectories =
     std::to_array<std::string_view>({"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
 
@@ -34,6 +44,7 @@ struct LoadedObject {
   ApplicationLibrary library;
   std::vector<std::string> needed_names;
   std::string build_id;
+  bool is_system = false;  ///< It is in a directory that a system update changes.
 };
 
 bool has_any_prefix(std::string_view text, std::span<const std::string_view> prefixes) {
@@ -72,8 +83,8 @@ std::vector<LoadedObject> list_loaded_objects() {
   dl_iterate_phdr(
       [](dl_phdr_info* info, std::size_t, void* output) {
         const std::filesystem::path path = std::filesystem::path(info->dlpi_name);
-        LoadedObject object{
-            {path.filename(), path, has_any_prefix(path.lexically_normal().string(), kSystemLibraryDirectories)}};
+        LoadedObject object{.library = {path.filename(), path},
+                            .is_system = has_any_prefix(path.lexically_normal().string(), kSystemLibraryDirectories)};
         for (const ElfW(Phdr) & segment : std::span(info->dlpi_phdr, info->dlpi_phnum)) {
           const ElfW(Addr) address = info->dlpi_addr + segment.p_vaddr;
           if (segment.p_type == PT_NOTE && object.build_id.empty()) {
@@ -89,15 +100,43 @@ std::vector<LoadedObject> list_loaded_objects() {
   return objects;
 }
 
-/// Adds `index` and the objects that it needs, directly or not, to `indexes`. Stops at a runtime library.
-void add_needed_objects(const std::vector<LoadedObject>& objects, std::size_t index, std::set<std::size_t>& indexes) {
-  if (has_any_prefix(objects[index].library.name, kRuntimeLibraryPrefixes) || !indexes.insert(index).second) return;
+/// Adds `index` and the objects that it needs, directly or not, to `indexes`. Stops at a runtime library, and at a
+/// system library with one of `skipped_prefixes`.
+void add_needed_objects(const std::vector<LoadedObject>& objects, std::size_t index,
+                        std::span<const std::string_view> skipped_prefixes, std::set<std::size_t>& indexes) {
+  const std::string& own_name = objects[index].library.name;
+  if (index > 0 && objects[index].is_system && has_any_prefix(own_name, skipped_prefixes)) return;
+  if (has_any_prefix(own_name, kRuntimeLibraryPrefixes) || !indexes.insert(index).second) return;
   for (const std::string& name : objects[index].needed_names) {
     const auto needed = std::ranges::find_if(objects, [&](const LoadedObject& object) {
       return object.library.name == name || object.library.path.filename() == name;
     });
-    if (needed != objects.end()) add_needed_objects(objects, needed - objects.begin(), indexes);
+    if (needed != objects.end()) add_needed_objects(objects, needed - objects.begin(), skipped_prefixes, indexes);
   }
+}
+
+/// The executable, the objects that the application has opened, and all that they need.
+std::set<std::size_t> select_application_objects(const std::vector<LoadedObject>& objects,
+                                                 std::span<const std::string_view> skipped_prefixes) {
+  std::set<std::size_t> indexes;
+  add_needed_objects(objects, 0, skipped_prefixes, indexes);
+  // An object that no earlier one needs is preloaded if it precedes the linked libraries, and otherwise from dlopen.
+  // In a system directory that may be a plugin of the runtime, such as a name service module, which only some nodes
+  // load.
+  std::set<std::string> needed_names;
+  std::set<std::string> loaded_names;
+  bool is_after_preloads = false;
+  for (std::size_t index = 0; index < objects.size(); ++index) {
+    const std::string& name = objects[index].library.name;
+    // DT_NEEDED resolves to the first object of a name.
+    const bool is_needed = loaded_names.insert(name).second && needed_names.contains(name);
+    const bool is_runtime_plugin = objects[index].is_system && !has_any_prefix(name, kNumericalLibraryPrefixes);
+    if (is_after_preloads && !is_needed && !is_runtime_plugin)
+      add_needed_objects(objects, index, skipped_prefixes, indexes);
+    is_after_preloads |= name.starts_with("libc.so");
+    needed_names.insert(objects[index].needed_names.begin(), objects[index].needed_names.end());
+  }
+  return indexes;
 }
 
 }  // namespace
@@ -110,22 +149,12 @@ std::string read_build_id() {
 
 std::vector<ApplicationLibrary> list_application_libraries() {
   const std::vector<LoadedObject> objects = list_loaded_objects();
-  std::set<std::size_t> indexes;
-  add_needed_objects(objects, 0, indexes);
-  // An object that no earlier one needs is preloaded if it precedes the linked libraries, and otherwise from dlopen.
-  // In a system directory that is a plugin of the runtime, such as a name service module, which only some nodes load.
-  std::set<std::string> needed_names;
-  bool is_after_preloads = false;
-  for (std::size_t index = 0; index < objects.size(); ++index) {
-    const ApplicationLibrary& library = objects[index].library;
-    const bool is_needed = needed_names.contains(library.name);
-    if (is_after_preloads && !is_needed && !library.is_system) add_needed_objects(objects, index, indexes);
-    is_after_preloads |= library.name.starts_with("libc.so");
-    needed_names.insert(objects[index].needed_names.begin(), objects[index].needed_names.end());
-  }
+  const std::set<std::size_t> result_indexes = select_application_objects(objects, kIoLibraryPrefixes);
   std::vector<ApplicationLibrary> libraries;
-  for (const std::size_t index : indexes) {
-    if (index > 0) libraries.push_back(objects[index].library);
+  for (const std::size_t index : select_application_objects(objects, {})) {
+    if (index == 0) continue;
+    libraries.push_back(objects[index].library);
+    libraries.back().is_system_io = !result_indexes.contains(index);
   }
   return libraries;
 }

@@ -13,7 +13,8 @@ namespace nudge {
 struct ApplicationLibrary {
   std::string name;  ///< Its soname, or else its file name.
   std::filesystem::path path;
-  bool is_system = false;  ///< It is in a directory that a system update changes.
+  /// It is a library for files or communication in a system directory, or only such libraries need it.
+  bool is_system_io = false;
 };
 
 /// The libraries that the application links or has opened with dlopen, directly or not. Leaves out the language

@@ -85,6 +85,7 @@ NodeOptions build_node_options(const RunOptions& options, const Workload& worklo
   node.control.expected_node_count = options.node_count;
   node.control.run_identity = identity.run;
   node.control.invocation_identity = identity.invocation;
+  node.control.input_file_variables = identity.input_file_variables;
   node.control.settings = {.final_step = workload.final_step,
                            .commit_interval = options.workload.commit_interval,
                            .keep_last = options.keep_last,

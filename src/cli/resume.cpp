@@ -53,6 +53,8 @@ Workload load_or_resume_workload(const std::filesystem::path& directory, RunOpti
   const std::string difference =
       describe_identity_difference(*stored, build_run_identity(*workload.application, workload.scale));
   if (!difference.empty()) throw_error("cannot resume the stored run: {}. {}", difference, kContinuationAdvice);
+  check_input_files(directory);
+  check_input_files(run.archive_directory);
   check_archive_is_not_newer(directory, run.archive_directory);
   return workload;
 }

@@ -10,6 +10,8 @@
 
 #include "base/hash.h"
 #include "cli/loaded_objects.h"
+#include "client/stored_cluster.h"
+#include "consensus/run_origin.h"
 #include "nudge/file_hash.h"
 
 namespace nudge {
@@ -34,6 +36,9 @@ Hash128 hash_math_results() {
   // Zero if the process flushes subnormal numbers, as one linked with -ffast-math does.
   const volatile Real smallest_normal = std::numeric_limits<Real>::min();
   results.push_back(smallest_normal / 4);
+  // Zero if it reads subnormal operands as zero.
+  const volatile Real smallest_subnormal = std::numeric_limits<Real>::denorm_min();
+  results.push_back(smallest_subnormal / smallest_normal);
   return hash_bytes(std::as_bytes(std::span(results)));
 }
 
@@ -52,10 +57,14 @@ bool is_file_parameter(const std::string& name, const std::string& value) {
   return std::filesystem::is_regular_file(value, error);
 }
 
-RunIdentity hash_libraries(bool is_system) {
+std::string describe_named_file(const std::string& name, const std::string& value) {
+  return fmt::format("the file {} of {}", value, name);
+}
+
+RunIdentity hash_libraries(bool is_system_io) {
   RunIdentity hashes;
   for (const ApplicationLibrary& library : list_application_libraries()) {
-    if (library.is_system == is_system) hashes["library " + library.name] += hash_file(library.path);
+    if (library.is_system_io == is_system_io) hashes["library " + library.name] += hash_file(library.path);
   }
   return hashes;
 }
@@ -72,12 +81,36 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
 }
 
 NodeIdentity build_node_identity(const Application& application, std::uint64_t scale) {
-  NodeIdentity identity{build_run_identity(application, scale), hash_libraries(true)};
+  NodeIdentity identity{
+      build_run_identity(application, scale), hash_libraries(true), {{kInputFileVariablePrefix, "true"}}};
   for (const auto& [name, value] : application.get_configuration()) {
-    if (is_file_parameter(name, value))
-      identity.invocation[fmt::format("the file {} of {}", value, name)] = hash_file(value);
+    if (!is_file_parameter(name, value)) continue;
+    const std::string hash = hash_file(value);
+    identity.invocation[describe_named_file(name, value)] = hash;
+    identity.input_file_variables[kInputFileVariablePrefix + name] = hash;
   }
   return identity;
+}
+
+std::string describe_input_file_difference(const RunIdentity& identity,
+                                           const std::map<std::string, std::string>& variables) {
+  RunIdentity stored;
+  RunIdentity local;
+  for (const auto& [name, value] : extract_configuration(identity)) {
+    const auto variable = variables.find(kInputFileVariablePrefix + name);
+    if (name.empty() || variable == variables.end()) continue;
+    stored[describe_named_file(name, value)] = variable->second;
+    local[describe_named_file(name, value)] = is_file_parameter(name, value) ? hash_file(value) : "absent";
+  }
+  return describe_identity_difference(stored, local);
+}
+
+void check_input_files(const std::filesystem::path& directory) {
+  if (std::error_code error; !std::filesystem::is_directory(directory, error)) return;
+  const StoredCluster stored({directory});
+  if (!stored.has_run()) return;
+  const std::string difference = describe_input_file_difference(stored.get_run().identity, stored.get_run().variables);
+  if (!difference.empty()) throw_error("cannot resume the stored run: {}. {}", difference, kContinuationAdvice);
 }
 
 std::map<std::string, std::string> extract_configuration(const RunIdentity& identity) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 
 #include "consensus/run_settings.h"
@@ -10,17 +11,24 @@
 namespace nudge {
 
 struct NodeIdentity {
-  /// The executable's build id, the application's own libraries, the numerical fingerprint, the scale and the
+  /// The executable's build id, the application's libraries, the numerical fingerprint, the scale and the
   /// application's configuration. All nodes, and every resume, must agree on it.
   RunIdentity run;
-  /// The application's system libraries, and the files that its configuration names. Only the nodes must agree on it.
+  /// The system's I/O libraries, and the files that the configuration names. The nodes must agree on it.
   RunIdentity invocation;
+  /// The hashes of those files, which a run stores at its founding. See kInputFileVariablePrefix.
+  std::map<std::string, std::string> input_file_variables;
 };
 
 /// Reads and hashes those files.
 [[nodiscard]] NodeIdentity build_node_identity(const Application& application, std::uint64_t scale);
 /// Only NodeIdentity::run.
 [[nodiscard]] RunIdentity build_run_identity(const Application& application, std::uint64_t scale);
+/// Hashes the files that existed at the founding of the run with `identity` and `variables`. Empty if none has changed.
+[[nodiscard]] std::string describe_input_file_difference(const RunIdentity& identity,
+                                                         const std::map<std::string, std::string>& variables);
+/// Throws Error if the data directory or archive `directory` holds a run of which such a file has changed.
+void check_input_files(const std::filesystem::path& directory);
 /// The application's configuration within `identity`.
 [[nodiscard]] std::map<std::string, std::string> extract_configuration(const RunIdentity& identity);
 [[nodiscard]] std::optional<std::uint64_t> find_scale(const RunIdentity& identity);

@@ -51,6 +51,8 @@ StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& c
     sources.rank.origin_step = origin->step;
     sources.origin_digest = origin->digest;
   }
+  check_input_files(config.data_directory);
+  check_input_files(readable_directory);
   std::optional<RunIdentity> identity = find_stored_identity({config.data_directory});
   if (!identity) identity = survey.archived_identity;
   if (identity) survey.stored_scale = find_scale(*identity);

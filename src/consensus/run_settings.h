@@ -16,6 +16,10 @@ using RunId = Identifier<struct RunIdTag>;
 /// Build id, numerical fingerprint and application configuration, by name.
 using RunIdentity = std::map<std::string, std::string>;
 
+/// Precedes a parameter's name in the key of a control variable that holds the hash of the file that it named at the
+/// run's founding. The prefix alone is the key of a variable which shows that the files were recorded.
+inline constexpr const char* kInputFileVariablePrefix = "input_file/";
+
 /// Settings of an invocation. A resumed run takes the new values.
 struct RunSettings {
   Step final_step;

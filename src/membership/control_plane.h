@@ -41,8 +41,9 @@ struct ControlOptions {
   std::uint32_t expected_node_count = 3;
   /// Build id, numerical fingerprint and application configuration. A node that differs from the run is refused.
   RunIdentity run_identity;
-  /// Content hashes of further files. All nodes of an invocation must agree on them, but a resume may change them.
+  /// Content hashes of further files. All nodes of an invocation must agree on them.
   RunIdentity invocation_identity;
+  std::map<std::string, std::string> input_file_variables;  ///< Stored if the run has none yet.
   RunSettings settings;
   /// A node is refused if the invocation that it would help to start overrides these.
   SettingsRequest settings_request;

@@ -16,9 +16,10 @@ namespace nudge {
 namespace {
 
 ControlOptions add_callbacks(ControlOptions options, Disk* archive, const CheckpointTracker& checkpoints) {
-  options.begin_invocation = [&checkpoints, request = options.settings_request](const RunSettings& former_settings,
-                                                                                ReplicatedState& state) {
+  options.begin_invocation = [&checkpoints, request = options.settings_request, files = options.input_file_variables](
+                                 const RunSettings& former_settings, ReplicatedState& state) {
     resolve_invocation_settings(request, former_settings, state);
+    if (!state.variables.contains(kInputFileVariablePrefix)) state.variables.insert(files.begin(), files.end());
     checkpoints.begin_invocation(former_settings, state);
   };
   if (archive == nullptr) return options;
