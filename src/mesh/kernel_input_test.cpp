@@ -55,6 +55,22 @@ TEST(KernelInput, TheCopyOfALoopDoesNotDependOnEarlierTasks) {
   }
 }
 
+TEST(KernelInput, AKernelThatWritesThePayloadGetsZeroedOutputs) {
+  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 8});
+  const Field field = simulation.add_field("charge");
+  simulation.set_initializer([](Region& region) { region.create_payload(1); });
+  const auto deposit_charge = [=](Region& region) {
+    const OutputView output = region.write(field);
+    region.for_each_cell([&](const Index& cell) { output(cell) += 1; });
+  };
+  simulation.add_kernel("deposit", deposit_charge).writes(field).writes_payload([](Step, std::uint64_t size_bytes) {
+    return ByteRange{0, size_bytes};
+  });
+  for (const StepSnapshot& step : run_simulation(simulation, 8)) {
+    EXPECT_THAT(list_field_values(step, field), testing::Each(1));
+  }
+}
+
 TEST(KernelInput, AnInvalidOffsetInTheFirstCallIsAnIndexError) {
   for (const int halo_width : {0, 1}) {
     Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 1024});

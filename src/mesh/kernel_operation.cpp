@@ -248,7 +248,7 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     run_kernel(outputs, is_speculative);
   };
   // A payload changes in place, so its kernel cannot run twice.
-  payload_windows.empty() ? speculation_.run_kernel(std::ref(run_from_zero)) : run_kernel(outputs);
+  payload_windows.empty() ? speculation_.run_kernel(std::ref(run_from_zero)) : run_from_zero(false);
   if (interior_task_count == 0) {
     submit_contributions(stage, task, contributions);
   } else if (!contributions.empty()) {
