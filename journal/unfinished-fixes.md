@@ -6,7 +6,6 @@ These commits are in the history of main, but their changes are not in its tree.
 |---|---|---|
 | d7f2f46 | Count, scrub and repair commit files | It builds. An earlier version passed 11 of 12 reproductions. Two of its drain tests hang, for an unknown cause. |
 | c3e7624 | The run key in directories, archives and clients; hard-linked snapshots | Never run. `IncidentsRequest` lacks a `RunTag`, so it does not build. |
-| e815849 | `prune`, consumers and failed commands | It builds, and its new end-to-end tests pass. No reproduction, unit test or linter ran, and one `PrunerTest` probably fails. |
 
 ## New finds
 

@@ -10,6 +10,7 @@
 
 #include "cli/classic_locale.h"
 #include "cli/setting_options.h"
+#include "client/operations.h"
 #include "client/protocol.h"
 
 namespace nudge {
@@ -104,7 +105,8 @@ int CommandLine::execute(int argc, char** argv) {
     return static_cast<int>(ExitCode::kFailed);
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
-    return static_cast<int>(ExitCode::kFailed);
+    const bool is_incomplete = dynamic_cast<const IncompleteCommandError*>(&error) != nullptr;
+    return static_cast<int>(is_incomplete ? ExitCode::kResumable : ExitCode::kFailed);
   }
 }
 

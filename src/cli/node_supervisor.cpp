@@ -43,6 +43,7 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
                                      .needs_log = !config.run.archive_directory.empty(),
                                      .has_seen_end = state.end_status.has_value(),
                                      .may_have_missed_end = state.is_reexecuted});
+  service.set_stop_callback(std::bind_front(&NodeSupervisor::request_stop, this));
   node.add_observer(*this);
 }
 

@@ -1,16 +1,16 @@
 // `prune`: deletes earlier kept steps of a running or stopped cluster, and of its archive.
 #include <algorithm>
-#include <deque>
 
 #include "cli/commands.h"
+#include "cli/stopped_run.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
-#include "storage/prune_files.h"
-#include "storage/segment_compaction.h"
+#include "storage/archive_owner.h"
+#include "storage/consumer_positions.h"
 
 namespace nudge {
 namespace {
@@ -42,6 +42,11 @@ void bind_options(CLI::App& command, PruneOptions& options) {
 /// The newest of `archived_steps` stays, because a resume on empty disks starts from it.
 PruneRule choose_prune_rule(const PruneOptions& options, const StatusReply& run,
                             const std::vector<Step>& archived_steps) {
+  const bool is_archive_alone = options.location.directories.empty() && options.location.addresses.empty();
+  const bool has_stored_rule = run.variables.contains(kSettingVariablePrefix + std::string(kKeepEverySetting));
+  if (is_archive_alone && !has_stored_rule && !(options.keep_last && options.keep_every)) {
+    throw_error("the archive does not store the run's retention rule: give both --keep-last and --keep-every");
+  }
   RunSettings settings = apply_settings({}, run.settings);
   settings.keep_last = options.keep_last.value_or(settings.keep_last);
   settings.keep_every = options.keep_every.value_or(settings.keep_every);
@@ -62,132 +67,51 @@ std::string describe_pruned_steps(const PruneRule& rule) {
 }
 
 /// Throws Error unless `directory` is the archive of `run`, or both are absent.
-std::vector<Step> list_steps_of_run_archive(const std::filesystem::path& directory, const StatusReply& run) {
+void check_archive_owner(const std::filesystem::path& directory, const std::vector<Step>& steps,
+                         const StatusReply& run) {
   // The stored path is not used unasked, because a copy of a data directory shares it with the original.
   const std::string stored_directory = get_setting(run.settings, kArchiveSetting);
-  if (directory.empty() && stored_directory.empty()) return {};
+  if (directory.empty() && stored_directory.empty()) return;
   if (directory.empty())
     throw_error("the run's kept steps are also in its archive: add --archive {}", stored_directory);
-  const std::unique_ptr<Disk> archive = open_directory_read_only(directory);
-  std::vector<Step> steps = list_archived_steps(*archive);
   if (steps.empty() && !std::filesystem::exists(directory / kArchiveIdentityName))
     throw_error("{} is not an archive", directory.string());
-  const std::string difference = describe_identity_difference(
-      run.identity, read_archive_identity(*archive, steps.empty() ? Step{} : steps.back()));
+  const std::string difference =
+      describe_owner_difference(*open_directory_read_only(directory), create_run_key(run.identity, run.variables));
   if (!difference.empty()) throw_error("{} is the archive of another run: {}", directory.string(), difference);
-  return steps;
 }
 
 /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
-void write_prune_file(const std::filesystem::path& directory, const PruneRule& rule) {
-  DirectoryWriter writer(directory);
-  if (const std::error_code error = capture_error([&] { writer.replace_file(format_prune_file_name(rule), {}); })) {
-    throw_error("cannot write to {}: {}", directory.string(), error.message());
-  }
+void write_archive_prune_file(const std::filesystem::path& directory, const PruneRule& rule) {
+  const std::string name = format_prune_file_name(rule);
+  // The size distinguishes this command from an earlier one with the same rule, which a rollback may have limited.
+  const std::string text(exists(directory / name) ? file_size(directory / name) + 1 : 0, '\n');
+  DirectoryWriter(directory, FileAccess::kShared)
+      .replace_file(name, {Buffer::copy_from(std::as_bytes(std::span(text)))});
 }
 
-/// The manifests stay, because they hold the digests of all steps.
-void prune_archive(const std::filesystem::path& directory, const std::vector<Step>& steps, Variables variables) {
-  limit_prune_rules(steps.back(), variables);
-  const RetentionState retention = parse_retention_state(variables);
-  for (const PruneRule& rule : retention.prune_rules) write_prune_file(directory, rule);
+/// Also completes the archive's earlier rules. The manifests stay, because they hold the digests of all steps.
+void prune_archive(const std::filesystem::path& directory, const std::vector<Step>& steps, PruneRule rule) {
+  rule.last_step = std::min(rule.last_step, steps.back() - 1);
+  write_archive_prune_file(directory, rule);
+  const std::vector<Step> kept_steps = StoredCluster({directory}).list_unpruned_archived_steps();
   for (const Step step : steps) {
-    if (retention.is_pruned(step)) std::filesystem::remove_all(directory / format_step_directory_name(step));
+    if (step != steps.back() && !std::ranges::binary_search(kept_steps, step))
+      std::filesystem::remove_all(directory / format_step_directory_name(step));
   }
 }
 
-/// Returns false if the segment stays, because it could not be compacted.
-bool prune_stopped_segment(const std::filesystem::path& directory, const SegmentIndex& segment,
-                           const RetentionState& retention) {
-  EventLoop loop;
-  const std::unique_ptr<Disk> disk = open_data_directory(loop, directory);
-  bool is_removed = false;
-  const auto remove_segment = [&] {
-    disk->remove(segment.get_file_name(), [&](std::error_code error) {
-      is_removed = !error;
-      loop.stop();
-    });
-  };
-  loop.start_timer(Duration::zero(), [&] {
-    if (!has_saved_step(segment, retention)) return remove_segment();
-    compact_segment(*disk, segment, retention, 0,
-                    [&](const auto& compacted) { compacted ? remove_segment() : loop.stop(); });
-  });
-  loop.run();
-  return is_removed;
+/// Throws Error unless a resume can start from `newest_step`. Otherwise an older step is the last intact one.
+void check_newest_archived_step(const std::filesystem::path& directory, Step newest_step) {
+  try {
+    StoredCluster archive({directory});
+    const std::string loss =
+        archive.verify_in_archive(archive.read_commit(newest_step)).value_or(StepVerification{}).loss;
+    if (!loss.empty()) throw Error(loss);
+  } catch (const Error& error) {
+    throw_error("nothing is deleted, because the archive's newest step {} is damaged: {}", newest_step, error.what());
+  }
 }
-
-/// Returns the segment files that stay.
-std::vector<std::string> prune_stopped_directory(const std::filesystem::path& directory,
-                                                 const RetentionState& retention) {
-  const std::unique_ptr<Disk> disk = open_directory_read_only(directory);
-  std::vector<SegmentIndex> segments;
-  for (const FileInfo& file : disk->list_files()) {
-    std::optional<SegmentIndex> segment = is_segment_name(file.name) ? scan_segment(*disk, file) : std::nullopt;
-    if (segment && count_pruned_bytes(*segment, retention) > 0) segments.push_back(std::move(*segment));
-  }
-  // Deletions come first, since a compaction needs free space.
-  std::ranges::stable_partition(segments,
-                                [&](const SegmentIndex& segment) { return !has_saved_step(segment, retention); });
-  std::vector<std::string> remaining_files;
-  for (const SegmentIndex& segment : segments) {
-    const std::filesystem::path output_path = directory / format_segment_name(compute_compacted_id(segment, retention));
-    const bool is_new_output = !std::filesystem::exists(output_path);
-    if (prune_stopped_segment(directory, segment, retention)) continue;
-    if (is_new_output && std::filesystem::exists(directory / segment.get_file_name()))
-      std::filesystem::remove(output_path);
-    remaining_files.push_back(directory / segment.get_file_name());
-  }
-  return remaining_files;
-}
-
-/// The data directories of a stopped run, locked so that no node starts in them.
-class StoppedRun {
- public:
-  explicit StoppedRun(const PruneOptions& options) {
-    Step acknowledged_step;
-    for (const std::filesystem::path& directory : expand_directories(options.location.directories)) {
-      const std::optional<StoredRun> run = read_stored_run(*open_directory_read_only(directory));
-      if (!run) continue;
-      locks_.emplace_back(directories_.emplace_back(directory));
-      acknowledged_step = std::max(acknowledged_step, run->acknowledged_step);
-    }
-    std::vector<std::filesystem::path> paths = options.location.directories;
-    if (!options.archive_directory.empty()) paths.push_back(options.archive_directory);
-    if (paths.empty()) throw_error("give --data-dir, --archive or --connect");
-    if (directories_.empty() && !options.location.directories.empty())
-      throw_error("{} has no data directory of a run", paths.front().string());
-    const StoredCluster stored(paths);
-    const StoredRun& run = stored.get_run();
-    // A voter's log may end with a commit that a resume takes back.
-    status_.status.committed_step = directories_.empty() ? run.committed_step : acknowledged_step;
-    status_.identity = run.identity;
-    status_.settings = read_stored_settings(run.settings, run.variables);
-    status_.variables = run.variables;
-  }
-
-  [[nodiscard]] const StatusReply& get_status() const { return status_; }
-
-  void prune_directories(const RetentionState& retention) const {
-    for (const std::filesystem::path& directory : directories_) {
-      for (const PruneRule& rule : retention.prune_rules) write_prune_file(directory, rule);
-    }
-    std::vector<std::string> remaining_files;
-    for (const std::filesystem::path& directory : directories_) {
-      std::ranges::move(prune_stopped_directory(directory, retention), std::back_inserter(remaining_files));
-    }
-    if (remaining_files.empty()) return;
-    throw_error(
-        "the steps are deleted, but {} segments such as {} still take their space, because they are corrupt or the "
-        "disk is full. A running cluster repairs and compacts them",
-        remaining_files.size(), remaining_files.front());
-  }
-
- private:
-  std::vector<std::filesystem::path> directories_;
-  std::deque<EndpointFile> locks_;
-  StatusReply status_;
-};
 
 /// The stored archive of a copy is the original's, so without --archive only the copy itself is pruned.
 void drop_inherited_archive(const PruneOptions& options, StatusReply& run) {
@@ -203,39 +127,66 @@ void drop_inherited_archive(const PruneOptions& options, StatusReply& run) {
   run.settings.erase(kArchiveSetting);
 }
 
-/// Only members know the run's settings.
-StatusReply query_member_status(Cluster& cluster) {
-  StatusReply reply = cluster.query_running_cluster(0);
-  if (reply.epoch == Epoch{}) throw_error("the nodes have not formed a cluster: wait until they have, or stop them");
-  return reply;
+/// Throws Error if `run` is older than the archive, whose settings and consumers it may then lack.
+void merge_archive_status(const std::filesystem::path& directory, Step newest_step, Step node_step, StatusReply& run) {
+  if (node_step < newest_step) {
+    throw_error(
+        "the data directories end at step {}, but the archive has step {}. Give the run's current data directories, "
+        "or --archive alone if they are gone",
+        node_step, newest_step);
+  }
+  add_unknown_consumers(read_consumer_positions(*open_directory_read_only(directory), run.identity, newest_step),
+                        run.variables);
 }
 
 ExitCode execute_prune(const PruneOptions& options, const ApplicationFactory& /*create_application*/) {
+  const std::filesystem::path& archive_directory = options.archive_directory;
   std::unique_ptr<Cluster> cluster;
   std::unique_ptr<StoppedRun> stopped_run;
   if (!options.location.addresses.empty() || find_endpoints(options.location.directories).is_in_use) {
     cluster = std::make_unique<Cluster>(options.location);
   } else {
-    stopped_run = std::make_unique<StoppedRun>(options);
+    stopped_run = std::make_unique<StoppedRun>(options.location.directories, archive_directory);
   }
-  StatusReply run = cluster ? query_member_status(*cluster) : stopped_run->get_status();
+  // Listed first, so that the status of a running cluster is not older.
+  const std::vector<Step> archived_steps = archive_directory.empty()
+                                               ? std::vector<Step>{}
+                                               : list_archived_steps(*open_directory_read_only(archive_directory));
+  StatusReply run = cluster ? cluster->query_current_cluster() : stopped_run->get_status();
+  if (run.settings.empty()) throw_error("the nodes have not formed a cluster: wait until they have, or stop them");
   drop_inherited_archive(options, run);
-  const std::vector<Step> archived_steps = list_steps_of_run_archive(options.archive_directory, run);
+  check_archive_owner(archive_directory, archived_steps, run);
+  if (!archived_steps.empty()) {
+    const Step node_step = cluster ? run.status.committed_step : stopped_run->get_logged_step();
+    merge_archive_status(archive_directory, archived_steps.back(), node_step, run);
+    check_newest_archived_step(archive_directory, archived_steps.back());
+  }
   const PruneRule rule = choose_prune_rule(options, run, archived_steps);
-  if (rule.last_step == Step{} || options.is_dry_run) {
-    fmt::print("{}\n", rule.last_step == Step{} ? "--keep-last or a consumer needs every step"
-                                                : "would delete " + describe_pruned_steps(rule));
+  if (rule.last_step == Step{}) {
+    fmt::print("--keep-last or a consumer needs every step\n");
+    return ExitCode::kFinished;
+  }
+  if (stopped_run) stopped_run->check_newest_step();
+  if (options.is_dry_run) {
+    fmt::print("would delete {}\n", describe_pruned_steps(rule));
     return ExitCode::kFinished;
   }
 
+  if (!archived_steps.empty()) check_is_writable(archive_directory);
+  if (stopped_run) std::ranges::for_each(stopped_run->get_directories(), check_is_writable);
   const std::string key = run.variables.insert(format_prune_variable(rule)).first->first;
-  const RetentionState retention = parse_retention_state(run.variables);
   if (cluster) {
     repeat_command(*cluster, {.kind = CommandKind::kPrune, .name = key},
                    [&](const StatusReply& reply) { return reply.variables.contains(key); });
   }
-  if (stopped_run) stopped_run->prune_directories(retention);
-  if (!archived_steps.empty()) prune_archive(options.archive_directory, archived_steps, run.variables);
+  try {
+    if (stopped_run) stopped_run->write_marks(rule);
+    if (!archived_steps.empty()) prune_archive(archive_directory, archived_steps, rule);
+    if (stopped_run) stopped_run->prune_segments(parse_retention_state(run.variables));
+  } catch (const std::runtime_error& error) {
+    throw IncompleteCommandError(
+        fmt::format("the deletion of {} has begun, but is incomplete: {}", describe_pruned_steps(rule), error.what()));
+  }
   fmt::print("deleted {}{}\n", describe_pruned_steps(rule),
              cluster ? ". The nodes free their space in the background" : "");
   return ExitCode::kFinished;

@@ -45,9 +45,11 @@ Step Client::stop_run() { return request_stop(*cluster_); }
 void Client::drain_node(const std::string& node) { request_drain(*cluster_, node); }
 
 void Client::remove_consumer(const std::string& name) {
-  if (!cluster_->query_current_cluster().consumers.contains(name)) throw_error("no consumer is named {}", name);
-  repeat_command(*cluster_, {.kind = CommandKind::kRemoveConsumer, .name = name},
-                 [&](const StatusReply& reply) { return !reply.consumers.contains(name); });
+  const StatusReply initial = cluster_->query_current_cluster();
+  if (!initial.consumers.contains(name)) throw_error("no consumer is named {}", name);
+  repeat_command(*cluster_, {.kind = CommandKind::kRemoveConsumer, .name = name}, [&](const StatusReply& reply) {
+    return is_consumer_removed(reply.variables, name) && (reply.epoch >= initial.epoch || cluster_->is_stopped());
+  });
 }
 
 }  // namespace nudge

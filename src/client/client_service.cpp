@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "consensus/client_commands.h"
 #include "health/health_monitor.h"
 #include "node/incident_log.h"
 #include "storage/archive_state.h"
-#include "storage/prune_files.h"
 
 namespace nudge {
 namespace {
@@ -14,6 +14,23 @@ constexpr Duration kSessionTimeout = std::chrono::seconds(10);
 /// A run without a commit for this long is described as stuck.
 constexpr Duration kStuckTime = std::chrono::seconds(5);
 constexpr std::size_t kMaxDrainedIdCount = 1024;
+
+/// Empty if `request` is well-formed.
+std::string find_command_error(const CommandRequest& request) {
+  switch (request.kind) {
+    case CommandKind::kStop:
+    case CommandKind::kExitNode:
+    case CommandKind::kDrainNode:
+      return {};
+    case CommandKind::kSetConsumer:
+    case CommandKind::kSetPosition:
+    case CommandKind::kRemoveConsumer:
+      return is_consumer_name(request.name) ? "" : "the consumer name is invalid";
+    case CommandKind::kPrune:
+      return parse_prune_rule(request.name, kPruneVariablePrefix) ? "" : "the prune rule is invalid";
+  }
+  return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
+}
 
 }  // namespace
 
@@ -40,7 +57,7 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
   });
   messenger.subscribe<CommandRequest>([this, &messenger](NodeId client, const CommandRequest& request) {
     if (request.kind == CommandKind::kStop) renew_session(client);
-    messenger.send(client, CommandReply{request.request_id, execute_command(request)});
+    messenger.send(client, execute_command(request));
   });
   messenger.subscribe<CommitsRequest>(
       [this](NodeId client, const CommitsRequest& request) { receive_commits_request(client, request); });
@@ -81,10 +98,6 @@ void ClientService::record_drained_members() {
 
 void ClientService::on_view(const ViewPointer& view) {
   record_drained_members();
-  if (!view_ && view->get_id(0) == node_.get_messenger().get_self()) {
-    for (const auto& [name, step] : list_consumers(node_.get_control().get_variables()))
-      position_writer_.add_consumer(name);
-  }
   view_ = view;
   progress_time_ = clock_.get_time();
 }
@@ -139,35 +152,23 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   return reply;
 }
 
-std::string ClientService::execute_command(const CommandRequest& request) {
-  ControlPlane& control = node_.get_control();
-  switch (request.kind) {
-    case CommandKind::kStop:
-      control.request_stop("a client requested a stop");
-      return {};
-    case CommandKind::kDrainNode:
-      control.request_drain(request.name);
-      return {};
-    case CommandKind::kSetConsumer:
-      if (!is_consumer_name(request.name)) return "the consumer name is invalid";
-      control.set_variable(kConsumerVariablePrefix + request.name, std::to_string(request.last_read_step.value));
-      position_writer_.set_position(request.name, request.last_read_step);
-      return {};
-    case CommandKind::kPrune: {
-      const std::optional<PruneRule> rule = parse_prune_rule(request.name, kPruneVariablePrefix);
-      if (!rule) return "the prune rule is invalid";
-      // The newest step always stays. This node may lag behind the client's, so the client just tries again.
-      const auto [key, value] = format_prune_variable(*rule);
-      if (rule->last_step < control.get_status().committed_step) control.set_variable(key, value);
-      return {};
-    }
-    case CommandKind::kRemoveConsumer:
-      if (!is_consumer_name(request.name)) return "the consumer name is invalid";
-      control.set_variable(kConsumerVariablePrefix + request.name, "");
-      position_writer_.remove_consumer(request.name);
-      return {};
+CommandReply ClientService::execute_command(const CommandRequest& request) {
+  CommandReply reply{.request_id = request.request_id, .error = find_command_error(request)};
+  if (!reply.error.empty()) return reply;
+  if (request.kind == CommandKind::kExitNode) {
+    reply.is_accepted = on_stop_ != nullptr;
+    if (on_stop_) on_stop_(kClientStopReason);
+    return reply;
   }
-  return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
+  ControlPlane& control = node_.get_control();
+  reply.is_accepted = control.forward_command({{}, request.kind, request.name, request.last_read_step});
+  if (request.kind != CommandKind::kSetPosition && request.kind != CommandKind::kRemoveConsumer) return reply;
+  const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);
+  reply.is_position_logged = position == control.get_variables().end()
+                                 ? reply.is_accepted && is_consumer_removed(control.get_variables(), request.name)
+                                 : position->second == std::to_string(request.last_read_step.value);
+  if (has_ended(control.get_status().state)) position_writer_.set_position(request.name, request.last_read_step);
+  return reply;
 }
 
 TraceReply ClientService::execute_trace_request(const TraceRequest& request) {

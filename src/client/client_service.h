@@ -25,6 +25,9 @@ class ClientService final : public NodeObserver {
   /// its session or has been silent for a timeout, and the archive has the positions of the consumers.
   void wait_for_clients(std::function<void()> callback);
 
+  /// `callback` gets the reason when a client stops a run whose log is unavailable.
+  void set_stop_callback(std::function<void(const std::string&)> callback) { on_stop_ = std::move(callback); }
+
   /// As of this node's latest view.
   [[nodiscard]] bool is_draining() const;
 
@@ -41,7 +44,7 @@ class ClientService final : public NodeObserver {
   [[nodiscard]] StatusReply build_status(const StatusRequest& request);
   /// Adds the draining members of view_ to drained_ids_ if the log says that their copies are replaced.
   void record_drained_members();
-  [[nodiscard]] std::string execute_command(const CommandRequest& request);
+  [[nodiscard]] CommandReply execute_command(const CommandRequest& request);
   [[nodiscard]] TraceReply execute_trace_request(const TraceRequest& request);
   Session& renew_session(NodeId client);
   void receive_commits_request(NodeId client, const CommitsRequest& request);
@@ -66,6 +69,7 @@ class ClientService final : public NodeObserver {
   Timer answer_timer_;
   Timer expiry_timer_;
   std::function<void()> on_clients_finished_;
+  std::function<void(const std::string&)> on_stop_;
 };
 
 }  // namespace nudge

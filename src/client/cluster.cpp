@@ -296,11 +296,20 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
   return {{RunState::kPaused, describe_unreachability(), next_step - 1}};
 }
 
-void Cluster::send_command(const CommandRequest& command) {
-  if (addresses_.empty()) return;
-  const std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
+std::optional<CommandReply> Cluster::send_command(const CommandRequest& command) {
+  if (addresses_.empty()) return std::nullopt;
+  std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
   if (command.kind == CommandKind::kStop) session_address_ = addresses_.front();
   if (reply && !reply->error.empty()) throw Error(reply->error);
+  if (!reply) addresses_.rotate_addresses(1);
+  return reply;
+}
+
+std::size_t Cluster::broadcast_command(const CommandRequest& command) {
+  if (addresses_.empty()) return 0;
+  return std::ranges::count_if(
+      connection_->call_all(addresses_.get_addresses(), command, kQueryTimeout, [](const auto&) { return false; }),
+      [](const std::optional<CommandReply>& reply) { return reply && reply->is_accepted; });
 }
 
 }  // namespace nudge

@@ -54,8 +54,10 @@ class Cluster {
                  const RecordSelection& selection = {});
   /// Lets the node in use exit, which otherwise waits for this client after the end of the run.
   void end_session();
-  /// Best effort: the status shows whether it took effect.
-  void send_command(const CommandRequest& command);
+  /// The status shows whether it took effect. Without a reply, it may have, and the next call uses another node.
+  std::optional<CommandReply> send_command(const CommandRequest& command);
+  /// Sends `command` to all known nodes, and returns how many have accepted it.
+  std::size_t broadcast_command(const CommandRequest& command);
 
   /// Sends `request` to each of `members`, which are from a status reply. Returns the replies by index.
   template <typename Request>

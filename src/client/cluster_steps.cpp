@@ -64,7 +64,7 @@ std::vector<Step> list_steps_on_nodes(const Retention& retention, Step committed
 /// From the archive, or from the log if this machine lacks the archive.
 std::vector<Step> list_steps_in_run_archive(const Variables& variables, const RunIdentity& identity) {
   const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
-  return archive ? archive->get_archived_steps() : list_logged_archived_steps(variables);
+  return archive ? archive->list_unpruned_archived_steps() : list_logged_archived_steps(variables);
 }
 
 std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes,
@@ -205,7 +205,8 @@ std::vector<SavedStep> Cluster::list_saved_steps() {
       list_steps_on_nodes(
           {run.settings, run.variables, stored.get_node_step()}, stored.get_node_step(),
           [&](Step first_step) { return collect_stored_commits(stored, first_step, kMaxCommitsPerReply); }),
-      stored.has_archive() ? stored.get_archived_steps() : list_steps_in_run_archive(run.variables, run.identity));
+      stored.has_archive() ? stored.list_unpruned_archived_steps()
+                           : list_steps_in_run_archive(run.variables, run.identity));
 }
 
 }  // namespace nudge

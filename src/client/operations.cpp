@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kCommandTimeout = 30s;
 constexpr Duration kFirstContactTimeout = 10s;
 constexpr Duration kConsumerUpdateInterval = 500ms;
+constexpr Duration kFinalPositionTimeout = 10s;
 constexpr std::size_t kMaxDrainQueryCount = 8;
 
 void check_deadline(TimePoint deadline, const RunStatus& status) {
@@ -33,16 +34,110 @@ Member find_drainable_member(const std::vector<Member>& members, const std::stri
   return *target;
 }
 
+/// Passes `operation` a flag, which it sets once a node may have accepted its command. An Error after that becomes an
+/// IncompleteCommandError.
+template <typename Operation>
+auto track_outcome(const Operation& operation) {
+  bool may_take_effect = false;
+  try {
+    return operation(may_take_effect);
+  } catch (const Error& error) {
+    if (!may_take_effect) throw;
+    throw IncompleteCommandError(fmt::format(
+        "the outcome is unknown, and the request may still take effect. Check `status`, or repeat the command: {}",
+        error.what()));
+  }
+}
+
+/// Makes the nodes exit, since they cannot log a stop. `reply` is their most current status. Returns the last one.
+RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
+  const bool has_coordinator = !is_possibly_stale(reply);
+  const std::uint64_t member_count = reply.member_count;
+  std::size_t stopped_count = 0;
+  while (!has_ended(reply.status.state)) {
+    check_deadline(deadline, reply.status);
+    stopped_count = std::max(stopped_count, cluster.broadcast_command({.kind = CommandKind::kExitNode}));
+    std::this_thread::sleep_for(200ms);
+    std::optional<StatusReply> current = cluster.query_nodes(0);
+    if (current) {
+      current->status.committed_step = std::max(current->status.committed_step, reply.status.committed_step);
+      reply = std::move(*current);
+      continue;
+    }
+    if (has_coordinator || member_count < stopped_count + kMinNodeCount) break;
+    throw_error("{} of {} nodes have stopped. The others do not answer, and may be running", stopped_count,
+                member_count);
+  }
+  return reply.status;
+}
+
+/// The status of the stopped cluster, or of a node that is in contact with the coordinator.
+StatusReply wait_for_current_status(Cluster& cluster, const WatchOptions& options) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  while (true) {
+    StatusReply reply = cluster.get_status();
+    if (cluster.is_stopped() || has_ended(reply.status.state)) return reply;
+    try {
+      if (reply.epoch != Epoch{}) return cluster.query_current_cluster();
+    } catch (const Error&) {
+      if (std::chrono::steady_clock::now() - start_time > options.timeout) throw;
+      continue;
+    }
+    check_deadline(start_time + kCommandTimeout, reply.status);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+/// Sends a consumer's position until the log has it.
+class PositionRecorder {
+ public:
+  /// Does nothing if `consumer` is empty.
+  PositionRecorder(Cluster& cluster, std::string consumer, Step logged_step)
+      : cluster_(cluster), consumer_(std::move(consumer)), last_read_step_(logged_step) {}
+
+  void set_position(Step last_read_step) {
+    last_read_step_ = last_read_step;
+    is_logged_ = consumer_.empty();
+    send_position_if_due();
+  }
+
+  void send_position_if_due() {
+    if (!is_logged_ && std::chrono::steady_clock::now() - send_time_ >= kConsumerUpdateInterval) send_position();
+  }
+
+  void flush_position() {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kFinalPositionTimeout;
+    while (!is_logged_ && send_position() && send_time_ < deadline) std::this_thread::sleep_for(10ms);
+  }
+
+ private:
+  /// Returns true if another attempt is needed, and may succeed.
+  bool send_position() {
+    const std::optional<CommandReply> reply = cluster_.send_command(
+        {.kind = CommandKind::kSetPosition, .name = consumer_, .last_read_step = last_read_step_});
+    is_logged_ = reply && reply->is_position_logged;
+    bool can_succeed = reply && reply->is_accepted;
+    if (!is_logged_ && !can_succeed) {
+      // Selects the most current node for the next attempt.
+      const std::optional<StatusReply> current = cluster_.query_nodes(0);
+      can_succeed = current && !(reply && has_ended(current->status.state));
+    }
+    send_time_ = std::chrono::steady_clock::now();
+    return can_succeed && !is_logged_;
+  }
+
+  Cluster& cluster_;
+  std::string consumer_;
+  Step last_read_step_;
+  bool is_logged_ = true;
+  TimePoint send_time_ = std::chrono::steady_clock::now();
+};
+
 /// Registers the consumer if the cluster runs, and returns the first step to pass to it.
 Step register_consumer(Cluster& cluster, const WatchOptions& options) {
   check_consumer_name(options.consumer);
-  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
-  StatusReply reply = cluster.get_status();
-  while (reply.epoch == Epoch{} && !cluster.is_stopped() && !has_ended(reply.status.state)) {
-    check_deadline(deadline, reply.status);
-    std::this_thread::sleep_for(20ms);
-    reply = cluster.get_status();
-  }
+  const StatusReply reply = wait_for_current_status(cluster, options);
   const auto position = reply.consumers.find(options.consumer);
   const Step last_read_step{position == reply.consumers.end() ? 0 : position->second};
   const Step first_step =
@@ -97,25 +192,38 @@ StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
                            const std::function<bool(const StatusReply&)>& has_taken_effect) {
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   StatusReply reply = cluster.query_running_cluster(kAllMembers);
-  for (Duration delay = 10ms; !has_taken_effect(reply); delay = std::min<Duration>(2 * delay, 500ms)) {
-    check_deadline(deadline, reply.status);
-    cluster.send_command(command);
-    std::this_thread::sleep_for(delay);
-    std::optional<StatusReply> current = cluster.query_nodes(kAllMembers);
-    reply = current ? std::move(*current) : cluster.get_status();
-  }
+  track_outcome([&](bool& may_take_effect) {
+    for (Duration delay = 10ms; !has_taken_effect(reply); delay = std::min<Duration>(2 * delay, 500ms)) {
+      check_deadline(deadline, reply.status);
+      const std::optional<CommandReply> result = cluster.send_command(command);
+      may_take_effect |= !result || result->is_accepted;
+      std::this_thread::sleep_for(delay);
+      std::optional<StatusReply> current = cluster.query_nodes(kAllMembers);
+      reply = current ? std::move(*current) : cluster.get_status();
+    }
+  });
   return reply;
 }
 
 Step request_stop(Cluster& cluster) {
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   RunStatus status = cluster.query_running_cluster(0).status;
-  // Polling keeps a session open, so the node does not exit before it has told the outcome.
-  for (Step next_step = status.committed_step + 1; !has_ended(status.state);) {
-    check_deadline(deadline, status);
-    cluster.send_command({.kind = CommandKind::kStop});
-    status = cluster.poll_commits(next_step, false, [](const CommitRecord&) { return true; }).status;
-  }
+  track_outcome([&](bool& may_take_effect) {
+    // Polling keeps a session open, so the node does not exit before it has told the outcome.
+    for (Step next_step = status.committed_step + 1; !has_ended(status.state);) {
+      check_deadline(deadline, status);
+      const std::optional<CommandReply> result = cluster.send_command({.kind = CommandKind::kStop});
+      const bool is_refused = result && !result->is_accepted;
+      may_take_effect |= !is_refused;
+      const std::optional<StatusReply> current = is_refused ? cluster.query_nodes(kAllMembers) : std::nullopt;
+      if (current && current->status.state == RunState::kPaused) {
+        may_take_effect = true;
+        status = stop_paused_nodes(cluster, *current);
+        return;
+      }
+      status = cluster.poll_commits(next_step, false, [](const CommitRecord&) { return true; }).status;
+    }
+  });
   cluster.end_session();
   throw_if_failed(status);
   return status.committed_step;
@@ -135,12 +243,15 @@ void request_drain(Cluster& cluster, const std::string& node) {
     return has_left || target.is_draining || has_ended(current.status.state);
   };
   reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .name = target.name}, follow_target);
-  while (!has_left) {
-    if (has_ended(reply.status.state)) throw_error("the run ended before {} was drained", node);
-    std::this_thread::sleep_for(200ms);
-    reply = cluster.query_running_cluster(kAllMembers);
-    follow_target(reply);
-  }
+  track_outcome([&](bool& may_take_effect) {
+    may_take_effect = true;
+    while (!has_left && !has_ended(reply.status.state)) {
+      std::this_thread::sleep_for(200ms);
+      reply = cluster.query_running_cluster(kAllMembers);
+      follow_target(reply);
+    }
+  });
+  if (!has_left) throw_error("the run ended before {} was drained", node);
   // A node that has just joined did not see the drain.
   const auto has_seen_drain = [&](const std::optional<StatusReply>& status) {
     return status && std::ranges::count(status->drained_ids, target.id) > 0;
@@ -161,26 +272,15 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   Step next_step =
       options.consumer.empty() ? options.first_step.value_or(Step{1}) : register_consumer(cluster, options);
   TimePoint contact_time = std::chrono::steady_clock::now();
-  TimePoint update_time = contact_time;
-  Step last_read_step = next_step - 1;
-  Step recorded_step = last_read_step;
-  const auto record_position = [&](bool is_forced) {
-    const TimePoint now = std::chrono::steady_clock::now();
-    if (options.consumer.empty() || recorded_step == last_read_step) return;
-    if (!is_forced && now - update_time < kConsumerUpdateInterval) return;
-    cluster.send_command({0, CommandKind::kSetConsumer, options.consumer, last_read_step});
-    recorded_step = last_read_step;
-    update_time = now;
-  };
+  PositionRecorder recorder(cluster, options.consumer, next_step - 1);
   while (true) {
     PollResult result = cluster.poll_commits(next_step, false, [&](const CommitRecord& commit) {
       if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
       const bool is_reading = consume_commit(commit);
-      last_read_step = commit.step;
-      record_position(false);
+      recorder.set_position(commit.step);
       return is_reading;
     });
-    record_position(result.is_last);
+    result.is_last ? recorder.flush_position() : recorder.send_position_if_due();
     if (result.is_last) {
       cluster.end_session();
       return result;

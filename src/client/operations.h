@@ -8,10 +8,17 @@
 
 namespace nudge {
 
+/// A command has taken effect in part, or may still take effect. Repeating it is safe.
+class IncompleteCommandError : public Error {
+ public:
+  using Error::Error;
+};
+
 [[nodiscard]] const char* format_state(RunState state);
 [[nodiscard]] ClusterStatus describe_cluster(const StatusReply& reply);
 
-/// Sends `command` until the status shows its effect, and returns that status. Throws Error after a timeout.
+/// Sends `command` until the status shows its effect, and returns that status. After a timeout, throws Error if
+/// the command has no effect, and otherwise IncompleteCommandError.
 StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
                            const std::function<bool(const StatusReply&)>& has_taken_effect);
 

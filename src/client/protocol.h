@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/command.h"
 #include "engine/trace_recorder.h"
 #include "membership/control_plane.h"
 #include "telemetry/run_totals.h"
@@ -85,8 +86,10 @@ struct CommitsRequest {
 struct CommandReply {
   static constexpr MessageTraits kTraits = make_client_traits(5);
   std::uint64_t request_id = 0;
-  std::string error;  ///< Empty if the command was passed to the coordinator.
-  NUDGE_FIELDS(request_id, error)
+  std::string error;                ///< Empty if the command is valid.
+  bool is_accepted = false;         ///< It may take effect. False while the node has no contact with an available log.
+  bool is_position_logged = false;  ///< The log already has the consumer's position, or its removal.
+  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged)
 };
 
 /// The client no longer follows the commits through this node, which therefore need not wait for it at exit.
@@ -96,9 +99,9 @@ struct SessionEnd {
   void serialize(Archive& /*archive*/) {}
 };
 
-enum class CommandKind : std::uint8_t { kStop, kDrainNode, kSetConsumer, kRemoveConsumer, kPrune };
+using CommandKind = ClientCommand::Kind;
 
-/// Commands are idempotent. Clients repeat them until the status shows their effect.
+/// Commands are idempotent, and no node retains them. Clients repeat them until the status shows their effect.
 struct CommandRequest {
   static constexpr MessageTraits kTraits = make_client_traits(6);
   using Reply = CommandReply;

@@ -7,9 +7,11 @@
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
 #include "consensus/disk_label.h"
+#include "consensus/prune_marks.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_format.h"
 #include "storage/auditor.h"
+#include "storage/consumer_positions.h"
 #include "storage/prune_files.h"
 
 namespace nudge {
@@ -29,6 +31,7 @@ bool is_archive_part_directory(const std::filesystem::path& directory) {
 std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
                                          const std::vector<std::filesystem::path>& directories) {
   std::vector<StoredRun> runs;
+  std::vector<std::vector<PruneMark>> marks_by_directory;
   for (std::size_t index = 0; index < disks.size(); ++index) {
     std::optional<StoredRun> run = read_stored_run(*disks[index]);
     if (!run) continue;
@@ -36,8 +39,12 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
       throw_error("{} belongs to another run than the other data directories", directories[index].string());
     }
     runs.push_back(std::move(*run));
+    marks_by_directory.push_back(read_prune_marks(*disks[index]));
   }
-  return runs.empty() ? std::nullopt : std::optional(select_latest_run(runs));
+  if (runs.empty()) return std::nullopt;
+  StoredRun latest = select_latest_run(runs);
+  apply_prune_marks(marks_by_directory, latest);
+  return latest;
 }
 
 }  // namespace
@@ -48,7 +55,6 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   }
   run_ = read_latest_run(node_disks_, node_directories_);
   if (run_) {
-    for (Disk* disk : node_disks_) add_prune_variables(*disk, run_->variables);
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
     logged_archive_state_ = parse_archive_state(run_->variables);
@@ -67,6 +73,7 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   // The manifest of a pruned step stays for its digests.
   archive_retention_ = parse_retention_state(variables);
   add_prune_variables(*archive_, run_->variables);
+  add_unknown_consumers(read_consumer_positions(*archive_, run_->identity, archived_step), run_->variables);
   // A later invocation may have continued from the archive in other data directories.
   run_->committed_step = std::max(run_->committed_step, archived_step);
 }
@@ -214,6 +221,12 @@ std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRec
     return StepVerification{.loss = error.what()};
   }
   return open_reader(archive_reader_, {archive_}).verify_step(commit);
+}
+
+std::vector<Step> StoredCluster::list_unpruned_archived_steps() const {
+  std::vector<Step> steps = archived_steps_;
+  std::erase_if(steps, [this](Step step) { return !is_archived(step); });
+  return steps;
 }
 
 bool StoredCluster::has_archive() const {

@@ -60,7 +60,9 @@ class StoredCluster {
   [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit);
   /// The newest commit on the nodes' disks. Zero for an archive alone.
   [[nodiscard]] Step get_node_step() const { return node_step_; }
+  /// Those with a manifest, including the pruned ones.
   [[nodiscard]] const std::vector<Step>& get_archived_steps() const { return archived_steps_; }
+  [[nodiscard]] std::vector<Step> list_unpruned_archived_steps() const;
   /// True if one of the directories is an archive, with or without steps.
   [[nodiscard]] bool has_archive() const;
   /// The kept steps that have no manifest in the archive, in ascending order.

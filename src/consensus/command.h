@@ -70,8 +70,27 @@ struct SetSlowResources {
   NUDGE_FIELDS(epoch, resources)
 };
 
+/// A client's request, which the coordinator validates and replaces by other commands. It is never in the log itself.
+struct ClientCommand {
+  enum class Kind : std::uint8_t {
+    kStop,
+    kDrainNode,
+    kSetConsumer,
+    kRemoveConsumer,
+    kPrune,
+    kSetPosition,  ///< As kSetConsumer, but void for a removed consumer.
+    kExitNode,     ///< Has the effect of SIGTERM on the node that receives it, and needs no coordinator.
+  };
+
+  Epoch epoch;  ///< The command is void in any other.
+  Kind kind = Kind::kStop;
+  std::string name;  ///< Of the node, the consumer or the variable of the prune rule.
+  Step last_read_step;
+  NUDGE_FIELDS(epoch, kind, name, last_read_step)
+};
+
 using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode,
-                             SetSlowResources>;
+                             SetSlowResources, ClientCommand>;
 
 [[nodiscard]] inline Buffer encode_command(const Command& command) { return flatten_chain(encode(command)); }
 

@@ -41,6 +41,9 @@ bool is_command_redundant(const ReplicatedState& state, const SetVariable& comma
 bool is_command_redundant(const ReplicatedState& state, const SetSlowResources& command) {
   return command.epoch != state.epoch || state.outcome != Outcome::kNone;
 }
+bool is_command_redundant(const ReplicatedState& state, const ClientCommand& command) {
+  return command.epoch != state.epoch;
+}
 /// A drain that would leave too few nodes is void.
 bool is_command_redundant(const ReplicatedState& state, const DrainNode& command) {
   if (!state.members) return false;
@@ -106,6 +109,7 @@ void apply_command(ReplicatedState& state, const SetVariable& command) {
 }
 void apply_command(ReplicatedState& /*state*/, const DrainNode& /*command*/) {}
 void apply_command(ReplicatedState& /*state*/, const SetSlowResources& /*command*/) {}
+void apply_command(ReplicatedState& /*state*/, const ClientCommand& /*command*/) {}
 
 }  // namespace
 

@@ -325,6 +325,7 @@ void Bootstrapper::finish_round(const Round& round) {
     state.outcome_reason.clear();
     store_seed_list(options_.join_addresses, previous && has_unmoved_voter(previous->configuration, acceptors), state);
     if (previous) archive_.reconcile_with_archive(state);
+    if (previous) apply_prune_marks(joiners_.list_prune_marks(), state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
     check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));
   }

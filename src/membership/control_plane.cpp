@@ -140,6 +140,12 @@ class ReplicatedControlPlane final : public ControlPlane {
   void request_drain(const std::string& node_name) override {
     requests_.submit_command("drain/" + node_name, DrainNode{node_name});
   }
+  bool forward_command(ClientCommand command) override {
+    if (!state_ || !is_log_available()) return false;
+    command.epoch = state_->epoch;
+    requests_.send_request({.commands = {encode_command(command)}});
+    return true;
+  }
   void request_slow_resources(Epoch epoch, const std::map<NodeId, Resource>& resources) override {
     requests_.submit_command("slow_resources", SetSlowResources{epoch, resources});
   }

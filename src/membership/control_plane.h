@@ -12,6 +12,7 @@
 #include "base/commit_record.h"
 #include "base/history_health.h"
 #include "collective/view.h"
+#include "consensus/command.h"
 #include "consensus/stored_settings.h"
 #include "membership/start_sources.h"
 #include "membership/timeouts.h"
@@ -148,6 +149,9 @@ class ControlPlane {
   /// As request_stop, and this node exits as early as it can, also if the run is paused.
   virtual void request_exit(const std::string& reason) = 0;
   virtual void request_drain(const std::string& node_name) = 0;
+  /// Sends `command` to the coordinator once, bound to the current epoch. Returns false, and sends nothing, while the
+  /// log is unavailable.
+  virtual bool forward_command(ClientCommand command) = 0;
   /// Starts an epoch in which these members have these values of Member::slow_resource. Void once `epoch` has ended.
   /// A member that is degraded already, and is not readmitted, is evicted.
   virtual void request_slow_resources(Epoch epoch, const std::map<NodeId, Resource>& resources) = 0;

@@ -1,5 +1,6 @@
 #include "membership/coordinator.h"
 
+#include "consensus/client_commands.h"
 #include "membership/pause_reason.h"
 #include "membership/voter_plan.h"
 
@@ -57,6 +58,7 @@ void Coordinator::handle_request(Request request) {
 void Coordinator::handle_command(Command command) {
   if (!head_.has_epoch_in_generation() || std::holds_alternative<ChangeMembers>(command) || head_.is_redundant(command))
     return;
+  if (const auto* request = std::get_if<ClientCommand>(&command)) return handle_client_command(*request);
   if (const auto* drain = std::get_if<DrainNode>(&command)) return epochs_.add_drain(drain->name);
   if (const auto* change = std::get_if<SetSlowResources>(&command))
     return epochs_.set_slow_resources(change->resources);
@@ -66,6 +68,12 @@ void Coordinator::handle_command(Command command) {
     steps->history_step = replica_.get_common_history_step();
   }
   submit_command(command);
+}
+
+void Coordinator::handle_client_command(const ClientCommand& command) {
+  // An entry that cannot be acknowledged now would take effect after the client's timeout.
+  if (head_.member_count < kMinNodeCount || !voters_.get_stalled_voter_names().empty()) return;
+  for (Command& expanded : expand_client_command(head_, command)) handle_command(std::move(expanded));
 }
 
 void Coordinator::handle_probe_reply(NodeId source) {

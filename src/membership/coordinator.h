@@ -32,6 +32,7 @@ class Coordinator {
 
  private:
   void handle_command(Command command);
+  void handle_client_command(const ClientCommand& command);
   void submit_command(const Command& command);
   void probe_unwatched_members();
   void update_head();

@@ -93,6 +93,7 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
       latest ? latest->committed_step > Step{} : !request.is_log_intact && history_.get_last_step() > Step{};
   if (!latest) return request;
   request.run_id = latest->run_id;
+  request.prune_marks = prune_marks_;
   request.log = {.position = latest->position,
                  .configuration = latest->configuration,
                  .epoch = latest->epoch,

@@ -41,6 +41,7 @@ class JoinClient {
   const CommitHistory& history_;
   const std::optional<ReplicatedState>& state_;
   std::function<void()> on_server_change_;
+  std::vector<PruneMark> prune_marks_ = read_prune_marks(platform_.disk);
   DiskLabel label_;
   bool is_label_saved_ = false;
   std::size_t label_write_count_ = 0;  ///< In progress.

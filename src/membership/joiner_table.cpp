@@ -34,6 +34,14 @@ std::vector<const JoinRequest*> JoinerTable::get_joiners() const {
   return requests;
 }
 
+std::vector<std::vector<PruneMark>> JoinerTable::list_prune_marks() const {
+  std::vector<std::vector<PruneMark>> marks;
+  for (const auto& [id, joiner] : joiners_) {
+    if (joiner.request.run_id != RunId{}) marks.push_back(joiner.request.prune_marks);
+  }
+  return marks;
+}
+
 const JoinRequest* JoinerTable::find_joiner(NodeId id) const {
   const auto found = joiners_.find(id);
   return found == joiners_.end() ? nullptr : &found->second.request;

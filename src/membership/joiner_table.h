@@ -22,6 +22,8 @@ class JoinerTable {
   [[nodiscard]] std::vector<const JoinRequest*> get_joiners() const;
   [[nodiscard]] const JoinRequest* find_joiner(NodeId id) const;
   [[nodiscard]] bool has_address(const Address& address) const { return ids_by_address_.contains(address); }
+  /// One element for each joiner that has a log.
+  [[nodiscard]] std::vector<std::vector<PruneMark>> list_prune_marks() const;
   /// When a joiner was last added.
   [[nodiscard]] TimePoint get_growth_time() const { return growth_time_; }
 

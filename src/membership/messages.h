@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/prune_marks.h"
 #include "consensus/replicated_state.h"
 #include "consensus/stored_settings.h"
 #include "membership/seed_lists.h"
@@ -166,7 +167,8 @@ struct JoinRequest {
   bool is_log_intact = false;     ///< The disk has every entry and promise that it has synced under its id.
   bool is_log_copied = false;     ///< The log may be from a backup, and then only appears to be intact.
   bool has_commits = false;       ///< Also if only its commit history is readable.
-  NUDGE_FIELDS(member, sources, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact,
+  std::vector<PruneMark> prune_marks;
+  NUDGE_FIELDS(member, sources, prune_marks, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact,
                is_log_copied, has_commits)
 };
 

@@ -11,13 +11,25 @@
 #include "recovery/deadlock_detector.h"
 #include "storage/archive_format.h"
 #include "storage/consumer_positions.h"
+#include "storage/prune_files.h"
 
 namespace nudge {
 namespace {
 
+/// For data directories that were rolled back with the archive. They also resume while `archive` is unreadable.
+void limit_prune_files_if_readable(Disk& archive, ReplicatedState& state) {
+  try {
+    limit_prune_files(archive, state.committed_step, state.variables);
+  } catch (const Error&) {
+    return;
+  }
+}
+
 ControlOptions add_callbacks(ControlOptions options, Disk* archive, const CheckpointTracker& checkpoints) {
-  options.begin_invocation = [&checkpoints, request = options.settings_request, files = options.input_file_variables](
-                                 const RunSettings& former_settings, ReplicatedState& state) {
+  options.begin_invocation = [&checkpoints, archive, request = options.settings_request,
+                              files = options.input_file_variables](const RunSettings& former_settings,
+                                                                    ReplicatedState& state) {
+    if (archive != nullptr) limit_prune_files_if_readable(*archive, state);
     resolve_invocation_settings(request, former_settings, state);
     if (!state.variables.contains(kInputFileVariablePrefix)) state.variables.insert(files.begin(), files.end());
     checkpoints.begin_invocation(former_settings, state);
@@ -25,7 +37,9 @@ ControlOptions add_callbacks(ControlOptions options, Disk* archive, const Checkp
   if (archive == nullptr) return options;
   options.open_archive = [archive] {
     std::optional<ArchivedRun> run = find_archived_run(*archive);
-    if (run) restore_consumer_positions(*archive, *run);
+    if (!run) return run;
+    run->variables.merge(read_consumer_positions(*archive, run->identity, run->base_step));
+    limit_prune_files(*archive, run->base_step, run->variables);
     return run;
   };
   return options;

@@ -53,6 +53,9 @@ class Disk {
   /// Blocking. True if the file is known to be a copy of one that `replace` wrote, as after a restore from a backup.
   [[nodiscard]] virtual bool is_copy(const std::string& /*name*/) { return false; }
 
+  /// Blocking. Empty if the directory has no path.
+  [[nodiscard]] virtual std::string get_canonical_path() { return {}; }
+
   /// Returns fewer bytes at the end of the file.
   virtual void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) = 0;
   /// Creates the file if needed. On success the bytes and the directory entry are synced. Queued writes share a sync.

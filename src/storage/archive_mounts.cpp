@@ -102,8 +102,9 @@ void ArchiveMounts::replace_file(const std::string& name, const BufferChain& dat
                     [callback](std::error_code error, const Buffer&) { callback(error); });
 }
 
-void ArchiveMounts::remove_file(const std::string& name) {
-  send_file_request({FileRequest::Kind::kRemove, name}, [](std::error_code, const Buffer&) {});
+void ArchiveMounts::remove_file(const std::string& name, const Disk::WriteCallback& callback) {
+  send_file_request({FileRequest::Kind::kRemove, name},
+                    [callback](std::error_code error, const Buffer&) { callback(error); });
 }
 
 void ArchiveMounts::send_file_request(FileRequest request, Disk::ReadCallback callback) {

@@ -34,7 +34,8 @@ class ArchiveMounts {
   // As the methods of Disk, on the delegate.
   void read_file(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, Disk::ReadCallback callback);
   void replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback);
-  void remove_file(const std::string& name);
+  void remove_file(
+      const std::string& name, const Disk::WriteCallback& callback = [](std::error_code) {});
 
  private:
   struct FileRequest;

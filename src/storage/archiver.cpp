@@ -55,6 +55,7 @@ Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::func
 void Archiver::on_view() {
   if (first_epoch_ == Epoch{}) first_epoch_ = context_.view->get_epoch();
   mounts_.on_view();
+  consumers_.on_view();
   probe_timer_.cancel();
   progress_ = {};
   if (!context_.is_root()) return;
@@ -112,6 +113,7 @@ Step Archiver::find_newest_released_step() const {
 }
 
 void Archiver::start_next_job() {
+  consumers_.follow_log();
   if (!context_.is_root() || context_.archive == nullptr || progress_.is_busy) return;
   if (context_.has_run_ended() && !progress_.end_time) note_end_of_run();
   if (progress_.awaits_retry) return;
@@ -180,6 +182,7 @@ void Archiver::probe_directory() {
   validator_.claim_directory(find_newest_released_step(), [this] {
     progress_.audit_step_count = std::max(progress_.audit_step_count, kAuditedStepsPerProbe);
     progress_.is_audit_due = true;
+    consumers_.set_validated(true);
     schedule_probe(Duration::max());
     finish_job();
   });
@@ -290,9 +293,12 @@ void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
 
 void Archiver::complete_archive() {
   validate_directory([this] {
-    state_.completed_epoch = context_.view->get_epoch();
-    clear_error();
-    finish_job();
+    consumers_.sync_positions([this](const std::string& error) {
+      if (!error.empty()) return fail_job({error});
+      state_.completed_epoch = context_.view->get_epoch();
+      clear_error();
+      finish_job();
+    });
   });
 }
 
@@ -347,6 +353,7 @@ void Archiver::fail_job(const ArchiveError& error) {
 }
 
 void Archiver::abandon_archive(const std::string& reason) {
+  consumers_.set_validated(false);
   // No job follows in this epoch. A run that has failed already keeps its reason.
   context_.log(LogLevel::kError, "{}", reason);
   context_.control.report_archive_failure(reason);

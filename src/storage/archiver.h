@@ -4,6 +4,7 @@
 #include <set>
 
 #include "storage/archive_steps.h"
+#include "storage/consumer_positions.h"
 
 namespace nudge {
 
@@ -86,6 +87,7 @@ class Archiver {
   ArchiveMounts mounts_;
   ArchiveValidator validator_;
   ArchiveSteps steps_;
+  ConsumerArchiver consumers_{context_, mounts_};
   Epoch first_epoch_;  ///< Of this incarnation.
   TimePoint retry_deadline_;
   std::vector<std::string> logged_prefixes_;  ///< Of the warnings that were logged at `warning_time_`.

@@ -29,16 +29,102 @@ Step decode_position(const RunIdentity& identity, const Buffer& file) {
   return file == encode_position(identity, step) ? step : Step{};
 }
 
+std::string format_position_file_name(const std::string& name) {
+  return kPositionFilePrefix + name + kPositionFileSuffix;
+}
+
+ConsumerPositions list_logged_positions(const Variables& variables) {
+  ConsumerPositions positions;
+  for (const auto& [key, value] : variables) {
+    absl::string_view name = key;
+    if (absl::ConsumePrefix(&name, kRemovedConsumerVariablePrefix)) {
+      positions.try_emplace(std::string(name));
+    } else if (Step step; absl::ConsumePrefix(&name, kConsumerVariablePrefix)) {
+      positions[std::string(name)] = absl::SimpleAtoi(value, &step.value) ? step : Step{};
+    }
+  }
+  return positions;
+}
+
 }  // namespace
+
+ConsumerArchiver::ConsumerArchiver(StorageContext& context, ArchiveMounts& mounts)
+    : context_(context), mounts_(mounts), round_timer_(context.platform.clock, [this] { begin_round(); }) {}
+
+void ConsumerArchiver::on_view() {
+  progress_ = {};
+  round_timer_.cancel();
+}
+
+void ConsumerArchiver::set_validated(bool is_validated) {
+  progress_.is_validated = is_validated;
+  begin_round();
+}
+
+void ConsumerArchiver::follow_log() {
+  if (!progress_.is_validated || progress_.is_in_round) return;
+  const ConsumerPositions positions = list_logged_positions(context_.control.get_variables());
+  if (positions == progress_.positions) return;
+  // A lost advance only repeats steps. A lost registration or rewind would skip some.
+  const bool has_only_advanced =
+      std::ranges::equal(positions, progress_.positions, [](const auto& next, const auto& last) {
+        return next == last || (next.first == last.first && last.second && next.second > last.second);
+      });
+  if (has_only_advanced && !context_.has_run_ended()) return round_timer_.start_unless_pending(kPositionWriteInterval);
+  round_timer_.start(Duration::zero());
+}
+
+void ConsumerArchiver::sync_positions(SyncCallback callback) {
+  progress_.next_callback = std::move(callback);
+  set_validated(true);
+}
+
+void ConsumerArchiver::begin_round() {
+  if (!progress_.is_validated || std::exchange(progress_.is_in_round, true)) return;
+  round_timer_.cancel();
+  progress_.positions = list_logged_positions(context_.control.get_variables());
+  progress_.error.clear();
+  const auto join =
+      create_join(progress_.positions.size(), [this, callback = std::exchange(progress_.next_callback, {})] {
+        progress_.is_in_round = false;
+        if (callback) callback(std::exchange(progress_.error, {}));
+        progress_.next_callback ? begin_round() : follow_log();
+      });
+  for (const auto& [name, position] : progress_.positions) {
+    const std::string file_name = format_position_file_name(name);
+    sync_file(file_name, position, [this, file_name, join](std::error_code error) {
+      if (error) progress_.error = fmt::format("cannot update {}: {}", file_name, error.message());
+      join();
+    });
+  }
+}
+
+void ConsumerArchiver::sync_file(const std::string& file_name, std::optional<Step> position,
+                                 const Disk::WriteCallback& callback) {
+  const NodeId delegate = mounts_.get_delegate();
+  const auto update_file = [=, this](std::error_code error, const Buffer& file) {
+    if (mounts_.get_delegate() != delegate) return sync_file(file_name, position, callback);
+    if (!position) {
+      return error == std::errc::no_such_file_or_directory ? callback({}) : mounts_.remove_file(file_name, callback);
+    }
+    const Buffer content = encode_position(context_.control.get_run_identity(), *position);
+    if (!error && file == content) return callback({});
+    mounts_.replace_file(file_name, {content}, callback);
+  };
+  // Without the identity file, the delegate's directory is an empty mount point.
+  mounts_.read_file(kArchiveIdentityName, 0, 1, [=, this](std::error_code error, const Buffer&) {
+    error ? callback(error) : mounts_.read_file(file_name, 0, kPositionFileBytes, update_file);
+  });
+}
 
 ConsumerPositionWriter::ConsumerPositionWriter(const Platform& platform, const ControlPlane& control)
     : control_(control), round_timer_(platform.clock, [this] { begin_round(); }) {
   if (platform.archive != nullptr) archive_.emplace(platform.clock, *platform.archive, kPositionWriteTimeout);
 }
 
-void ConsumerPositionWriter::queue_update(const std::string& name, const Update& update) {
+void ConsumerPositionWriter::set_position(const std::string& name, Step last_read_step) {
   if (!archive_) return;
-  pending_positions_[name] = update;
+  pending_positions_[name] = last_read_step;
   round_timer_.start_unless_pending(kPositionWriteInterval);
 }
 
@@ -64,35 +150,41 @@ void ConsumerPositionWriter::begin_round() {
 
 void ConsumerPositionWriter::write_positions(const std::function<void()>& callback) {
   const auto join = create_join(pending_positions_.size(), callback);
+  const ConsumerPositions logged_positions = list_logged_positions(control_.get_variables());
   for (const auto& position : std::exchange(pending_positions_, {})) {
-    const auto& [name, update] = position;
-    const std::string file_name = kPositionFilePrefix + name + kPositionFileSuffix;
+    const std::string file_name = format_position_file_name(position.first);
     const auto on_written = [this, position, join](std::error_code error) {
       if (error) pending_positions_.insert(position);
       join();
     };
     // The consumer may have advanced through another node meanwhile, or have been removed.
-    const auto logged = control_.get_variables().find(kConsumerVariablePrefix + name);
-    Step logged_step;
-    if (update.action == Action::kRemove) {
-      archive_.value().remove(file_name, on_written);
-    } else if (logged == control_.get_variables().end() || !absl::SimpleAtoi(logged->second, &logged_step.value)) {
+    const auto logged = logged_positions.find(position.first);
+    if (logged == logged_positions.end()) {
       join();
-    } else if (update.action == Action::kCreate) {
-      archive_.value().write(file_name, 0, {}, on_written);
-    } else {
-      const Step step = std::max(update.last_read_step, logged_step);
+    } else if (const std::optional<Step> logged_step = logged->second) {
+      const Step step = std::max(position.second, *logged_step);
       archive_.value().replace(file_name, {encode_position(control_.get_run_identity(), step)}, on_written);
+    } else {
+      archive_.value().remove(file_name, on_written);
     }
   }
 }
 
-void restore_consumer_positions(Disk& archive, ArchivedRun& run) {
+Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, Step max_step) {
+  Variables variables;
   for (const FileInfo& file : archive.list_files()) {
     absl::string_view name = file.name;
     if (!absl::ConsumePrefix(&name, kPositionFilePrefix) || !absl::ConsumeSuffix(&name, kPositionFileSuffix)) continue;
-    const Step step = decode_position(run.identity, read_or_return_empty(archive, file.name, 0, kPositionFileBytes));
-    run.variables[kConsumerVariablePrefix + std::string(name)] = std::to_string(std::min(step, run.base_step).value);
+    const Step step = decode_position(identity, read_or_return_empty(archive, file.name, 0, kPositionFileBytes));
+    variables[kConsumerVariablePrefix + std::string(name)] = std::to_string(std::min(step, max_step).value);
+  }
+  return variables;
+}
+
+void add_unknown_consumers(const Variables& archived, Variables& variables) {
+  for (const auto& entry : archived) {
+    const std::string name(absl::StripPrefix(entry.first, kConsumerVariablePrefix));
+    if (!is_consumer_removed(variables, name)) variables.insert(entry);
   }
 }
 

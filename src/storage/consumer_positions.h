@@ -6,47 +6,76 @@
 #include <optional>
 #include <string>
 
-#include "storage/retention.h"
+#include "storage/archive_mounts.h"
 #include "storage/timeout_disk.h"
 
 namespace nudge {
 
-/// Writes one file for each consumer that this node serves. It needs no quorum, so it also records what a consumer
-/// reads after the run has ended. A lost write makes the consumer see steps again, and never skip one.
+/// The last step that each consumer has read, by name. Nothing for a removed consumer.
+using ConsumerPositions = std::map<std::string, std::optional<Step>>;
+
+/// On the root: keeps the position files equal to the log, through the archive's delegate.
+class ConsumerArchiver {
+ public:
+  /// `error` is empty on success.
+  using SyncCallback = std::function<void(const std::string& error)>;
+
+  ConsumerArchiver(StorageContext& context, ArchiveMounts& mounts);
+
+  void on_view();
+  /// No file is changed until the directory has been validated in this epoch. Each validation starts a round.
+  void set_validated(bool is_validated);
+  /// Schedules a round if the logged positions have changed.
+  void follow_log();
+  /// Calls back after a round that has begun after this call, unless the epoch ends first.
+  void sync_positions(SyncCallback callback);
+
+ private:
+  struct Progress {
+    bool is_validated = false;
+    bool is_in_round = false;
+    ConsumerPositions positions;  ///< Of the last round.
+    std::string error;            ///< Of the last round.
+    SyncCallback next_callback;
+  };
+
+  void begin_round();
+  void sync_file(const std::string& file_name, std::optional<Step> position, const Disk::WriteCallback& callback);
+
+  StorageContext& context_;
+  ArchiveMounts& mounts_;
+  Progress progress_;
+  Timer round_timer_;
+};
+
+/// On the node that serves a consumer: records what it reads after the run has ended, when the root may have exited.
+/// A lost write makes the consumer see steps again, and never skip one.
 class ConsumerPositionWriter {
  public:
   /// Does nothing without `platform.archive`.
   ConsumerPositionWriter(const Platform& platform, const ControlPlane& control);
 
-  /// Creates an empty file unless one exists, so it never overwrites the position that another node writes.
-  void add_consumer(const std::string& name) { queue_update(name, {Action::kCreate}); }
-  void set_position(const std::string& name, Step last_read_step) {
-    queue_update(name, {Action::kReplace, last_read_step});
-  }
-  void remove_consumer(const std::string& name) { queue_update(name, {Action::kRemove}); }
+  /// Deletes the file instead if the log shows the consumer as removed by then.
+  void set_position(const std::string& name, Step last_read_step);
   /// Calls back after one attempt to write the pending positions.
   void flush_positions(std::function<void()> callback);
 
  private:
-  enum class Action : std::uint8_t { kCreate, kReplace, kRemove };
-  struct Update {
-    Action action = Action::kCreate;
-    Step last_read_step;
-  };
-
-  void queue_update(const std::string& name, const Update& update);
   void begin_round();
   void write_positions(const std::function<void()>& callback);
 
   const ControlPlane& control_;
   std::optional<TimeoutDisk> archive_;
-  std::map<std::string, Update> pending_positions_;
+  std::map<std::string, Step> pending_positions_;
   bool is_writing_ = false;
   std::function<void()> flush_callback_;
   Timer round_timer_;
 };
 
-/// Blocking. Registers the archive's consumers in `run.variables`. One whose file is damaged has read nothing.
-void restore_consumer_positions(Disk& archive, ArchivedRun& run);
+/// Blocking. The variables of the archive's consumers, at most at `max_step`. One whose file is damaged has read
+/// nothing.
+[[nodiscard]] Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, Step max_step);
+/// Adds those of the `archived` consumers that `variables` has neither as registered nor as removed.
+void add_unknown_consumers(const Variables& archived, Variables& variables);
 
 }  // namespace nudge

@@ -1,28 +1,37 @@
 #include "storage/prune_files.h"
 
+#include <absl/strings/numbers.h>
+
 namespace nudge {
 namespace {
 
-constexpr const char* kPruneFilePrefix = "pruned-";
+/// Each `prune` with the same rule extends the file, so a limit does not apply to a later command.
+std::string format_limit_key(const FileInfo& file) {
+  return fmt::format("{}limit/{}/{}", kPruneVariablePrefix, file.name, file.size_bytes);
+}
+
+std::optional<PruneRule> parse_limited_rule(const FileInfo& file, const Variables& variables) {
+  std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix);
+  if (!rule) return std::nullopt;
+  const auto limit = variables.find(format_limit_key(file));
+  if (limit != variables.end() && !absl::SimpleAtoi(limit->second, &rule->last_step.value)) return std::nullopt;
+  return rule->last_step == Step{} ? std::nullopt : rule;
+}
 
 }  // namespace
 
-std::string format_prune_file_name(const PruneRule& rule) { return kPruneFilePrefix + format_prune_rule(rule); }
-
-std::vector<PruneRule> read_prune_files(Disk& disk) {
-  std::vector<PruneRule> rules;
-  for (const FileInfo& file : disk.list_files()) {
-    if (const std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix)) rules.push_back(*rule);
+void add_prune_variables(Disk& archive, Variables& variables) {
+  for (const FileInfo& file : archive.list_files()) {
+    if (const auto rule = parse_limited_rule(file, variables)) variables.insert(format_prune_variable(*rule));
   }
-  return rules;
 }
 
-Variables::value_type format_prune_variable(const PruneRule& rule) {
-  return {kPruneVariablePrefix + format_prune_rule(rule), "true"};
-}
-
-void add_prune_variables(Disk& disk, Variables& variables) {
-  for (const PruneRule& rule : read_prune_files(disk)) variables.insert(format_prune_variable(rule));
+void limit_prune_files(Disk& archive, Step base_step, Variables& variables) {
+  for (const FileInfo& file : archive.list_files()) {
+    const std::optional<PruneRule> rule = parse_limited_rule(file, variables);
+    if (!rule || rule->last_step < base_step) continue;
+    variables[format_limit_key(file)] = std::to_string(std::max(base_step, Step{1}).value - 1);
+  }
 }
 
 void limit_prune_rules(Step base_step, Variables& variables) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/prune_files.h"
 #include "storage/segment_compaction.h"
 
 namespace nudge {
@@ -22,29 +21,20 @@ Pruner::Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::Corrup
       store_(store),
       on_failure_(std::move(on_failure)),
       on_replacement_(std::move(on_replacement)),
-      unlogged_rules_(read_prune_files(context.platform.disk)),
+      marks_(read_prune_marks(context.platform.disk)),
       pass_timer_(context.platform.clock, [this] { begin_pass(); }) {}
 
 void Pruner::on_view() {
-  for (const PruneRule& rule : std::exchange(unlogged_rules_, {})) {
-    if (rule.last_step < context_.committed_step) {
-      const auto [key, value] = format_prune_variable(unlogged_rules_.emplace_back(rule));
-      context_.control.set_variable(key, value, context_.view->get_epoch());
-    } else {
-      // It is left over from another run in this directory, and must not delete this run's future steps.
-      context_.platform.disk.remove(format_prune_file_name(rule), [](std::error_code) {});
-    }
+  for (const PruneMark& mark : std::exchange(marks_, {})) {
+    if (context_.control.get_variables().contains(format_prune_variable(mark.rule).first)) continue;
+    const std::string name = format_prune_file_name(mark.rule);
+    context_.log(LogLevel::kWarning, "discarding {}: this directory was pruned, but the run was not", name);
+    context_.platform.disk.remove(name, [](std::error_code) {});
   }
 }
 
 void Pruner::update_retention() {
-  const Variables& logged_variables = context_.control.get_variables();
-  std::erase_if(unlogged_rules_,
-                [&](const PruneRule& rule) { return logged_variables.contains(format_prune_variable(rule).first); });
-  Variables variables = unlogged_rules_.empty() ? Variables{} : logged_variables;
-  for (const PruneRule& rule : unlogged_rules_) variables.insert(format_prune_variable(rule));
-  context_.retention = {context_.control.get_settings(), variables.empty() ? logged_variables : variables,
-                        context_.committed_step};
+  context_.retention = {context_.control.get_settings(), context_.control.get_variables(), context_.committed_step};
 
   const std::size_t rule_count = context_.retention.get_logged_state().prune_rules.size();
   if (std::exchange(rule_count_, rule_count) == rule_count) return;

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "consensus/prune_marks.h"
 #include "storage/replica_store.h"
 
 namespace nudge {
@@ -12,14 +13,14 @@ namespace nudge {
 /// ReplicaStore deletes the segments without a saved step. This compacts the others, one at a time.
 class Pruner {
  public:
-  /// Reads the rules that `prune` has left in the data directory while the node was stopped. `on_failure` gets
+  /// Reads the marks that `prune` has left in the data directory while the node was stopped. `on_failure` gets
   /// a segment that may be corrupt. `on_replacement` is called after a pass that has replaced segments.
   Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::CorruptionHandler on_failure,
          std::function<void()> on_replacement);
 
-  /// Submits those rules to the log. Before update_retention.
+  /// Deletes the marks whose rules the log has not adopted.
   void on_view();
-  /// Sets the context's retention from the log and those rules, and starts compacting if there is a new rule.
+  /// Sets the context's retention from the log, and starts compacting if there is a new rule.
   void update_retention();
 
  private:
@@ -34,7 +35,7 @@ class Pruner {
   ReplicaStore& store_;
   StepCatalog::CorruptionHandler on_failure_;
   std::function<void()> on_replacement_;
-  std::vector<PruneRule> unlogged_rules_;
+  std::vector<PruneMark> marks_;  ///< Until the first view.
   std::size_t rule_count_ = 0;
   std::vector<SegmentId> pending_segments_;  ///< Of the current pass over the store.
   std::map<SegmentId, TimePoint> first_failure_times_;

@@ -74,14 +74,13 @@ TEST_F(PrunerTest, CorruptCopyIsReplaced) {
   EXPECT_EQ(cluster_.verify_step({20}).corrupt_copy_count, 0);
 }
 
-TEST_F(PrunerTest, RuleOfOneStoppedDirectoryReachesAllNodes) {
+TEST_F(PrunerTest, MarkThatTheLogHasNotAdoptedIsDiscarded) {
   auto& files = cluster_.get_machine(2).get_volume().files;
   files.try_emplace(format_prune_file_name(kRule));
-  // A rule beyond the committed step is of another run.
-  files.try_emplace(format_prune_file_name({{1000}}));
   restart_nodes();
   cluster_.get_simulator().run_for(100s);
-  expect_pruned_steps();
+  EXPECT_FALSE(files.contains(format_prune_file_name(kRule)));
+  EXPECT_GE(cluster_.verify_step({21}).min_copies, 3);
 }
 
 TEST(PruneRules, SpareStepsThatAreComputedAgain) {

@@ -1,11 +1,7 @@
 #include "storage/retention.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <limits>
 #include <nlohmann/json.hpp>
 
@@ -19,18 +15,6 @@ constexpr const char* kIntervalHistoryVariable = "storage/commit_intervals";
 std::uint64_t find_period(const RetentionState& state, Step step) {
   const auto next = state.periods.upper_bound(step.value);
   return next == state.periods.begin() ? 0 : std::prev(next)->second;
-}
-
-/// A value that is not a number counts as step 0, which holds back all deletion.
-Step find_last_consumed_step(const Variables& variables) {
-  Step minimum{std::numeric_limits<std::uint64_t>::max()};
-  for (auto entry = variables.lower_bound(kConsumerVariablePrefix);
-       entry != variables.end() && entry->first.starts_with(kConsumerVariablePrefix); ++entry) {
-    Step step;
-    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), step.value);
-    minimum = std::min(minimum, step);
-  }
-  return minimum;
 }
 
 /// How many of the newest commits `settings` keep.
@@ -94,20 +78,6 @@ std::vector<StepSeries> parse_series(const nlohmann::json& state, const char* ke
 }
 
 }  // namespace
-
-std::string format_prune_rule(const PruneRule& rule) {
-  return fmt::format("{}-{}-{}", rule.last_step, rule.keep_every, rule.kept_step);
-}
-
-std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix) {
-  if (!name.starts_with(prefix)) return std::nullopt;
-  const std::vector<std::string> numbers = absl::StrSplit(std::string(name.substr(prefix.size())), '-');
-  PruneRule rule;
-  const bool is_valid = numbers.size() == 3 && absl::SimpleAtoi(numbers[0], &rule.last_step.value) &&
-                        absl::SimpleAtoi(numbers[1], &rule.keep_every) &&
-                        absl::SimpleAtoi(numbers[2], &rule.kept_step.value);
-  return is_valid ? std::optional(rule) : std::nullopt;
-}
 
 bool RetentionState::is_pruned(Step step) const {
   if (origin_step != Step{} && step <= origin_step) return true;

@@ -8,17 +8,12 @@
 #include <string>
 #include <vector>
 
+#include "consensus/prune_rule.h"
 #include "membership/control_plane.h"
 
 namespace nudge {
 
-using Variables = std::map<std::string, std::string>;
-
-/// Followed by a name. The value is the last step that the consumer has read, in decimal.
-inline constexpr const char* kConsumerVariablePrefix = "consumer/";
 inline constexpr const char* kRetentionVariable = "storage/retention";
-/// Followed by the name of a PruneRule. Each rule has its own variable, so concurrent commands cannot undo each other.
-inline constexpr const char* kPruneVariablePrefix = "prune/";
 
 /// The multiples of `period` from `first_step` to `last_step`.
 struct StepSeries {
@@ -32,23 +27,6 @@ struct StepSeries {
   friend bool operator==(const StepSeries&, const StepSeries&) = default;
   NUDGE_FIELDS(first_step, last_step, period)
 };
-
-/// One `prune` command. It deletes the steps up to `last_step`, except the multiples of a nonzero `keep_every`.
-struct PruneRule {
-  Step last_step;
-  std::uint64_t keep_every = 0;
-  Step kept_step;  ///< Also stays. It is the archive's newest step, or zero.
-
-  [[nodiscard]] bool deletes_step(Step step) const {
-    return step <= last_step && step != kept_step && (keep_every == 0 || step.value % keep_every != 0);
-  }
-  friend auto operator<=>(const PruneRule&, const PruneRule&) = default;
-  NUDGE_FIELDS(last_step, keep_every, kept_step)
-};
-
-[[nodiscard]] std::string format_prune_rule(const PruneRule& rule);
-/// Returns nothing unless `name` is `prefix` and a formatted rule.
-[[nodiscard]] std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix);
 
 /// What the log has authorized. Nodes delete by this alone, so that other settings in a later invocation cannot turn
 /// a dropped step into a lost one.

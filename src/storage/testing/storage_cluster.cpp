@@ -63,6 +63,7 @@ class StorageCluster::TestNode final : public ControlPlane {
   void request_exit(const std::string& /*reason*/) override {}
   void request_stop(const std::string& /*reason*/) override {}
   void request_drain(const std::string& /*node_name*/) override {}
+  bool forward_command(ClientCommand /*command*/) override { return false; }
   void request_slow_resources(Epoch /*epoch*/, const std::map<NodeId, Resource>& /*resources*/) override {}
 
   void read_commits(Step first_step, std::size_t max_count,

@@ -1,0 +1,41 @@
+// The data directories of a stopped run, as `prune` reads and changes them.
+#pragma once
+
+#include <deque>
+
+#include "client/endpoint_file.h"
+#include "client/protocol.h"
+#include "client/stored_cluster.h"
+
+namespace nudge {
+
+/// Locks the directories, so that no node starts in them. The methods throw Error.
+class StoppedRun {
+ public:
+  /// One of the arguments may be empty.
+  StoppedRun(const std::vector<std::filesystem::path>& data_directories,
+             const std::filesystem::path& archive_directory);
+
+  [[nodiscard]] const StatusReply& get_status() const { return status_; }
+  /// The newest step in the directories' logs, which may be unacknowledged, or that of an archive alone.
+  [[nodiscard]] Step get_logged_step() const;
+  [[nodiscard]] const std::vector<std::filesystem::path>& get_directories() const { return directories_; }
+
+  /// Throws if the directories are those of all nodes, and neither they nor the archive hold the newest step.
+  void check_newest_step();
+  /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
+  void write_marks(const PruneRule& rule) const;
+  void prune_segments(const RetentionState& retention) const;
+
+ private:
+  std::vector<std::filesystem::path> directories_;
+  std::deque<EndpointFile> locks_;
+  std::size_t member_count_ = kMinNodeCount;
+  std::unique_ptr<StoredCluster> stored_;
+  StatusReply status_;
+};
+
+/// Throws Error unless this process may create and delete files in `directory`.
+void check_is_writable(const std::filesystem::path& directory);
+
+}  // namespace nudge

@@ -1,0 +1,62 @@
+#include "consensus/prune_marks.h"
+
+#include <set>
+#include <sstream>
+
+#include "consensus/log_file.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::uint64_t kMaxPruneMarkBytes = 8192;
+
+PruneMark read_prune_mark(Disk& disk, const std::string& name, const PruneRule& rule) {
+  std::string text;
+  try {
+    const Buffer content = disk.read_blocking(name, 0, kMaxPruneMarkBytes);
+    for (const std::byte byte : content.get_bytes()) text.push_back(static_cast<char>(byte));
+  } catch (const Error&) {
+    return {.rule = rule, .is_relocated = true};
+  }
+  PruneMark mark{rule};
+  std::string path;
+  std::istringstream stream(text);
+  if (!std::getline(stream >> mark.run_id.value >> mark.generation.value >> std::ws, path, '\0')) {
+    return {.rule = rule, .is_relocated = !text.empty() || disk.is_copy(name) || disk.is_copy(kControlLogFileName)};
+  }
+  mark.is_relocated = path != disk.get_canonical_path() || disk.is_copy(name);
+  return mark;
+}
+
+}  // namespace
+
+BufferChain encode_prune_mark(Disk& disk, RunId run_id, Generation generation) {
+  const std::string text = fmt::format("{} {} {}", run_id.value, generation.value, disk.get_canonical_path());
+  return {Buffer::copy_from(std::as_bytes(std::span(text)))};
+}
+
+std::vector<PruneMark> read_prune_marks(Disk& disk) {
+  std::vector<PruneMark> marks;
+  for (const FileInfo& file : disk.list_files()) {
+    if (const std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix))
+      marks.push_back(read_prune_mark(disk, file.name, *rule));
+  }
+  return marks;
+}
+
+std::vector<PruneRule> select_binding_rules(const std::vector<std::vector<PruneMark>>& marks_by_directory, RunId run_id,
+                                            Generation generation) {
+  std::set<PruneRule> rules;
+  std::map<PruneRule, std::size_t> directory_counts;
+  for (const std::vector<PruneMark>& marks : marks_by_directory) {
+    for (const PruneMark& mark : marks) {
+      const bool names_run = mark.run_id != RunId{};
+      if (names_run && mark.run_id != run_id) continue;
+      const bool is_current = !mark.is_relocated && (!names_run || mark.generation >= generation);
+      if (++directory_counts[mark.rule] == marks_by_directory.size() || is_current) rules.insert(mark.rule);
+    }
+  }
+  return {rules.begin(), rules.end()};
+}
+
+}  // namespace nudge

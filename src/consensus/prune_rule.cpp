@@ -1,0 +1,51 @@
+#include "consensus/prune_rule.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <charconv>
+#include <limits>
+
+namespace nudge {
+
+std::string format_prune_rule(const PruneRule& rule) {
+  return fmt::format("{}-{}-{}", rule.last_step, rule.keep_every, rule.kept_step);
+}
+
+std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  const std::vector<std::string> numbers = absl::StrSplit(std::string(name.substr(prefix.size())), '-');
+  PruneRule rule;
+  const bool is_valid = numbers.size() == 3 && absl::SimpleAtoi(numbers[0], &rule.last_step.value) &&
+                        absl::SimpleAtoi(numbers[1], &rule.keep_every) &&
+                        absl::SimpleAtoi(numbers[2], &rule.kept_step.value);
+  return is_valid ? std::optional(rule) : std::nullopt;
+}
+
+std::string format_prune_file_name(const PruneRule& rule) { return kPruneFilePrefix + format_prune_rule(rule); }
+
+Variables::value_type format_prune_variable(const PruneRule& rule) {
+  return {kPruneVariablePrefix + format_prune_rule(rule), "true"};
+}
+
+bool is_prune_rule_safe(const PruneRule& rule, const Variables& variables, Step committed_step) {
+  return rule.last_step < committed_step && rule.last_step <= find_last_consumed_step(variables);
+}
+
+Step find_last_consumed_step(const Variables& variables) {
+  Step minimum{std::numeric_limits<std::uint64_t>::max()};
+  for (auto entry = variables.lower_bound(kConsumerVariablePrefix);
+       entry != variables.end() && entry->first.starts_with(kConsumerVariablePrefix); ++entry) {
+    Step step;
+    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), step.value);
+    minimum = std::min(minimum, step);
+  }
+  return minimum;
+}
+
+bool is_consumer_removed(const Variables& variables, const std::string& name) {
+  return variables.contains(kRemovedConsumerVariablePrefix + name) &&
+         !variables.contains(kConsumerVariablePrefix + name);
+}
+
+}  // namespace nudge

@@ -1,0 +1,50 @@
+// The rules of `prune` as control variables, and the consumer positions that bound them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "base/ids.h"
+
+namespace nudge {
+
+using Variables = std::map<std::string, std::string>;
+
+/// Followed by a name. The value is the last step that the consumer has read, in decimal.
+inline constexpr const char* kConsumerVariablePrefix = "consumer/";
+/// Followed by a name. The tombstone of `remove-consumer`, void while a consumer of that name is registered.
+inline constexpr const char* kRemovedConsumerVariablePrefix = "removed_consumer/";
+/// Followed by the name of a PruneRule. Each rule has its own variable, so concurrent commands cannot undo each other.
+inline constexpr const char* kPruneVariablePrefix = "prune/";
+/// Followed by the name of a PruneRule, in a stopped data directory or an archive.
+inline constexpr const char* kPruneFilePrefix = "pruned-";
+
+/// One `prune` command. It deletes the steps up to `last_step`, except the multiples of a nonzero `keep_every`.
+struct PruneRule {
+  Step last_step;
+  std::uint64_t keep_every = 0;
+  Step kept_step;  ///< Also stays. It is the archive's newest step, or zero.
+
+  [[nodiscard]] bool deletes_step(Step step) const {
+    return step <= last_step && step != kept_step && (keep_every == 0 || step.value % keep_every != 0);
+  }
+  friend auto operator<=>(const PruneRule&, const PruneRule&) = default;
+  NUDGE_FIELDS(last_step, keep_every, kept_step)
+};
+
+[[nodiscard]] std::string format_prune_rule(const PruneRule& rule);
+/// Returns nothing unless `name` is `prefix` and a formatted rule.
+[[nodiscard]] std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix);
+[[nodiscard]] std::string format_prune_file_name(const PruneRule& rule);
+/// The key and the value with which the log records `rule`.
+[[nodiscard]] Variables::value_type format_prune_variable(const PruneRule& rule);
+/// True if `rule` deletes neither `committed_step` nor a step that a consumer in `variables` has not read.
+[[nodiscard]] bool is_prune_rule_safe(const PruneRule& rule, const Variables& variables, Step committed_step);
+
+/// The lowest consumer position. A value that is not a number counts as step 0, which holds back all deletion.
+[[nodiscard]] Step find_last_consumed_step(const Variables& variables);
+[[nodiscard]] bool is_consumer_removed(const Variables& variables, const std::string& name);
+
+}  // namespace nudge

@@ -1,0 +1,114 @@
+"""A failed command has no later effect, and consumer positions survive failed nodes and archive mounts."""
+
+import secrets
+import subprocess
+import time
+
+from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, get_status, run_nudge,
+                             wait_until)
+from network_namespaces import require_namespaces
+from test_settings import list_verified_steps
+
+
+def test_commands_refused_by_a_paused_run_have_no_later_effect(start_cluster, processes, tmp_path):
+    cluster = start_cluster(3, "--consumer", "spectra")
+    location = cluster.get_connect_arguments(0)
+    cluster.run.wait_for_lines(10)
+    watch = processes.start_nudge("watch", *location, "--consumer", "spectra")
+    wait_until(lambda: cluster.get_status()["consumers"]["spectra"] >= 10, "the consumer has read 10 steps")
+    watch.process.kill()
+    cluster.kill_nodes(2)
+    for index in (0, 1):
+        wait_until(lambda: get_status(*cluster.get_connect_arguments(index))["state"] == "paused", "the node is paused")
+    for command in [processes.start_nudge("prune", *location, "--keep-last", 1),
+                    processes.start_nudge("remove-consumer", *location, "spectra")]:
+        command.wait_for_exit(1)
+    cluster.restart_node(2)
+    cluster.run.wait_for_more_lines(30)
+    assert "spectra" in cluster.get_status()["consumers"]
+    run_nudge("export", *location, "--step", 5, "--output", tmp_path / "step")
+
+
+def test_stop_ends_a_paused_run_and_archives_its_last_step(start_cluster, tmp_path):
+    archive = tmp_path / "archive"
+    cluster = start_cluster(3, "--archive", archive)
+    cluster.run.wait_for_lines(10)
+    wait_until((archive / "run.identity").exists, "the archive is claimed")
+    cluster.kill_nodes(2)
+    cluster.wait_for_status(state="paused")
+    step_count = len(cluster.stop_run())
+    assert list_verified_steps("--archive", archive)[-1] >= step_count
+
+
+def test_position_is_recorded_after_the_serving_node_dies(start_cluster):
+    cluster = start_cluster(4, "--consumer", "spectra")
+    cluster.run.wait_for_lines(200)
+    argv = [NUDGE, "watch", *cluster.get_connect_arguments(3), "--consumer", "spectra", "--acknowledge"]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as watch:
+        def acknowledge_step_and_check_position():
+            print(file=watch.stdin, flush=True)
+            # Beyond its first reply, the client would poll, and switch the node for that reason.
+            assert int(watch.stdout.readline().split()[1]) < 200
+            time.sleep(0.2)
+            return cluster.get_status()["consumers"]["spectra"] > 0
+
+        try:
+            watch.stdout.readline()
+            cluster.kill_nodes(3)
+            wait_until(acknowledge_step_and_check_position, "a position is recorded")
+        finally:
+            watch.kill()
+
+
+def test_consumers_are_archived_despite_two_read_only_mounts(processes, tmp_path):
+    require_namespaces()
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    secret_path = tmp_path / "secret"
+    secret_path.touch(0o600)
+    secret_path.write_text(secrets.token_hex(32))
+    addresses = [processes.reserve_address() for _ in range(3)]
+    read_only_prefix = ["unshare", "-rm", "sh", "-c", 'mount --bind -o ro "$0" "$0" && exec "$@"', archive]
+
+    def start_job(name, read_only_count, *options):
+        return [processes.start_process(
+            *(read_only_prefix if index < read_only_count else []), NUDGE, "node", SMALL_WORKLOAD, "--nodes", 3,
+            "--scale", 3, "--name", f"n{index}", "--listen", address, "--join", ",".join(addresses), "--secret-file",
+            secret_path, "--data-dir", tmp_path / name / f"n{index}", "--archive", archive, *options)
+            for index, address in enumerate(addresses)]
+
+    for node in start_job("first", 0, "--steps", 5, "--consumer", "removed"):
+        node.wait_for_exit()
+    nodes = start_job("second", 2, "--steps", ENDLESS_STEP_COUNT, "--consumer", "added")
+    nodes[0].wait_for_stderr("n0: running")
+    location = ["--connect", addresses[0], "--secret-file", secret_path]
+    run_nudge("remove-consumer", *location, "removed")
+    run_nudge("stop", *location)
+    for node in nodes:
+        node.wait_for_exit(EXIT_RESUMABLE)
+    assert [path.name for path in archive.glob("*.position")] == ["consumer-added.position"]
+
+
+def test_running_watch_does_not_recreate_a_removed_consumer(start_cluster, processes):
+    cluster = start_cluster(3, "--consumer", "removed", "--consumer", "kept")
+    cluster.run.wait_for_lines(1)
+    for name in ("removed", "kept"):
+        processes.start_nudge("watch", *cluster.get_connect_arguments(), "--consumer", name).wait_for_lines(1)
+    run_nudge("remove-consumer", *cluster.get_connect_arguments(), "removed")
+    for _ in range(3):
+        position = cluster.get_status()["consumers"]["kept"]
+        wait_until(lambda: cluster.get_status()["consumers"]["kept"] > position, "the next position is recorded")
+    assert list(cluster.get_status()["consumers"]) == ["kept"]
+
+
+def test_consumer_takes_no_position_from_a_node_without_coordinator(start_cluster):
+    cluster = start_cluster(4, "--consumer", "spectra")
+    location = cluster.get_connect_arguments(3)
+    cluster.run.wait_for_lines(10)
+    wait_until(lambda: get_status(*location)["committed_step"] >= 10, "n03 knows step 10")
+    cluster.kill_nodes(0, 1, 2)
+    wait_until(lambda: not get_status(*location)["coordinator"], "n03 has no coordinator")
+    watch = cluster.processes.start_nudge("watch", *location, "--consumer", "spectra", "--timeout", 1)
+    wait_until(lambda: watch.read_lines() or watch.process.poll() is not None, "watch prints a step or exits")
+    assert watch.read_lines() == []
+    assert "may be stale" in watch.read_stderr()

@@ -1,0 +1,137 @@
+"""`prune` deletes only what was asked for, of the given run, and nothing that a consumer or a resume needs."""
+
+import shutil
+import tarfile
+
+import pytest
+
+from cluster_harness import get_status, run_nudge
+from test_settings import list_verified_steps, run_to_step
+from test_stored_formats import STORED_RUN_DIRECTORY
+
+
+def run_batch_job(archive, step, *options):
+    directory = archive.parent / "job"
+    run_to_step(directory, step, "--archive", archive, "--keep-last", 1, "--keep-every", 5, *options)
+    shutil.rmtree(directory)
+
+
+def extract_release_run(directory):
+    with tarfile.open(STORED_RUN_DIRECTORY / "0.1.tar.xz") as tar_file:
+        tar_file.extractall(directory)
+
+
+def test_readers_of_an_archive_know_its_consumers(tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 20, "--consumer", "spectra")
+    assert "a consumer needs" in run_nudge("prune", "--archive", archive, "--keep-every", 10).stdout
+    assert list_verified_steps("--archive", archive) == [5, 10, 15, 20]
+    assert get_status("--archive", archive)["consumers"] == {"spectra": 0}
+
+
+def test_archive_of_the_source_run_is_refused(data_directory, tmp_path):
+    source = tmp_path / "source"
+    run_batch_job(source, 12)
+    run_to_step(data_directory, 20, "--from", source, "--archive", tmp_path / "archive", "--keep-every", 5)
+    result = run_nudge("prune", "--data-dir", data_directory, "--archive", source, expected_code=1)
+    assert "another run" in result.stderr
+    assert list_verified_steps("--archive", source) == [5, 10, 12]
+
+
+def test_directories_older_than_the_archive_are_refused(data_directory, tmp_path):
+    archive = tmp_path / "archive"
+    run_to_step(data_directory, 12, "--archive", archive, "--keep-every", 5)
+    run_batch_job(archive, 20)
+    result = run_nudge("prune", "--data-dir", data_directory, "--archive", archive, "--keep-every", 10, expected_code=1)
+    assert "end at step 12" in result.stderr
+    assert list_verified_steps("--archive", archive) == [5, 10, 12, 15, 20]
+
+
+@pytest.mark.parametrize("has_original_continued", [False, True])
+@pytest.mark.parametrize("restore_directory", [shutil.copytree, shutil.move])
+def test_pruned_backup_does_not_prune_the_run(has_original_continued, restore_directory, data_directory, tmp_path):
+    backup = tmp_path / "backup"
+    run_to_step(data_directory, 10)
+    shutil.copytree(data_directory, backup)
+    run_nudge("prune", "--data-dir", backup, "--keep-last", 1)
+    if has_original_continued:
+        run_to_step(data_directory, 12)
+    shutil.rmtree(data_directory / "n01")
+    restore_directory(backup / "n01", data_directory / "n01")
+    run_nudge("export", "--data-dir", data_directory, "--step", 1, "--output", tmp_path / "step")
+    run_to_step(data_directory, 30)
+    assert list_verified_steps("--data-dir", data_directory) == list(range(1, 31))
+
+
+def test_pruned_run_stays_pruned_after_a_copy(data_directory, tmp_path):
+    run_to_step(data_directory, 10)
+    run_nudge("prune", "--data-dir", data_directory, "--keep-last", 1)
+    shutil.copytree(data_directory, tmp_path / "copy")
+    run_to_step(tmp_path / "copy", 12)
+    assert list_verified_steps("--data-dir", tmp_path / "copy") == [10, 11, 12]
+
+
+def test_rule_of_one_stopped_directory_reaches_all_nodes(data_directory, tmp_path):
+    run_to_step(data_directory, 10)
+    run_nudge("prune", "--data-dir", data_directory / "n02", "--keep-last", 1)
+    run_to_step(data_directory, 12)
+    assert "prune command" in run_nudge("export", "--data-dir", data_directory / "n00", "--step", 9, "--output",
+                                        tmp_path / "step", expected_code=1).stderr
+
+
+def test_archive_without_a_stored_rule_needs_both_options(tmp_path):
+    extract_release_run(tmp_path)
+    location = ["--archive", tmp_path / "archive"]
+    assert "--keep-every" in run_nudge("prune", *location, "--keep-last", 1, expected_code=1).stderr
+    assert list_verified_steps(*location) == [2, 4, 5]
+    run_nudge("prune", *location, "--keep-last", 1, "--keep-every", 4)
+    assert list_verified_steps(*location) == [4, 5]
+
+
+def test_version_1_segments_are_not_rewritten(tmp_path):
+    extract_release_run(tmp_path)
+    segments = set(tmp_path.glob("cluster/*/*.segment"))
+    run_nudge("prune", "--data-dir", tmp_path / "cluster", "--keep-last", 1, "--keep-every", 0)
+    assert set(tmp_path.glob("cluster/*/*.segment")) <= segments
+    assert list_verified_steps("--data-dir", tmp_path / "cluster") == [5]
+
+
+@pytest.mark.parametrize("pattern", ["step-0000000015.manifest", "step-0000000015/*.segment"])
+def test_damaged_newest_archived_step_prevents_deletion(pattern, tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 15)
+    for path in archive.glob(pattern):
+        path.write_bytes(bytes(path.stat().st_size))
+    assert "step 15 is damaged" in run_nudge("prune", "--archive", archive, "--keep-every", 100, expected_code=1).stderr
+    run_nudge("export", "--archive", archive, "--step", 10, "--output", tmp_path / "step")
+
+
+def test_lost_newest_step_on_nodes_prevents_deletion(data_directory):
+    run_to_step(data_directory, 5)
+    segments = set(data_directory.glob("*/*.segment"))
+    run_to_step(data_directory, 6)
+    for path in set(data_directory.glob("*/*.segment")) - segments:
+        path.unlink()
+    result = run_nudge("prune", "--data-dir", data_directory, "--keep-last", 1, expected_code=1)
+    assert "step 6 is damaged" in result.stderr
+    assert set(data_directory.glob("*/*.segment")) == segments
+
+
+def test_rule_spares_steps_archived_after_a_rollback(tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 15)
+    run_nudge("prune", "--archive", archive, "--keep-every", 10)
+    (archive / "step-0000000015.manifest").unlink()
+    run_batch_job(archive, 12)
+    run_batch_job(archive, 15)
+    assert list_verified_steps("--archive", archive) == [10, 12, 15]
+    # This command has the same rule as the first.
+    run_nudge("prune", "--archive", archive, "--keep-every", 10)
+    assert list_verified_steps("--archive", archive) == [10, 15]
+
+
+def test_list_steps_omits_pruned_archived_steps(tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 20)
+    run_nudge("prune", "--archive", archive, "--keep-every", 10)
+    assert run_nudge("list-steps", "--archive", archive).stdout.split() == ["10", "archive", "20", "archive"]
