@@ -112,3 +112,32 @@ def test_consumer_takes_no_position_from_a_node_without_coordinator(start_cluste
     wait_until(lambda: watch.read_lines() or watch.process.poll() is not None, "watch prints a step or exits")
     assert watch.read_lines() == []
     assert "may be stale" in watch.read_stderr()
+
+
+def test_drain_tells_nodes_with_one_name_apart(start_cluster):
+    cluster = start_cluster(5)
+    cluster.run.wait_for_lines(1)
+    cluster.kill_nodes(4)
+    argv = cluster.nodes[4]["argv"]
+    argv[argv.index("--name") + 1] = "n03"
+    namesake = cluster.restart_node(4)
+    namesake.wait_for_stderr("n03: running")
+    location = cluster.get_connect_arguments(0)
+    assert "2 nodes are named n03" in run_nudge("drain", *location, "n03", expected_code=1).stderr
+    run_nudge("drain", *location, cluster.nodes[4]["address"])
+    namesake.wait_for_exit()
+    nodes = cluster.get_status()["nodes"]
+    assert sorted(node["address"] for node in nodes if not node["is_draining"]) == sorted(
+        node["address"] for node in cluster.nodes[:4])
+
+
+def test_node_with_consumer_option_joins_a_root_that_has_adopted_the_settings(start_cluster):
+    cluster = start_cluster(3, "--consumer", "spectra")
+    cluster.run.wait_for_lines(10)
+    cluster.kill_nodes(0, 1)
+    # Without --scale, n00 takes its options from n02.
+    argv = cluster.nodes[0]["argv"]
+    del argv[argv.index("--scale"):argv.index("--scale") + 2]
+    cluster.restart_node(0).wait_for_stderr("paused")
+    cluster.restart_node(1).wait_for_stderr("n01: running")
+    assert list(cluster.get_status()["consumers"]) == ["spectra"]

@@ -161,7 +161,7 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
     return reply;
   }
   ControlPlane& control = node_.get_control();
-  reply.is_accepted = control.forward_command({{}, request.kind, request.name, request.last_read_step});
+  reply.is_accepted = control.forward_command({{}, request.kind, request.name, request.last_read_step, request.disk});
   if (request.kind != CommandKind::kSetPosition && request.kind != CommandKind::kRemoveConsumer) return reply;
   const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);
   reply.is_position_logged = position == control.get_variables().end()

@@ -24,8 +24,12 @@ void check_deadline(TimePoint deadline, const RunStatus& status) {
 }
 
 Member find_drainable_member(const std::vector<Member>& members, const std::string& node) {
-  const auto target = std::ranges::find_if(
-      members, [&](const Member& member) { return member.name == node || member.address == node; });
+  auto target = std::ranges::find(members, node, &Member::address);
+  if (target == members.end()) {
+    if (const auto count = std::ranges::count(members, node, &Member::name); count > 1)
+      throw_error("{} nodes are named {}: give the address of the one to drain", count, node);
+    target = std::ranges::find(members, node, &Member::name);
+  }
   if (target == members.end()) throw_error("the cluster has no node with the name or address {}", node);
   const auto is_remaining = [&](const Member& member) { return !member.is_draining && member.id != target->id; };
   if (const std::size_t count = std::ranges::count_if(members, is_remaining); count < kMinNodeCount) {
@@ -242,7 +246,7 @@ void request_drain(Cluster& cluster, const std::string& node) {
     if (!has_left) std::tie(target, member_epoch) = std::pair(*member, current.epoch);
     return has_left || target.is_draining || has_ended(current.status.state);
   };
-  reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .name = target.name}, follow_target);
+  reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .disk = target.disk}, follow_target);
   track_outcome([&](bool& may_take_effect) {
     may_take_effect = true;
     while (!has_left && !has_ended(reply.status.state)) {

@@ -107,9 +107,10 @@ struct CommandRequest {
   using Reply = CommandReply;
   std::uint64_t request_id = 0;
   CommandKind kind = CommandKind::kStop;
-  std::string name;  ///< Of the node, the consumer or the variable of the prune rule.
+  std::string name;  ///< Of the consumer, or of the variable of the prune rule.
   Step last_read_step;
-  NUDGE_FIELDS(request_id, kind, name, last_read_step)
+  DiskId disk;  ///< Of the node to drain.
+  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk)
 };
 
 struct TimelineReply {

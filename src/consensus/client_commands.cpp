@@ -10,7 +10,7 @@ std::vector<Command> expand_client_command(const ReplicatedState& state, const C
     case ClientCommand::Kind::kStop:
       return {EndInvocation{Outcome::kFinished, kClientStopReason}};
     case ClientCommand::Kind::kDrainNode:
-      return {DrainNode{command.name}};
+      return {DrainNode{command.disk}};
     case ClientCommand::Kind::kSetPosition:
       if (is_consumer_removed(state.variables, command.name)) return {};
       [[fallthrough]];

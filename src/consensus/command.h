@@ -59,8 +59,8 @@ struct SetVariable {
 
 /// Becomes part of a ChangeMembers, so it is never in the log itself.
 struct DrainNode {
-  std::string name;
-  NUDGE_FIELDS(name)
+  DiskId disk;  ///< Unlike a name, it is unique among the members.
+  NUDGE_FIELDS(disk)
 };
 
 /// Degrades or readmits members. Like DrainNode, it is never in the log itself.
@@ -84,9 +84,10 @@ struct ClientCommand {
 
   Epoch epoch;  ///< The command is void in any other.
   Kind kind = Kind::kStop;
-  std::string name;  ///< Of the node, the consumer or the variable of the prune rule.
+  std::string name;  ///< Of the consumer, or of the variable of the prune rule.
   Step last_read_step;
-  NUDGE_FIELDS(epoch, kind, name, last_read_step)
+  DiskId disk;  ///< Of the node to drain.
+  NUDGE_FIELDS(epoch, kind, name, last_read_step, disk)
 };
 
 using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode,

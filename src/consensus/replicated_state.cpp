@@ -50,7 +50,7 @@ bool is_command_redundant(const ReplicatedState& state, const DrainNode& command
   std::size_t named_count = 0;
   std::size_t remaining_count = 0;
   for (const Member& member : state.members->get_view().get_members()) {
-    if (!member.is_draining) ++(member.name == command.name ? named_count : remaining_count);
+    if (!member.is_draining) ++(member.disk == command.disk ? named_count : remaining_count);
   }
   return named_count == 0 || remaining_count < kMinNodeCount;
 }

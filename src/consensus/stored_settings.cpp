@@ -77,6 +77,9 @@ std::string describe_settings_conflict(const SettingsRequest& root, const Settin
   const SettingMap root_values = root.merge_values();
   std::vector<std::string> conflicts;
   for (const auto& [name, value] : root.is_resume || local.is_resume ? local.named : local.merge_values()) {
+    // A root that has adopted the settings of a live cluster has no value for it, since consumers are not stored as
+    // one.
+    if (name == kConsumerSetting && !root_values.contains(name)) continue;
     const std::string root_value = get_setting(root_values, name);
     if (root_value == value) continue;
     conflicts.push_back(fmt::format("the run has {} and this node has {}", format_setting(name, root_value),

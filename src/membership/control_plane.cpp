@@ -137,9 +137,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!shutdown_.has_ended()) request_stop(reason);
     shutdown_.request_exit();
   }
-  void request_drain(const std::string& node_name) override {
-    requests_.submit_command("drain/" + node_name, DrainNode{node_name});
-  }
+  void request_drain(DiskId disk) override { requests_.submit_command(fmt::format("drain/{}", disk), DrainNode{disk}); }
   bool forward_command(ClientCommand command) override {
     if (!state_ || !is_log_available()) return false;
     command.epoch = state_->epoch;

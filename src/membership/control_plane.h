@@ -148,7 +148,7 @@ class ControlPlane {
   virtual void set_exit_hooks(ExitHooks hooks) = 0;
   /// As request_stop, and this node exits as early as it can, also if the run is paused.
   virtual void request_exit(const std::string& reason) = 0;
-  virtual void request_drain(const std::string& node_name) = 0;
+  virtual void request_drain(DiskId disk) = 0;
   /// Sends `command` to the coordinator once, bound to the current epoch. Returns false, and sends nothing, while the
   /// log is unavailable.
   virtual bool forward_command(ClientCommand command) = 0;

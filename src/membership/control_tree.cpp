@@ -289,9 +289,9 @@ void ControlTree::refuse_if_settings_conflict() {
   conflict_tick_count_ = conflict.empty() ? 0 : conflict_tick_count_ + 1;
   if (conflict_tick_count_ < kMaxConflictTickCount) return;
   platform_.process.exit(ExitCode::kFailed,
-                         fmt::format("this node's settings differ from those of {}, which is starting the run: {}. "
+                         fmt::format("this node's settings differ from those of the node that is starting the run: {}. "
                                      "Start all nodes with the same options",
-                                     route_.root.name, conflict));
+                                     conflict));
 }
 
 void ControlTree::exit_if_start_is_refused() {

@@ -59,7 +59,7 @@ void Coordinator::handle_command(Command command) {
   if (!head_.has_epoch_in_generation() || std::holds_alternative<ChangeMembers>(command) || head_.is_redundant(command))
     return;
   if (const auto* request = std::get_if<ClientCommand>(&command)) return handle_client_command(*request);
-  if (const auto* drain = std::get_if<DrainNode>(&command)) return epochs_.add_drain(drain->name);
+  if (const auto* drain = std::get_if<DrainNode>(&command)) return epochs_.add_drain(drain->disk);
   if (const auto* change = std::get_if<SetSlowResources>(&command))
     return epochs_.set_slow_resources(change->resources);
   if (auto* steps = std::get_if<CommitSteps>(&command)) {

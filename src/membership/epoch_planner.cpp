@@ -61,11 +61,11 @@ void EpochPlanner::add_suspicion(NodeId observer, const Suspicion& suspicion) {
   }
 }
 
-void EpochPlanner::add_drain(const std::string& name) {
+void EpochPlanner::add_drain(DiskId disk) {
   // One drain at a time, so that each is checked against the nodes that the previous one leaves.
   if (!draining_.empty()) return;
   for (const Member& member : head_.members->get_view().get_members()) {
-    if (member.name == name) draining_.insert(member.id);
+    if (member.disk == disk) draining_.insert(member.id);
   }
 }
 

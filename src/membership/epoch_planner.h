@@ -21,7 +21,7 @@ class EpochPlanner {
   void add_suspicion(NodeId observer, const Suspicion& suspicion);
   void add_probe_reply(NodeId suspect) { suspicions_.add_probe_reply(suspect, platform_.clock.get_time()); }
   void set_delay_margin(Duration margin) { suspicions_.set_delay_margin(margin); }
-  void add_drain(const std::string& name);
+  void add_drain(DiskId disk);
   void set_slow_resources(std::map<NodeId, Resource> resources) { slow_resources_ = std::move(resources); }
 
   /// When plan_change may next return a change.

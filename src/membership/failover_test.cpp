@@ -322,7 +322,7 @@ TEST_F(FailoverTest, DrainedCoordinatorHandsOverAndExits) {
   ControlCluster& cluster = start_cluster(5);
   const MachineIndex index = cluster.find_coordinator();
   ControlPlane& control = cluster.get_node((index + 1) % 5)->get_control();
-  control.request_drain(cluster.get_machine(index).get_name());
+  control.request_drain(cluster.get_node(index)->get_control().get_disk_id());
   cluster.get_simulator().run_for(3s);
   ASSERT_TRUE(cluster.get_machine(index).is_running());
   EXPECT_NE(cluster.find_coordinator(), index);

@@ -332,7 +332,8 @@ void FaultInjector::drain_node() {
   std::erase(machines_, machine);
   std::erase(erasable_machines_, machine);
   drained_machines_.push_back(machine);
-  SimulatedCluster::find_node(*machine)->get_control().request_drain(machine->get_name());
+  ControlPlane& control = SimulatedCluster::find_node(*machine)->get_control();
+  control.request_drain(control.get_disk_id());
 }
 
 void FaultInjector::reclaim_undrained_machines() {

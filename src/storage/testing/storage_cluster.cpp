@@ -62,7 +62,7 @@ class StorageCluster::TestNode final : public ControlPlane {
   void set_exit_hooks(ExitHooks /*hooks*/) override {}
   void request_exit(const std::string& /*reason*/) override {}
   void request_stop(const std::string& /*reason*/) override {}
-  void request_drain(const std::string& /*node_name*/) override {}
+  void request_drain(DiskId /*disk*/) override {}
   bool forward_command(ClientCommand /*command*/) override { return false; }
   void request_slow_resources(Epoch /*epoch*/, const std::map<NodeId, Resource>& /*resources*/) override {}
 
