@@ -14,3 +14,7 @@ before its retry, as `StoresTheAcceptedAttemptOfARetry` requires.
 
 **Test.** `Reductions.CombinesTheEndOfALoopBodyWithTheNextIteration` and the two after it. Seen to fail when linked with
 the library of 48feb99.
+
+**A later check.** A model tester of the core saw that an `awaits` at the start of a retry's body gives the rejected attempt's
+result in the next attempt. That is the documented "latest result of this step", also at 48feb99, and a body may await the
+rejected error estimate on purpose. The manual now says so.

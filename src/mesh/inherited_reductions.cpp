@@ -13,12 +13,16 @@ constexpr const char* kStaticMeshAllowance = "static mesh";
 
 std::string get_allowance_key(std::size_t index) { return fmt::format("amr.reduction.{}.regrid_allowance", index); }
 
-bool depends_on_regrids(const Program& program, const ReductionSpec& spec) {
-  return program.topology.get_options().max_level > 0 && spec.lag > 0 && spec.op != ReductionOperator::kSum &&
-         spec.cell_size_exponent != 0;
+/// A later program may await it with a lag, whatever its options are here.
+bool can_depend_on_regrids(const Program& program, const ReductionSpec& spec) {
+  return program.topology.get_options().max_level > 0 && spec.op != ReductionOperator::kSum;
 }
 
-int count_allowance_steps(const ReductionSpec& spec) { return spec.cell_size_exponent ? spec.lag : 0; }
+bool depends_on_regrids(const Program& program, const ReductionSpec& spec) {
+  return can_depend_on_regrids(program, spec) && spec.lag > 0 && spec.cell_size_exponent != 0;
+}
+
+int count_allowance_steps(const ReductionSpec& spec) { return spec.cell_size_exponent.value_or(0) != 0 ? spec.lag : 0; }
 
 RegridSchedule parse_regrid_schedule(const Configuration& configuration) {
   const auto get_integer = [&](const char* key) {
@@ -33,7 +37,7 @@ RegridSchedule parse_regrid_schedule(const Configuration& configuration) {
 void add_regrid_allowances(const Program& program, Configuration& configuration) {
   for (std::size_t index = 0; index < program.reductions.size(); ++index) {
     const ReductionSpec& spec = program.reductions[index];
-    if (!depends_on_regrids(program, spec)) continue;
+    if (!can_depend_on_regrids(program, spec)) continue;
     configuration[get_allowance_key(index)] =
         program.is_adaptive() ? fmt::to_string(count_allowance_steps(spec)) : kStaticMeshAllowance;
   }

@@ -10,7 +10,7 @@
 
 namespace nudge::mesh {
 
-/// Records how each lagged result that depends on the cell size allows for regrids.
+/// Records how each minimum and maximum allows for regrids.
 void add_regrid_allowances(const Program& program, Configuration& configuration);
 
 /// What the configuration of a source says about the lagged results that `program` awaits from it.

@@ -1,5 +1,5 @@
 // A lagged timestep stays valid when a continued run regrids on another schedule.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "mesh/testing/profiles.h"
 #include "reference/reference.h"
@@ -11,6 +11,7 @@ struct RunSegment {
   std::uint64_t final_step;
   int regrid_interval;  ///< 0 for a program without a criterion.
   ReductionOptions options;
+  bool awaits_first = false;  ///< A control awaits the lagged result before the kernel contributes to it.
 };
 
 /// Each regrid refines all patches. Scalar 0 is the lagged smallest cell size over the current one.
@@ -24,6 +25,7 @@ SimulationBase create_courant_simulation(const RunSegment& segment) {
   const Reduction lagged = simulation.add_reduction("lagged", Min{}, segment.options);
   const Reduction current = simulation.add_reduction("current", Min{});
   const Scalar ratio = simulation.add_scalar("courant_number");
+  if (segment.awaits_first) simulation.add_control([](Control&) {}).awaits(lagged);
   for (const Reduction reduction : {lagged, current}) {
     simulation
         .add_kernel("limit", [=](Region& region) { region.contribute(reduction, region.get_geometry().cell_size[0]); })
@@ -85,6 +87,23 @@ TEST(InheritedReductions, AreScaledForTheRegridsThatTheSourceDidNotPlan) {
   EXPECT_EQ(list_courant_numbers({{4, 10, options}, {9, 1, options}}), std::vector(5, 1.0));
   EXPECT_EQ(list_courant_numbers({{4, 0, options}, {9, 1, options}}), std::vector(5, 1.0));
   EXPECT_EQ(list_courant_numbers({{4, 4, {.lag = 1, .cell_size_exponent = 1}}, {9, 4, options}}), std::vector(5, 1.0));
+}
+
+TEST(InheritedReductions, AreScaledIfTheSourceHadNoLagOrExponent) {
+  const ReductionOptions options{.lag = 1, .cell_size_exponent = 1};
+  for (const ReductionOptions& former :
+       {ReductionOptions{}, {.cell_size_exponent = 1}, {.lag = 1, .cell_size_exponent = 0}}) {
+    EXPECT_EQ(list_courant_numbers({{4, 4, former}, {9, 4, options}}), std::vector(5, 1.0));
+  }
+}
+
+TEST(InheritedReductions, NeedAnExponentIfTheyCannotBeRefreshed) {
+  const auto continue_from_step = [](std::uint64_t step) {
+    return list_courant_numbers({{step, 4, {.lag = 1}}, {7, 0, {.lag = 1}, true}});
+  };
+  EXPECT_THAT([&] { return continue_from_step(4); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("set its cell_size_exponent")));
+  EXPECT_EQ(continue_from_step(5), std::vector(2, 1.0));
 }
 
 }  // namespace

@@ -144,6 +144,13 @@ bool plan_awaits(const Program& program, Reduction reduction, std::vector<Contri
   return can_combine;
 }
 
+std::string describe_missing_exponent(const ReductionSpec& spec, const Operation& awaiting_operation) {
+  return fmt::format(
+      "reduction '{}' has lag {}, so after a refinement '{}' would get the result of coarser cells; set its "
+      "cell_size_exponent: 1 for a CFL timestep, 2 for a diffusive one, or 0 if it does not depend on the cell size",
+      spec.name, spec.lag, awaiting_operation.name);
+}
+
 /// A timestep limit of coarse cells is too large for their children.
 void plan_lag_across_regrids(const Program& program, Reduction reduction, ReductionSpec& spec) {
   if (spec.op == ReductionOperator::kSum || spec.cell_size_exponent) return;
@@ -154,10 +161,7 @@ void plan_lag_across_regrids(const Program& program, Reduction reduction, Reduct
     if (last.is_stored && operation->index > last.operation) continue;
     spec.is_refreshed_after_regrid = false;
     if (!program.is_adaptive()) return;
-    throw Error(fmt::format(
-        "reduction '{}' has lag {}, so after a refinement '{}' would get the result of coarser cells; set its "
-        "cell_size_exponent: 1 for a CFL timestep, 2 for a diffusive one, or 0 if it does not depend on the cell size",
-        spec.name, spec.lag, operation->name));
+    throw Error(describe_missing_exponent(spec, *operation));
   }
 }
 
@@ -211,9 +215,13 @@ std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction r
   if (spec.lag > 0) {
     if (stage.step.value <= stage.program.count_setup_steps() + spec.lag) return std::nullopt;
     const Step lagged_step = stage.step - spec.lag;
-    const bool is_stale = spec.is_refreshed_after_regrid &&
-                          (stage.program.get_regrid_schedule().count_regrids(lagged_step, spec.lag) > 0 ||
-                           stage.descriptor.reduction_rounds[reduction.index].count_unplanned_regrids() > 0);
+    const bool has_unplanned_regrid = stage.descriptor.reduction_rounds[reduction.index].count_unplanned_regrids() > 0;
+    // plan_lag_across_regrids accepts this in a program without a criterion, but the source of --from had one.
+    if (has_unplanned_regrid && !spec.is_refreshed_after_regrid && !spec.cell_size_exponent)
+      throw Error(describe_missing_exponent(spec, stage.get_operation()));
+    const bool is_stale =
+        spec.is_refreshed_after_regrid &&
+        (has_unplanned_regrid || stage.program.get_regrid_schedule().count_regrids(lagged_step, spec.lag) > 0);
     return ReductionKey{is_stale ? stage.step : lagged_step, reduction.index};
   }
   if (stage.descriptor.reduction_rounds[reduction.index].latest == 0) {
