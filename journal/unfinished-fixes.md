@@ -5,7 +5,6 @@ These commits are in the history of main, but their changes are not in its tree.
 | commit | subject | state |
 |---|---|---|
 | d7f2f46 | Count, scrub and repair commit files | It builds. An earlier version passed 11 of 12 reproductions. Two of its drain tests hang, for an unknown cause. |
-| c3e7624 | The run key in directories, archives and clients; hard-linked snapshots | Never run. `IncidentsRequest` lacks a `RunTag`, so it does not build. |
 
 ## New finds
 

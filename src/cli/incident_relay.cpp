@@ -15,9 +15,10 @@ struct IncidentsRequest {
   static constexpr MessageTraits kTraits = make_client_traits(8);
   using Reply = CommandReply;
   std::uint64_t request_id = 0;
+  RunTag run;
   std::string node_name;
   std::vector<Incident> incidents;
-  NUDGE_FIELDS(request_id, node_name, incidents)
+  NUDGE_FIELDS(request_id, run, node_name, incidents)
 };
 
 }  // namespace

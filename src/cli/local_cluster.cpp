@@ -143,6 +143,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::fi
     // Not part of the node's argv, which may be run again when the run exists.
     std::vector<std::string> argv = node.argv;
     if (is_new_run) argv.emplace_back("--new-run");
+    capture_error([&] { unshare_file(node.data_directory / kStderrFileName); });
     node.pid = spawn_process(std::move(argv), node.data_directory / kStderrFileName);
   }
   write_cluster_file(directory / "cluster.json");

@@ -7,7 +7,7 @@
 #include "client/stored_cluster.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
-#include "storage/archive_format.h"
+#include "storage/archive_owner.h"
 #include "storage/archive_parts.h"
 #include "storage/record_compressor.h"
 #include "storage/record_tally.h"
@@ -27,6 +27,10 @@ CatalogPointer load_catalog_blocking(Disk& disk, Step step, std::vector<SegmentF
           step, std::move(files), create_blocking_read_function(disk), [](const SegmentId&) {}, /*keeps_frames=*/true),
       [&](CatalogPointer catalog) { result = std::move(catalog); });
   return result;
+}
+
+void throw_if_foreign(const std::string& difference) {
+  if (!difference.empty()) throw Error(describe_foreign_archive(difference));
 }
 
 /// The segments of the nodes in one directory.
@@ -76,6 +80,7 @@ class OfflineArchiver {
   /// Newest first: the next invocation resumes from that one. Throws the first Error after trying all steps.
   void write_missing_steps(bool allows_contributions) {
     if (!stored_.has_run()) return;
+    throw_if_foreign(describe_owner_difference(*archive_, get_run_key()));
     const std::vector<Step> archived_steps = list_archived_steps(*archive_);
     // The run has gone on without these disks.
     if (!archived_steps.empty() && archived_steps.back() > stored_.get_run().committed_step) return;
@@ -109,6 +114,27 @@ class OfflineArchiver {
   [[nodiscard]] StepSet get_published_steps() const { return StepSet(published_steps_); }
 
  private:
+  [[nodiscard]] RunKey get_run_key() const {
+    return create_run_key(stored_.get_run().identity, stored_.get_run().variables);
+  }
+
+  /// Throws Error if the manifest that `replacement` would replace cannot be read, or has another run key or digest.
+  void check_existing_manifest(const ArchiveManifest& replacement) const {
+    const std::string name = format_manifest_name(replacement.commits.back().step);
+    Buffer file;
+    const std::error_code error =
+        capture_error([&] { file = read_file_range(directory_ / name, 0, kMaxManifestBytes); });
+    if (error && error != std::errc::no_such_file_or_directory)
+      throw_error("cannot read {}: {}", name, error.message());
+    throw_if_foreign(describe_replacement_conflict(file, replacement));
+  }
+
+  /// True if `manifest` has the run's key, and the run's digest if these disks have the commit.
+  [[nodiscard]] bool is_of_run(const ArchiveManifest& manifest) const {
+    if (manifest.commits.empty() || !describe_owner_difference(manifest, get_run_key()).empty()) return false;
+    return describe_digest_difference(manifest.commits.back(), read_next_commit(manifest.commits.back().step)).empty();
+  }
+
   /// Also completes kept_steps_.
   [[nodiscard]] std::vector<Step> list_missing_steps() {
     const StoredRun& run = stored_.get_run();
@@ -120,20 +146,21 @@ class OfflineArchiver {
           retention.is_periodic(step) || retention.end_steps.contains(step.value) || step == run.committed_step;
       if (!is_kept || retention.is_pruned(step)) continue;
       const bool is_missing = !is_in_archive(step);
-      if (is_missing && !is_committed(step)) continue;
+      if (is_missing && read_next_commit(step).step != step) continue;
       kept_steps_.append_step(step);
       if (is_missing) steps.push_back(step);
     }
     return steps;
   }
 
-  [[nodiscard]] bool is_committed(Step step) const {
-    Step next_step;
+  /// The first at or after `step`, or an empty record.
+  [[nodiscard]] CommitRecord read_next_commit(Step step) const {
+    CommitRecord next_commit;
     stored_.read_commits(step, [&](const CommitRecord& commit) {
-      next_step = commit.step;
+      next_commit = commit;
       return false;
     });
-    return next_step == step;
+    return next_commit;
   }
 
   [[nodiscard]] std::optional<ArchiveManifest> find_manifest(Step step) const {
@@ -146,7 +173,7 @@ class OfflineArchiver {
 
   [[nodiscard]] bool is_in_archive(Step step) const {
     const std::optional<ArchiveManifest> manifest = find_manifest(step);
-    return manifest && std::ranges::none_of(manifest->parts, [this](const ArchivePart& part) {
+    return manifest && is_of_run(*manifest) && std::ranges::none_of(manifest->parts, [this](const ArchivePart& part) {
              return read_or_return_empty(*archive_, part.file_name, part.get_size_bytes() - 1, 1).empty();
            });
   }
@@ -171,11 +198,9 @@ class OfflineArchiver {
   }
 
   void write_step(ArchiveManifest manifest, bool allows_contribution) {
-    const Buffer owner = archive_->read_blocking(kArchiveIdentityName, 0, kMaxManifestBytes);
-    const std::string difference = describe_identity_difference(
-        decode_manifest(kArchiveIdentityName, owner).run_identity, stored_.get_run().identity);
-    if (!difference.empty()) throw_error("the directory belongs to another run: {}", difference);
-
+    // An empty mount point lacks the file.
+    static_cast<void>(archive_->read_blocking(kArchiveIdentityName, 0, 1));
+    check_existing_manifest(manifest);
     const Step step = manifest.commits.back().step;
     manifest.parts = {write_part(step)};
     const std::string loss = find_loss(manifest);
@@ -248,6 +273,7 @@ class OfflineArchiver {
   }
 
   void publish_manifest(const ArchiveManifest& manifest) {
+    check_existing_manifest(manifest);
     writer_.replace_file(format_manifest_name(manifest.commits.back().step), encode_manifest(manifest));
     published_steps_.insert(manifest.commits.back().step);
   }
@@ -259,7 +285,9 @@ class OfflineArchiver {
       const std::optional<Step> step = parse_step_directory_name(entry.path().filename());
       if (!step || written_steps_.contains(*step) || exists(directory_ / format_manifest_name(*step))) continue;
       const std::vector<std::string> names = list_contributions(entry.path().filename());
-      if (!names.empty()) write_step(read_contribution(names.front()), true);
+      if (names.empty()) continue;
+      ArchiveManifest manifest = read_contribution(names.front());
+      if (is_of_run(manifest)) write_step(std::move(manifest), true);
     }
     return written_steps_.size() > former_count;
   }

@@ -32,6 +32,21 @@ std::string find_command_error(const CommandRequest& request) {
   return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
 }
 
+template <typename Reply>
+void send_tagged_reply(Node& node, NodeId client, Reply reply) {
+  reply.run = node.get_control().get_run_tag();
+  node.get_messenger().send(client, reply);
+}
+
+/// A request for another run gets a reply with only this node's tag.
+template <typename Request, typename Handler>
+void subscribe_request(Node& node, Handler handle_request) {
+  node.get_messenger().subscribe<Request>([&node, handle_request](NodeId client, const Request& request) {
+    if (!request.run.conflicts_with(node.get_control().get_run_tag())) return handle_request(client, request);
+    send_tagged_reply(node, client, typename Request::Reply{.request_id = request.request_id});
+  });
+}
+
 }  // namespace
 
 ClientService::ClientService(const Platform& platform, Node& node, Telemetry& telemetry, RunIdentity identity,
@@ -52,20 +67,20 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
         expiry_timer_.start(kSessionTimeout / 4);
       }) {
   Messenger& messenger = node.get_messenger();
-  messenger.subscribe<StatusRequest>([this, &messenger](NodeId client, const StatusRequest& request) {
-    messenger.send(client, build_status(request));
+  subscribe_request<StatusRequest>(node, [this](NodeId client, const StatusRequest& request) {
+    send_tagged_reply(node_, client, build_status(request));
   });
-  messenger.subscribe<CommandRequest>([this, &messenger](NodeId client, const CommandRequest& request) {
+  subscribe_request<CommandRequest>(node, [this](NodeId client, const CommandRequest& request) {
     if (request.kind == CommandKind::kStop) renew_session(client);
-    messenger.send(client, execute_command(request));
+    send_tagged_reply(node_, client, execute_command(request));
   });
-  messenger.subscribe<CommitsRequest>(
-      [this](NodeId client, const CommitsRequest& request) { receive_commits_request(client, request); });
-  messenger.subscribe<TimelineRequest>([this, &messenger](NodeId client, const TimelineRequest& request) {
-    messenger.send(client, TimelineReply{request.request_id, telemetry_.get_timeline()});
+  subscribe_request<CommitsRequest>(
+      node, [this](NodeId client, const CommitsRequest& request) { receive_commits_request(client, request); });
+  subscribe_request<TimelineRequest>(node, [this](NodeId client, const TimelineRequest& request) {
+    send_tagged_reply(node_, client, TimelineReply{request.request_id, telemetry_.get_timeline()});
   });
-  messenger.subscribe<TraceRequest>([this, &messenger](NodeId client, const TraceRequest& request) {
-    messenger.send(client, execute_trace_request(request));
+  subscribe_request<TraceRequest>(node, [this](NodeId client, const TraceRequest& request) {
+    send_tagged_reply(node_, client, execute_trace_request(request));
   });
   messenger.subscribe<SessionEnd>([this](NodeId client, SessionEnd) { close_session(client); });
   messenger.add_link_failure_handler(
@@ -205,7 +220,7 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
     if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
     if (view_) reply.epoch = view_->get_epoch();
-    node_.get_messenger().send(client, reply);
+    send_tagged_reply(node_, client, std::move(reply));
   };
   if (request.first_step > node_.get_control().get_status().committed_step) return send_reply({});
   node_.get_control().read_commits(request.first_step, std::min(request.max_count, kMaxCommitsPerReply), send_reply);

@@ -49,7 +49,9 @@ std::string describe_staleness(const RunStatus& status) {
       status.committed_step, status.reason.empty() ? "" : ". They report: ", status.reason);
 }
 
-Cluster::Cluster(ClusterLocation location) : location_(std::move(location)) {
+Cluster::Cluster(ClusterLocation location)
+    : location_(std::move(location)),
+      pin_([this] { return connection_->query_run_tags(addresses_.get_addresses(), kContactTimeout); }) {
   if (location_.directories.empty() && location_.addresses.empty()) {
     throw_error("no cluster is given: use --data-dir DIR, or --connect HOST:PORT with --secret-file FILE");
   }
@@ -59,14 +61,25 @@ Cluster::Cluster(ClusterLocation location) : location_(std::move(location)) {
 
 Cluster::~Cluster() { end_session(); }
 
+StoredCluster Cluster::open_directories() {
+  StoredCluster stored(location_.directories);
+  if (!stored.has_run()) return stored;
+  if (!pin_.pin_key(hash_run_key(create_run_key(stored.get_run().identity, stored.get_run().variables)))) {
+    throw_error("{} now holds another run than the one that this client has read",
+                location_.directories.front().string());
+  }
+  return stored;
+}
+
 void Cluster::refresh_addresses() {
   DirectoryUse use{true, {location_.addresses, location_.secret_file}};
   if (location_.addresses.empty()) use = find_endpoints(location_.directories);
   is_in_use_ = use.is_in_use;
   if (location_.addresses.empty() && !is_in_use_) addresses_ = {};
   for (const Address& address : use.endpoints.addresses) addresses_.add_address(address);
+  pin_.set_configured_addresses(use.endpoints.addresses);
   if (!connection_ && !addresses_.empty()) {
-    connection_ = std::make_unique<ClientConnection>(read_secret_file(use.endpoints.secret_file));
+    connection_ = std::make_unique<ClientConnection>(read_secret_file(use.endpoints.secret_file), &pin_);
   }
 }
 
@@ -177,10 +190,10 @@ StatusReply Cluster::query_running_cluster(std::uint64_t max_member_count) {
   return std::move(*reply);
 }
 
-bool Cluster::is_outdated_by_directories(const StatusReply& reply) const {
+bool Cluster::is_outdated_by_directories(const StatusReply& reply) {
   if (location_.directories.empty() || reply.status.state != RunState::kPaused || !reply.status.coordinator.empty())
     return false;
-  const StoredCluster stored(location_.directories);
+  const StoredCluster stored = open_directories();
   if (!stored.has_run() || !stored.get_run().is_finished) return false;
   const Step step = stored.get_run().committed_step;
   return step >= reply.final_step || step > reply.status.committed_step;
@@ -207,7 +220,7 @@ StatusReply Cluster::get_status() {
   }
   if (location_.directories.empty()) throw_error("cannot reach the cluster: {}", describe_unreachability());
 
-  StoredCluster stored(location_.directories);
+  StoredCluster stored = open_directories();
   if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, "the nodes are starting"}};
   StatusReply reply{.status = stored.get_status(),
                     .final_step = stored.get_run().settings.final_step,
@@ -224,12 +237,12 @@ StatusReply Cluster::get_status() {
 
 RunIdentity Cluster::get_run_identity() {
   if (location_.directories.empty()) return query_running_cluster(0).identity;
-  return StoredCluster(location_.directories).get_run().identity;
+  return open_directories().get_run().identity;
 }
 
 Variables Cluster::get_variables() {
   if (location_.directories.empty()) return query_running_cluster(0).variables;
-  return StoredCluster(location_.directories).get_run().variables;
+  return open_directories().get_run().variables;
 }
 
 PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {
@@ -274,8 +287,8 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   return result;
 }
 
-PollResult Cluster::poll_directories(Step& next_step, const CommitConsumer& consume_commit, Step final_step) const {
-  const StoredCluster stored(location_.directories);
+PollResult Cluster::poll_directories(Step& next_step, const CommitConsumer& consume_commit, Step final_step) {
+  const StoredCluster stored = open_directories();
   bool is_reading = true;
   stored.read_commits(next_step, [&](const CommitRecord& commit) {
     next_step = commit.step + 1;

@@ -77,6 +77,8 @@ class Cluster {
  private:
   static constexpr Duration kPollTimeout = kMaxPollTime + std::chrono::seconds(1);
 
+  /// Throws Error if the directories hold another run than the pinned one.
+  [[nodiscard]] StoredCluster open_directories();
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
   /// Makes the node with the most current reply the one in use.
@@ -84,7 +86,7 @@ class Cluster {
                                                        Duration timeout);
   /// True if `reply` is of a node without a cluster, and the directories show an end at its final step or
   /// after its last one.
-  [[nodiscard]] bool is_outdated_by_directories(const StatusReply& reply) const;
+  [[nodiscard]] bool is_outdated_by_directories(const StatusReply& reply);
   /// Asks the members that `reply` has made known, and the coordinator. Returns true if no later step was committed
   /// at the time of the call.
   [[nodiscard]] bool update_to_newest_status(StatusReply& reply);
@@ -92,8 +94,7 @@ class Cluster {
   /// Asks the next nodes at once, and makes one that answers the node in use.
   void skip_silent_nodes();
   /// An end before `final_step` does not make the result the last.
-  [[nodiscard]] PollResult poll_directories(Step& next_step, const CommitConsumer& consume_commit,
-                                            Step final_step) const;
+  [[nodiscard]] PollResult poll_directories(Step& next_step, const CommitConsumer& consume_commit, Step final_step);
   [[nodiscard]] PollResult poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit);
   /// One or more consecutive commits, from the first node that has them.
   [[nodiscard]] std::vector<CommitRecord> fetch_commits(Step first_step, std::uint64_t max_count);
@@ -105,6 +106,7 @@ class Cluster {
                                  const RecordSelection& selection);
 
   ClusterLocation location_;
+  RunPin pin_;
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
   AddressList addresses_;
   std::optional<Address> session_address_;

@@ -3,7 +3,8 @@
 
 #include "client/cluster.h"
 #include "consensus/stored_settings.h"
-#include "storage/archive_format.h"
+#include "platform/linux_disk.h"
+#include "storage/archive_owner.h"
 
 namespace nudge {
 namespace {
@@ -32,10 +33,22 @@ std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, cons
   const std::filesystem::path directory = get_archive_directory(variables);
   std::error_code error;
   if (directory.empty() || !std::filesystem::exists(directory / kArchiveIdentityName, error)) return nullptr;
-  auto archive = std::make_unique<StoredCluster>(std::vector{directory});
-  if (archive->has_run() && !describe_identity_difference(identity, archive->get_run().identity).empty())
-    return nullptr;
-  return archive;
+  const RunKey key = create_run_key(identity, variables);
+  if (!describe_owner_difference(*open_directory_read_only(directory), key).empty()) return nullptr;
+  return std::make_unique<StoredCluster>(std::vector{directory});
+}
+
+/// Throws Error if the run has committed the step of `archived` with another digest. `read_commit` returns the run's
+/// first commit at or after that step, or throws Error if the archive is the only source left.
+void check_archived_digest(const CommitRecord& archived, const std::function<CommitRecord()>& read_commit) {
+  CommitRecord commit;
+  try {
+    commit = read_commit();
+  } catch (const Error&) {
+    return;
+  }
+  const std::string difference = describe_digest_difference(archived, commit);
+  if (!difference.empty()) throw Error(describe_foreign_archive(difference));
 }
 
 std::vector<CommitRecord> collect_stored_commits(const StoredCluster& stored, Step first_step, std::size_t max_count) {
@@ -147,10 +160,13 @@ void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>
 
 void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record,
                                         const RecordSelection& selection) {
-  const auto read_if_archived = [&](const Variables& variables, const RunIdentity& identity) {
+  const auto read_if_archived = [&](const Variables& variables, const RunIdentity& identity,
+                                    const std::function<CommitRecord()>& read_commit) {
     const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
     if (!archive || !std::ranges::binary_search(archive->get_archived_steps(), step)) return false;
-    archive->read_step(archive->read_commit(step), consume_record, selection);
+    const CommitRecord commit = archive->read_commit(step);
+    check_archived_digest(commit, read_commit);
+    archive->read_step(commit, consume_record, selection);
     return true;
   };
   StatusReply reply;
@@ -159,16 +175,19 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
     return read_step_from_nodes(step, reply, consume_record, selection);
   } catch (const Error&) {
     if (location_.directories.empty()) {
-      if (read_if_archived(reply.variables, reply.identity)) return;
+      if (read_if_archived(reply.variables, reply.identity, [&] { return fetch_commits(step, 1).front(); })) return;
       throw;
     }
   }
   // The directories also have the copies of dead nodes.
-  StoredCluster stored(location_.directories);
+  StoredCluster stored = open_directories();
   try {
     stored.read_step(stored.read_commit(step), consume_record, selection);
   } catch (const Error&) {
-    if (stored.has_archive() || !read_if_archived(stored.get_run().variables, stored.get_run().identity)) throw;
+    const StoredRun& run = stored.get_run();
+    if (stored.has_archive() ||
+        !read_if_archived(run.variables, run.identity, [&] { return stored.read_commit(step); }))
+      throw;
   }
 }
 
@@ -185,7 +204,7 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
   } catch (const Error&) {
     if (location_.directories.empty()) throw;
   }
-  StoredCluster(location_.directories).read_commits(first_step, consume_commit);
+  open_directories().read_commits(first_step, consume_commit);
 }
 
 std::vector<SavedStep> Cluster::list_saved_steps() {
@@ -199,7 +218,7 @@ std::vector<SavedStep> Cluster::list_saved_steps() {
   } catch (const Error&) {
     if (location_.directories.empty()) throw;
   }
-  const StoredCluster stored(location_.directories);
+  const StoredCluster stored = open_directories();
   const StoredRun& run = stored.get_run();
   return merge_saved_steps(
       list_steps_on_nodes(

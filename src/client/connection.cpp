@@ -17,8 +17,9 @@ void ClientConnection::subscribe_reply() {
   });
 }
 
-ClientConnection::ClientConnection(const std::string& secret)
-    : host_({.secret = secret}),
+ClientConnection::ClientConnection(const std::string& secret, RunPin* pin)
+    : pin_(pin),
+      host_({.secret = secret}),
       messenger_(host_.get_event_loop(), host_.get_network(), host_.get_process()),
       reader_(host_.get_event_loop(), messenger_) {
   subscribe_reply<StatusReply>();
@@ -33,6 +34,28 @@ ClientConnection::ClientConnection(const std::string& secret)
 ClientConnection::~ClientConnection() {
   host_.get_event_loop().post([this] { host_.get_process().exit(ExitCode::kFinished, ""); });
   loop_thread_.join();
+}
+
+std::vector<RunTag> ClientConnection::query_run_tags(const std::vector<Address>& addresses, Duration timeout) {
+  const auto send = [this](const Address& address, std::uint64_t request_id) {
+    messenger_.send_to_address(address, StatusRequest{request_id});
+  };
+  const auto is_pinned = [this](const std::any& reply) {
+    return std::any_cast<const StatusReply&>(reply).run == get_pinned_tag();
+  };
+  std::vector<RunTag> tags;
+  for (const std::any& reply : exchange_messages(addresses, send, timeout, is_pinned)) {
+    if (const auto* status = std::any_cast<StatusReply>(&reply)) tags.push_back(status->run);
+  }
+  return tags;
+}
+
+void ClientConnection::update_pin(const std::vector<RunPin::Responder>& responders) {
+  pin_->update_tag(responders);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [address, run] : responders) {
+    if (run.conflicts_with(pin_->get_tag())) last_failure_ = address + ": the node belongs to another run";
+  }
 }
 
 std::string ClientConnection::get_last_failure() {
@@ -60,7 +83,7 @@ void ClientConnection::read_step(const std::vector<Address>& addresses, const Co
   host_.get_event_loop().post([&, completion] {
     reader_.read_step(
         addresses, commit, consume_unless_failed,
-        [completion](const std::string& error) { completion->set_value(error); }, selection);
+        [completion](const std::string& error) { completion->set_value(error); }, selection, get_pinned_tag());
   });
   const std::string error = result.get();
   if (exception) std::rethrow_exception(exception);

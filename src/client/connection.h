@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/protocol.h"
+#include "client/run_pin.h"
 #include "storage/cluster_reader.h"
 #include "transport/host.h"
 #include "transport/messenger.h"
@@ -20,7 +21,8 @@ namespace nudge {
 /// Runs a client's event loop on a thread of its own. For use by one other thread.
 class ClientConnection {
  public:
-  explicit ClientConnection(const std::string& secret);
+  /// With a `pin`, which must outlive the connection, a node of another run counts as unreachable.
+  explicit ClientConnection(const std::string& secret, RunPin* pin = nullptr);
   ~ClientConnection();
 
   /// Sends `request` to every address. Returns the replies by index, once all have answered or failed, `timeout` has
@@ -29,16 +31,24 @@ class ClientConnection {
   std::vector<std::optional<Reply>> call_all(
       const std::vector<Address>& addresses, Request request, Duration timeout,
       const std::function<bool(const std::type_identity_t<Reply>&)>& is_sufficient) {
+    request.run = get_pinned_tag();
     const auto send = [this, request](const Address& address, std::uint64_t request_id) mutable {
       request.request_id = request_id;
       messenger_.send_to_address(address, request);
     };
-    const auto accept = [&](const std::any& reply) { return is_sufficient(std::any_cast<const Reply&>(reply)); };
+    const auto accept = [&](const std::any& reply) {
+      const auto& typed_reply = std::any_cast<const Reply&>(reply);
+      return !typed_reply.run.conflicts_with(request.run) && is_sufficient(typed_reply);
+    };
     std::vector<std::optional<Reply>> replies;
     for (std::any& reply : exchange_messages(addresses, send, timeout, accept)) {
       Reply* typed_reply = std::any_cast<Reply>(&reply);
       replies.push_back(typed_reply != nullptr ? std::optional(std::move(*typed_reply)) : std::nullopt);
     }
+    if (pin_ == nullptr) return replies;
+    discard_foreign_replies(addresses, replies);
+    // The pin has moved to a resume from the archive, whose nodes have not executed the request.
+    if (request.run.conflicts_with(pin_->get_tag())) return call_all(addresses, request, timeout, is_sufficient);
     return replies;
   }
 
@@ -48,6 +58,8 @@ class ClientConnection {
     return std::move(call_all({address}, request, timeout, [](const auto&) { return true; }).front());
   }
 
+  /// The tags of the nodes that answer, of any run.
+  [[nodiscard]] std::vector<RunTag> query_run_tags(const std::vector<Address>& addresses, Duration timeout);
   /// Why the latest link failed.
   [[nodiscard]] std::string get_last_failure();
   void end_session(const Address& address);
@@ -63,12 +75,27 @@ class ClientConnection {
   };
 
   template <typename Reply>
+  void discard_foreign_replies(const std::vector<Address>& addresses, std::vector<std::optional<Reply>>& replies) {
+    std::vector<RunPin::Responder> responders;
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      if (const std::optional<Reply>& reply = replies[index]) responders.push_back({addresses[index], reply->run});
+    }
+    update_pin(responders);
+    for (std::optional<Reply>& reply : replies) {
+      if (reply && reply->run.conflicts_with(pin_->get_tag())) reply.reset();
+    }
+  }
+
+  void update_pin(const std::vector<RunPin::Responder>& responders);
+  [[nodiscard]] RunTag get_pinned_tag() const { return pin_ != nullptr ? pin_->get_tag() : RunTag{}; }
+  template <typename Reply>
   void subscribe_reply();
   void record_link_failure(NodeId peer, Address address, LinkFailure failure, const std::string& detail);
   std::vector<std::any> exchange_messages(const std::vector<Address>& addresses,
                                           std::function<void(const Address&, std::uint64_t)> send, Duration timeout,
                                           const std::function<bool(const std::any&)>& is_sufficient);
 
+  RunPin* pin_;
   Host host_;
   Messenger messenger_;
   ClusterReader reader_;

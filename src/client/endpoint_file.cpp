@@ -1,6 +1,7 @@
 #include "client/endpoint_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,6 +23,37 @@ constexpr const char* kFileName = "endpoints.json";
 /// A process that was just killed holds its lock until the kernel has ended all of its threads.
 constexpr std::chrono::milliseconds kLockTimeout{2000};
 
+/// Zero after an error. The device number is left out, as it differs between the hosts of a shared file system.
+std::uint64_t read_inode(const std::filesystem::path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+/// True if the file is a hard link to that of another directory, or a copy of it.
+bool names_other_directory(const std::filesystem::path& directory) {
+  try {
+    const auto inode = nlohmann::json::parse(std::ifstream(directory / kFileName)).at("directory_inode");
+    return inode != read_inode(directory);
+  } catch (const nlohmann::json::exception&) {
+    return false;
+  }
+}
+
+/// A snapshot that `cp -al` has made would share the lock and the addresses. Throws std::system_error.
+void remove_hard_linked_file(const std::filesystem::path& directory) {
+  if (!has_other_hard_link(directory / kFileName)) return;
+  // Of two processes that start at once, one could otherwise remove the file that the other has just locked.
+  const FileHandle lock(directory, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && !is_locking_unsupported(errno)) check_system_call(-1);
+  if (has_other_hard_link(directory / kFileName) && !is_directory_in_use(directory))
+    std::filesystem::remove(directory / kFileName);
+}
+
+[[noreturn]] void throw_lock_error(const std::filesystem::path& directory, int error_number) {
+  if (error_number == EAGAIN) throw_error("the data directory {} is in use by another process", directory.string());
+  throw_error("cannot lock {}: {}", (directory / kFileName).string(), std::generic_category().message(error_number));
+}
+
 }  // namespace
 
 /// Open file description locks can be tested without taking them, so a client never makes a starting node fail.
@@ -32,7 +64,7 @@ bool is_directory_in_use(const std::filesystem::path& directory) {
   const bool has_conflict =
       fcntl(descriptor, F_OFD_GETLK, &lock) == 0 ? lock.l_type != F_UNLCK : is_host_lock_held(directory / kFileName);
   close(descriptor);
-  return has_conflict;
+  return has_conflict && !(has_other_hard_link(directory / kFileName) && names_other_directory(directory));
 }
 
 EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(directory / kFileName) {
@@ -41,14 +73,17 @@ EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(direc
   } catch (const std::system_error& error) {
     throw_error("cannot create the data directory {}: {}", directory.string(), error.code().message());
   }
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (is_directory_in_use(directory) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kLockTimeout / 100);
+  }
+  if (const std::error_code error = capture_error([&] { remove_hard_linked_file(directory); })) {
+    throw_lock_error(directory, error.value());
+  }
   descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor_ < 0) {
     throw_error("cannot write to the data directory {}: {}", directory.string(),
                 std::generic_category().message(errno));
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (is_directory_in_use(directory) && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kLockTimeout / 100);
   }
   struct flock lock = {.l_type = F_WRLCK};
   int error_number = fcntl(descriptor_, F_OFD_SETLK, &lock) == 0 ? 0 : errno;
@@ -57,8 +92,7 @@ EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(direc
   if (error_number == 0 && ftruncate(descriptor_, 0) != 0) error_number = errno;
   if (error_number != 0) {
     close(descriptor_);
-    if (error_number == EAGAIN) throw_error("the data directory {} is in use by another process", directory.string());
-    throw_error("cannot lock {}: {}", path_.string(), std::generic_category().message(error_number));
+    throw_lock_error(directory, error_number);
   }
 }
 
@@ -66,7 +100,8 @@ EndpointFile::~EndpointFile() { close(descriptor_); }
 
 void EndpointFile::publish(const Endpoints& endpoints) {
   const nlohmann::json content = {{"addresses", endpoints.addresses},
-                                  {"secret_file", std::filesystem::absolute(endpoints.secret_file)}};
+                                  {"secret_file", std::filesystem::absolute(endpoints.secret_file)},
+                                  {"directory_inode", read_inode(path_.parent_path())}};
   const std::string text = content.dump() + "\n";
   if (pwrite(descriptor_, text.data(), text.size(), 0) != std::ssize(text)) {
     throw_error("cannot write {}: {}", path_.string(), std::generic_category().message(errno));

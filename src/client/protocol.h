@@ -1,4 +1,7 @@
 // The requests that clients send to any node, and their replies.
+//
+// `run` is the run that the client has pinned, or that of the answering node. If the two conflict, the node does not
+// execute the request, and the client discards the reply.
 #pragma once
 
 #include <cstdint>
@@ -48,9 +51,10 @@ struct StatusReply {
   std::vector<NodeId> drained_ids;  ///< The latest members that have handed over all of their copies.
   Buffer shared_options;            ///< See ClientService.
   DiskId disk_id;                   ///< Of the answering node.
+  RunTag run;
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
                copies_verified_within_s, copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks,
-               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id)
+               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, run)
 };
 
 struct StatusRequest {
@@ -58,7 +62,8 @@ struct StatusRequest {
   using Reply = StatusReply;
   std::uint64_t request_id = 0;
   std::uint64_t max_member_count = 0;
-  NUDGE_FIELDS(request_id, max_member_count)
+  RunTag run;
+  NUDGE_FIELDS(request_id, max_member_count, run)
 };
 
 struct CommitsReply {
@@ -69,7 +74,8 @@ struct CommitsReply {
   bool is_last = false;  ///< The run has ended, no commit follows these, and the totals are final.
   std::optional<RunTotals> totals;
   Epoch epoch;
-  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch)
+  RunTag run;
+  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, run)
 };
 
 /// Answered when there is a commit from `first_step` on, the status changes, or kMaxPollTime has passed.
@@ -80,7 +86,8 @@ struct CommitsRequest {
   Step first_step;
   std::uint64_t max_count = kMaxCommitsPerReply;
   bool needs_totals = false;  ///< The last reply always has them.
-  NUDGE_FIELDS(request_id, first_step, max_count, needs_totals)
+  RunTag run;
+  NUDGE_FIELDS(request_id, first_step, max_count, needs_totals, run)
 };
 
 struct CommandReply {
@@ -89,7 +96,8 @@ struct CommandReply {
   std::string error;                ///< Empty if the command is valid.
   bool is_accepted = false;         ///< It may take effect. False while the node has no contact with an available log.
   bool is_position_logged = false;  ///< The log already has the consumer's position, or its removal.
-  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged)
+  RunTag run;
+  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, run)
 };
 
 /// The client no longer follows the commits through this node, which therefore need not wait for it at exit.
@@ -110,21 +118,24 @@ struct CommandRequest {
   std::string name;  ///< Of the consumer, or of the variable of the prune rule.
   Step last_read_step;
   DiskId disk;  ///< Of the node to drain.
-  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk)
+  RunTag run;
+  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk, run)
 };
 
 struct TimelineReply {
   static constexpr MessageTraits kTraits = make_client_traits(20);
   std::uint64_t request_id = 0;
   NodeTimeline timeline;  ///< The times are relative to the reply.
-  NUDGE_FIELDS(request_id, timeline)
+  RunTag run;
+  NUDGE_FIELDS(request_id, timeline, run)
 };
 
 struct TimelineRequest {
   static constexpr MessageTraits kTraits = make_client_traits(21);
   using Reply = TimelineReply;
   std::uint64_t request_id = 0;
-  NUDGE_FIELDS(request_id)
+  RunTag run;
+  NUDGE_FIELDS(request_id, run)
 };
 
 struct TraceReply {
@@ -133,7 +144,8 @@ struct TraceReply {
   Duration time{};  ///< The node's monotonic clock.
   Step computed_step;
   std::optional<NodeTrace> trace;  ///< Only for kFetch, and only to the session that started the recording.
-  NUDGE_FIELDS(request_id, time, computed_step, trace)
+  RunTag run;
+  NUDGE_FIELDS(request_id, time, computed_step, trace, run)
 };
 
 enum class TraceAction : std::uint8_t { kReadClock, kStart, kFetch };
@@ -146,7 +158,8 @@ struct TraceRequest {
   TraceAction action = TraceAction::kReadClock;
   std::uint64_t session_id = 0;  ///< Nonzero.
   StepRange steps;
-  NUDGE_FIELDS(request_id, action, session_id, steps)
+  RunTag run;
+  NUDGE_FIELDS(request_id, action, session_id, steps, run)
 };
 
 /// True if `name` has 1 to 64 letters, digits, '.', '_' or '-'.

@@ -6,10 +6,11 @@
 #include "base/history_gap.h"
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
+#include "consensus/directory_key.h"
 #include "consensus/disk_label.h"
 #include "consensus/prune_marks.h"
 #include "platform/linux_disk.h"
-#include "storage/archive_format.h"
+#include "storage/archive_owner.h"
 #include "storage/auditor.h"
 #include "storage/consumer_positions.h"
 #include "storage/prune_files.h"
@@ -42,6 +43,12 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
     marks_by_directory.push_back(read_prune_marks(*disks[index]));
   }
   if (runs.empty()) return std::nullopt;
+  const RunKey key = create_run_key(runs.front().identity, runs.front().variables);
+  for (std::size_t index = 0; index < disks.size(); ++index) {
+    const std::string difference = describe_foreign_data(*disks[index], key);
+    if (difference.empty()) continue;
+    throw_error("{} holds segments or commits of another run: {}", directories[index].string(), difference);
+  }
   StoredRun latest = select_latest_run(runs);
   apply_prune_marks(marks_by_directory, latest);
   return latest;
@@ -64,12 +71,14 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   const RunIdentity identity = read_archive_identity(*archive_, archived_step);
   const Variables variables = read_archived_variables(*archive_, archived_steps_);
   manifest_kept_steps_ = parse_archive_state(variables).kept_steps;
-  if (!run_) {
+  if (run_) {
+    const std::string difference =
+        describe_owner_difference(*archive_, create_run_key(run_->identity, run_->variables));
+    if (!difference.empty()) throw_error("the archive is of another run than the data directories: {}", difference);
+  } else {
     run_ = {
         .identity = identity, .settings = {.final_step = archived_step}, .variables = variables, .is_finished = true};
   }
-  const std::string difference = describe_identity_difference(run_->identity, identity);
-  if (!difference.empty()) throw_error("the archive is of another run than the data directories: {}", difference);
   // The manifest of a pruned step stays for its digests.
   archive_retention_ = parse_retention_state(variables);
   add_prune_variables(*archive_, run_->variables);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
+
 namespace nudge {
 namespace {
 
@@ -11,6 +13,13 @@ std::string describe_key_origin(const RunKey& key) {
 }
 
 }  // namespace
+
+bool RunTag::conflicts_with(const RunTag& other) const {
+  const auto is_conflict = [](auto left, auto right) { return left.value != 0 && right.value != 0 && left != right; };
+  return is_conflict(key_hash, other.key_hash) || is_conflict(run_id, other.run_id);
+}
+
+RunKeyHash hash_run_key(const RunKey& key) { return {hash_bytes(flatten_chain(encode(key)).get_bytes()).low | 1U}; }
 
 RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables) {
   const RunOrigin origin = find_run_origin(variables).value_or(RunOrigin{});

@@ -15,6 +15,21 @@ struct RunKey {
   NUDGE_FIELDS(identity, origin_step, origin_digest)
 };
 
+using RunKeyHash = Identifier<struct RunKeyHashTag>;
+
+/// Names a run in the messages between clients and nodes. A field is zero while it is unknown.
+struct RunTag {
+  RunKeyHash key_hash;
+  RunId run_id;
+
+  /// True if a field is known in both tags, and differs.
+  [[nodiscard]] bool conflicts_with(const RunTag& other) const;
+  friend bool operator==(const RunTag&, const RunTag&) = default;
+  NUDGE_FIELDS(key_hash, run_id)
+};
+
+/// Nonzero.
+[[nodiscard]] RunKeyHash hash_run_key(const RunKey& key);
 /// Takes the origin from the control variables. Throws Error if it is malformed.
 [[nodiscard]] RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables);
 /// As describe_identity_difference, and also names the origins if they differ. Empty if the keys are equal.

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "consensus/run_origin.h"
 #include "consensus/stored_run.h"
+#include "membership/directory_guard.h"
 #include "membership/failure_detector.h"
 #include "membership/join_client.h"
 #include "membership/root_role.h"
@@ -13,22 +13,14 @@
 namespace nudge {
 namespace {
 
-StoredLog read_matching_log(Disk& disk, const RunIdentity& identity) {
-  StoredLog log = read_stored_log(disk);
-  if (log.state && log.state->identity != identity) {
-    throw_error("the data directory holds a different run: {}. {}",
-                describe_identity_difference(log.state->identity, identity), kContinuationAdvice);
-  }
-  return log;
-}
-
 class ReplicatedControlPlane final : public ControlPlane {
  public:
   ReplicatedControlPlane(const Platform& platform, Messenger& messenger, ControlOptions options)
       : platform_(platform),
         messenger_(messenger),
         options_(std::move(options)),
-        stored_(read_matching_log(platform.disk, options_.run_identity)),
+        stored_(read_stored_log(platform.disk)),
+        directory_guard_(platform, options_.run_identity, stored_),
         history_(platform.disk),
         replica_(platform, messenger, options_.timeouts.election, history_, stored_,
                  [this] { handle_server_change(); }),
@@ -64,11 +56,14 @@ class ReplicatedControlPlane final : public ControlPlane {
 
   void start(ControlObserver& observer) override {
     observer_ = &observer;
-    tick_timer_.start(Duration::zero());
+    if (!directory_guard_.discard_imported_commits()) tick_timer_.start(Duration::zero());
   }
 
   [[nodiscard]] DiskId get_disk_id() const override { return join_client_.get_disk_id(); }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return options_.run_identity; }
+  [[nodiscard]] RunTag get_run_tag() const override {
+    return {directory_guard_.get_key_hash(), state_ && state_->epoch != Epoch{} ? state_->run_id : RunId{}};
+  }
   [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }
 
@@ -158,7 +153,8 @@ class ReplicatedControlPlane final : public ControlPlane {
     detector_.handle_tick();
     for (const NodeId id : detector_.get_silent_peers()) tree_.handle_link_failure(id);
     tree_.handle_tick(detector_.get_delay_margin());
-    join_client_.request_admission(false);
+    directory_guard_.save_key();
+    request_admission(false);
     report_suspicions();
     requests_.handle_tick();
     root_.handle_tick(detector_.get_delay_margin());
@@ -174,6 +170,12 @@ class ReplicatedControlPlane final : public ControlPlane {
     root_.handle_server_change();
     // A follower often learns that an entry is committed only after the state has applied it.
     if (state_) replica_.compact_log(*state_, false);
+  }
+
+  /// A ready coordinator's state arrives without admission, so a node with another run's data causes no epoch.
+  void request_admission(bool is_urgent) {
+    if (directory_guard_.has_unverified_data() && tree_.get_route().root.state == RootState::kReady) return;
+    join_client_.request_admission(is_urgent);
   }
 
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
@@ -226,7 +228,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     update_pause_reason();
     if (std::exchange(followed_path_, route.path) != route.path ||
         std::exchange(followed_term_, route.root.term) != route.root.term) {
-      join_client_.request_admission(true);
+      request_admission(true);
       report_suspicions();
       requests_.resend_commands();
     }
@@ -234,7 +236,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   }
 
   void follow_state(bool is_significant) {
-    if (!state_) return;
+    if (!state_ || !directory_guard_.bind_to_run(*state_)) return;
     const ReplicatedState& state = *state_;
     history_service_.follow_state();
     update_pause_reason();
@@ -308,6 +310,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   bool is_listed_ = false;                ///< This node is in members_.
   std::map<std::string, std::string> variables_;
 
+  DirectoryGuard directory_guard_;
   CommitHistory history_;
   LogReplica replica_;
   ControlTree tree_;

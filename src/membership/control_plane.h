@@ -13,6 +13,7 @@
 #include "base/history_health.h"
 #include "collective/view.h"
 #include "consensus/command.h"
+#include "consensus/run_key.h"
 #include "consensus/stored_settings.h"
 #include "membership/start_sources.h"
 #include "membership/timeouts.h"
@@ -118,6 +119,8 @@ class ControlPlane {
 
   [[nodiscard]] virtual DiskId get_disk_id() const = 0;
   [[nodiscard]] virtual const RunIdentity& get_run_identity() const = 0;
+  /// The run id is zero until this node has the state of a cluster.
+  [[nodiscard]] virtual RunTag get_run_tag() const = 0;
   /// Never kRunning on a node that has lost contact with the coordinator.
   [[nodiscard]] virtual RunStatus get_status() const = 0;
   /// False while the log can't acknowledge entries, as far as this node knows. The status hides that after the end.

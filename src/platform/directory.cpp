@@ -103,6 +103,22 @@ FileHandle::~FileHandle() {
   if (descriptor_ >= 0) ::close(descriptor_);
 }
 
+std::uint64_t FileHandle::count_hard_links() const {
+  struct stat status {};
+  return ::fstat(descriptor_, &status) == 0 ? status.st_nlink : 0;
+}
+
+bool has_other_hard_link(const std::filesystem::path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 1;
+}
+
+void unshare_file(const std::filesystem::path& path, FileAccess access) {
+  if (!has_other_hard_link(path)) return;
+  DirectoryWriter(std::filesystem::absolute(path).parent_path(), access)
+      .replace_file(path.filename(), {read_file_range(path, 0, std::filesystem::file_size(path))});
+}
+
 long check_system_call(long result) {
   if (result < 0) throw std::system_error(errno, std::generic_category());
   return result;
@@ -142,6 +158,16 @@ void publish_output(const std::filesystem::path& partial_path, const std::filesy
 
 void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
   OpenFile& file = open_file(name);
+  // A snapshot may have linked the file since it was opened.
+  if (file.handle.count_hard_links() > 1 && has_other_hard_link(directory_ / name)) {
+    const std::uint64_t end_offset = file.end_offset;
+    const std::uint64_t reused_bytes = file.reused_bytes;
+    files_.erase(name);
+    OpenFile& copy = open_file(name);
+    copy.end_offset = end_offset;
+    copy.reused_bytes = reused_bytes;
+    return write_file(name, offset, data);
+  }
   file.end_offset = std::max(file.end_offset, offset + get_size_bytes(data));
   write_chain(file, offset, data);
 }
@@ -217,7 +243,8 @@ void DirectoryWriter::release_spare_space() {
 
 void DirectoryWriter::OpenFile::truncate_stale_bytes() {
   // After a failure the stale bytes only take space.
-  if (count_stale_bytes() > 0) std::ignore = ::ftruncate(handle.get_descriptor(), static_cast<off_t>(end_offset));
+  if (count_stale_bytes() > 0 && handle.count_hard_links() == 1)
+    std::ignore = ::ftruncate(handle.get_descriptor(), static_cast<off_t>(end_offset));
   reused_bytes = 0;
 }
 
@@ -242,10 +269,7 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
     const bool is_new = !std::filesystem::exists(directory_ / name);
     if (written_names_.contains(name) && is_new) report_deleted_file(name);
     const bool is_reused = is_new && spare_files_.take_file(directory_ / name);
-    // Copy on write: a write in place would also change a snapshot that `cp -al` has made.
-    if (struct stat status{}; ::stat((directory_ / name).c_str(), &status) == 0 && status.st_nlink > 1) {
-      replace_file(name, {read_file_range(directory_ / name, 0, status.st_size)});
-    }
+    unshare_file(directory_ / name, access_);
     found = files_.emplace(name, OpenFile{create_file(directory_, name, access_)}).first;
     if (is_reused) found->second.reused_bytes = std::filesystem::file_size(directory_ / name);
     written_names_.insert(name);

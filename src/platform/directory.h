@@ -30,6 +30,8 @@ class FileHandle {
   ~FileHandle();
 
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  /// Zero after an error.
+  [[nodiscard]] std::uint64_t count_hard_links() const;
 
  private:
   int descriptor_ = -1;
@@ -49,6 +51,10 @@ std::error_code capture_error(const Function& function) {
 }
 /// Returns fewer bytes at the end of the file. Throws std::system_error.
 [[nodiscard]] Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes);
+/// True if a write in place would also change a snapshot that `cp -al` has made.
+[[nodiscard]] bool has_other_hard_link(const std::filesystem::path& path);
+/// Replaces the file with a copy if has_other_hard_link. Throws std::system_error.
+void unshare_file(const std::filesystem::path& path, FileAccess access = FileAccess::kPrivate);
 /// Creates it and its missing parents with mode 0700. It is durable then, also if it existed. Throws std::system_error.
 void create_private_directory(const std::filesystem::path& path);
 /// The same with the mode that the umask leaves.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "platform/blocking_call.h"
 #include "platform/disk_thread.h"
@@ -19,6 +20,10 @@ namespace fs = std::filesystem;
 
 /// For the archive's queued operations when its Disk is destroyed.
 constexpr Duration kArchiveStopTimeout = std::chrono::seconds(2);
+/// From file_size, for an entry that has just been deleted, a broken link, a directory or a special file.
+constexpr std::array kNoRegularFileErrors{std::errc::no_such_file_or_directory, std::errc::not_a_directory,
+                                          std::errc::too_many_symbolic_link_levels, std::errc::is_a_directory,
+                                          std::errc::not_supported};
 
 class ReadOnlyDisk : public Disk {
  public:
@@ -27,10 +32,16 @@ class ReadOnlyDisk : public Disk {
   std::vector<FileInfo> list_files() override {
     std::vector<FileInfo> files;
     std::error_code error;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
+    for (fs::directory_iterator entries(directory_, error); !error && entries != end(entries);
+         entries.increment(error)) {
+      const fs::directory_entry& entry = *entries;
       std::error_code size_error;
       const std::uint64_t size_bytes = entry.file_size(size_error);
-      if (!size_error) files.push_back({entry.path().filename(), size_bytes});
+      if (!size_error) {
+        files.push_back({entry.path().filename(), size_bytes});
+      } else if (std::ranges::none_of(kNoRegularFileErrors, [&](std::errc code) { return size_error == code; })) {
+        throw_error("cannot read the size of {}: {}", entry.path().string(), size_error.message());
+      }
     }
     if (error && error != std::errc::no_such_file_or_directory) {
       throw_error("cannot list {}: {}", directory_.string(), error.message());

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "platform/cpu_clock.h"
+#include "platform/directory.h"
 
 namespace nudge {
 namespace {
@@ -25,6 +26,8 @@ std::mt19937_64 create_random_generator() {
 }
 
 std::shared_ptr<spdlog::logger> open_log(const std::filesystem::path& path, NodeId node_id) {
+  // A full disk must not prevent the start.
+  capture_error([&] { unshare_file(path); });
   try {
     auto sink = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxLogFileBytes, kRotatedLogFileCount);
     auto logger = std::make_shared<spdlog::logger>(fmt::format("{:x}", node_id), std::move(sink));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "storage/archive_owner.h"
+
 namespace nudge {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr std::size_t kMaxNamedMountCount = 4;
 
 struct ArchiveMounts::FileRequest {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kArchiveFileRequest, Lane::kBulk);
-  enum class Kind : std::uint8_t { kRead, kReplace, kRemove };
+  enum class Kind : std::uint8_t { kRead, kReplace, kRemove, kReadOwner };
 
   Kind kind = Kind::kRead;
   std::string name;
@@ -102,6 +104,15 @@ void ArchiveMounts::replace_file(const std::string& name, const BufferChain& dat
                     [callback](std::error_code error, const Buffer&) { callback(error); });
 }
 
+void ArchiveMounts::read_owner_manifest(Disk::ReadCallback callback) {
+  send_file_request({FileRequest::Kind::kReadOwner}, std::move(callback));
+}
+
+std::string ArchiveMounts::describe_run_difference(const ArchiveManifest& manifest) const {
+  const ControlPlane& control = context_.control;
+  return describe_owner_difference(manifest, create_run_key(control.get_run_identity(), control.get_variables()));
+}
+
 void ArchiveMounts::remove_file(const std::string& name, const Disk::WriteCallback& callback) {
   send_file_request({FileRequest::Kind::kRemove, name},
                     [callback](std::error_code error, const Buffer&) { callback(error); });
@@ -128,6 +139,14 @@ void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request
       return context_.archive->replace(request.name, {request.data}, send_reply);
     case FileRequest::Kind::kRemove:
       return context_.archive->remove(request.name, send_reply);
+    case FileRequest::Kind::kReadOwner:
+      try {
+        const std::optional<ArchiveManifest> owner = find_owner_manifest(*context_.archive);
+        return send_reply(std::error_code{}, owner ? flatten_chain(encode_manifest(*owner)) : Buffer{});
+      } catch (const Error& error) {
+        context_.log(LogLevel::kDebug, "{}", error.what());
+        return send_reply(std::make_error_code(std::errc::io_error));
+      }
   }
 }
 
@@ -148,18 +167,23 @@ void ArchiveMounts::serve_request(const ArchiveRequest& request, const ArchiveRe
 
 void ArchiveMounts::probe_own_mount(bool is_tentative, const ArchiveResultCallback& callback) {
   const NodeId self = context_.messenger.get_self();
-  context_.archive->read(kArchiveIdentityName, 0, 1, [=, this](std::error_code error, const Buffer&) {
-    if (error) {
-      return callback({.errors = {{self, fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())}},
-                       .has_lost_identity = has_seen_identity_});
-    }
-    has_seen_identity_ |= !is_tentative;
-    probe_write_access([self, callback](std::error_code write_error) {
-      ArchiveResult result{.readers = {self}};
-      if (write_error) result.errors[self] = "cannot write to the directory: " + write_error.message();
-      callback(std::move(result));
-    });
-  });
+  context_.archive->read(
+      kArchiveIdentityName, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
+        if (error) {
+          return callback({.errors = {{self, fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())}},
+                           .has_lost_identity = has_seen_identity_});
+        }
+        const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
+        if (const std::string difference = owner ? describe_run_difference(*owner) : ""; !difference.empty()) {
+          return callback({.errors = {{self, describe_foreign_archive(difference)}}, .readers = {self}});
+        }
+        has_seen_identity_ |= !is_tentative;
+        probe_write_access([self, callback](std::error_code write_error) {
+          ArchiveResult result{.readers = {self}};
+          if (write_error) result.errors[self] = "cannot write to the directory: " + write_error.message();
+          callback(std::move(result));
+        });
+      });
 }
 
 void ArchiveMounts::probe_write_access(const Disk::WriteCallback& callback) {

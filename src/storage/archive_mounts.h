@@ -34,8 +34,14 @@ class ArchiveMounts {
   // As the methods of Disk, on the delegate.
   void read_file(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, Disk::ReadCallback callback);
   void replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback);
+  /// Passes the encoded result of find_owner_manifest, or no bytes. Blocks the delegate, so it is only for a directory
+  /// without a usable identity file.
+  void read_owner_manifest(Disk::ReadCallback callback);
   void remove_file(
       const std::string& name, const Disk::WriteCallback& callback = [](std::error_code) {});
+
+  /// Empty if `manifest`, of a step or the identity file, may be of this run.
+  [[nodiscard]] std::string describe_run_difference(const ArchiveManifest& manifest) const;
 
  private:
   struct FileRequest;

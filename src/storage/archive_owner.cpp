@@ -2,39 +2,67 @@
 
 #include <algorithm>
 
+#include "base/history_gap.h"
+
 namespace nudge {
 namespace {
 
 /// In an identity file whose lack of kOriginVariable means a start at step 0.
 constexpr const char* kRecordsOriginVariable = "records_origin";
 
-/// Nothing if the file is corrupt. Throws Error if it cannot be read.
-std::optional<ArchiveManifest> read_file_if_intact(Disk& archive, const std::string& name, std::string& decode_error) {
-  const Buffer file = archive.read_blocking(name, 0, kMaxManifestBytes);
+std::optional<ArchiveManifest> find_owner_unless_empty(Disk& archive) {
+  std::optional<ArchiveManifest> owner = find_owner_manifest(archive);
+  if (owner) return owner;
+  const std::vector<Step> steps = list_archived_steps(archive);
+  // This throws the Error that names the corrupt file, unless the first step has just been published.
+  return steps.empty() ? std::nullopt : std::optional(read_manifest(archive, steps.back()));
+}
+
+}  // namespace
+
+std::optional<ArchiveManifest> decode_manifest_if_intact(const Buffer& file) {
   try {
-    return decode_manifest(name, file);
-  } catch (const Error& error) {
-    decode_error = error.what();
+    return decode_manifest("", file);
+  } catch (const Error&) {
     return std::nullopt;
   }
 }
 
 std::optional<ArchiveManifest> find_owner_manifest(Disk& archive) {
+  const auto read_file = [&](const std::string& name) {
+    return decode_manifest_if_intact(archive.read_blocking(name, 0, kMaxManifestBytes));
+  };
   std::optional<ArchiveManifest> identity_file;
-  std::string decode_error;
   if (std::ranges::count(archive.list_files(), kArchiveIdentityName, &FileInfo::name) > 0) {
-    identity_file = read_file_if_intact(archive, kArchiveIdentityName, decode_error);
+    identity_file = read_file(kArchiveIdentityName);
     if (identity_file && find_manifest_key(*identity_file)) return identity_file;
   }
   const std::vector<Step> steps = list_archived_steps(archive);
   for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    if (auto manifest = read_file_if_intact(archive, format_manifest_name(*step), decode_error)) return manifest;
+    if (auto manifest = read_file(format_manifest_name(*step))) return manifest;
   }
-  if (!identity_file && !steps.empty()) throw_error("cannot determine the run of the archive: {}", decode_error);
   return identity_file;
 }
 
-}  // namespace
+std::string describe_digest_difference(const CommitRecord& archived, const CommitRecord& commit) {
+  if (is_history_gap(archived) || is_history_gap(commit)) return "";
+  if (archived.step != commit.step || archived.digest == commit.digest) return "";
+  return fmt::format("its step {} has the digest {}, but this run has committed {}", commit.step,
+                     format_hex(archived.digest), format_hex(commit.digest));
+}
+
+std::string describe_replacement_conflict(const Buffer& file, const ArchiveManifest& replacement) {
+  const std::optional<ArchiveManifest> existing = decode_manifest_if_intact(file);
+  if (!existing || existing->commits.empty()) return "";
+  const std::string difference =
+      describe_owner_difference(*existing, create_run_key(replacement.run_identity, replacement.variables));
+  return difference.empty() ? describe_digest_difference(existing->commits.back(), replacement.commits.back())
+                            : difference;
+}
+
+std::string describe_foreign_archive(const std::string& difference) {
+  return "the --archive directory belongs to another run: " + difference;
+}
 
 ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables) {
   ArchiveManifest manifest{.run_identity = identity, .variables = {{kRecordsOriginVariable, "true"}}};
@@ -55,12 +83,12 @@ std::string describe_owner_difference(const ArchiveManifest& manifest, const Run
 }
 
 std::optional<RunKey> find_archive_key(Disk& archive) {
-  const std::optional<ArchiveManifest> manifest = find_owner_manifest(archive);
+  const std::optional<ArchiveManifest> manifest = find_owner_unless_empty(archive);
   return manifest ? find_manifest_key(*manifest) : std::nullopt;
 }
 
 std::string describe_owner_difference(Disk& archive, const RunKey& key) {
-  const std::optional<ArchiveManifest> manifest = find_owner_manifest(archive);
+  const std::optional<ArchiveManifest> manifest = find_owner_unless_empty(archive);
   return manifest ? describe_owner_difference(*manifest, key) : "";
 }
 

@@ -37,7 +37,8 @@ ArchiveState parse_archive_state(const Variables& variables) {
   if (!variables.contains(kArchiveVariable) && !retention.end_steps.empty())
     state.stored_step = {*retention.end_steps.begin()};
   state.stored_step = std::max(state.stored_step, retention.archived);
-  state.is_claimed |= state.stored_step != Step{};
+  // The origin of --from counts as archived, but is in the source.
+  state.is_claimed |= state.stored_step > retention.origin_step;
   return state;
 }
 

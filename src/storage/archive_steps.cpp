@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/archive_owner.h"
 #include "storage/join.h"
 
 namespace nudge {
@@ -35,7 +36,7 @@ void ArchiveSteps::load_manifest(Step step, const std::function<void(ArchiveMani
       return callback({}, decode_error.what());
     }
     if (manifest.commits.empty() || manifest.commits.back().step != step ||
-        !describe_identity_difference(manifest.run_identity, context_.control.get_run_identity()).empty()) {
+        !mounts_.describe_run_difference(manifest).empty()) {
       return callback({}, name + " is of another run or step");
     }
     callback(std::move(manifest), "");
@@ -43,29 +44,38 @@ void ArchiveSteps::load_manifest(Step step, const std::function<void(ArchiveMani
 }
 
 void ArchiveSteps::inspect_step(Step step, Depth depth, const DefectCallback& callback) {
-  load_manifest(step, [=, this](ArchiveManifest manifest, const std::string& defect) {
+  load_manifest(step, [=, this](const ArchiveManifest& manifest, const std::string& defect) {
     if (!defect.empty()) return callback(defect);
-    std::vector<ArchivePart>& parts = manifest.parts;
-    if (depth == Depth::kSample && parts.size() > kSampledPartCount) {
-      const auto first_index = static_cast<std::ptrdiff_t>(context_.platform.process.generate_random() % parts.size());
-      std::ranges::rotate(parts, parts.begin() + first_index);
-      parts.resize(kSampledPartCount);
-    }
-    if (depth != Depth::kContents) {
-      return find_missing_parts(parts, depth, [callback](const NodeErrors& errors) {
-        callback(errors.empty() ? "" : errors.begin()->second);
-      });
-    }
-    ArchiveRequest request{ArchiveRequest::Kind::kVerifyParts, step};
-    for (const ArchivePart& part : parts) request.parts.push_back({part.segment, part.get_size_bytes()});
-    // The delegate has just read the manifest, so it can verify even if no mount is writable.
-    append_node_ids(mounts_.get_failures(), request.excluded_nodes);
-    std::erase(request.excluded_nodes, mounts_.get_delegate());
-    read_commits(step, 1, [=, this, digest = manifest.commits.back().digest](const std::vector<CommitRecord>& commits) {
-      if (commits.front().digest != digest) return callback(format_manifest_name(step) + " has another digest");
-      verify_parts(request, kReplicaCount, callback);
-    });
+    if (depth == Depth::kSample) return inspect_parts(step, manifest.parts, depth, callback);
+    const auto on_commits = [=, this](const std::vector<CommitRecord>& commits) {
+      const std::string difference =
+          commits.empty() ? "" : describe_digest_difference(manifest.commits.back(), commits.front());
+      difference.empty() ? inspect_parts(step, manifest.parts, depth, callback)
+                         : callback(describe_foreign_archive(difference));
+    };
+    if (depth == Depth::kContents) return read_commits(step, 1, on_commits);
+    // An audit inspects several steps at once, so none of them may call on_error_.
+    context_.control.read_commits(step, 1, context_.bind_to_epoch(on_commits));
   });
+}
+
+void ArchiveSteps::inspect_parts(Step step, std::vector<ArchivePart> parts, Depth depth,
+                                 const DefectCallback& callback) {
+  if (depth == Depth::kSample && parts.size() > kSampledPartCount) {
+    const auto first_index = static_cast<std::ptrdiff_t>(context_.platform.process.generate_random() % parts.size());
+    std::ranges::rotate(parts, parts.begin() + first_index);
+    parts.resize(kSampledPartCount);
+  }
+  if (depth != Depth::kContents) {
+    return find_missing_parts(
+        parts, depth, [callback](const NodeErrors& errors) { callback(errors.empty() ? "" : errors.begin()->second); });
+  }
+  ArchiveRequest request{ArchiveRequest::Kind::kVerifyParts, step};
+  for (const ArchivePart& part : parts) request.parts.push_back({part.segment, part.get_size_bytes()});
+  // The delegate has just read the manifest, so it can verify even if no mount is writable.
+  append_node_ids(mounts_.get_failures(), request.excluded_nodes);
+  std::erase(request.excluded_nodes, mounts_.get_delegate());
+  verify_parts(request, kReplicaCount, callback);
 }
 
 void ArchiveSteps::find_missing_parts(const std::vector<ArchivePart>& parts, Depth depth,
@@ -127,9 +137,22 @@ void ArchiveSteps::collect_commits(Step first_step) {
   read_commits(first_step, max_count, [this](std::vector<CommitRecord> commits) {
     for (CommitRecord& commit : commits) {
       NUDGE_CHECK(commit.step <= step_);
-      if (manifest_.commits.emplace_back(std::move(commit)).step == step_) return write_parts(false);
+      if (manifest_.commits.emplace_back(std::move(commit)).step == step_)
+        return check_existing_manifest([this] { write_parts(false); });
     }
     collect_commits(manifest_.commits.back().step + 1);
+  });
+}
+
+void ArchiveSteps::check_existing_manifest(const std::function<void()>& callback) {
+  const std::string name = format_manifest_name(step_);
+  mounts_.read_file(name, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return fail_write({fmt::format("cannot read {}: {}", name, error.message())});
+    }
+    manifest_.variables = select_archived_variables(context_.control.get_variables(), kept_steps_);
+    const std::string conflict = error ? "" : describe_replacement_conflict(file, manifest_);
+    conflict.empty() ? callback() : fail_write({describe_foreign_archive(conflict), ArchiveError::Kind::kForeignRun});
   });
 }
 
@@ -181,7 +204,11 @@ void ArchiveSteps::check_distinct_records(bool includes_all_copies) {
 }
 
 void ArchiveSteps::publish_manifest() {
-  manifest_.variables = select_archived_variables(context_.control.get_variables(), kept_steps_);
+  // Another cluster may have published the step while the parts were written.
+  check_existing_manifest([this] { write_manifest(); });
+}
+
+void ArchiveSteps::write_manifest() {
   const std::string name = format_manifest_name(step_);
   // From here on the parts are never deleted: a write that has timed out, or whose epoch has ended, may still take
   // effect.

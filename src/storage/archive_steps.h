@@ -10,8 +10,8 @@ class ArchiveSteps {
  public:
   enum class Depth : std::uint8_t {
     kSample,    ///< The manifest is intact, and a few random parts exist. Reads no part, so it recalls none from tape.
-    kSizes,     ///< The manifest is intact, and every part has its full size.
-    kContents,  ///< Also, the manifest has the committed digest, and every byte of every part is intact.
+    kSizes,     ///< The manifest is intact and has the committed digest, and every part has its full size.
+    kContents,  ///< Also, every byte of every part is intact.
   };
   /// `defect` is empty if the archive holds the step.
   using DefectCallback = std::function<void(const std::string& defect)>;
@@ -20,7 +20,8 @@ class ArchiveSteps {
       : context_(context), mounts_(mounts), on_error_(std::move(on_error)) {}
 
   void inspect_step(Step step, Depth depth, const DefectCallback& callback);
-  /// Replaces whatever the archive has of `step`, which is one of `kept_steps`.
+  /// Replaces whatever the archive has of `step`, which is one of `kept_steps`. Fails with kForeignRun instead if
+  /// that is an intact manifest with another run key or digest.
   void write_step(Step step, StepSet kept_steps, std::function<void()> callback);
   /// As ControlPlane::read_commits, but passes at least one commit.
   void read_commits(Step first_step, std::size_t max_count,
@@ -29,6 +30,7 @@ class ArchiveSteps {
  private:
   /// Passes an empty manifest with a defect unless it is this run's manifest of the step.
   void load_manifest(Step step, const std::function<void(ArchiveManifest, const std::string& defect)>& callback);
+  void inspect_parts(Step step, std::vector<ArchivePart> parts, Depth depth, const DefectCallback& callback);
   /// Passes the parts that the delegate does not see, by writer.
   void find_missing_parts(const std::vector<ArchivePart>& parts, Depth depth,
                           const std::function<void(const NodeErrors&)>& callback);
@@ -37,11 +39,13 @@ class ArchiveSteps {
   // The phases of a write, in order.
   void copy_earlier_commits(Step previous_step);
   void collect_commits(Step first_step);
+  void check_existing_manifest(const std::function<void()>& callback);
   void write_parts(bool includes_all_copies);
   /// Writes the parts again without these nodes.
   void exclude_writers(const NodeErrors& errors);
   void check_distinct_records(bool includes_all_copies);
   void publish_manifest();
+  void write_manifest();
 
   void delete_parts();
   void fail_write(const ArchiveError& error);

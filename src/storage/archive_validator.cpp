@@ -1,5 +1,7 @@
 #include "storage/archive_validator.h"
 
+#include "storage/archive_owner.h"
+
 namespace nudge {
 namespace {
 
@@ -28,7 +30,7 @@ void ArchiveValidator::claim_directory(Step released_step, const std::function<v
         // A manifest alone proves nothing: a write that raced with an unmount may have left it in the mount point.
         if (has_identity && has_known_step) return validate();
         if (has_identity || probe.has_lost_identity || !probe.readers.empty()) return report_unmounted(probe);
-        create_identity(released_step, probe_and_validate);
+        check_manifest_owner([=, this] { create_identity(released_step, probe_and_validate); });
       });
     });
   });
@@ -54,19 +56,27 @@ void ArchiveValidator::report_unmounted(const ArchiveResult& probe) {
 void ArchiveValidator::validate_directory(Step released_step, const std::function<void()>& callback) {
   const auto on_identity = [=, this](std::error_code error, const Buffer& file) {
     if (error) return on_error_({fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())});
-    ArchiveManifest owner;
-    try {
-      owner = decode_manifest(kArchiveIdentityName, file);
-    } catch (const Error& decode_error) {
-      context_.log(LogLevel::kWarning, "{}", decode_error.what());
-      return write_identity({}, [=, this] { update_mark(released_step, true, callback); });
-    }
-    const std::string difference =
-        describe_identity_difference(owner.run_identity, context_.control.get_run_identity());
-    if (difference.empty()) return update_mark(released_step, owner.variables.contains(kReplacementVariable), callback);
-    on_error_({"the --archive directory belongs to another run: " + difference, ArchiveError::Kind::kForeignRun});
+    const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
+    const bool is_replacement = !owner || owner->variables.contains(kReplacementVariable);
+    const auto on_valid = [=, this] { update_mark(released_step, is_replacement, callback); };
+    if (owner && find_manifest_key(*owner)) return check_owner(*owner, on_valid);
+    if (!owner) context_.log(LogLevel::kWarning, "the archive file {} is corrupt", kArchiveIdentityName);
+    check_manifest_owner([=, this] { write_identity(owner ? owner->variables : Variables{}, on_valid); });
   };
   mounts_.read_file(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
+}
+
+void ArchiveValidator::check_owner(const ArchiveManifest& owner, const std::function<void()>& callback) {
+  const std::string difference = mounts_.describe_run_difference(owner);
+  difference.empty() ? callback() : on_error_({describe_foreign_archive(difference), ArchiveError::Kind::kForeignRun});
+}
+
+void ArchiveValidator::check_manifest_owner(const std::function<void()>& callback) {
+  mounts_.read_owner_manifest([=, this](std::error_code error, const Buffer& file) {
+    if (error) return on_error_({"cannot read the newest manifest: " + error.message()});
+    const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
+    owner ? check_owner(*owner, callback) : callback();
+  });
 }
 
 void ArchiveValidator::update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback) {
@@ -95,8 +105,10 @@ void ArchiveValidator::write_mark(Step released_step, const std::function<void()
 }
 
 void ArchiveValidator::write_identity(const Variables& variables, const std::function<void()>& callback) {
-  write_file(kArchiveIdentityName,
-             encode_manifest({.run_identity = context_.control.get_run_identity(), .variables = variables}), callback);
+  ArchiveManifest manifest =
+      create_identity_manifest(context_.control.get_run_identity(), context_.control.get_variables());
+  manifest.variables.insert(variables.begin(), variables.end());
+  write_file(kArchiveIdentityName, encode_manifest(manifest), callback);
 }
 
 void ArchiveValidator::write_file(const std::string& name, const BufferChain& data,

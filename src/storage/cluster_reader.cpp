@@ -33,10 +33,10 @@ class ClusterReader::Implementation {
   }
 
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
-                 CompletionCallback on_completion, const RecordSelection& selection) {
+                 CompletionCallback on_completion, const RecordSelection& selection, const RunTag& run) {
     NUDGE_CHECK(!read_);
-    read_ =
-        std::make_unique<StepRead>(StepRead{commit, std::move(consume_record), std::move(on_completion), selection});
+    read_ = std::make_unique<StepRead>(
+        StepRead{commit, std::move(consume_record), std::move(on_completion), selection, run});
     for (const Address& address : addresses) request_listing(address, read_->asked_addresses.size() < kReplicaCount);
     timeout_timer_.start(1s);
   }
@@ -58,6 +58,7 @@ class ClusterReader::Implementation {
     RecordConsumer consume_record;
     CompletionCallback on_completion;
     RecordSelection selection;
+    RunTag run;
     std::set<Address> asked_addresses;
     std::map<Address, std::string> failures;
     std::map<std::uint64_t, Request> requests;
@@ -69,7 +70,8 @@ class ClusterReader::Implementation {
   void request_listing(const Address& address, bool needs_member_addresses) {
     if (!read_->asked_addresses.insert(address).second) return;
     read_->requests[++last_request_id_] = {address, clock_.get_time() + kMinRequestTimeout};
-    messenger_.send_to_address(address, ListRecords{last_request_id_, read_->commit.step, needs_member_addresses});
+    messenger_.send_to_address(address,
+                               ListRecords{last_request_id_, read_->commit.step, needs_member_addresses, read_->run});
   }
 
   void receive_listing(const ListReply& reply) {
@@ -202,8 +204,8 @@ ClusterReader::~ClusterReader() = default;
 
 void ClusterReader::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
                               RecordConsumer consume_record, CompletionCallback on_completion,
-                              const RecordSelection& selection) {
-  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion), selection);
+                              const RecordSelection& selection, const RunTag& run) {
+  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion), selection, run);
 }
 
 }  // namespace nudge

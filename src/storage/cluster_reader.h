@@ -23,9 +23,9 @@ class ClusterReader {
   ~ClusterReader();
 
   /// Passes the verified records of the step in patch order, with all chunk data, and holds a bounded number of bytes.
-  /// Asks `addresses`, and the members that they know. One call at a time.
+  /// Asks `addresses`, and the members that they know. Nodes that conflict with `run` list nothing. One call at a time.
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
-                 CompletionCallback on_completion, const RecordSelection& selection = {});
+                 CompletionCallback on_completion, const RecordSelection& selection = {}, const RunTag& run = {});
 
  private:
   class Implementation;

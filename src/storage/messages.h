@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/run_key.h"
 #include "storage/step_catalog.h"
 
 namespace nudge {
@@ -126,7 +127,8 @@ struct ListRecords {
   std::uint64_t request_id = 0;
   Step step;
   bool needs_member_addresses = false;
-  NUDGE_FIELDS(request_id, step, needs_member_addresses)
+  RunTag run;  ///< A node of another run sends an empty reply.
+  NUDGE_FIELDS(request_id, step, needs_member_addresses, run)
 };
 
 struct ListReply {

@@ -177,6 +177,7 @@ OfflineReader::OfflineReader(const std::vector<Disk*>& disks) {
   for (Disk* disk : disks) sources_.push_back(std::make_unique<Source>(*disk));
 }
 
+OfflineReader::OfflineReader(OfflineReader&&) noexcept = default;
 OfflineReader::~OfflineReader() = default;
 
 bool OfflineReader::index_all_segments() { return std::ranges::count_if(sources_, &Source::index_all_segments) > 0; }

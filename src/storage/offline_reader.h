@@ -46,6 +46,7 @@ class OfflineReader {
  public:
   /// Lists the segment files. The methods throw Error if those have a newer format.
   explicit OfflineReader(const std::vector<Disk*>& disks);
+  OfflineReader(OfflineReader&&) noexcept;
   ~OfflineReader();
 
   /// Passes the verified records of the step in patch order, with all chunk data. Holds one record or a few MiB at a

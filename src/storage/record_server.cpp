@@ -21,6 +21,9 @@ RecordServer::RecordServer(StorageContext& context, ReplicaStore& store) : conte
 }
 
 void RecordServer::serve_list(NodeId source, const ListRecords& request) {
+  if (request.run.conflicts_with(context_.control.get_run_tag())) {
+    return context_.messenger.send(source, ListReply{request.request_id});
+  }
   store_.open_catalog(request.step, [this, source, request](const CatalogPointer& catalog) {
     ListReply reply{request.request_id, context_.retention.explain_drop(request.step), catalog->list_records()};
     if (request.needs_member_addresses && context_.view) {
