@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "solvers/krylov.h"
 
@@ -39,19 +40,23 @@ double estimate_profile_slope(const ConstArray& profile, const Index& cell, int 
                        lower + upper);
 }
 
-/// The value at `offsets` from the center of `cell`. With `keeps_sign`, it is at least a quarter of the cell's value.
-double interpolate_profile(const ConstArray& profile, const Index& cell, const Point& offsets, bool keeps_sign) {
-  Point changes{};
-  double max_change = 0;
+struct ProfileChange {
+  double value = 0;
+  double max_magnitude = 0;  ///< Among all children of the cell.
+};
+
+/// From the center of `cell` to `offsets`. With `keeps_sign`, it leaves at least a quarter of the cell's value.
+ProfileChange compute_profile_change(const ConstArray& profile, const Index& cell, const Point& offsets,
+                                     bool keeps_sign) {
+  ProfileChange change;
   for (int axis = 0; axis < 3; ++axis) {
-    if (offsets[axis] != 0) changes[axis] = offsets[axis] * estimate_profile_slope(profile, cell, axis);
-    max_change += std::abs(changes[axis]);
+    const double axis_change = offsets[axis] == 0 ? 0 : offsets[axis] * estimate_profile_slope(profile, cell, axis);
+    change.value += axis_change;
+    change.max_magnitude += std::abs(axis_change);
   }
-  double value = profile[cell];
-  const double limit = 0.75 * std::abs(value);
-  const double factor = keeps_sign && max_change > limit ? limit / max_change : 1;
-  for (const double change : changes) value += factor * change;
-  return value;
+  const double limit = 0.75 * std::abs(profile[cell]);
+  if (!keeps_sign || change.max_magnitude <= limit) return change;
+  return {limit / change.max_magnitude * change.value, limit};
 }
 
 class ProfileTiles {
@@ -112,13 +117,31 @@ class ProfileTiles {
     }
   }
 
+  /// For an average, this interpolates the weight and the quotient. Separately limited slopes of the weight and of
+  /// weight * source would give a quotient outside the range of the source.
   void add_coarser_profiles(const PatchLocation& location, const ProfileTile& parent, ProfileTile& tile) const {
-    bool has_one_sign = false;
+    const std::size_t size = count_elements(extents_);
+    const auto weights = std::span(parent.own_and_coarser).subspan(size);
+    std::vector<double> values(parent.own_and_coarser.data(), weights.data());
+    for (std::size_t index = 0; index < weights.size(); ++index) {
+      values[index] = weights[index] > 0 ? values[index] / weights[index] : 0;
+    }
+    const bool has_one_sign = std::ranges::min(values) >= 0 || std::ranges::max(values) <= 0;
+    const ConstArray value_profile = view_dense(std::as_const(values).data(), extents_);
+    const ConstArray weight_profile = view_dense(weights.data(), extents_);
     for_each_value(location, tile, [&](std::size_t index, std::size_t start, const Index& cell, const Point& offsets) {
-      const auto values = std::span(parent.own_and_coarser).subspan(start, count_elements(extents_));
-      if (index == start) has_one_sign = std::ranges::min(values) >= 0 || std::ranges::max(values) <= 0;
-      tile.own_and_coarser[index] +=
-          interpolate_profile(view_dense(values.data(), extents_), cell, offsets, has_one_sign);
+      if (start > 0) return;
+      const ProfileChange change = compute_profile_change(value_profile, cell, offsets, has_one_sign);
+      if (weights.empty()) {
+        tile.own_and_coarser[index] += value_profile[cell] + change.value;
+        return;
+      }
+      const ProfileChange weight_change = compute_profile_change(weight_profile, cell, offsets, true);
+      const double weight = weight_profile[cell] + weight_change.value;
+      // The children's changes cancel, because all have the same factor.
+      const double min_weight = weight_profile[cell] - weight_change.max_magnitude;
+      tile.own_and_coarser[index] += weight * value_profile[cell] + min_weight * change.value;
+      tile.own_and_coarser[size + index] += weight;
     });
   }
 

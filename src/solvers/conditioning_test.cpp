@@ -143,6 +143,22 @@ TEST(Conditioning, AxisSumOfASteepProfileStaysWithinItsRange) {
   }
 }
 
+TEST(Conditioning, AxisAverageOfALinearProfileIsAccurateForAnyWeight) {
+  for (const double power : {0.0, 1.0, 1.9, 2.0, 2.1, 3.0, 8.0}) {
+    for (const double gradient : {0.0, 0.01}) {
+      TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2});
+      const auto get_value = [=](const Point& point) { return 0.7 * (1 + gradient * point[0]); };
+      const Field values = mesh.add_field(get_value);
+      // Each root patch has a zero of the weight at its lower side.
+      const Field weight =
+          mesh.add_field([=](const Point& point) { return std::pow(std::fmod(point[0], 0.25), power); });
+      mesh.simulation.add_axis_sum("average", {values, values, {1}, weight, true});
+      mesh.run_steps();
+      EXPECT_LT(mesh.measure_max_error(values, get_value), 1e-14 + gradient / 32) << power << ", " << gradient;
+    }
+  }
+}
+
 TEST(Conditioning, SolversWorkOnARefinedMeshWithoutACriterion) {
   ReferenceStart start;
   std::vector<Hash128> digests;
