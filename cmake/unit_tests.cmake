@@ -34,6 +34,7 @@ target_link_libraries(fault_campaign PRIVATE nudge_testing)
 add_test(NAME fault_campaign COMMAND fault_campaign --seeds 300 --timeout 600)
 add_test(NAME lost_loan_of_slow_thief COMMAND fault_campaign --first-seed 910569 --seeds 1)
 add_test(NAME starved_workers COMMAND fault_campaign --first-seed 912052 --seeds 1)
+add_test(NAME disk_fault_campaign COMMAND fault_campaign --disk-faults --seeds 100 --timeout 600)
 add_test(NAME turnover_campaign COMMAND fault_campaign --turnover --seeds 60 --timeout 600)
 
 add_executable(crashing_application tests/crashing_application.cpp)

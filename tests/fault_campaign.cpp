@@ -23,6 +23,7 @@ struct CampaignOptions {
   std::optional<std::size_t> fault_count;
   std::vector<std::string> fault_names;
   bool has_turnover = false;
+  bool has_disk_faults = false;
   bool has_archive = false;
 };
 
@@ -32,7 +33,9 @@ struct RunningSeed {
 };
 
 int run_seed(const CampaignOptions& options, std::uint64_t seed) {
-  FaultScenario scenario = options.has_turnover ? generate_turnover_scenario(seed) : generate_fault_scenario(seed);
+  FaultScenario scenario = options.has_turnover      ? generate_turnover_scenario(seed)
+                           : options.has_disk_faults ? generate_disk_fault_scenario(seed)
+                                                     : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
@@ -109,6 +112,9 @@ int main(int argc, char** argv) {
   parser.add_flag("--archive", options.has_archive, "Gives every scenario an archive");
   parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
       ->excludes("--fault-count", "--fault-kinds");
+  parser
+      .add_flag("--disk-faults", options.has_disk_faults, "Read errors, and disks and machines that are lost for good")
+      ->excludes("--fault-count", "--fault-kinds", "--turnover");
   CLI11_PARSE(parser, argc, argv);
   return options.replay_seed ? nudge::run_seed(options, *options.replay_seed) : nudge::run_campaign(options);
 }

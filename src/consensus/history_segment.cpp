@@ -51,11 +51,9 @@ HistorySegment parse_history_segment(Step base_step, const Buffer& contents) {
 }
 
 LoadedSegment interpret_read_result(Step base_step, std::error_code error, const Buffer& contents) {
-  if (error == std::errc::too_many_files_open || error == std::errc::too_many_files_open_in_system ||
-      error == std::errc::not_enough_memory) {
-    return {LoadStatus::kRetry, {base_step}};
-  }
-  if (error && error != std::errc::no_such_file_or_directory) return {LoadStatus::kUnreadable, {base_step}};
+  const DiskErrorKind kind = classify_disk_error(error);
+  if (kind == DiskErrorKind::kResourceShortage) return {LoadStatus::kRetry, {base_step}};
+  if (error && kind != DiskErrorKind::kMissingFile) return {LoadStatus::kUnreadable, {base_step}};
   try {
     LoadedSegment loaded{.segment = parse_history_segment(base_step, contents)};
     loaded.has_damaged_bytes = loaded.segment.size_bytes < contents.size();

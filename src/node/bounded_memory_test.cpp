@@ -127,6 +127,17 @@ TEST(SpilledMessages, SurvivorRestartsOnlyIfItsFilesAreLost) {
   }
 }
 
+TEST(SpilledMessages, HungDiskDoesNotStallTheRecoveryFromAnotherFailure) {
+  SimulationOptions options = DistantCommitRun::create_options(3);
+  options.cluster.node.resident_traffic_bytes = 4096;
+  options.cluster.node.max_checkpoint_interval = 40;
+  DistantCommitRun run(options);
+  ASSERT_TRUE(run.wait_for_computed_step({30}));
+  run.get_simulator().get_machine(5).get_volume().is_hung = true;
+  EXPECT_TRUE(run.finish_without_last_machine());
+  EXPECT_GT(run.get_simulator().get_machine(5).get_incarnation_count(), 1);
+}
+
 TEST(SpilledMessages, NewEpochDoesNotRepeatDeliveredMessages) {
   SimulationOptions options = DistantCommitRun::create_options(4);
   options.cluster.node.policy = "none";

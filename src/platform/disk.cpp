@@ -1,6 +1,35 @@
 #include "platform/disk.h"
 
+#include <fmt/format.h>
+
+#include <cerrno>
+
 namespace nudge {
+
+std::string describe_disk_stall() {
+  return fmt::format("the disk has completed no operation for {} s", kDiskStallTimeout.count());
+}
+
+DiskErrorKind classify_disk_error(std::error_code error) {
+  switch (error.value()) {
+    case 0:
+      return DiskErrorKind::kNone;
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+    case ENOBUFS:
+    case EAGAIN:
+      return DiskErrorKind::kResourceShortage;
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return DiskErrorKind::kNoSpace;
+    case ENOENT:
+      return DiskErrorKind::kMissingFile;
+    default:
+      return DiskErrorKind::kDevice;
+  }
+}
 
 void Disk::write_verified(const std::string& name, std::uint64_t offset, BufferChain data, WriteVerifier verifier,
                           WriteCallback callback) {

@@ -15,6 +15,20 @@ namespace nudge {
 /// How long the shared file system of the archive may leave a call unanswered.
 inline constexpr std::chrono::seconds kArchiveTimeout{60};
 
+/// See Disk::is_stalled.
+inline constexpr std::chrono::seconds kDiskStallTimeout{15};
+[[nodiscard]] std::string describe_disk_stall();
+
+/// What the error of a file operation says about the stored bytes.
+enum class DiskErrorKind : std::uint8_t {
+  kNone,
+  kResourceShortage,  ///< The process lacks descriptors or memory. It says nothing about the file.
+  kNoSpace,           ///< The file system, a quota or the file size limit is exhausted.
+  kMissingFile,       ///< The bytes are lost.
+  kDevice,            ///< Any other error. A later read may succeed.
+};
+[[nodiscard]] DiskErrorKind classify_disk_error(std::error_code error);
+
 /// Ends the names of the files that no later process needs.
 inline constexpr const char* kScratchExtension = ".nudge-scratch";
 
@@ -80,7 +94,9 @@ class Disk {
   virtual void recycle(const std::string& name, WriteCallback callback) { remove(name, std::move(callback)); }
   /// The elapsed time of recent writes, with their syncs. Zero if unknown.
   [[nodiscard]] virtual double get_write_seconds_per_byte() const { return 0; }
-  /// As of a recent operation.
+  /// True if operations are pending, and none has completed within kDiskStallTimeout.
+  [[nodiscard]] virtual bool is_stalled() const { return false; }
+  /// As of a recent operation. Very large if the file system reports no size.
   [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;
   /// Of a data directory.
   [[nodiscard]] virtual FileSystemInfo get_file_system_info() const { return {}; }

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxOpenPrivateFiles = 16;
 constexpr Duration kSharedFileIdleTimeout = std::chrono::milliseconds(500);
 /// The weight of a round in the measured write time falls by the factor e while this much more is written.
 constexpr double kWriteTimeDecayBytes = 64 << 20;
+/// For a file system that reports no size, such as ramfs. A write then reports a lack of space.
+constexpr std::uint64_t kUnknownFreeBytes = std::uint64_t{1} << 60U;
 
 void run_verifier(DiskOperation& operation, bool is_written) {
   const WriteVerifier& verifier = operation.verifier;
@@ -36,7 +38,7 @@ std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std:
 }
 
 DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access)
-    : loop_(loop), directory_(directory), access_(access), writer_(directory, access) {
+    : loop_(loop), directory_(directory), access_(access), writer_(directory, access), free_bytes_(kUnknownFreeBytes) {
   measure_free_bytes();
 }
 
@@ -56,6 +58,10 @@ void DiskThread::stop_thread(std::optional<Duration> timeout) {
   timeout ? void(state_changed_.wait_for(guard, *timeout, has_ended)) : state_changed_.wait(guard, has_ended);
   has_ended_ = true;
   queue_.clear();
+}
+
+bool DiskThread::is_stalled() const {
+  return progress_time_.load() < std::chrono::steady_clock::now() - kDiskStallTimeout;
 }
 
 void DiskThread::run_rounds() {
@@ -80,7 +86,11 @@ void DiskThread::run_rounds() {
 
 bool DiskThread::wait_for_operation(Duration timeout) {
   std::unique_lock guard(mutex_);
-  return state_changed_.wait_for(guard, timeout, [this] { return !queue_.empty() || is_stopping_; });
+  progress_time_ = TimePoint::max();
+  const bool has_operation =
+      state_changed_.wait_for(guard, timeout, [this] { return !queue_.empty() || is_stopping_; });
+  progress_time_ = std::chrono::steady_clock::now();
+  return has_operation;
 }
 
 void DiskThread::close_shared_files_if_idle() {
@@ -92,7 +102,9 @@ void DiskThread::close_shared_files_if_idle() {
 /// A round has writes only, or no write, so that nothing else comes between a write and its sync.
 DiskThread::Round DiskThread::take_round() {
   std::unique_lock guard(mutex_);
+  progress_time_ = TimePoint::max();
   state_changed_.wait(guard, [this] { return !queue_.empty() || is_stopping_; });
+  progress_time_ = std::chrono::steady_clock::now();
   Round round;
   for (std::uint64_t size_bytes = 0; !queue_.empty() && size_bytes < kMaxRoundBytes; queue_.pop_front()) {
     if (!round.empty() && (queue_.front().kind == Kind::kWrite) != (round.front().kind == Kind::kWrite)) break;
@@ -114,6 +126,7 @@ void DiskThread::execute_round(Round& round) {
       std::ranges::copy(end->data, std::back_inserter(data));
     }
     const std::error_code error = first->error ? first->error : capture_error([&] { execute_operation(*first, data); });
+    progress_time_ = std::chrono::steady_clock::now();
     for (; first != end; ++first) {
       first->error = error;
       run_verifier(*first, true);
@@ -149,6 +162,7 @@ void DiskThread::sync_written_files(Round& round) {
     const auto [entry, is_new] = sync_errors.try_emplace(operation.name);
     if (is_new) entry->second = capture_error([&] { writer_.sync_file(operation.name); });
     operation.error = entry->second;
+    progress_time_ = std::chrono::steady_clock::now();
   }
 }
 
@@ -168,7 +182,7 @@ void DiskThread::measure_free_bytes() {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(directory_, error);
   // After an error the next write reports the real cause, which is not a full disk.
-  if (error) return;
+  if (error || space.capacity == 0) return;
   const std::uint64_t spare_bytes = writer_.count_spare_bytes();
   if (space.available < kMinFreeBytesPerSpareByte * (spare_bytes + kMaxRoundBytes)) writer_.release_spare_space();
   free_bytes_ = space.available + spare_bytes;

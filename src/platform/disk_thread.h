@@ -39,6 +39,8 @@ class DiskThread {
   void submit_operations(std::vector<DiskOperation> operations);
   /// Waits until the submitted operations are executed, or for `timeout`. The loop is not used afterwards.
   void stop_thread(std::optional<Duration> timeout);
+  /// See Disk::is_stalled.
+  [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
   [[nodiscard]] double get_write_seconds_per_byte() const { return write_seconds_per_byte_; }
 
@@ -64,7 +66,9 @@ class DiskThread {
   FileAccess access_;
   DirectoryWriter writer_;
   SequentialReader reader_;
-  std::atomic<std::uint64_t> free_bytes_{0};
+  std::atomic<std::uint64_t> free_bytes_;
+  /// When the thread last began a round or completed an operation. TimePoint::max() while it waits for operations.
+  std::atomic<TimePoint> progress_time_{TimePoint::max()};
   double recent_write_seconds_ = 0;
   double recent_write_bytes_ = 0;
   std::atomic<double> write_seconds_per_byte_{0};

@@ -129,6 +129,7 @@ class LinuxDisk : public ReadOnlyDisk {
     enqueue_operation({Kind::kRecycle, name, 0, 0, {}, std::move(callback)});
   }
   [[nodiscard]] double get_write_seconds_per_byte() const override { return thread_->get_write_seconds_per_byte(); }
+  [[nodiscard]] bool is_stalled() const override { return thread_->is_stalled(); }
   [[nodiscard]] std::uint64_t get_free_bytes() const override { return last_thread_->get_free_bytes(); }
   [[nodiscard]] FileSystemInfo get_file_system_info() const override { return file_system_info_; }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 
 #include "platform/disk.h"
@@ -28,8 +29,10 @@ bool SpareFiles::take_file(const std::filesystem::path& path) {
 }
 
 void SpareFiles::delete_files_before(TimePoint time) {
-  for (; !files_.empty() && files_.front().addition_time < time; files_.pop_front())
-    ::unlink(files_.front().path.c_str());
+  // After an error, the next call tries again.
+  std::erase_if(files_, [time](const SpareFile& file) {
+    return file.addition_time < time && (::unlink(file.path.c_str()) == 0 || errno == ENOENT);
+  });
 }
 
 std::uint64_t SpareFiles::get_size_bytes() const {

@@ -11,6 +11,7 @@ constexpr std::uint64_t kPartsPerResidentLimit = 16;
 constexpr std::size_t kMaxUnfinishedSpillCount = 8;
 /// A disk that finishes no write for this long no longer holds up the computation.
 constexpr Duration kSpillStallTimeout = std::chrono::seconds(2);
+constexpr Duration kSpillReadPollInterval = std::chrono::seconds(1);
 
 std::string format_spill_name(std::size_t file_index) {
   return fmt::format("messages-{}{}", file_index, kScratchExtension);
@@ -45,7 +46,8 @@ RetainedTraffic::RetainedTraffic(const Platform& platform, std::uint64_t base_re
     : platform_(platform),
       base_resident_bytes_(base_resident_bytes),
       callbacks_(std::move(callbacks)),
-      stall_timer_(platform.clock, callbacks_.on_congestion_end) {}
+      stall_timer_(platform.clock, callbacks_.on_congestion_end),
+      read_timer_(platform.clock, [this] { check_unfinished_reads(); }) {}
 
 void RetainedTraffic::add_message(RetainedMessage sent) {
   const auto& [message, recipient] = open_part_.traffic->messages.emplace_back(std::move(sent));
@@ -102,15 +104,27 @@ std::shared_ptr<const SentTraffic> RetainedTraffic::read_part(std::uint64_t seri
   if (!parts_.contains(serial)) return std::make_shared<SentTraffic>();
   if (parts_.at(serial).traffic) return parts_.at(serial).traffic;
   const std::string name = format_spill_name(parts_.at(serial).file_index);
+  ++unfinished_read_count_;
+  read_timer_.start_unless_pending(kSpillReadPollInterval);
   platform_.disk.read(
       name, 0, std::numeric_limits<std::int64_t>::max(), [=, this](std::error_code error, const Buffer& file) {
+        --unfinished_read_count_;
         if (!parts_.contains(serial)) return callback({});
         if (const std::optional<SentTraffic> traffic = decode_spill_file({file}, serial)) return callback(*traffic);
-        platform_.process.log(LogLevel::kWarning, fmt::format("restarting: cannot read the retained messages in {}: {}",
-                                                              name, error ? error.message() : "the file is corrupt"));
-        platform_.process.restart();
+        restart_after_failed_read(fmt::format(" in {}: {}", name, error ? error.message() : "the file is corrupt"));
       });
   return nullptr;
+}
+
+void RetainedTraffic::check_unfinished_reads() {
+  if (unfinished_read_count_ == 0) return;
+  if (platform_.disk.is_stalled()) return restart_after_failed_read(": " + describe_disk_stall());
+  read_timer_.start(kSpillReadPollInterval);
+}
+
+void RetainedTraffic::restart_after_failed_read(const std::string& cause) {
+  platform_.process.log(LogLevel::kWarning, "restarting: cannot read the retained messages" + cause);
+  platform_.process.restart();
 }
 
 bool RetainedTraffic::is_congested() const {

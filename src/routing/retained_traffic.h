@@ -84,6 +84,9 @@ class RetainedTraffic {
   void spill_part(std::uint64_t serial);
   void finish_spill(std::uint64_t serial, std::size_t file_index, std::error_code error);
   [[nodiscard]] std::optional<std::size_t> acquire_file();
+  /// A stalled disk counts as a failed read.
+  void check_unfinished_reads();
+  void restart_after_failed_read(const std::string& cause);
   void warn_of_unspilled_part(const std::string& cause);
 
   const Platform& platform_;
@@ -98,7 +101,9 @@ class RetainedTraffic {
   std::vector<std::size_t> unused_file_indices_;
   std::uint64_t initial_free_bytes_ = 0;  ///< Of the disk, before the first file.
   bool has_warned_ = false;
+  std::size_t unfinished_read_count_ = 0;
   Timer stall_timer_;
+  Timer read_timer_;
 };
 
 }  // namespace nudge

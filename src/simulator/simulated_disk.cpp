@@ -6,6 +6,8 @@
 namespace nudge {
 namespace {
 
+constexpr Duration kHangPollInterval = std::chrono::milliseconds(100);
+
 /// Overwrites a random range of a copy of `data` with zeros or garbage.
 Buffer damage_range(const Buffer& data, SeededRandom& random) {
   Buffer result = Buffer::copy_from(data.get_bytes());
@@ -19,6 +21,16 @@ Buffer damage_range(const Buffer& data, SeededRandom& random) {
 }
 
 }  // namespace
+
+std::error_code SimulatedDisk::intercept_read(const std::string& name, std::uint64_t offset) const {
+  return volume_.intercept_read ? volume_.intercept_read(name, offset) : std::error_code();
+}
+
+Buffer SimulatedDisk::read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  if (const std::error_code error = intercept_read(name, offset))
+    throw_error("cannot read {}: {}", name, error.message());
+  return VolumeReader::read_blocking(name, offset, size);
+}
 
 void SimulatedDisk::read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) {
   enqueue_operation({Kind::kRead, name, offset, size, {}, {}, std::move(callback)});
@@ -48,6 +60,7 @@ void SimulatedDisk::start_batch() {
   is_busy_ = !queued_.empty();
   if (!is_busy_) return;
   batch_.swap(queued_);
+  batch_start_time_ = timeline_.get_time();
   double size_bytes = 0;
   bool needs_sync = false;
   for (const Operation& operation : batch_) {
@@ -64,6 +77,10 @@ void SimulatedDisk::start_batch() {
 }
 
 void SimulatedDisk::finish_batch() {
+  if (volume_.is_hung && !batch_.empty()) {
+    timeline_.schedule_at(timeline_.get_time() + kHangPollInterval, [this] { finish_batch(); });
+    return;
+  }
   for (Operation& operation : batch_) {
     if (operation.kind == Kind::kRead) {
       finish_read(operation);
@@ -77,12 +94,11 @@ void SimulatedDisk::finish_batch() {
 
 void SimulatedDisk::finish_read(Operation& operation) {
   const auto file = volume_.files.find(operation.name);
-  const bool exists = file != volume_.files.end();
-  cpu_.post_callback([callback = std::move(operation.on_read),
-                      error = exists ? std::error_code() : std::make_error_code(std::errc::no_such_file_or_directory),
-                      data = exists ? file->second.read(operation.offset, operation.size_bytes) : Buffer()] {
-    callback(error, data);
-  });
+  std::error_code error = intercept_read(operation.name, operation.offset);
+  if (!error && file == volume_.files.end()) error = std::make_error_code(std::errc::no_such_file_or_directory);
+  cpu_.post_callback(
+      [callback = std::move(operation.on_read), error,
+       data = error ? Buffer() : file->second.read(operation.offset, operation.size_bytes)] { callback(error, data); });
 }
 
 std::error_code SimulatedDisk::apply_mutation(Operation& operation) {

@@ -16,10 +16,14 @@ class SimulatedDisk final : public VolumeReader {
   SimulatedDisk(Timeline& timeline, const HardwareProfile& profile, SimulatedCpu& cpu, Volume& volume)
       : VolumeReader(volume), timeline_(timeline), profile_(profile), cpu_(cpu), volume_(volume) {}
 
+  [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
   void remove(const std::string& name, WriteCallback callback) override;
+  [[nodiscard]] bool is_stalled() const override {
+    return !batch_.empty() && timeline_.get_time() - batch_start_time_ > kDiskStallTimeout;
+  }
 
   /// Applies a random prefix of the running batch, whose last write may be short, and drops the other operations.
   /// With `is_power_loss` any write of the prefix may be missing, torn or partly garbage.
@@ -40,6 +44,7 @@ class SimulatedDisk final : public VolumeReader {
   void enqueue_operation(Operation operation);
   void start_batch();
   void finish_batch();
+  [[nodiscard]] std::error_code intercept_read(const std::string& name, std::uint64_t offset) const;
   void finish_read(Operation& operation);
   std::error_code apply_mutation(Operation& operation);
 
@@ -49,6 +54,7 @@ class SimulatedDisk final : public VolumeReader {
   Volume& volume_;
   std::vector<Operation> queued_;
   std::vector<Operation> batch_;
+  Duration batch_start_time_{};
   bool is_busy_ = false;
 };
 

@@ -38,6 +38,9 @@ struct Volume {
   std::uint64_t capacity_bytes = std::uint64_t{1} << 40U;  ///< A write beyond it fails with no_space_on_device.
   double slowdown = 1;                                     ///< Multiplies the duration of every operation.
   bool is_failing = false;                                 ///< Writes fail with io_error.
+  bool is_hung = false;                                    ///< No operation completes.
+  /// If set, is called for each read of a node, also a blocking one, and may fail it.
+  std::function<std::error_code(const std::string& name, std::uint64_t offset)> intercept_read;
   /// If set, is called before each write or replacement takes effect. It may change `data`, or fail the operation.
   std::function<std::error_code(const std::string& name, std::uint64_t offset, BufferChain& data)> intercept_write;
 

@@ -172,8 +172,8 @@ void write_archive_part(StorageContext& context, const ReplicaStore& store, cons
                         ArchiveResultCallback callback) {
   StepCatalog::load_catalog(
       std::make_shared<StepCatalog>(
-          request.step, select_own_share(context, store, request), create_async_read_function(context.platform.disk),
-          [](const SegmentId&) {}, /*keeps_frames=*/true),
+          request.step, select_own_share(context, store, request),
+          store.create_read_function(/*fails_if_stalled=*/true), [](const SegmentId&) {}, /*keeps_frames=*/true),
       context.bind_to_epoch([&context, step = request.step, callback = std::move(callback)](CatalogPointer catalog) {
         std::make_shared<PartWriter>(context, step, std::move(catalog), callback)->copy_next_records();
       }));

@@ -17,14 +17,17 @@ constexpr Duration kAbsentCommitTimeout = 20s;
 /// The progress before an epoch's first round.
 constexpr const char* kCountingProgress = "counting";
 
-template <StorageMessage kIndex>
-struct EmptyMessage {
-  static constexpr MessageTraits kTraits = create_traits(kIndex);
+struct InventoryReply {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kInventoryReply);
   template <typename Archive>
   void serialize(Archive& /*archive*/) {}
 };
-using AuditRequest = EmptyMessage<StorageMessage::kAuditRequest>;
-using InventoryReply = EmptyMessage<StorageMessage::kInventoryReply>;
+
+struct AuditRequest {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAuditRequest);
+  bool is_count_valid = false;
+  NUDGE_FIELDS(is_count_valid)
+};
 
 struct Inventory {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kInventory);
@@ -58,6 +61,8 @@ void Auditor::DiskSurvey::merge_result(const DiskSurvey& other) {
   std::ranges::copy(other.unwritable_ids, std::back_inserter(unwritable_ids));
   std::ranges::copy(other.file_systems, std::back_inserter(file_systems));
   std::ranges::copy(other.incomplete_histories, std::back_inserter(incomplete_histories));
+  disk_problems.insert(other.disk_problems.begin(), other.disk_problems.end());
+  suspect_bytes += other.suspect_bytes;
 }
 
 void Auditor::Findings::merge_result(const Findings& other) {
@@ -68,9 +73,11 @@ void Auditor::Findings::merge_result(const Findings& other) {
   for (const auto& [step, sum] : other.record_sums) record_sums[step] += sum;
 }
 
-Auditor::Auditor(StorageContext& context, const ReplicaStore& store, std::function<void()> on_round)
+Auditor::Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber,
+                 std::function<void()> on_round)
     : context_(context),
       store_(store),
+      scrubber_(scrubber),
       on_round_(std::move(on_round)),
       inventory_wave_(context.messenger, context.tree,
                       [this](const Scope& scope, auto callback) { send_inventories(scope, callback); }),
@@ -78,10 +85,14 @@ Auditor::Auditor(StorageContext& context, const ReplicaStore& store, std::functi
                        [this](const auto& unwritable_ids, auto callback) { callback(order_repairs(unwritable_ids)); }),
       loss_detector_(context, store),
       round_timer_(context.platform.clock, [this] { start_round(); }) {
-  context.messenger.subscribe<AuditRequest>([this](NodeId, AuditRequest) {
-    redundancy_.reset();
+  context.messenger.subscribe<AuditRequest>([this](NodeId, AuditRequest request) {
+    if (!request.is_count_valid) redundancy_.reset();
     loss_detector_.request_scan();
     is_round_requested_ = true;
+    // The nodes must not exit before the round. After the last proposal, some may be exiting already.
+    if (context_.committed_step > Step{} && proposed_step_ < context_.control.get_settings().final_step &&
+        !context_.control.get_variables().contains(kRepairProgressVariable))
+      publish_progress(kCountingProgress);
     if (std::exchange(round_interval_, kMinRoundInterval) != kMinRoundInterval) round_timer_.cancel();
     schedule_round();
   });
@@ -141,8 +152,8 @@ bool Auditor::has_draining_member() const {
   return std::ranges::any_of(context_.view->get_members(), &Member::is_draining);
 }
 
-void Auditor::request_audit() {
-  if (context_.view) context_.messenger.send(context_.view->get_id(0), AuditRequest{});
+void Auditor::request_audit(bool is_count_valid) {
+  if (context_.view) context_.messenger.send(context_.view->get_id(0), AuditRequest{is_count_valid});
 }
 
 void Auditor::on_proposal(Step step, std::uint32_t domain_count) {
@@ -191,6 +202,7 @@ void Auditor::start_round() {
 SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& scope) const {
   SegmentCopy copy{segment.get_id(), segment.get_intact_extents(),
                    segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount};
+  copy.is_available = store_.get_disk_problem().empty();
   const bool is_checkpoint = segment.get_id().is_checkpoint();
   for (const BatchLocation& batch : segment.get_batches()) {
     const bool is_needed = is_checkpoint ? batch.step == scope.checkpoint_step
@@ -226,6 +238,11 @@ void Auditor::send_inventories(const Scope& scope, std::function<void(DiskSurvey
 Auditor::DiskSurvey Auditor::survey_disk() const {
   DiskSurvey survey;
   if (!store_.is_writable()) survey.unwritable_ids = {context_.messenger.get_self()};
+  if (std::string problem = store_.get_disk_problem(); !problem.empty()) {
+    survey.disk_problems.emplace(context_.tree.rank, std::move(problem));
+  } else {
+    survey.suspect_bytes = scrubber_.count_suspect_bytes();
+  }
   if (const FileSystemInfo info = context_.platform.disk.get_file_system_info(); info.id != 0) {
     survey.file_systems = {{context_.tree.rank, info.id, info.is_in_memory}};
   }
@@ -258,6 +275,7 @@ Auditor::Findings Auditor::order_repairs(const std::vector<NodeId>& unwritable_i
 void Auditor::update_redundancy(const DiskSurvey& survey, const Findings& findings) {
   Redundancy redundancy{findings.min_copies, findings.min_failure_domains,
                         list_file_system_warnings(*context_.view, survey.file_systems)};
+  std::ranges::copy(list_disk_warnings(*context_.view, survey.disk_problems), std::back_inserter(redundancy.warnings));
   if (std::exchange(logged_warning_count_, redundancy.warnings.size()) < redundancy.warnings.size()) {
     for (const std::string& warning : redundancy.warnings) context_.log(LogLevel::kWarning, "{}", warning);
   }
@@ -272,6 +290,16 @@ void Auditor::update_redundancy(const DiskSurvey& survey, const Findings& findin
   }
   // A corruption that was reported during this round may be missing from its findings.
   if (!is_round_requested_) redundancy_ = std::move(redundancy);
+}
+
+std::vector<IncompleteHistory> Auditor::list_incomplete_histories(const DiskSurvey& survey, Step last_step) const {
+  std::vector<IncompleteHistory> histories = survey.incomplete_histories;
+  // Without any working disk, the segments have no copy either, and the commits are not known to be lost.
+  if (survey.disk_problems.size() >= context_.view->get_size()) return histories;
+  std::erase_if(histories,
+                [&](const IncompleteHistory& history) { return survey.disk_problems.contains(history.rank); });
+  for (const auto& [rank, problem] : survey.disk_problems) histories.push_back({rank, {{{Step{}, last_step}}}});
+  return histories;
 }
 
 bool Auditor::detect_lost_commits(const std::vector<CommitRange>& absent_ranges) {
@@ -295,7 +323,7 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
   const bool is_scanned = loss_detector_.is_scan_complete();
   if (!is_scanned && scope.counted_steps.last_step > scope.counted_steps.after_step) return round_timer_.start({});
   const HistoryCopies history =
-      count_history_copies(*context_.view, survey.incomplete_histories, survey.unwritable_ids);
+      count_history_copies(*context_.view, list_incomplete_histories(survey, scope.last_step), survey.unwritable_ids);
   findings.merge_result({history.min_copies, history.min_failure_domains});
   const std::string history_progress = describe_history_progress(history, detect_lost_commits(history.absent_ranges));
   const bool is_counted = is_scanned && history.unchecked_file_count == 0 && history.absent_ranges.empty();
@@ -303,10 +331,14 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
     std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });
     update_redundancy(survey, findings);
   }
-  const bool is_repaired = findings.incomplete_segment_count == 0 && history_progress.empty();
-  publish_progress(is_repaired ? ""
-                               : fmt::format("{} segments left, {} bytes to copy{}", findings.incomplete_segment_count,
-                                             findings.missing_bytes, history_progress));
+  const bool is_repaired =
+      findings.incomplete_segment_count == 0 && history_progress.empty() && survey.suspect_bytes == 0;
+  const std::string check_progress =
+      survey.suspect_bytes == 0 ? "" : fmt::format(", {} bytes to check", survey.suspect_bytes);
+  publish_progress(is_repaired
+                       ? ""
+                       : fmt::format("{} segments left, {} bytes to copy{}{}", findings.incomplete_segment_count,
+                                     findings.missing_bytes, check_progress, history_progress));
   if (is_repaired && has_draining_member()) {
     const Epoch epoch = context_.view->get_epoch();
     context_.control.set_variable(kRepairedEpochVariable, fmt::format("{}", epoch), epoch);

@@ -9,7 +9,7 @@
 #include "storage/messages.h"
 #include "storage/redundancy_warnings.h"
 #include "storage/repair_plan.h"
-#include "storage/replica_store.h"
+#include "storage/scrubber.h"
 
 namespace nudge {
 
@@ -26,11 +26,12 @@ inline constexpr const char* kRepairProgressVariable = "storage/repair_progress"
 class Auditor {
  public:
   /// `on_round` is called on every member before a round's orders are sent.
-  Auditor(StorageContext& context, const ReplicaStore& store, std::function<void()> on_round);
+  Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber, std::function<void()> on_round);
 
   void on_view();
-  /// On any member, after it has found a corrupt batch.
-  void request_audit();
+  /// On any member, after one of its copies has ceased to count. With `is_count_valid`, the last round's
+  /// result is still a lower bound.
+  void request_audit(bool is_count_valid = false);
   /// Requests another round once a step with a corrupt batch here, which the last round did not cover, has committed.
   void on_commit();
   /// Requests a round if this node has found a damaged commit file.
@@ -52,8 +53,10 @@ class Auditor {
     std::vector<NodeId> unwritable_ids;
     std::vector<MemberFileSystem> file_systems;
     std::vector<IncompleteHistory> incomplete_histories;
+    std::map<Rank, std::string> disk_problems;  ///< See ReplicaStore::get_disk_problem.
+    std::uint64_t suspect_bytes = 0;            ///< See Scrubber::count_suspect_bytes.
     void merge_result(const DiskSurvey& other);
-    NUDGE_FIELDS(unwritable_ids, file_systems, incomplete_histories)
+    NUDGE_FIELDS(unwritable_ids, file_systems, incomplete_histories, disk_problems, suspect_bytes)
   };
   struct Findings {
     std::uint32_t min_copies = kReplicaCount;
@@ -74,12 +77,16 @@ class Auditor {
   void publish_progress(const std::string& progress);
   void finish_round(const Scope& scope, const DiskSurvey& survey, Findings findings);
   void update_redundancy(const DiskSurvey& survey, const Findings& findings);
+  /// A stalled or failed disk lacks all commits up to `last_step`.
+  [[nodiscard]] std::vector<IncompleteHistory> list_incomplete_histories(const DiskSurvey& survey,
+                                                                         Step last_step) const;
   /// Returns true, and reports the loss, once the same `absent_ranges` have had no copy for kAbsentCommitTimeout.
   bool detect_lost_commits(const std::vector<CommitRange>& absent_ranges);
   [[nodiscard]] bool has_draining_member() const;
 
   StorageContext& context_;
   const ReplicaStore& store_;
+  const Scrubber& scrubber_;
   std::function<void()> on_round_;
   TreeWave<Scope, DiskSurvey, create_traits(StorageMessage::kInventoryWave)> inventory_wave_;
   TreeWave<std::vector<NodeId>, Findings, create_traits(StorageMessage::kEvaluationWave)> evaluation_wave_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/segment_format.h"
+#include "storage/messages.h"
 
 namespace nudge {
 namespace {
@@ -13,13 +13,25 @@ constexpr std::uint64_t kLastMeasuredCommit = 8;
 /// Short steps are flushed and committed in groups, so a few commits may span no write at all.
 constexpr Duration kMinMeasuredTime = std::chrono::seconds(1);
 
-/// They are assumed to share its file system.
-std::uint64_t count_members_on_root_host(const View& view) {
-  const auto get_host = [](const Member& member) { return member.address.substr(0, member.address.rfind(':')); };
-  return std::ranges::count(view.get_members(), get_host(view.get_members().front()), get_host);
-}
+/// Under a retention rule, a segment grows by a quarter of the state, and its successor stores the whole state again.
+constexpr double kSegmentOverlapFactor = 1.25;
+
+struct DiskForecast {
+  static constexpr MessageTraits kTraits =
+      create_traits(StorageMessage::kDiskForecast, Lane::kControl, MessageScope::kAlways);
+  std::uint64_t free_bytes = 0;
+  std::string warning;
+  NUDGE_FIELDS(free_bytes, warning)
+};
 
 }  // namespace
+
+std::uint64_t count_members_on_host(const View& view, const Member& member) {
+  const auto get_host = [](const Member& other) {
+    return std::string_view(other.address).substr(0, other.address.rfind(':'));
+  };
+  return std::ranges::count(view.get_members(), get_host(member), get_host);
+}
 
 std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunSettings& settings) {
   const auto remaining_steps =
@@ -28,9 +40,13 @@ std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunS
   double growth_bytes = usage.written_bytes_per_step;
   const char* remedy = "Set --keep-last N, with --keep-every M and --archive DIR for the steps to keep";
   const auto kept_steps = static_cast<double>(settings.keep_last * settings.commit_interval);
-  if (growth_bytes * kept_steps > free_bytes) {
+  const bool drops_steps = settings.keep_last != 0 || settings.keep_every != 0;
+  const double overlap_bytes = kSegmentOverlapFactor * usage.state_bytes;
+  if (drops_steps && overlap_bytes > free_bytes) {
+    remedy = "Add nodes or disk space: a new segment stores the whole state before the old one is deleted";
+  } else if (drops_steps && growth_bytes * kept_steps + overlap_bytes > free_bytes) {
     remedy = "Lower --keep-last";
-  } else if (settings.keep_last != 0 || settings.keep_every != 0) {
+  } else if (drops_steps) {
     if (settings.keep_every == 0 || usage.has_archive) return std::nullopt;
     growth_bytes = std::min(growth_bytes, usage.state_bytes / static_cast<double>(settings.keep_every));
     remedy = "Set --archive DIR, or raise --keep-every";
@@ -38,10 +54,19 @@ std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunS
   if (growth_bytes * remaining_steps <= free_bytes) return std::nullopt;
   const double step_count = free_bytes / growth_bytes;
   return fmt::format(
-      "the disks will be full near step {} of {}, in about {:.1f} h, and the run will then pause: each node keeps "
+      "the disks will be full near step {} of {}, in about {:.1f} h, and the run will then pause: {} keeps "
       "{:.2f} MB per step and has {:.0f} MB free. {}.",
       usage.step + static_cast<std::uint64_t>(step_count), settings.final_step,
-      step_count * to_seconds(usage.step_time) / 3600, growth_bytes / 1e6, free_bytes / 1e6, remedy);
+      step_count * to_seconds(usage.step_time) / 3600, usage.node_name, growth_bytes / 1e6, free_bytes / 1e6, remedy);
+}
+
+DiskForecaster::DiskForecaster(const StorageContext& context) : context_(context) {
+  context.messenger.subscribe<DiskForecast>([this](NodeId, const DiskForecast& forecast) {
+    // Similar disks give similar forecasts.
+    if (logged_free_bytes_ && 2 * forecast.free_bytes >= *logged_free_bytes_) return;
+    logged_free_bytes_ = forecast.free_bytes;
+    context_.log(LogLevel::kWarning, "{}", forecast.warning);
+  });
 }
 
 void DiskForecaster::on_commit(const CommitRecord& commit) {
@@ -55,18 +80,22 @@ void DiskForecaster::on_commit(const CommitRecord& commit) {
   }
   const bool has_advanced = stored_step > start_step_ && context_.counters.stored_bytes > start_stored_bytes_;
   if (commit_count_ < kLastMeasuredCommit || now - start_time_ < kMinMeasuredTime || !has_advanced) return;
-  if (std::exchange(is_complete_, true) || !context_.is_root()) return;
+  if (std::exchange(is_complete_, true)) return;
+  const Member& self = *context_.find_member(context_.messenger.get_self());
   const std::uint64_t step_count = stored_step.value - start_step_.value;
   const DiskUsage usage{
       .step = commit.step,
-      .free_bytes = context_.platform.disk.get_free_bytes() / count_members_on_root_host(*context_.view),
+      .free_bytes = (std::max(context_.platform.disk.get_free_bytes(), kReservedDiskBytes) - kReservedDiskBytes) /
+                    count_members_on_host(*context_.view, self),
       .written_bytes_per_step =
           static_cast<double>(context_.counters.stored_bytes - start_stored_bytes_) / static_cast<double>(step_count),
-      .state_bytes = static_cast<double>(commit.size_bytes * kReplicaCount) / context_.view->get_size(),
+      .state_bytes = static_cast<double>(
+          std::min(commit.size_bytes * kReplicaCount / context_.view->get_size(), context_.counters.stored_bytes)),
       .step_time = (now - start_time_) / step_count,
-      .has_archive = context_.platform.archive != nullptr};
+      .has_archive = context_.platform.archive != nullptr,
+      .node_name = self.name};
   if (const std::optional<std::string> warning = forecast_full_disk(usage, context_.control.get_settings())) {
-    context_.log(LogLevel::kWarning, "{}", *warning);
+    context_.messenger.send(context_.view->get_id(0), DiskForecast{usage.free_bytes, *warning});
   }
 }
 

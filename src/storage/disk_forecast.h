@@ -8,6 +8,12 @@
 
 namespace nudge {
 
+/// Left free for the control log.
+inline constexpr std::uint64_t kReservedDiskBytes = 8 << 20;
+
+/// The members with the host of `member` in their addresses. They are assumed to share its file system.
+[[nodiscard]] std::uint64_t count_members_on_host(const View& view, const Member& member);
+
 struct DiskUsage {
   Step step;
   std::uint64_t free_bytes = 0;  ///< This node's share of the file system.
@@ -15,20 +21,22 @@ struct DiskUsage {
   double state_bytes = 0;  ///< This node's share of the 3 copies of one whole step.
   Duration step_time{};
   bool has_archive = false;
+  std::string node_name;
 };
 
 /// Says when the disk will be full and which option to set, or nothing if it lasts.
 [[nodiscard]] std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunSettings& settings);
 
-/// Measures the first commits of an invocation, and logs the forecast on the tree root.
+/// Measures the first commits of an invocation, on every node. The tree root logs the forecasts.
 class DiskForecaster {
  public:
-  explicit DiskForecaster(const StorageContext& context) : context_(context) {}
+  explicit DiskForecaster(const StorageContext& context);
 
   void on_commit(const CommitRecord& commit);
 
  private:
   const StorageContext& context_;
+  std::optional<std::uint64_t> logged_free_bytes_;  ///< Of the disk with the last logged forecast.
   std::uint64_t commit_count_ = 0;
   bool is_complete_ = false;
   Step start_step_;

@@ -59,7 +59,7 @@ void DistinctRecordCounter::list_local_patches(const std::vector<Step>& steps,
   };
   context_.platform.clock.start_timer(kMetadataReadTimeout, finish_listing);
   const auto join = create_join(batches.size(), finish_listing);
-  const ReadFunction read = create_async_read_function(context_.platform.disk);
+  const ReadFunction read = store_.create_read_function();
   for (const auto& [id, batch] : batches) {
     read(format_segment_name(id), batch.get_metadata_offset(), batch.metadata_bytes,
          [listing, join, id = id, batch = batch](const Buffer& bytes) {

@@ -42,6 +42,8 @@ enum class StorageMessage : std::uint8_t {
   kLookupReply,
   kScrubWave,
   kScrubWaveReply,
+  kDiscardSegment,
+  kDiskForecast,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,
@@ -84,7 +86,17 @@ struct AppendReply {
   bool is_stored = false;   ///< Everything before end_offset is synced, and none of it is known to be corrupt.
   std::string disk_error;   ///< Set if the disk is full or failing.
   bool is_corrupt = false;  ///< The batch does not match its hashes, as disk_error says.
-  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error, is_corrupt)
+  bool is_stalled = false;  ///< The disk hangs. A second reply follows if the write ends.
+  std::uint64_t free_bytes = 0;
+  NUDGE_FIELDS(segment, end_offset, is_stored, disk_error, is_corrupt, is_stalled, free_bytes)
+};
+
+/// From the writer of an abandoned segment on which no commit can depend. It has the lane of the batches, to follow
+/// them.
+struct DiscardSegment {
+  static constexpr MessageTraits kTraits = create_traits(StorageMessage::kDiscardSegment, Lane::kBulk);
+  std::uint64_t sequence = 0;
+  NUDGE_FIELDS(sequence)
 };
 
 struct RepairReply {

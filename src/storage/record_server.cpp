@@ -46,7 +46,7 @@ void RecordServer::serve_records(NodeId source, const ReadRecords& request) {
 
 void RecordServer::serve_extent(NodeId source, const ReadExtent& request) {
   const std::uint64_t size_bytes = std::min(request.extent.end - request.extent.begin, 2 * kBatchTargetBytes);
-  create_async_read_function(context_.platform.disk)(
+  store_.create_read_function(/*fails_if_stalled=*/true)(
       format_segment_name(request.segment), request.extent.begin, size_bytes,
       [this, source, id = request.request_id](Buffer bytes) {
         context_.messenger.send(source, ExtentReply{id, std::move(bytes)});

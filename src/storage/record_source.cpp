@@ -24,6 +24,7 @@ std::vector<RecordSummary> select_summaries(const std::vector<ListedRecord>& rec
 
 void RecordSource::list_records(Step step, const RecordFilter& filter,
                                 std::function<void(std::vector<RecordSummary>)> callback) {
+  listed_step_ = step;
   const ListingCallback on_local_listing = add_listing_timeout(
       step, "the disk", [=, this, callback = std::move(callback)](std::vector<RecordSummary> local) {
         const RetentionState& state = context_.retention.get_logged_state();
@@ -55,6 +56,18 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
   open_local_catalog(step, [on_local_listing, is_listed](const CatalogPointer& catalog) {
     on_local_listing(select_summaries(catalog->list_records(is_listed), kAllPatches));
   });
+}
+
+void RecordSource::on_restored_step(Step step) {
+  if (step == listed_step_) restart_timer_.start(kHedgeDelay);
+}
+
+void RecordSource::restart_if_unrecovered() {
+  if (context_.control.get_status().state != RunState::kPaused || listed_step_ != context_.durable_step) return;
+  // These may be the only copies, and only the census of a new epoch can count them.
+  context_.log(LogLevel::kWarning, "restarting: records of step {} became readable after the census",
+               context_.durable_step);
+  context_.platform.process.restart();
 }
 
 RecordSource::ListingCallback RecordSource::add_listing_timeout(Step step, const char* source_name,

@@ -14,13 +14,18 @@ class RecordSource {
         store_(store),
         server_(server),
         peer_reader_(context),
-        archive_timer_(context.platform.clock, [this] { report_archive_wait(true); }) {}
+        archive_timer_(context.platform.clock, [this] { report_archive_wait(true); }),
+        restart_timer_(context.platform.clock, [this] { restart_if_unrecovered(); }) {}
 
   void on_view() {
     is_pausing_run_ = false;
+    listed_step_.reset();
+    restart_timer_.cancel();
     peer_reader_.on_view();
   }
   void on_commit() { archive_catalog_ = {}; }
+  /// See ReplicaStore::Callbacks.
+  void on_restored_step(Step step);
   void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
   void read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
 
@@ -36,6 +41,7 @@ class RecordSource {
   /// Pauses the run, with the reason, while the archive does not answer. After an error, reads through other members.
   void read_archive(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
                     Disk::ReadCallback callback);
+  void restart_if_unrecovered();
   void report_archive_wait(bool is_waiting);
 
   StorageContext& context_;
@@ -45,7 +51,9 @@ class RecordSource {
   std::pair<Step, CatalogPointer> archive_catalog_;  ///< Of the last listing.
   std::size_t archive_read_count_ = 0;               ///< Unfinished ones.
   bool is_pausing_run_ = false;
+  std::optional<Step> listed_step_;  ///< For the census of this epoch.
   Timer archive_timer_;
+  Timer restart_timer_;
 };
 
 }  // namespace nudge

@@ -55,6 +55,7 @@ RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_pro
 
 void RecordWriter::on_view() {
   pause_reason_.clear();
+  is_short_of_disks_ = false;
   fetcher_.cancel_fetch();
   selector_.on_view();
   on_commit();
@@ -81,6 +82,7 @@ void RecordWriter::handle_writable_disk() {
 
 void RecordWriter::on_commit() {
   selector_.on_commit();
+  stall_backoff_ = {};
   groups_.erase(groups_.begin(), groups_.upper_bound(context_.durable_step));
   checkpoint_segments_.erase(checkpoint_segments_.begin(), checkpoint_segments_.upper_bound(context_.durable_step));
   held_bytes_ = 0;
@@ -162,6 +164,7 @@ std::uint64_t RecordWriter::count_unsynced_bytes() const {
 
 void RecordWriter::send_flushed_groups() {
   progress_timer_.start_unless_pending(kProgressCheckInterval);
+  std::erase_if(segments_, [](const auto& entry) { return entry.second->is_discarded(); });
   if (!fetcher_.is_fetching()) append_flushed_groups();
   for (const auto& [sequence, segment] : segments_) segment->send_batches();
 }
@@ -177,6 +180,7 @@ void RecordWriter::append_flushed_groups() {
   for (auto& [step, group] : groups_) {
     if (!group.is_flushed || group.segment || group.is_modified) continue;
     const SegmentPointer segment = open_segment(step);
+    is_short_of_disks_ |= !segment;
     if (!segment) return set_pause_reason(selector_.explain_shortage());
     if (!supply_missing_chunks(group, *segment)) return;
     segment->append_records(group.records);
@@ -184,7 +188,18 @@ void RecordWriter::append_flushed_groups() {
     group.end_offset = segment->get_encoder().get_end_offset();
   }
   fetched_chunks_ = {};
-  set_pause_reason("");
+  update_shortage_pause();
+}
+
+void RecordWriter::update_shortage_pause() {
+  const auto is_blocked = [](const auto& entry) { return entry.second->awaits_stalled_replica(); };
+  if (!selector_.has_enough_disks() && std::ranges::any_of(segments_, is_blocked)) {
+    is_short_of_disks_ = true;
+    return set_pause_reason(selector_.explain_shortage());
+  }
+  const auto is_unsynced = [](const auto& entry) { return entry.second.segment && !entry.second.is_synced(); };
+  is_short_of_disks_ = is_short_of_disks_ && std::ranges::any_of(groups_, is_unsynced);
+  if (!is_short_of_disks_) set_pause_reason("");
 }
 
 RecordWriter::SegmentPointer RecordWriter::open_segment(Step step) {
@@ -278,20 +293,30 @@ void RecordWriter::fetch_missing_chunks(RecordGroup& group, const ChunkMap& miss
 
 void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   const auto found = segments_.find(reply.segment.sequence & ~kCheckpointSequenceBit);
-  if (found == segments_.end() || found->second->is_abandoned() ||
-      reply.segment.writer != context_.messenger.get_self()) {
-    return;
-  }
+  if (reply.segment.writer != context_.messenger.get_self()) return;
+  const bool has_disk_error = !reply.disk_error.empty() && !reply.is_corrupt;
+  if (has_disk_error) selector_.exclude_unwritable(source, reply.disk_error, count_unsynced_bytes());
+  if (found == segments_.end() || found->second->is_abandoned()) return;
   const SegmentPointer segment = found->second;
+  if (reply.is_stalled) {
+    segment->mark_stalled(source);
+    return progress_timer_.start_unless_pending(kProgressCheckInterval);
+  }
   if (reply.is_stored) {
     const std::uint64_t previous_offset = segment->get_synced_offset();
-    segment->acknowledge_batches(source, reply.end_offset);
+    segment->acknowledge_batches(source, reply.end_offset, reply.free_bytes);
     segment->send_batches();
-    if (segment->get_synced_offset() != previous_offset) on_progress_();
-    return;
+    if (segment->get_synced_offset() == previous_offset) return;
+    const auto is_newly_synced = [&](const auto& entry) {
+      return entry.second.segment == segment && entry.second.end_offset > previous_offset && entry.second.is_synced();
+    };
+    if (is_short_of_disks_ && std::ranges::any_of(groups_, is_newly_synced)) {
+      is_short_of_disks_ = false;
+      send_flushed_groups();
+    }
+    return on_progress_();
   }
-  const bool is_writer_at_fault = reply.is_corrupt && withdraw_modified_groups(*segment);
-  if (!is_writer_at_fault && !reply.disk_error.empty())
+  if (reply.is_corrupt && !withdraw_modified_groups(*segment))
     selector_.exclude_unwritable(source, reply.disk_error, count_unsynced_bytes());
   abandon_segment(segment, false);
   send_flushed_groups();
@@ -321,11 +346,23 @@ void RecordWriter::abandon_segment(const SegmentPointer& segment, bool rewrites_
 }
 
 void RecordWriter::check_progress() {
-  if (groups_.empty()) return;
+  if (groups_.empty()) return set_pause_reason("");
+  bool has_avoided_stall = false;
   for (const auto& [sequence, segment] : segments_) {
-    if (demote_slow_replicas(*segment)) abandon_segment(segment, false);
+    const bool avoids_stall = can_avoid_stalled_replica(*segment);
+    has_avoided_stall |= avoids_stall;
+    if (avoids_stall || demote_slow_replicas(*segment)) abandon_segment(segment, false);
+  }
+  if (has_avoided_stall) {
+    stall_replacement_time_ = context_.platform.clock.get_time();
+    stall_backoff_ = std::max<Duration>(2 * stall_backoff_, kDiskStallTimeout);
   }
   send_flushed_groups();
+}
+
+bool RecordWriter::can_avoid_stalled_replica(const ReplicatedSegment& segment) const {
+  return segment.awaits_stalled_replica() && selector_.has_enough_disks() &&
+         context_.platform.clock.get_time() >= stall_replacement_time_ + stall_backoff_;
 }
 
 bool RecordWriter::demote_slow_replicas(const ReplicatedSegment& segment) {

@@ -64,6 +64,10 @@ class RecordWriter {
   /// Its groups that are not synced, or all with `rewrites_synced_groups`, are appended again.
   void abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups);
   void check_progress();
+  /// True if `segment` waits for a stalled disk, and is due to be replaced by one on other disks.
+  [[nodiscard]] bool can_avoid_stalled_replica(const ReplicatedSegment& segment) const;
+  /// Sets or clears the pause reason once all flushed groups are appended.
+  void update_shortage_pause();
   /// Returns true if the selector now has replacements for replicas of `segment` that are slow or do not answer.
   [[nodiscard]] bool demote_slow_replicas(const ReplicatedSegment& segment);
   void set_pause_reason(const std::string& reason);
@@ -88,6 +92,11 @@ class RecordWriter {
   bool has_fetch_failed_ = false;
   ChunkMap fetched_chunks_;
   std::atomic<std::uint64_t> chunk_generation_{0};
+  /// Set from a shortage of disks until a group is synced, because a probe can pass although batches fail.
+  bool is_short_of_disks_ = false;
+  /// Stalled replicas are replaced at doubling intervals until a commit, so that a write to slow disks can end.
+  Duration stall_backoff_{};
+  TimePoint stall_replacement_time_;
   std::string pause_reason_;
   Timer progress_timer_;
 };

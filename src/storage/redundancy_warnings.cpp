@@ -56,4 +56,17 @@ std::vector<std::string> list_file_system_warnings(const View& view, std::vector
   return warnings;
 }
 
+std::vector<std::string> list_disk_warnings(const View& view, const std::map<Rank, std::string>& problems) {
+  std::map<std::string, std::vector<Rank>> ranks_by_problem;
+  for (const auto& [rank, problem] : problems) {
+    if (rank < view.get_size()) ranks_by_problem[problem].push_back(rank);
+  }
+  std::vector<std::string> warnings;
+  warnings.reserve(ranks_by_problem.size());
+  for (const auto& [problem, ranks] : ranks_by_problem) {
+    warnings.push_back(fmt::format("the copies on {} do not count: {}", format_member_names(view, ranks), problem));
+  }
+  return warnings;
+}
+
 }  // namespace nudge

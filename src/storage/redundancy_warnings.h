@@ -1,6 +1,7 @@
-// Warnings about copies that do not fail independently.
+// Warnings about copies that are unavailable or do not fail independently.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,5 +23,9 @@ struct MemberFileSystem {
 /// Warns of data directories in RAM, and of a file system that several failure domains share.
 [[nodiscard]] std::vector<std::string> list_file_system_warnings(const View& view,
                                                                  std::vector<MemberFileSystem> file_systems);
+
+/// Names the members whose disks are stalled or have failed. `problems` has the cause for each.
+[[nodiscard]] std::vector<std::string> list_disk_warnings(const View& view,
+                                                          const std::map<Rank, std::string>& problems);
 
 }  // namespace nudge

@@ -14,8 +14,10 @@ std::uint64_t hash_segment_id(const SegmentId& id) { return mix_bits(id.writer.v
 Rank choose_source(const Copies& copies, const CopySegment& order) {
   const auto rate_source = [&](const auto& entry) {
     const std::vector<Extent> extents = merge_extents(entry.second.intact_extents, order.end_offset);
-    return std::tuple(count_common_bytes(extents, extents) - count_common_bytes(extents, order.target_extents),
-                      entry.second.is_from_repair, mix_bits(entry.first ^ hash_segment_id(order.segment)));
+    const std::uint64_t size_bytes =
+        count_common_bytes(extents, extents) - count_common_bytes(extents, order.target_extents);
+    return std::tuple(size_bytes > 0 && entry.second.is_available, size_bytes, entry.second.is_from_repair,
+                      mix_bits(entry.first ^ hash_segment_id(order.segment)));
   };
   return std::ranges::max_element(copies, {}, rate_source)->first;
 }
@@ -45,7 +47,10 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
   };
   std::vector<Rank> complete;
   std::vector<Rank> incomplete;
+  std::vector<Extent> available;
   for (const auto& [rank, copy] : copies) {
+    if (!copy.is_available) continue;
+    available.insert(available.end(), copy.intact_extents.begin(), copy.intact_extents.end());
     (count_missing_bytes(copy.intact_extents) == 0 ? complete : incomplete).push_back(rank);
   }
   const auto is_complete = [&](Rank rank) { return std::ranges::binary_search(complete, rank); };
@@ -65,8 +70,10 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
   std::ranges::copy_if(incomplete, std::back_inserter(targets), [&](Rank rank) {
     return !is_replica(rank) && request.get_suitability(rank) == Suitability::kPreferred;
   });
-  RepairPlan plan{.copy_count = std::clamp<std::uint32_t>(complete.size(), 1, kReplicaCount),
-                  .domain_count = std::max(count_failure_domains(view, complete), 1U),
+  const std::uint32_t min_count =
+      count_missing_bytes(merge_extents(std::move(available), order.end_offset)) == 0 ? 1 : 0;
+  RepairPlan plan{.copy_count = std::clamp<std::uint32_t>(complete.size(), min_count, kReplicaCount),
+                  .domain_count = std::max(count_failure_domains(view, complete), min_count),
                   .needs_repair = !targets.empty() || replicas.size() < kReplicaCount};
   for (const Rank target : targets) {
     order.target = view.get_id(target);

@@ -32,7 +32,9 @@ struct SegmentCopy {
   Step last_step;                ///< The newest saved step.
   /// Of the steps that the round counts. Ends at the first missing or corrupt batch, to which later ones may refer.
   std::map<Step, RecordSum> record_sums;
-  NUDGE_FIELDS(segment, intact_extents, is_from_repair, needed_end, last_step, record_sums)
+  bool is_available =
+      true;  ///< False on a stalled or failed disk. It is then no copy, and the last choice as a source.
+  NUDGE_FIELDS(segment, intact_extents, is_from_repair, needed_end, last_step, record_sums, is_available)
 };
 
 /// What a copy adds to its segment, in ascending order of urgency.

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProbeInterval = 1s;
+constexpr std::uint32_t kMaxProbeBackoffExponent = 3;
 constexpr Duration kSlowPenalty = 60s;
 constexpr std::ptrdiff_t kMaxBackoffExponent = 5;
 constexpr std::size_t kMaxNamedDisks = 3;
@@ -36,7 +37,9 @@ ReplicaSelector::ReplicaSelector(StorageContext& context, std::function<void()> 
       probe_timer_(context.platform.clock, [this] { probe_unwritable_disks(); }),
       rebalancing_timer_(context.platform.clock, [this] { rebalance_partners(); }) {
   context.messenger.subscribe<DiskProbeReply>([this](NodeId source, const DiskProbeReply& reply) {
-    if (!reply.disk_error.empty() || disk_errors_.erase(source) == 0) return;
+    if (!reply.disk_error.empty() || !disk_errors_.contains(source)) return;
+    if (!has_enough_disks()) ++retry_count_;
+    disk_errors_.erase(source);
     schedule_rebalancing(kRebalancingDelay);
     on_disk_writable_();
   });
@@ -52,6 +55,7 @@ void ReplicaSelector::on_view() {
 }
 
 void ReplicaSelector::on_commit() {
+  retry_count_ = 0;
   if (!rebalancing_timer_.is_pending() && get_placement_seed(context_.control.get_variables()) != ring_seed_) {
     schedule_rebalancing({});
   }
@@ -95,7 +99,7 @@ std::string ReplicaSelector::explain_shortage() const {
     causes.push_back(fmt::format("{} more", disk_errors_.size() - causes.size()));
   return fmt::format(
       "{} of {} nodes have a writable disk, and a commit needs {}. Not writable: {}. The run continues when space is "
-      "freed or a node joins; --keep-last, --keep-every and --archive bound the disk use.",
+      "freed, a disk works again or a node joins; --keep-last, --keep-every and --archive bound the disk use.",
       context_.view->get_size() - disk_errors_.size(), context_.view->get_size(), kReplicaCount,
       fmt::join(causes, ", "));
 }
@@ -105,7 +109,11 @@ void ReplicaSelector::exclude_unwritable(NodeId id, const std::string& disk_erro
     context_.log(LogLevel::kWarning, "cannot store records on {}: {}", context_.find_member(id)->name, disk_error);
   }
   probe_size_bytes_ = needed_bytes;
-  probe_timer_.start_unless_pending(kProbeInterval);
+  probe_timer_.start_unless_pending(kProbeInterval * (1U << std::min(retry_count_, kMaxProbeBackoffExponent)));
+}
+
+bool ReplicaSelector::has_enough_disks() const {
+  return context_.view->get_size() >= kReplicaCount + disk_errors_.size();
 }
 
 void ReplicaSelector::avoid_slow(NodeId id) {

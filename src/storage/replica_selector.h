@@ -31,6 +31,8 @@ class ReplicaSelector {
 
   /// Until a probe finds space for `needed_bytes`.
   void exclude_unwritable(NodeId id, const std::string& disk_error, std::uint64_t needed_bytes);
+  /// True if 3 members have no known disk error.
+  [[nodiscard]] bool has_enough_disks() const;
   void avoid_slow(NodeId id);
   /// Doubles with each member that is avoided as slow, because then the load is the likelier cause.
   [[nodiscard]] std::uint32_t get_backoff_factor() const;
@@ -58,6 +60,8 @@ class ReplicaSelector {
   std::map<NodeId, std::string> disk_errors_;
   std::map<NodeId, TimePoint> slow_until_;
   std::uint64_t probe_size_bytes_ = 0;
+  /// The probes since the last commit that have ended a shortage of disks. A probe can pass although batches fail.
+  std::uint32_t retry_count_ = 0;
   Timer probe_timer_;
   Timer rebalancing_timer_;
 };

@@ -2,42 +2,58 @@
 
 #include <algorithm>
 
+#include "storage/disk_forecast.h"
+
 namespace nudge {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Left free for the control log.
-constexpr std::uint64_t kReservedBytes = 8 << 20;
 constexpr std::size_t kCachedCatalogCount = 3;
 constexpr Duration kRepairIdleTimeout = 30s;
 constexpr Duration kFailureMemory = 5s;
-constexpr const char* kProbeFileName = "write-probe";
+constexpr Duration kDeletionRetryInterval = 5s;
 constexpr const char* kCorruptBatchError = "a received batch does not match its hashes";
 
 }  // namespace
 
-ReplicaStore::ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandler on_corruption)
-    : context_(context), disk_(context.platform.disk), on_corruption_(std::move(on_corruption)) {
+ReplicaStore::ReplicaStore(StorageContext& context, Callbacks callbacks)
+    : context_(context),
+      disk_(context.platform.disk),
+      callbacks_(std::move(callbacks)),
+      monitor_(context.platform, [this] { handle_disk_change(); }),
+      rescanner_(context.platform.clock, monitor_,
+                 {std::bind_front(&ReplicaStore::needs_rescanned_batch, this),
+                  std::bind_front(&ReplicaStore::index_rescanned_batch, this)}),
+      deletion_timer_(context.platform.clock, [this] { retry_deletions(); }) {
   for (const FileInfo& file : disk_.list_files()) {
     if (is_segment_name(file.name)) index_file(file);
   }
   context.messenger.subscribe<AppendBatches>([this](NodeId source, const AppendBatches& message) {
     append_batches({source, message.is_repair}, message.batches.pieces);
   });
+  context.messenger.subscribe<DiscardSegment>([this](NodeId source, DiscardSegment message) {
+    discard_segment({source, message.sequence});
+  });
   context.messenger.subscribe<ProbeDisk>(
       [this](NodeId source, ProbeDisk probe) { probe_disk(source, probe.size_bytes); });
 }
 
 void ReplicaStore::index_file(const FileInfo& file) {
-  std::optional<SegmentIndex> index = scan_segment(disk_, file);
+  std::optional<SegmentIndex> index = scan_segment(disk_, file, [&] {
+    if (!partly_indexed_names_.insert(file.name).second) return;
+    context_.log(LogLevel::kWarning, "cannot read a part of {}: trying again later", file.name);
+    rescanner_.add_file(file.name);
+  });
   if (!index) return context_.log(LogLevel::kWarning, "segment file {} has no intact batch", file.name);
   index->read_digests(disk_);
   const std::uint64_t last_offset = index->get_batches().back().offset;
   for (const BatchLocation& batch : index->get_batches()) {
     if (batch.offset + kRepairWindowBytes < last_offset) continue;
-    if (!verify_batch(disk_, *index, batch)) index->mark_corrupt(batch.offset);
+    const Buffer bytes = read_or_return_empty(disk_, file.name, batch.offset, batch.get_end_offset() - batch.offset);
+    if (!is_batch_intact(index->get_id(), batch, bytes)) index->mark_failed_read(batch.offset, bytes);
   }
+  if (index->has_unreadable_batch()) rescanner_.add_file(file.name);
   const SegmentId id = index->get_id();
   segments_.emplace(id, std::move(*index));
 }
@@ -48,8 +64,44 @@ const SegmentIndex* ReplicaStore::find_segment(const SegmentId& id) const {
 }
 
 bool ReplicaStore::is_writable() const {
-  return explain_missing_space(kBatchTargetBytes).empty() &&
+  return explain_missing_space(max_batch_bytes_).empty() && get_disk_problem().empty() &&
          (!last_failure_time_ || context_.platform.clock.get_time() > *last_failure_time_ + kFailureMemory);
+}
+
+bool ReplicaStore::is_fully_indexed(const SegmentIndex& segment) const {
+  return !partly_indexed_names_.contains(segment.get_file_name()) || !rescanner_.has_file(segment.get_file_name());
+}
+
+ReadFunction ReplicaStore::create_read_function(bool fails_if_stalled) const {
+  return [=, this](const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, auto callback) {
+    const auto on_read = [callback](std::error_code error, Buffer bytes) {
+      callback(error ? Buffer() : std::move(bytes));
+    };
+    fails_if_stalled ? monitor_.read_unless_stalled(name, offset, size_bytes, on_read)
+                     : monitor_.read_with_retries(name, offset, size_bytes, on_read);
+  };
+}
+
+void ReplicaStore::handle_disk_change() {
+  if (monitor_.is_stalled()) {
+    for (auto& [batch, requesters] : unfinished_appends_) {
+      std::erase_if(requesters,
+                    [&, id = batch.first](const Requester& requester) { return !report_stall(requester, id); });
+    }
+  }
+  const auto has_copy = [](const auto& entry) { return !entry.second.get_intact_extents().empty(); };
+  callbacks_.on_copy_count_change(!get_disk_problem().empty() && std::ranges::any_of(segments_, has_copy));
+}
+
+bool ReplicaStore::report_stall(const Requester& requester, const SegmentId& id) {
+  if (context_.find_member(requester.id) == nullptr) return false;
+  if (requester.is_repair) {
+    context_.messenger.send(requester.id, RepairReply{false});
+  } else {
+    context_.messenger.send(requester.id,
+                            AppendReply{.segment = id, .disk_error = get_disk_problem(), .is_stalled = true});
+  }
+  return !requester.is_repair;
 }
 
 void ReplicaStore::append_batches(const Requester& requester, const BufferChain& batches) {
@@ -71,7 +123,16 @@ void ReplicaStore::append_batches(const Requester& requester, const BufferChain&
 void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& header, BufferChain bytes) {
   const std::uint64_t offset = header.location.offset;
   const std::uint64_t size_bytes = header.location.get_end_offset() - offset;
+  if (monitor_.is_stalled()) {
+    if (!report_stall(requester, header.segment)) return;
+  } else if (const std::string problem = get_disk_problem(); !problem.empty()) {
+    return send_append_reply(requester, header, problem);
+  }
+  if (offset == 0) replacement_deadlines_.erase(header.segment);
+  if (requester.is_repair && replacement_deadlines_.contains(header.segment))
+    return send_append_reply(requester, header, "the segment has been compacted");
   if (requester.is_repair) repair_deadlines_[header.segment] = context_.platform.clock.get_time() + kRepairIdleTimeout;
+  max_batch_bytes_ = std::max(max_batch_bytes_, size_bytes);
 
   // A batch is never written twice: a power loss during the second write could tear the acknowledged first.
   const SegmentIndex* segment = find_segment(header.segment);
@@ -113,26 +174,31 @@ void ReplicaStore::finish_append(const BatchHeader& header, std::error_code erro
   const std::string disk_error = is_corrupt ? kCorruptBatchError : error.message();
   for (const Requester& requester : requesters.mapped())
     send_append_reply(requester, header, error ? disk_error : "", is_corrupt);
+  if (discarded_segments_.erase(header.segment) != 0) discard_segment(header.segment);
+}
+
+SegmentIndex& ReplicaStore::index_batch(const BatchHeader& header) {
+  SegmentIndex& segment =
+      segments_.try_emplace(header.segment, format_segment_name(header.segment), header).first->second;
+  segment.add_batch(header.location);
+  std::erase_if(catalogs_, [&](const auto& cached) { return cached->step == header.location.step; });
+  return segment;
 }
 
 void ReplicaStore::index_written_batch(const BatchHeader& header, std::error_code error) {
   const BatchLocation& batch = header.location;
   // Also after an error, so that the partly written file is deleted with the step.
-  SegmentIndex& segment =
-      segments_.try_emplace(header.segment, format_segment_name(header.segment), header).first->second;
-  segment.add_batch(batch);
-  std::erase_if(catalogs_, [&](const auto& cached) { return cached->step == batch.step; });
+  SegmentIndex& segment = index_batch(header);
   if (!error) {
     context_.counters.stored_bytes += batch.get_end_offset() - batch.offset;
     return;
   }
   segment.mark_corrupt(batch.offset);
-  if (error != std::errc::illegal_byte_sequence) last_failure_time_ = context_.platform.clock.get_time();
-  if (error == std::errc::no_such_file_or_directory) check_all_segments();
-}
-
-void ReplicaStore::check_all_segments() {
-  for (const auto& [id, segment] : segments_) on_corruption_(id);
+  if (error == std::errc::illegal_byte_sequence) return;
+  last_failure_time_ = context_.platform.clock.get_time();
+  monitor_.report_error(error);
+  const DiskErrorKind kind = classify_disk_error(error);
+  if (kind == DiskErrorKind::kMissingFile || kind == DiskErrorKind::kDevice) callbacks_.on_suspect_disk();
 }
 
 void ReplicaStore::send_append_reply(const Requester& requester, const BatchHeader& header,
@@ -141,18 +207,20 @@ void ReplicaStore::send_append_reply(const Requester& requester, const BatchHead
   if (requester.is_repair) return context_.messenger.send(requester.id, RepairReply{disk_error.empty()});
   const std::uint64_t end_offset = header.location.get_end_offset();
   const SegmentIndex* segment = find_segment(header.segment);
-  const bool is_stored = segment != nullptr && covers_extent(segment->get_intact_extents(), {0, end_offset});
-  context_.messenger.send(requester.id, AppendReply{header.segment, end_offset, is_stored, disk_error, is_corrupt});
+  const bool is_stored =
+      disk_error.empty() && segment != nullptr && covers_extent(segment->get_intact_extents(), {0, end_offset});
+  context_.messenger.send(requester.id, AppendReply{header.segment, end_offset, is_stored, disk_error, is_corrupt,
+                                                    false, disk_.get_free_bytes()});
 }
 
 void ReplicaStore::probe_disk(NodeId source, std::uint64_t size_bytes) {
-  disk_.replace(kProbeFileName, encode(size_bytes), [this, source, size_bytes](std::error_code error) {
-    context_.messenger.send(source, DiskProbeReply{error ? error.message() : explain_missing_space(size_bytes)});
+  monitor_.probe_disk([this, source, size_bytes](const std::string& error) {
+    context_.messenger.send(source, DiskProbeReply{error.empty() ? explain_missing_space(size_bytes) : error});
   });
 }
 
 std::string ReplicaStore::explain_missing_space(std::uint64_t size_bytes) const {
-  if (disk_.get_free_bytes() >= kReservedBytes + unfinished_bytes_ + size_bytes) return "";
+  if (disk_.get_free_bytes() >= kReservedDiskBytes + unfinished_bytes_ + size_bytes) return "";
   return "the disk is full";
 }
 
@@ -169,8 +237,9 @@ void ReplicaStore::open_catalog(Step step, std::function<void(CatalogPointer)> c
       files.push_back(std::move(*file));
   }
   StepCatalog::load_catalog(
-      std::make_shared<StepCatalog>(step, std::move(files), create_async_read_function(disk_), on_corruption_),
-      [cached](const CatalogPointer& catalog) {
+      std::make_shared<StepCatalog>(step, std::move(files), create_read_function(), callbacks_.on_suspect_segment),
+      [this, cached](const CatalogPointer& catalog) {
+        if (catalog->has_read_error()) std::erase(catalogs_, cached);
         cached->catalog = catalog;
         for (const auto& waiter : std::exchange(cached->waiters, {})) waiter(catalog);
       });
@@ -178,24 +247,51 @@ void ReplicaStore::open_catalog(Step step, std::function<void(CatalogPointer)> c
 
 void ReplicaStore::read_verified_batch(const SegmentId& id, const BatchLocation& batch,
                                        std::function<void(Buffer)> callback) {
-  disk_.read(format_segment_name(id), batch.offset, batch.get_end_offset() - batch.offset,
-             [this, id, batch, callback = std::move(callback)](std::error_code error, Buffer bytes) {
-               if (!error && is_batch_intact(id, batch, bytes)) return callback(std::move(bytes));
-               if (const auto found = segments_.find(id); found != segments_.end()) {
-                 found->second.mark_corrupt(batch.offset);
-                 context_.log(LogLevel::kWarning, "the batch of step {} at offset {} of {} is corrupt", batch.step,
-                              batch.offset, found->second.get_file_name());
-               }
-               callback({});
-             });
+  monitor_.read_with_retries(format_segment_name(id), batch.offset, batch.get_end_offset() - batch.offset,
+                             [this, id, batch, callback = std::move(callback)](std::error_code error, Buffer bytes) {
+                               if (!error && is_batch_intact(id, batch, bytes)) return callback(std::move(bytes));
+                               mark_failed_batch(id, batch, error);
+                               callback({});
+                             });
+}
+
+void ReplicaStore::mark_failed_batch(const SegmentId& id, const BatchLocation& batch, std::error_code error) {
+  const auto found = segments_.find(id);
+  const bool is_unreadable = classify_disk_error(error) == DiskErrorKind::kDevice;
+  if (found == segments_.end() || (is_unreadable && !get_disk_problem().empty())) return;
+  SegmentIndex& segment = found->second;
+  context_.log(LogLevel::kWarning, "the batch of step {} at offset {} of {} is {}", batch.step, batch.offset,
+               segment.get_file_name(), is_unreadable ? "unreadable: " + error.message() : "corrupt");
+  if (is_unreadable) {
+    segment.mark_unreadable(batch.offset);
+    rescanner_.add_file(segment.get_file_name());
+  } else {
+    segment.mark_corrupt(batch.offset);
+  }
+  if (error) callbacks_.on_suspect_disk();
+  callbacks_.on_copy_count_change(true);
+}
+
+bool ReplicaStore::needs_rescanned_batch(const BatchHeader& header) const {
+  const SegmentIndex* segment = find_segment(header.segment);
+  return (segment == nullptr || segment->is_unread(header.location.offset)) &&
+         !unfinished_appends_.contains({header.segment, header.location.offset});
+}
+
+void ReplicaStore::index_rescanned_batch(const BatchHeader& header, bool is_intact) {
+  SegmentIndex& segment = index_batch(header);
+  if (!is_intact) return segment.mark_corrupt(header.location.offset);
+  callbacks_.on_copy_count_change(false);
+  callbacks_.on_restored_step(header.location.step);
 }
 
 void ReplicaStore::delete_dropped_segments() {
   const TimePoint now = context_.platform.clock.get_time();
   std::erase_if(repair_deadlines_, [&](const auto& entry) { return entry.second < now; });
+  std::erase_if(replacement_deadlines_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(segments_, [&](const auto& entry) {
     if (!is_deletable(entry.second)) return false;
-    remove_file(entry.second.get_file_name());
+    remove_file(entry.first);
     return true;
   });
   std::erase_if(catalogs_, [&](const auto& cached) { return context_.retention.is_deletable(cached->step); });
@@ -204,7 +300,7 @@ void ReplicaStore::delete_dropped_segments() {
 bool ReplicaStore::replace_segment(const SegmentIndex& source, const SegmentIndex& compacted) {
   const SegmentIndex* current = find_segment(source.get_id());
   if (current == nullptr || current->get_batches().size() != source.get_batches().size() ||
-      has_unfinished_append(source.get_id())) {
+      has_unfinished_append(source.get_id()) || !is_fully_indexed(*current)) {
     return false;
   }
   for (const BatchLocation& batch : compacted.get_batches()) {
@@ -216,18 +312,40 @@ bool ReplicaStore::replace_segment(const SegmentIndex& source, const SegmentInde
   }
   segments_.erase(source.get_id());
   catalogs_.clear();
-  remove_file(source.get_file_name());
+  replacement_deadlines_[source.get_id()] = context_.platform.clock.get_time() + kRepairIdleTimeout;
+  remove_file(source.get_id());
   return true;
 }
 
 void ReplicaStore::remove_unindexed_file(const SegmentId& id) {
-  if (find_segment(id) == nullptr && !has_unfinished_append(id)) remove_file(format_segment_name(id));
+  if (find_segment(id) == nullptr && !has_unfinished_append(id) && id != compaction_output_) remove_file(id);
 }
 
-void ReplicaStore::remove_file(const std::string& name) {
-  disk_.recycle(name, [this, name](std::error_code error) {
-    if (error) context_.log(LogLevel::kWarning, "cannot delete {}: {}", name, error.message());
+void ReplicaStore::discard_segment(const SegmentId& id) {
+  if (has_unfinished_append(id)) {
+    discarded_segments_.insert(id);
+  } else if (segments_.erase(id) != 0) {
+    catalogs_.clear();
+    remove_file(id);
+  }
+}
+
+void ReplicaStore::remove_file(const SegmentId& id) {
+  const std::string name = format_segment_name(id);
+  rescanner_.remove_file(name);
+  partly_indexed_names_.erase(name);
+  disk_.recycle(name, [this, id, name](std::error_code error) {
+    if (!error) return void(failed_deletions_.erase(id));
+    if (failed_deletions_.insert(id).second)
+      context_.log(LogLevel::kWarning, "cannot delete {}: {}", name, error.message());
+    deletion_timer_.start_unless_pending(kDeletionRetryInterval);
   });
+}
+
+void ReplicaStore::retry_deletions() {
+  // Repair or a compaction may have created the segment again.
+  std::erase_if(failed_deletions_, [this](const SegmentId& id) { return find_segment(id) != nullptr; });
+  for (const SegmentId& id : failed_deletions_) remove_unindexed_file(id);
 }
 
 bool ReplicaStore::has_unfinished_append(const SegmentId& id) const {
@@ -236,6 +354,7 @@ bool ReplicaStore::has_unfinished_append(const SegmentId& id) const {
 }
 
 bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
+  if (!is_fully_indexed(segment)) return false;
   if (segment.get_id().is_checkpoint()) {
     const Step step = segment.get_batches().front().step;
     return !has_unfinished_append(segment.get_id()) &&

@@ -3,9 +3,11 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "storage/context.h"
 #include "storage/messages.h"
+#include "storage/segment_rescanner.h"
 
 namespace nudge {
 
@@ -16,18 +18,36 @@ inline constexpr std::uint64_t kRepairWindowBytes = 1 << 20;
 /// A batch is acknowledged only after its hashes were verified.
 class ReplicaStore {
  public:
-  /// Indexes the segment files. `on_corruption` is called when a read finds a segment corrupt.
-  ReplicaStore(StorageContext& context, StepCatalog::CorruptionHandler on_corruption);
+  struct Callbacks {
+    /// A read or a write suggests that the segment is corrupt.
+    StepCatalog::CorruptionHandler on_suspect_segment;
+    /// After a device error, or after another process has deleted a file.
+    std::function<void()> on_suspect_disk;
+    /// The disk's state has changed, or a copy counts again or has ceased to count.
+    std::function<void(bool has_lost_copy)> on_copy_count_change;
+    /// Records of the step that a read error had hidden are readable.
+    std::function<void(Step)> on_restored_step;
+  };
+
+  /// Indexes the segment files.
+  ReplicaStore(StorageContext& context, Callbacks callbacks);
 
   [[nodiscard]] const std::map<SegmentId, SegmentIndex>& get_segments() const { return segments_; }
   /// Null if this disk has no batch of it.
   [[nodiscard]] const SegmentIndex* find_segment(const SegmentId& id) const;
-  /// False if the disk is nearly full, or its last write failed.
+  /// False if the disk is nearly full or has a problem, or a recent write failed.
   [[nodiscard]] bool is_writable() const;
+  /// Empty unless the disk is stalled or has failed. Its segments then count as no copies.
+  [[nodiscard]] std::string get_disk_problem() const { return monitor_.get_problem(); }
+  /// False while the index of `segment` may lack batches because of a read error.
+  [[nodiscard]] bool is_fully_indexed(const SegmentIndex& segment) const;
 
+  /// See DiskMonitor::read_with_retries and DiskMonitor::read_unless_stalled.
+  [[nodiscard]] ReadFunction create_read_function(bool fails_if_stalled = false) const;
   /// The callback may run inside the call.
   void open_catalog(Step step, std::function<void(CatalogPointer)> callback);
-  /// Passes the bytes of the batch. If they are corrupt, records that and passes none.
+  /// Passes the bytes of the batch. If they are corrupt or unreadable, passes none, and marks the batch unless the
+  /// whole disk has failed.
   void read_verified_batch(const SegmentId& id, const BatchLocation& batch, std::function<void(Buffer)> callback);
   void delete_dropped_segments();
   /// Protects the file that is being written from deletion: its indexed part may hold only dropped steps.
@@ -54,11 +74,19 @@ class ReplicaStore {
   void append_batch(const Requester& requester, const BatchHeader& header, BufferChain bytes);
   void finish_append(const BatchHeader& header, std::error_code error, bool is_own);
   void index_written_batch(const BatchHeader& header, std::error_code error);
-  /// After another process has deleted one of the files.
-  void check_all_segments();
+  void mark_failed_batch(const SegmentId& id, const BatchLocation& batch, std::error_code error);
+  [[nodiscard]] bool needs_rescanned_batch(const BatchHeader& header) const;
+  void index_rescanned_batch(const BatchHeader& header, bool is_intact);
+  /// Lists the batch as intact.
+  SegmentIndex& index_batch(const BatchHeader& header);
+  void handle_disk_change();
+  /// Returns true if `requester` still awaits the end of the write.
+  bool report_stall(const Requester& requester, const SegmentId& id);
   void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error,
                          bool is_corrupt = false);
-  void remove_file(const std::string& name);
+  void discard_segment(const SegmentId& id);
+  void remove_file(const SegmentId& id);
+  void retry_deletions();
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.
   [[nodiscard]] std::string explain_missing_space(std::uint64_t size_bytes) const;
@@ -67,15 +95,24 @@ class ReplicaStore {
 
   StorageContext& context_;
   Disk& disk_;
-  StepCatalog::CorruptionHandler on_corruption_;
+  Callbacks callbacks_;
+  mutable DiskMonitor monitor_;  ///< Reads report their errors to it.
+  SegmentRescanner rescanner_;
   std::map<SegmentId, SegmentIndex> segments_;
   std::map<std::pair<SegmentId, std::uint64_t>, std::vector<Requester>> unfinished_appends_;  ///< By batch offset.
   std::uint64_t unfinished_bytes_ = 0;
   /// A copy under repair may hold only dropped steps so far, and is not deleted before this time.
   std::map<SegmentId, TimePoint> repair_deadlines_;
   std::optional<SegmentId> compaction_output_;
+  std::set<std::string> partly_indexed_names_;  ///< Their scan at start-up had a read error.
+  std::set<SegmentId> discarded_segments_;      ///< Deleted after their unfinished appends.
+  std::set<SegmentId> failed_deletions_;
+  /// Until this time, the rest of a repair that began before a compaction does not create the segment again.
+  std::map<SegmentId, TimePoint> replacement_deadlines_;
   std::optional<TimePoint> last_failure_time_;
+  std::uint64_t max_batch_bytes_ = kBatchTargetBytes;     ///< Of all that this disk was asked to store.
   std::vector<std::shared_ptr<CachedCatalog>> catalogs_;  ///< Oldest first.
+  Timer deletion_timer_;
 };
 
 }  // namespace nudge

@@ -1,9 +1,11 @@
 #include "storage/replicated_segment.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/hash.h"
 #include "platform/aligned_buffer.h"
+#include "storage/disk_forecast.h"
 
 namespace nudge {
 namespace {
@@ -25,6 +27,10 @@ constexpr std::uint64_t kSegmentTargetStepCount = 64;
 constexpr std::uint64_t kUnchangedBytesFactor = 5;
 /// A step that stored unusually much, such as the first, may have stored data that never changes.
 constexpr std::uint64_t kLargestStepFactor = 2;
+/// With little space, a segment is closed at this multiple of its largest step, while the second factor's is still
+/// free.
+constexpr double kMinSegmentStepFactor = 1.25;
+constexpr std::uint64_t kSuccessorSpaceFactor = 2;
 constexpr Duration kMinSlowDelay = 1s;
 constexpr double kRewriteBytesPerSecond = 32 << 20;
 constexpr int kSlowDelayFactor = 4;
@@ -47,7 +53,11 @@ ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& i
     : context_(context),
       replicas_(replicas),
       domain_count_(count_failure_domains(*context.view, list_member_ranks(*context.view, replicas))),
-      encoder_(id, find_replica_disks(context, replicas)) {}
+      encoder_(id, find_replica_disks(context, replicas)) {
+  free_bytes_.fill(std::numeric_limits<std::uint64_t>::max());
+  std::ranges::transform(replicas, host_member_counts_.begin(),
+                         [&](NodeId id) { return count_members_on_host(*context.view, *context.find_member(id)); });
+}
 
 void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) {
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
@@ -56,6 +66,7 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
     last_step_ = std::max(last_step_, batch.location.step);
     unacknowledged_.push_back({batch.location.get_end_offset(), std::move(batch.bytes)});
   }
+  if (first_records_end_offset_ == 0) first_records_end_offset_ = encoder_.get_end_offset();
 }
 
 void ReplicatedSegment::send_batches() {
@@ -84,7 +95,7 @@ void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vect
   }
 }
 
-void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_offset) {
+void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_offset, std::uint64_t free_bytes) {
   const std::size_t index = std::ranges::find(replicas_, replica) - replicas_.begin();
   if (is_abandoned_ || index == kReplicaCount || end_offset <= acknowledged_offsets_[index]) return;
   for (SentBatch& batch : unacknowledged_) {
@@ -93,6 +104,8 @@ void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_of
     }
   }
   acknowledged_offsets_[index] = end_offset;
+  free_bytes_[index] = free_bytes;
+  stalled_replicas_.erase(replica);
   acknowledgement_times_[index] = context_.platform.clock.get_time();
   synced_offset_ = std::ranges::min(acknowledged_offsets_);
   while (!unacknowledged_.empty() && unacknowledged_.front().end_offset <= synced_offset_) unacknowledged_.pop_front();
@@ -104,8 +117,14 @@ void ReplicatedSegment::resend_batches() {
 }
 
 void ReplicatedSegment::abandon_batches() {
-  is_abandoned_ = true;
   unacknowledged_.clear();
+  if (std::exchange(is_abandoned_, true) || synced_offset_ >= first_records_end_offset_) return;
+  // The writer has released the records of a durable step, and later ones may refer to their chunks.
+  if (bytes_by_step_.begin()->first <= context_.durable_step) return;
+  is_discarded_ = true;
+  for (const NodeId id : replicas_) {
+    if (context_.find_member(id) != nullptr) context_.messenger.send(id, DiscardSegment{encoder_.get_id().sequence});
+  }
 }
 
 std::vector<NodeId> ReplicatedSegment::find_slow_replicas(std::uint32_t backoff_factor) const {
@@ -138,7 +157,26 @@ bool ReplicatedSegment::is_amortized() const {
          size_bytes >= kUnchangedBytesFactor * estimate_unchanged_bytes();
 }
 
+bool ReplicatedSegment::is_short_of_space() const {
+  const std::uint64_t size_bytes = encoder_.get_end_offset();
+  // A successor saves space only if retention deletes this segment soon.
+  if (bytes_by_step_.size() < 2 || !context_.retention.get_target_state().is_dropped(bytes_by_step_.begin()->first) ||
+      static_cast<double>(size_bytes) < kMinSegmentStepFactor * static_cast<double>(max_step_bytes_)) {
+    return false;
+  }
+  const std::uint64_t changed_bytes_per_step = (size_bytes - max_step_bytes_) / (bytes_by_step_.size() - 1);
+  const std::uint64_t successor_bytes =
+      kSuccessorSpaceFactor * max_step_bytes_ + changed_bytes_per_step * context_.control.get_settings().keep_last;
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    // Each member's disk serves kReplicaCount writers.
+    if (free_bytes_[index] < kReservedDiskBytes + kReplicaCount * host_member_counts_[index] * successor_bytes)
+      return true;
+  }
+  return false;
+}
+
 bool ReplicatedSegment::is_full() const {
+  if (is_short_of_space()) return true;
   const std::uint64_t size_bytes = encoder_.get_end_offset();
   const std::uint64_t target_bytes = std::min(choose_target_bytes(encoder_.get_id()),
                                               context_.platform.disk.get_free_bytes() / kMinSegmentsPerFreeSpace);

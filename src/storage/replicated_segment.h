@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "storage/messages.h"
 #include "storage/replica_selector.h"
@@ -18,18 +19,23 @@ class ReplicatedSegment {
   void append_records(const std::vector<PatchRecord>& records);
   /// Sends appended batches as far as the window allows, in few messages, so that the replicas need few syncs.
   void send_batches();
-  void acknowledge_batches(NodeId replica, std::uint64_t end_offset);
+  void acknowledge_batches(NodeId replica, std::uint64_t end_offset, std::uint64_t free_bytes);
+  /// Until `replica` acknowledges a batch.
+  void mark_stalled(NodeId replica) { stalled_replicas_.insert(replica); }
+  [[nodiscard]] bool awaits_stalled_replica() const { return !unacknowledged_.empty() && !stalled_replicas_.empty(); }
   /// For a new epoch, which has dropped the messages of the previous one.
   void resend_batches();
-  /// Stops waiting for the unacknowledged batches. What was acknowledged stays valid.
+  /// Stops waiting for the unacknowledged batches. What was acknowledged stays valid, unless the first appended records
+  /// are not synced yet. No commit can then depend on the segment, so the replicas are told to delete it.
   void abandon_batches();
+  [[nodiscard]] bool is_discarded() const { return is_discarded_; }
 
   /// The replicas that have made no progress for longer than replacing them would take, while another replica has.
   /// `backoff_factor` multiplies that time.
   [[nodiscard]] std::vector<NodeId> find_slow_replicas(std::uint32_t backoff_factor) const;
   /// True once a new segment would be worth storing the unchanged chunks again.
   [[nodiscard]] bool is_amortized() const;
-  /// True once it is amortized and has its target size.
+  /// True once it is amortized and has its target size, or a disk has little more space than its successor needs.
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
   /// Everything before it is synced on all replicas.
@@ -48,6 +54,7 @@ class ReplicatedSegment {
   };
 
   [[nodiscard]] std::uint64_t estimate_unchanged_bytes() const;
+  [[nodiscard]] bool is_short_of_space() const;
   /// Up to sent_offset_.
   void send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations);
 
@@ -58,12 +65,17 @@ class ReplicatedSegment {
   std::deque<SentBatch> unacknowledged_;
   std::array<std::uint64_t, kReplicaCount> acknowledged_offsets_{};
   std::array<TimePoint, kReplicaCount> acknowledgement_times_{};
+  std::array<std::uint64_t, kReplicaCount> free_bytes_{};          ///< As of each replica's last acknowledgement.
+  std::array<std::uint64_t, kReplicaCount> host_member_counts_{};  ///< See count_members_on_host.
+  std::set<NodeId> stalled_replicas_;
+  std::uint64_t first_records_end_offset_ = 0;
   std::uint64_t sent_offset_ = 0;
   std::uint64_t synced_offset_ = 0;
   Step last_step_;
   std::map<Step, std::uint64_t> bytes_by_step_;
   std::uint64_t max_step_bytes_ = 0;
   bool is_abandoned_ = false;
+  bool is_discarded_ = false;
 };
 
 }  // namespace nudge

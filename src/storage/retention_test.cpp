@@ -139,5 +139,11 @@ TEST(DiskForecast, NamesStepAndOption) {
               testing::AllOf(HasSubstr("step 5010"), HasSubstr("Set --archive")));
 }
 
+TEST(DiskForecast, IncludesTheOverlapOfTwoSegments) {
+  const DiskUsage usage{{10}, 1'000'000'000, 1e6, 9e8, 36s};
+  EXPECT_THAT(forecast_full_disk(usage, {.final_step = {5000}, .keep_last = 1}).value_or(""), HasSubstr("Add nodes"));
+  EXPECT_EQ(forecast_full_disk(usage, {.final_step = {500}, .keep_last = 1}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace nudge

@@ -9,11 +9,16 @@ namespace nudge {
 
 class Scrubber {
  public:
-  /// `on_corruption` is called for each corrupt batch, after `store` has recorded it.
-  Scrubber(Clock& clock, ReplicaStore& store, std::function<void()> on_corruption);
+  Scrubber(Clock& clock, ReplicaStore& store);
 
   /// Checks the segment next, and faster, because a read of it has failed.
   void prioritize_segment(const SegmentId& id);
+  /// The same for all segments, unless such a check is still running.
+  void prioritize_all_segments();
+  /// From now on, reads the prioritized segments without pauses.
+  void remove_rate_limit() { is_rate_limited_ = false; }
+  /// What remains to be read of the prioritized segments.
+  [[nodiscard]] std::uint64_t count_suspect_bytes() const;
   /// Every batch has been verified at or after this time: when it was written, or by a pass. Nothing until a pass has
   /// read the segments that the disk had at the start.
   [[nodiscard]] std::optional<TimePoint> get_verification_time() const { return verification_time_; }
@@ -27,7 +32,6 @@ class Scrubber {
 
   Clock& clock_;
   ReplicaStore& store_;
-  std::function<void()> on_corruption_;
   Queue suspects_;
   Queue pass_;
   /// Where the pass begins. It is pseudorandom, so that invocations shorter than a pass do not all read the same part.
@@ -40,6 +44,8 @@ class Scrubber {
   std::optional<TimePoint> listing_time_;
   std::optional<TimePoint> verification_time_;
   bool is_reading_ = false;
+  bool is_checking_all_segments_ = false;
+  bool is_rate_limited_ = true;
   Timer batch_timer_;
   Timer pass_timer_;
 };

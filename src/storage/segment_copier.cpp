@@ -28,11 +28,8 @@ Duration choose_repair_pause(RepairPriority priority, std::uint64_t size_bytes, 
 
 }  // namespace
 
-SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption)
-    : context_(context),
-      store_(store),
-      on_corruption_(std::move(on_corruption)),
-      window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
+SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store)
+    : context_(context), store_(store), window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
   context.messenger.subscribe<CopySegment>([this](NodeId, CopySegment order) { add_order(std::move(order)); });
   context.messenger.subscribe<RepairReply>([this](NodeId, RepairReply reply) { finish_batch(reply.is_stored); });
 }
@@ -63,9 +60,8 @@ void SegmentCopier::copy_next_window() {
   window_bytes_ = 0;
   const CopySegment& order = current_order_.value();
   window_priority_ = order.priority;
-  const auto send_batch = [this, segment = order.segment, target = order.target](Buffer bytes) {
+  const auto send_batch = [this, target = order.target](Buffer bytes) {
     if (!bytes.empty()) return context_.messenger.send(target, AppendBatches{true, ByteString{{std::move(bytes)}}});
-    if (store_.find_segment(segment) != nullptr) on_corruption_();
     finish_batch(false);
   };
   for (const BatchLocation& batch : batches) {

@@ -11,8 +11,7 @@ namespace nudge {
 /// Sends only verified batches. An order that fails is dropped: the next audit round issues another.
 class SegmentCopier {
  public:
-  /// `on_corruption` is called for each corrupt batch, after `store` has recorded it.
-  SegmentCopier(StorageContext& context, ReplicaStore& store, std::function<void()> on_corruption);
+  SegmentCopier(StorageContext& context, ReplicaStore& store);
 
   void on_view();
   /// Before an audit round, which may give them to other members.
@@ -27,7 +26,6 @@ class SegmentCopier {
 
   StorageContext& context_;
   ReplicaStore& store_;
-  std::function<void()> on_corruption_;
   std::map<std::tuple<RepairPriority, Step, SegmentId, NodeId>, CopySegment> queued_orders_;
   std::optional<CopySegment> current_order_;
   std::uint64_t next_offset_ = 0;

@@ -10,7 +10,7 @@ class ReadAheadFile {
  public:
   ReadAheadFile(Disk& disk, const std::string& name) : disk_(disk), name_(name) {}
 
-  /// As read_or_return_empty.
+  /// As read_or_return_empty, but repeats a failed read once.
   [[nodiscard]] Buffer read_range(std::uint64_t offset, std::uint64_t size_bytes) {
     const auto is_in_window = [&] { return offset + size_bytes <= window_offset_ + window_.size(); };
     const std::uint64_t gap_bytes = offset - std::exchange(last_offset_, offset);
@@ -18,8 +18,9 @@ class ReadAheadFile {
       window_offset_ = offset;
       window_ = read_or_return_empty(disk_, name_, offset, size_bytes + kWindowBytes);
     }
-    return is_in_window() ? window_.slice(offset - window_offset_, size_bytes)
-                          : read_or_return_empty(disk_, name_, offset, size_bytes);
+    if (is_in_window()) return window_.slice(offset - window_offset_, size_bytes);
+    const Buffer bytes = read_or_return_empty(disk_, name_, offset, size_bytes);
+    return bytes.empty() ? read_or_return_empty(disk_, name_, offset, size_bytes) : bytes;
   }
 
  private:
@@ -73,6 +74,7 @@ void SegmentIndex::add_batch(const BatchLocation& batch) {
     batches_.insert(position, batch);
   }
   corrupt_offsets_.erase(batch.offset);
+  unreadable_offsets_.erase(batch.offset);
   rebuild_intact_extents();
 }
 
@@ -84,15 +86,30 @@ void SegmentIndex::read_digests(Disk& disk) {
     if (const std::optional<BatchMetadata> metadata = decode_batch_metadata(id_, batch, bytes)) {
       batch.digest = metadata->compute_digest();
     } else {
-      corrupt_offsets_.insert(batch.offset);
+      mark_failed_read(batch.offset, bytes);
     }
   }
-  rebuild_intact_extents();
 }
 
 void SegmentIndex::mark_corrupt(std::uint64_t offset) {
   corrupt_offsets_.insert(offset);
+  unreadable_offsets_.erase(offset);
   rebuild_intact_extents();
+}
+
+void SegmentIndex::mark_unreadable(std::uint64_t offset) {
+  if (!corrupt_offsets_.insert(offset).second) return;
+  unreadable_offsets_.insert(offset);
+  rebuild_intact_extents();
+}
+
+void SegmentIndex::mark_failed_read(std::uint64_t offset, const Buffer& bytes) {
+  bytes.empty() ? mark_unreadable(offset) : mark_corrupt(offset);
+}
+
+bool SegmentIndex::is_unread(std::uint64_t offset) const {
+  return unreadable_offsets_.contains(offset) ||
+         !std::ranges::binary_search(batches_, offset, {}, &BatchLocation::offset);
 }
 
 std::optional<BatchLocation> SegmentIndex::find_intact_batch(std::uint64_t offset) const {
@@ -118,13 +135,21 @@ void SegmentIndex::rebuild_intact_extents() {
   }
 }
 
-std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file) {
+std::optional<BatchHeader> decode_header_at(const std::string& file_name, std::uint64_t offset, const Buffer& bytes) {
+  const std::optional<BatchHeader> header = decode_batch_header({bytes});
+  const bool is_valid =
+      header && header->location.offset == offset && file_name.ends_with(format_segment_name(header->segment));
+  return is_valid ? header : std::nullopt;
+}
+
+std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file, const std::function<void()>& on_read_error) {
   std::optional<SegmentIndex> index;
   ReadAheadFile reader(disk, file.name);
   for (std::uint64_t offset = 0; offset < file.size_bytes;) {
-    const std::optional<BatchHeader> header = decode_batch_header({reader.read_range(offset, kBatchHeaderBytes)});
-    if (!header || header->location.offset != offset || header->location.get_end_offset() > file.size_bytes ||
-        !file.name.ends_with(format_segment_name(header->segment))) {
+    const Buffer bytes = reader.read_range(offset, kBatchHeaderBytes);
+    if (bytes.empty() && on_read_error) on_read_error();
+    const std::optional<BatchHeader> header = decode_header_at(file.name, offset, bytes);
+    if (!header || header->location.get_end_offset() > file.size_bytes) {
       offset += kBatchAlignmentBytes;
       continue;
     }

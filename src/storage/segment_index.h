@@ -34,10 +34,18 @@ class SegmentIndex {
 
   /// Replaces a corrupt batch at the same offset.
   void add_batch(const BatchLocation& batch);
-  /// Reads the metadata of every batch, and sets its digest or marks it corrupt. Blocks.
+  /// Reads the metadata of every batch, and sets its digest or marks it. Blocks.
   void read_digests(Disk& disk);
   /// The batch stays listed, because other records in it may be intact.
   void mark_corrupt(std::uint64_t offset);
+  /// After a read error. The batch counts as corrupt, but a later read may show that it is intact. Does nothing if it
+  /// is marked already: after a failed sync, the page cache has bytes that the disk lacks.
+  void mark_unreadable(std::uint64_t offset);
+  /// For a batch whose read has returned `bytes`, which are empty after an error, and do not match their hashes.
+  void mark_failed_read(std::uint64_t offset, const Buffer& bytes);
+  [[nodiscard]] bool has_unreadable_batch() const { return !unreadable_offsets_.empty(); }
+  /// True if the batch at `offset` is not listed, or is marked unreadable.
+  [[nodiscard]] bool is_unread(std::uint64_t offset) const;
 
   [[nodiscard]] const std::string& get_file_name() const { return file_name_; }
   [[nodiscard]] const SegmentId& get_id() const { return id_; }
@@ -59,17 +67,23 @@ class SegmentIndex {
   ReplicaDisks replicas_;
   std::vector<BatchLocation> batches_;
   std::set<std::uint64_t> corrupt_offsets_;
+  std::set<std::uint64_t> unreadable_offsets_;  ///< A subset of corrupt_offsets_.
   std::vector<Extent> intact_extents_;
 };
 
-/// Reads the batch headers of `file`, and skips unreadable regions. Blocks. Returns nothing if no header is intact.
-/// Throws Error if the file has another format version.
-[[nodiscard]] std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file);
+/// Returns nothing unless `bytes` are an intact header that belongs at `offset` of the file `file_name`.
+[[nodiscard]] std::optional<BatchHeader> decode_header_at(const std::string& file_name, std::uint64_t offset,
+                                                          const Buffer& bytes);
+
+/// Reads the batch headers of `file`, and skips corrupt regions. Blocks. Returns nothing if no header is intact. Also
+/// skips a region that it cannot read, and then calls `on_read_error`. Throws Error for another format version.
+[[nodiscard]] std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file,
+                                                       const std::function<void()>& on_read_error = {});
 
 /// Reads the batch and checks it with is_batch_intact. Blocks.
 [[nodiscard]] bool verify_batch(Disk& disk, const SegmentIndex& segment, const BatchLocation& batch);
 
-/// As Disk::read_blocking, but returns no bytes on an error, which callers treat as corruption.
+/// As Disk::read_blocking, but returns no bytes on an error.
 [[nodiscard]] Buffer read_or_return_empty(Disk& disk, const std::string& name, std::uint64_t offset,
                                           std::uint64_t size_bytes);
 

@@ -39,14 +39,6 @@ std::optional<SegmentFile> select_step_batches(const SegmentIndex& index, Step s
   return SegmentFile{index.get_file_name(), index.get_id(), index.get_copy_index(disk), std::move(batches)};
 }
 
-ReadFunction create_async_read_function(Disk& disk) {
-  return [&disk](const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, auto callback) {
-    disk.read(name, offset, size_bytes, [callback = std::move(callback)](std::error_code error, Buffer bytes) {
-      callback(error ? Buffer() : std::move(bytes));
-    });
-  };
-}
-
 ReadFunction create_blocking_read_function(Disk& disk) {
   return [&disk](const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, const auto& callback) {
     callback(read_or_return_empty(disk, name, offset, size_bytes));
@@ -112,6 +104,7 @@ void StepCatalog::load_catalog(std::shared_ptr<StepCatalog> catalog, std::functi
 
 void StepCatalog::add_batch(const SegmentFile& file, const BatchLocation& batch, const Buffer& metadata_bytes) {
   std::optional<BatchMetadata> metadata = decode_batch_metadata(file.id, batch, metadata_bytes);
+  has_read_error_ |= metadata_bytes.empty();
   if (!metadata) return on_corruption_(file.id);
   for (StoredRecord& record : metadata->records) entries_.push_back({std::move(record), &file});
 }

@@ -26,7 +26,6 @@ struct SegmentFile {
 /// The callback may run inside the call. A failed read passes no bytes.
 using ReadFunction = std::function<void(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
                                         std::function<void(Buffer)> callback)>;
-[[nodiscard]] ReadFunction create_async_read_function(Disk& disk);
 [[nodiscard]] ReadFunction create_blocking_read_function(Disk& disk);
 
 /// Splits `chunks` into runs that are contiguous in the segment and fit one read.
@@ -60,6 +59,8 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   /// Reads the metadata of the batches. Those that are corrupt are left out.
   static void load_catalog(std::shared_ptr<StepCatalog> catalog, std::function<void(CatalogPointer)> callback);
 
+  /// True if a batch was left out because its read failed. Another load may then find more records.
+  [[nodiscard]] bool has_read_error() const { return has_read_error_; }
   /// In patch order, each patch once. With `is_listed`, only from the segments whose writers it accepts.
   [[nodiscard]] std::vector<ListedRecord> list_records(const std::function<bool(NodeId)>& is_listed = {}) const;
   /// Passes the record with every chunk verified, or nothing if no listed copy is intact. `blocks` is as in
@@ -83,6 +84,7 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   ReadFunction read_;
   CorruptionHandler on_corruption_;
   bool keeps_frames_;
+  bool has_read_error_ = false;
   std::vector<Entry> entries_;  ///< By patch, then by copy index.
 };
 

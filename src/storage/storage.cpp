@@ -48,6 +48,11 @@ class NodeStorage final : public Storage {
     if (!context_.view && view->get_base_step() > Step{}) {
       earliest_exit_time_ = context_.platform.clock.get_time() + kFirstProgressDelay;
     }
+    // An invocation that has nothing to compute exists to restore the copies, and ends before a scrubbing pass would.
+    if (!context_.view && view->get_base_step() >= context_.control.get_settings().final_step) {
+      scrubber_.remove_rate_limit();
+      scrubber_.prioritize_all_segments();
+    }
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     context_.committed_step = std::max(context_.committed_step, view->get_base_step());
@@ -202,17 +207,21 @@ class NodeStorage final : public Storage {
   StorageContext context_;
   StorageCallbacks callbacks_;
   std::uint64_t max_checkpoint_interval_;
-  ReplicaStore store_{context_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); }};
+  ReplicaStore store_{context_,
+                      {.on_suspect_segment = [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },
+                       .on_suspect_disk = [this] { scrubber_.prioritize_all_segments(); },
+                       .on_copy_count_change = [this](bool has_lost_copy) { auditor_.request_audit(!has_lost_copy); },
+                       .on_restored_step = [this](Step step) { source_.on_restored_step(step); }}};
   RecordServer server_{context_, store_};
   RecordSource source_{context_, store_, server_};
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }, callbacks_.on_modified_record};
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
   CommitReporter reporter_{
       context_, [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
-  SegmentCopier copier_{context_, store_, [this] { auditor_.request_audit(); }};
-  Auditor auditor_{context_, store_, [this] { copier_.discard_queued_orders(); }};
+  SegmentCopier copier_{context_, store_};
+  Scrubber scrubber_{context_.platform.clock, store_};
+  Auditor auditor_{context_, store_, scrubber_, [this] { copier_.discard_queued_orders(); }};
   PlacementRotator rotator_{context_, store_};
-  Scrubber scrubber_{context_.platform.clock, store_, [this] { auditor_.request_audit(); }};
   ScrubSurvey scrub_survey_{context_, scrubber_};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
   Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },

@@ -54,11 +54,17 @@ void DurabilityChecker::check_repair() {
   const Duration deadline = simulator.get_time() + kRepairTimeout;
   for (Duration delay = std::chrono::seconds(1);; delay *= 2) {
     DiskSet set;
-    for (Machine* machine : cluster_.list_running_machines())
-      set.add_volume(machine->get_index(), machine->get_volume());
+    std::set<Address> broken_addresses;
+    for (Machine* machine : cluster_.list_running_machines()) {
+      const Volume& volume = machine->get_volume();
+      volume.is_hung || volume.is_failing ? void(broken_addresses.insert(machine->get_address()))
+                                          : set.add_volume(machine->get_index(), volume);
+    }
+    std::vector<Member> members = cluster_.get_newest_view()->get_members();
+    std::erase_if(members, [&](const Member& member) { return broken_addresses.contains(member.address); });
     set.add_volume(DiskSet::kArchiveOwner, simulator.get_archive());
     const std::string shortage = inspector_.find_shortage(set, inspector_.list_saved_steps(), kRequiredCopyCount,
-                                                          count_available_domains(*cluster_.get_newest_view()));
+                                                          count_available_domains(View({}, {}, members)));
     if (shortage.empty()) return;
     if (simulator.get_time() > deadline)
       return report_violation("repair does not finish: {}{}", shortage, cluster_.describe_nodes());

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "simulator/testing/disk_faults.h"
 #include "simulator/testing/machine_turnover.h"
 #include "stencil/application.h"
 #include "stencil/random_workload.h"
@@ -149,6 +150,16 @@ FaultScenario generate_turnover_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_disk_fault_scenario(std::uint64_t seed) {
+  FaultScenario scenario = generate_fault_scenario(seed);
+  scenario.has_disk_faults = true;
+  scenario.simulation.faults = {};
+  scenario.resumed_step_count = 0;
+  scenario.settings_change = {};
+  scenario.simulation.cluster.node_count = std::max<std::size_t>(scenario.simulation.cluster.node_count, 5);
+  return scenario;
+}
+
 std::string describe_scenario(const FaultScenario& scenario) {
   const ClusterOptions& cluster = scenario.simulation.cluster;
   const RunSettings& settings = cluster.node.control.settings;
@@ -175,6 +186,7 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   run.start();
   if (scenario.turnover_event_count > 0)
     run_machine_turnover(run, scenario.turnover_event_count, scenario.simulation.cluster.simulator.seed);
+  if (scenario.has_disk_faults) inject_disk_faults(run, scenario.simulation.cluster.simulator.seed);
   run.run_until_finished();
   if (scenario.resumed_step_count > 0) {
     apply_settings_change(scenario.settings_change, final_step, run.get_cluster());

@@ -17,11 +17,14 @@ struct FaultScenario {
   std::uint64_t resumed_step_count = 0;
   SettingsChange settings_change;        ///< Of that resume.
   std::size_t turnover_event_count = 0;  ///< See run_machine_turnover.
+  bool has_disk_faults = false;          ///< See inject_disk_faults.
 };
 
 [[nodiscard]] FaultScenario generate_fault_scenario(std::uint64_t seed);
 /// Many slow steps of a tiny workload, during which the cluster's machines are replaced and return.
 [[nodiscard]] FaultScenario generate_turnover_scenario(std::uint64_t seed);
+/// A scenario of generate_fault_scenario on at least 5 nodes, with the faults of inject_disk_faults instead of its own.
+[[nodiscard]] FaultScenario generate_disk_fault_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.

@@ -96,7 +96,11 @@ class StorageCluster::TestNode final : public ControlPlane {
     });
   }
   void set_variable(const std::string& key, const std::string& value, Epoch epoch) override {
-    if (epoch == log_.epoch) cluster_.update_log([&](SharedLog& log) { log.variables[key] = value; });
+    if (epoch != log_.epoch) return;
+    cluster_.update_log([&](SharedLog& log) {
+      log.variables[key] = value;
+      if (value.empty()) log.variables.erase(key);
+    });
   }
 
   Platform platform;
