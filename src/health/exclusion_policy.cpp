@@ -23,13 +23,6 @@ constexpr int kBackoffFactor = 4;
 constexpr Duration kBackoffPeriod = std::chrono::minutes(10);
 /// More than computation can be ahead of storage.
 constexpr std::uint64_t kHandoverStepCount = 12;
-/// The median node's idle time beyond this share counts as a stall of a handover.
-constexpr double kStalledIdleFraction = 0.75;
-/// A member is evicted only once that equals a standstill of this long.
-constexpr double kMinEvictionSeconds = 2.2;
-constexpr double kMinEvictedDelayRatio = 10;
-/// A recovery stalls the cluster too, which must not evict the next member.
-constexpr Duration kMinEvictionInterval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -45,7 +38,6 @@ ExclusionPolicy::ExclusionPolicy(const Platform& platform, ControlPlane& control
 
 void ExclusionPolicy::on_view(const ViewPointer& view) {
   degraded_nodes_.clear();
-  stalled_seconds_ = 0;
   replay_end_time_ = platform_.clock.get_time() + from_seconds(estimate_replay_seconds());
   for (const Member& member : view->get_members()) {
     if (member.is_degraded() && !member.is_draining) degraded_nodes_.insert(member.id);
@@ -72,7 +64,6 @@ void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples, Ste
   exclude_suspects(analyzer_.add_round(samples, estimate_exclusion_seconds()));
   const double seconds = to_seconds(WaitAnalyzer::kRoundDuration);
   const double task_fraction = analyzer_.get_task_fraction();
-  uncommitted_task_seconds_ += task_fraction * seconds;
   uncommitted_overhead_seconds_ += std::max(1 - analyzer_.get_idle_fraction() - task_fraction, 0.0) * seconds;
   for (const NodeId node : degraded_nodes_) {
     if (samples.contains(node)) count_probe_round(node);
@@ -104,6 +95,8 @@ bool ExclusionPolicy::is_recently_readmitted(const Exclusion& exclusion) const {
 void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
   std::set<NodeId> excluded_nodes = degraded_nodes_;
   for (const Suspect& suspect : suspects) {
+    // It gives up its work anyway, and another epoch would restart the repair that its drain waits for.
+    if (get_member(suspect.node).is_draining) continue;
     const std::string finding = fmt::format(
         "{} has a slow {}: it takes up to {:.1f} times as long as the median, and has cost the run {:.1f} s",
         get_member(suspect.node).name, get_resource_name(suspect.resource), suspect.delay_ratio, suspect.lost_seconds);
@@ -121,7 +114,6 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
     exclusion = {is_recently_readmitted(exclusion)
                      ? std::min(kBackoffFactor * exclusion.required_round_count, kMaxProbeRoundCount)
                      : 0};
-    exclusion.is_evictable = suspect.delay_ratio >= kMinEvictedDelayRatio;
     request_change(suspect.node, suspect.resource);
   }
 }
@@ -147,22 +139,6 @@ void ExclusionPolicy::check_handovers(Step computed_step) {
   std::erase_if(handover_end_steps_, [&](const auto& entry) {
     return computed_step >= entry.second || !degraded_nodes_.contains(entry.first);
   });
-  const double seconds =
-      (analyzer_.get_idle_fraction() - kStalledIdleFraction) * to_seconds(WaitAnalyzer::kRoundDuration);
-  stalled_seconds_ = std::max(stalled_seconds_ + seconds, 0.0);
-  // After an eviction, all wait while the node's uncommitted steps run again.
-  const double rerun_seconds = uncommitted_task_seconds_ + estimate_replay_seconds();
-  if (stalled_seconds_ / (1 - kStalledIdleFraction) <= std::max(kMinEvictionSeconds, rerun_seconds) || !has_all_copies_)
-    return;
-  // A slow CPU has only the steps left that have begun, but a slow link also has the records of all uncommitted ones.
-  const TimePoint now = platform_.clock.get_time();
-  for (const auto& [node, end_step] : handover_end_steps_) {
-    const Member& member = get_member(node);
-    if (now < next_eviction_time_ || member.slow_resource != Resource::kLink || !exclusions_[member.name].is_evictable)
-      continue;
-    next_eviction_time_ = now + kMinEvictionInterval;
-    request_change(node, Resource::kLink);
-  }
 }
 
 void ExclusionPolicy::request_change(NodeId node, Resource slow_resource) {

@@ -15,9 +15,7 @@ class ExclusionPolicy {
 
   void on_view(const ViewPointer& view);
   /// For a commit or a checkpoint.
-  void on_durable_step() { uncommitted_task_seconds_ = uncommitted_overhead_seconds_ = 0; }
-  /// Of the saved steps. No member is evicted while one of them lacks a copy.
-  void set_min_copies(std::size_t min_copies) { has_all_copies_ = min_copies >= kMinNodeCount; }
+  void on_durable_step() { uncommitted_overhead_seconds_ = 0; }
   /// `computed_step` is the root's newest step.
   void add_round(const std::map<NodeId, WaitSample>& samples, Step computed_step);
 
@@ -26,7 +24,6 @@ class ExclusionPolicy {
     int required_round_count = 0;
     int passed_round_count = 0;  ///< Less a penalty for each failed one.
     int failed_round_count = 0;
-    bool is_evictable = true;
     std::optional<TimePoint> readmission_time;
   };
 
@@ -46,16 +43,12 @@ class ExclusionPolicy {
   ViewPointer view_;
   std::set<NodeId> degraded_nodes_;
   WaitAnalyzer analyzer_;
-  double uncommitted_task_seconds_ = 0;           ///< Of the median node.
-  double uncommitted_overhead_seconds_ = 0;       ///< Likewise.
+  double uncommitted_overhead_seconds_ = 0;       ///< Of the median node.
   TimePoint replay_end_time_;                     ///< Estimated.
   std::map<NodeId, Resource> requested_changes_;  ///< In this epoch.
   std::map<std::string, Exclusion> exclusions_;   ///< By name, which outlasts an eviction.
   /// The degraded members that may still have uncommitted steps, with the step by which they have none.
   std::map<NodeId, Step> handover_end_steps_;
-  TimePoint next_eviction_time_;
-  bool has_all_copies_ = true;
-  double stalled_seconds_ = 0;            ///< In this epoch.
   std::set<NodeId> indispensable_nodes_;  ///< Slow members that this epoch has logged as such.
   Timer request_timer_;                   ///< The changes of one round share an epoch.
 };

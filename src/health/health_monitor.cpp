@@ -87,10 +87,7 @@ void HealthMonitor::add_samples(NodeId source, const std::vector<WaitSample>& sa
 void HealthMonitor::forward_samples() {
   awaited_sources_ = sources_;
   const std::map<NodeId, WaitSample> samples = std::exchange(samples_, {});
-  if (!parent_) {
-    if (const auto redundancy = callbacks_.get_redundancy()) policy_.set_min_copies(redundancy->min_copies);
-    return policy_.add_round(samples, callbacks_.get_counters().computed_step);
-  }
+  if (!parent_) return policy_.add_round(samples, callbacks_.get_counters().computed_step);
   // Reductions and commit reports take the same tree, so the report seldom needs a write of its own.
   const auto values = std::views::values(samples);
   messenger_.send_within(*parent_, Report{{values.begin(), values.end()}}, WaitAnalyzer::kRoundDuration / 2);

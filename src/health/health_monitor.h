@@ -14,7 +14,6 @@ struct HealthCallbacks {
   std::function<const NodeCounters&()> get_counters;
   /// See Balancer::set_slowness.
   std::function<void(double)> set_slowness;
-  std::function<std::optional<Redundancy>()> get_redundancy;
 };
 
 class HealthMonitor final : public WaitObserver {

@@ -156,7 +156,6 @@ class ControlPlane {
   /// log is unavailable.
   virtual bool forward_command(ClientCommand command) = 0;
   /// Starts an epoch in which these members have these values of Member::slow_resource. Void once `epoch` has ended.
-  /// A member that is degraded already, and is not readmitted, is evicted.
   virtual void request_slow_resources(Epoch epoch, const std::map<NodeId, Resource>& resources) = 0;
 
   /// A small replicated map for other components: consumer positions, archive progress, repair results.

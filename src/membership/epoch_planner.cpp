@@ -169,11 +169,6 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
   std::erase_if(evictions_, [&](const auto& entry) { return now - entry.second.rejoin_time > 2 * timeouts_.penalty; });
 
   EvictionDecision decision = suspicions_.take_decision(now);
-  for (const auto& [id, resource] : slow_resources_) {
-    const Member* member = head_.find_member(id);
-    if (member != nullptr && member->is_degraded() && resource != Resource::kNone && id != messenger_.get_self())
-      decision.evictions.emplace(id, "it is too slow to hand over its uncommitted steps");
-  }
   std::vector<Member> added;
   const bool has_change = !decision.evictions.empty() || decision.needs_epoch || !draining_.empty();
   if (has_change || get_admission_time().value_or(TimePoint::max()) <= now) added = take_joiners();

@@ -46,7 +46,9 @@ class VoterPlanner {
       : configuration_(configuration), members_(members), health_(health) {
     for (const Server& server : configuration) {
       const Member* member = members.find_member(server.id);
-      if (!server.is_voter || member == nullptr || !is_fit(*member)) continue;
+      if (!server.is_voter || member == nullptr || !can_vote(*member)) continue;
+      ++working_voter_count_;
+      if (!is_fit(*member)) continue;
       ++fit_voter_count_;
       ++domain_counts_[member->failure_domain];
     }
@@ -79,6 +81,10 @@ class VoterPlanner {
     if (is_full && domain_counts_.size() == fit_voter_count_) return std::nullopt;
 
     const Member* candidate = find_fit_candidate();
+    if (candidate == nullptr && working_voter_count_ < compute_required_voter_count()) {
+      candidate = find_candidate(members_.get_view(), next, domain_counts_,
+                                 [this](const Member& member) { return can_vote(member); });
+    }
     if (candidate == nullptr && count_live_voters() < kMinNodeCount) {
       candidate =
           find_candidate(members_.get_view(), next, domain_counts_, [](const Member& /*member*/) { return true; });
@@ -110,15 +116,30 @@ class VoterPlanner {
 
   [[nodiscard]] bool is_fit(const Member& member) const { return member.is_active() && !health_.is_stalled(member.id); }
 
+  /// Unlike is_fit, also true for a degraded member.
+  [[nodiscard]] bool can_vote(const Member& member) const {
+    return !member.is_draining && !health_.is_stalled(member.id);
+  }
+
+  /// Degraded members vote only to reach this count. Four voters tolerate no more failures than three.
+  [[nodiscard]] std::size_t compute_required_voter_count() const {
+    const std::size_t count = std::ranges::count_if(members_.get_view().get_members(),
+                                                    [this](const Member& member) { return can_vote(member); });
+    return count >= kTargetVoterCount ? kTargetVoterCount : kMinNodeCount;
+  }
+
   [[nodiscard]] const Member* find_fit_candidate() const {
     return find_candidate(members_.get_view(), configuration_, domain_counts_,
                           [this](const Member& m) { return is_fit(m); });
   }
 
-  /// An ineligible standby stays while the log can't do without it.
+  /// An ineligible standby stays while the log can't do without it, and a degraded voter until it has a successor.
   [[nodiscard]] bool is_replaceable(const Server& server, const Member& member) const {
-    return !is_fit(member) &&
-           (server.is_voter || count_live_voters() >= kMinNodeCount || find_fit_candidate() != nullptr);
+    if (is_fit(member)) return false;
+    if (server.is_voter) return !can_vote(member) || working_voter_count_ > compute_required_voter_count();
+    const bool is_needed = count_live_voters() < kMinNodeCount ||
+                           (can_vote(member) && working_voter_count_ < compute_required_voter_count());
+    return !is_needed || find_fit_candidate() != nullptr;
   }
 
   [[nodiscard]] std::size_t count_live_voters() const {
@@ -143,6 +164,7 @@ class VoterPlanner {
   const MemberTable& members_;
   const VoterHealth& health_;
   std::size_t fit_voter_count_ = 0;
+  std::size_t working_voter_count_ = 0;  ///< The fit voters, and the degraded ones that keep up with the log.
   DomainCounts domain_counts_;
 };
 

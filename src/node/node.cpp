@@ -62,8 +62,7 @@ class Node::Components final : public ControlObserver {
             create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive, checkpoints))),
         health(platform, messenger, *control,
                {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
-                .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); },
-                .get_redundancy = [this] { return storage->get_redundancy(); }}),
+                .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),
         storage(create_storage(
             platform, messenger, *control, counters,
             {.on_congestion_change = [this] { engine.open_window(); },

@@ -41,7 +41,7 @@ class DegradedClusterTest : public testing::Test {
     workload.cost.min_ms = workload.cost.max_ms = task_ms;
     application_ = stencil::create_application(workload, node_count);
     ClusterOptions options{.node_count = node_count, .nodes_per_failure_domain = nodes_per_failure_domain};
-    options.node.control.settings = {.final_step = Step{100'000}, .keep_last = 2};
+    options.node.control.settings = {.final_step = Step{100'000}, .keep_last = keep_last_};
     cluster_ = std::make_unique<SimulatedCluster>(*application_, options);
     cluster_->start_nodes();
     run_steps(10);
@@ -94,6 +94,7 @@ class DegradedClusterTest : public testing::Test {
   Epoch get_epoch() { return cluster_->get_newest_view()->get_epoch(); }
   Simulator& get_simulator() { return cluster_->get_simulator(); }
 
+  std::uint64_t keep_last_ = 2;
   std::shared_ptr<const Application> application_;
   std::unique_ptr<SimulatedCluster> cluster_;
 };
@@ -157,6 +158,50 @@ TEST_F(DegradedClusterTest, NodeWithASlowCpuHandsOverWithoutAnEviction) {
   wait_for_adaptation();
   EXPECT_EQ(get_member(2).slow_resource, Resource::kCpu);
   EXPECT_EQ(get_simulator().get_machine(2).get_incarnation_count(), 1U);
+}
+
+TEST_F(DegradedClusterTest, NodeWithASlowLinkHandsOverWithoutAnEviction) {
+  start_cluster(6);
+  degrade_node(2, {.wire_slowdown = 3000});
+  wait_for_adaptation();
+  run_steps(40);
+  EXPECT_EQ(get_member(2).slow_resource, Resource::kLink);
+  EXPECT_EQ(get_simulator().get_machine(2).get_incarnation_count(), 1U);
+}
+
+TEST_F(DegradedClusterTest, DegradedNodeIsDrainedInOneEpoch) {
+  keep_last_ = 0;  // So that the drain lasts for many rounds.
+  start_cluster(5);
+  run_steps(300);
+  degrade_node(4, {.disk_slowdown = 400});
+  wait_for_adaptation();
+  ASSERT_TRUE(get_member(4).is_degraded());
+  const Epoch first_epoch = get_epoch();
+  Machine& machine = get_simulator().get_machine(4);
+  ControlPlane& control = SimulatedCluster::find_node(machine)->get_control();
+  control.request_drain(control.get_disk_id());
+  ASSERT_TRUE(get_simulator().run_until([&] { return !machine.is_running() || get_epoch() > first_epoch + 1; }, 5min));
+  EXPECT_EQ(machine.get_exit_status().value_or(ExitStatus{ExitCode::kFailed}).code, ExitCode::kFinished);
+}
+
+TEST_F(DegradedClusterTest, FiveNodesWithADegradedOneSurviveTwoLosses) {
+  start_cluster(5);
+  degrade_node(4, {.disk_slowdown = 400});
+  wait_for_adaptation();
+  ASSERT_TRUE(get_member(4).is_degraded());
+  const MachineIndex coordinator = cluster_->find_coordinator().value();
+  for (const MachineIndex index : {coordinator, (coordinator + 1) % 4}) get_simulator().get_machine(index).kill();
+  run_steps(20);
+}
+
+TEST_F(DegradedClusterTest, DegradedNodeReplacesAVoterWithAFailingDisk) {
+  start_cluster(4);
+  degrade_node(3, {.disk_slowdown = 400});
+  wait_for_adaptation();
+  ASSERT_TRUE(get_member(3).is_degraded());
+  get_simulator().get_machine(1).get_volume().is_failing = true;
+  const Step step = cluster_->get_acknowledged_step() + 20;
+  EXPECT_TRUE(get_simulator().run_until([&] { return cluster_->get_acknowledged_step() >= step; }, 60s));
 }
 
 TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {

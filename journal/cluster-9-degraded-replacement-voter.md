@@ -1,0 +1,10 @@
+# With one degraded node, one failing disk paused 4 nodes
+
+**Found by** a model tester of membership. The run stayed paused although 3 disks were writable.
+
+**Cause.** A degraded member could become a voter only if fewer than 3 voters were members, and a stalled voter counted
+as one.
+
+**Fix.** It becomes one whenever fewer than 3 voters keep up with the log.
+
+**Test.** `DegradedClusterTest.DegradedNodeReplacesAVoterWithAFailingDisk`.
