@@ -1,5 +1,6 @@
 """A failed command has no later effect, and consumer positions survive failed nodes and archive mounts."""
 
+import fcntl
 import secrets
 import subprocess
 import time
@@ -141,3 +142,39 @@ def test_node_with_consumer_option_joins_a_root_that_has_adopted_the_settings(st
     cluster.restart_node(0).wait_for_stderr("paused")
     cluster.restart_node(1).wait_for_stderr("n01: running")
     assert list(cluster.get_status()["consumers"]) == ["spectra"]
+
+
+def test_live_node_without_coordinator_gives_no_stale_listing(start_cluster):
+    cluster = start_cluster(5)
+    cluster.run.wait_for_lines(10)
+    cluster.kill_nodes(4)
+    cluster.wait_for_status(state="running", node_count=4)
+    cluster.run.wait_for_more_lines()
+    step_count = len(cluster.run.read_lines())
+    cluster.kill_nodes(0, 1, 2, 3)
+    cluster.restart_node(4).wait_for_stderr("paused")
+    for command in ("list-steps", "series"):
+        assert "may be stale" in run_nudge(command, "--data-dir", cluster.nodes[4]["data_dir"], expected_code=1).stderr
+    assert f"{step_count} nodes" in run_nudge("list-steps", "--data-dir", cluster.directory).stdout.splitlines()
+
+
+def test_consumer_that_starts_during_a_resume_is_registered(start_cluster, data_directory, tmp_path):
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(5)
+    first_step = len(cluster.stop_run()) + 1
+    # The lock without an address is the state of a `run` that is loading its application.
+    loading_directory = tmp_path / "loading"
+    loading_directory.mkdir()
+    with (loading_directory / "endpoints.json").open("w") as endpoint_file:
+        fcntl.lockf(endpoint_file, fcntl.LOCK_EX)
+        argv = [NUDGE, "watch", "--data-dir", data_directory, "--data-dir", loading_directory, "--from",
+                str(first_step), "--consumer", "spectra", "--acknowledge"]
+        with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                              text=True) as watch:
+            try:
+                assert "no node is running" in watch.stderr.readline()
+                cluster = start_cluster(3)
+                assert watch.stdout.readline().startswith(f"step {first_step} ")
+                assert cluster.get_status()["consumers"] == {"spectra": first_step - 1}
+            finally:
+                watch.kill()

@@ -71,6 +71,10 @@ StoredCluster Cluster::open_directories() {
   return stored;
 }
 
+bool Cluster::are_directories_current() {
+  return !location_.directories.empty() && (is_stopped() || !open_directories().lacks_voter_majority());
+}
+
 void Cluster::refresh_addresses() {
   DirectoryUse use{true, {location_.addresses, location_.secret_file}};
   if (location_.addresses.empty()) use = find_endpoints(location_.directories);
@@ -178,7 +182,10 @@ StatusReply Cluster::query_current_cluster() {
   const TimePoint deadline = get_time() + kContactTimeout;
   while (true) {
     StatusReply reply = query_running_cluster(kAllMembers);
-    if (update_to_newest_status(reply) || !is_possibly_stale(reply)) return reply;
+    if (update_to_newest_status(reply)) return reply;
+    // A node that was cut off just before its reply has noticed it while the coordinator was being asked.
+    if (!is_possibly_stale(reply)) reply = query_running_cluster(kAllMembers);
+    if (!is_possibly_stale(reply)) return reply;
     if (get_time() > deadline) throw Error(describe_staleness(reply.status));
     std::this_thread::sleep_for(200ms);
   }

@@ -79,6 +79,8 @@ class Cluster {
 
   /// Throws Error if the directories hold another run than the pinned one.
   [[nodiscard]] StoredCluster open_directories();
+  /// True if the directories may answer in place of the nodes: none is in use, or no commit can have bypassed them.
+  [[nodiscard]] bool are_directories_current();
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
   /// Makes the node with the most current reply the one in use.

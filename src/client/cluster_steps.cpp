@@ -202,7 +202,7 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
     }
     return;
   } catch (const Error&) {
-    if (location_.directories.empty()) throw;
+    if (!are_directories_current()) throw;
   }
   open_directories().read_commits(first_step, consume_commit);
 }
@@ -216,7 +216,7 @@ std::vector<SavedStep> Cluster::list_saved_steps() {
                             [this](Step first_step) { return fetch_commits(first_step, kMaxCommitsPerReply); }),
         list_steps_in_run_archive(reply.variables, reply.identity));
   } catch (const Error&) {
-    if (location_.directories.empty()) throw;
+    if (!are_directories_current()) throw;
   }
   const StoredCluster stored = open_directories();
   const StoredRun& run = stored.get_run();

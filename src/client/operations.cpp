@@ -138,22 +138,25 @@ class PositionRecorder {
   TimePoint send_time_ = std::chrono::steady_clock::now();
 };
 
-/// Registers the consumer if the cluster runs, and returns the first step to pass to it.
-Step register_consumer(Cluster& cluster, const WatchOptions& options) {
-  check_consumer_name(options.consumer);
-  const StatusReply reply = wait_for_current_status(cluster, options);
-  const auto position = reply.consumers.find(options.consumer);
+Step find_first_unread_step(const StatusReply& reply, const std::string& consumer) {
+  const auto position = reply.consumers.find(consumer);
   const Step last_read_step{position == reply.consumers.end() ? 0 : position->second};
-  const Step first_step =
-      options.first_step.value_or(std::max(last_read_step, parse_retention_state(reply.variables).origin_step) + 1);
+  return std::max(last_read_step, parse_retention_state(reply.variables).origin_step) + 1;
+}
+
+/// Makes the cluster keep the steps from `first_step` on. Returns false if no invocation is running that could.
+/// `reply` is from wait_for_current_status.
+bool register_consumer(Cluster& cluster, const std::string& consumer, Step first_step, StatusReply reply) {
   const auto is_settled = [&](const StatusReply& current) {
-    const auto entry = current.consumers.find(options.consumer);
+    const auto entry = current.consumers.find(consumer);
     return has_ended(current.status.state) || (entry != current.consumers.end() && entry->second < first_step.value);
   };
-  if (!is_settled(reply) && !cluster.is_stopped()) {
-    repeat_command(cluster, {0, CommandKind::kSetConsumer, options.consumer, first_step - 1}, is_settled);
+  if (reply.epoch == Epoch{} || cluster.is_stopped()) return false;
+  if (!is_settled(reply)) {
+    reply = repeat_command(
+        cluster, {.kind = CommandKind::kSetConsumer, .name = consumer, .last_read_step = first_step - 1}, is_settled);
   }
-  return first_step;
+  return !has_ended(reply.status.state);
 }
 
 }  // namespace
@@ -273,13 +276,27 @@ void request_drain(Cluster& cluster, const std::string& node) {
 PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,
                          const std::function<void(const PollResult&)>& on_poll) {
   if (options.first_step == Step{}) throw_error("the first step to watch is 1 or later");
-  Step next_step =
-      options.consumer.empty() ? options.first_step.value_or(Step{1}) : register_consumer(cluster, options);
+  Step next_step = options.first_step.value_or(Step{1});
+  bool needs_registration = false;
+  if (!options.consumer.empty()) {
+    check_consumer_name(options.consumer);
+    const StatusReply reply = wait_for_current_status(cluster, options);
+    next_step = options.first_step.value_or(find_first_unread_step(reply, options.consumer));
+    needs_registration = !register_consumer(cluster, options.consumer, next_step, reply);
+  }
+  // A resume may start at any time after a status that showed the end of the former invocation.
+  const auto register_if_resumed = [&](Step first_step) {
+    if (!needs_registration || !cluster.query_nodes(0)) return;
+    needs_registration =
+        !register_consumer(cluster, options.consumer, first_step, wait_for_current_status(cluster, options));
+  };
   TimePoint contact_time = std::chrono::steady_clock::now();
   PositionRecorder recorder(cluster, options.consumer, next_step - 1);
   while (true) {
+    const Step first_step = next_step;
     PollResult result = cluster.poll_commits(next_step, false, [&](const CommitRecord& commit) {
       if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
+      if (commit.previous_step < first_step) register_if_resumed(first_step);
       const bool is_reading = consume_commit(commit);
       recorder.set_position(commit.step);
       return is_reading;
@@ -289,6 +306,7 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
       cluster.end_session();
       return result;
     }
+    if (result.is_reachable) register_if_resumed(next_step);
     on_poll(result);
     const TimePoint now = std::chrono::steady_clock::now();
     if (result.is_reachable) contact_time = now;

@@ -238,6 +238,19 @@ std::vector<Step> StoredCluster::list_unpruned_archived_steps() const {
   return steps;
 }
 
+bool StoredCluster::lacks_voter_majority() const {
+  if (!run_) return false;
+  std::set<DiskId> absent_disks;
+  for (const Server& server : run_->servers) {
+    if (server.is_voter) absent_disks.insert(server.disk);
+  }
+  const std::size_t voter_count = absent_disks.size();
+  for (Disk* disk : node_disks_) {
+    if (const std::optional<StoredRun> run = read_stored_run(*disk)) absent_disks.erase(run->disk);
+  }
+  return voter_count > 0 && 2 * absent_disks.size() >= voter_count;
+}
+
 bool StoredCluster::has_archive() const {
   return archive_ != nullptr || std::ranges::any_of(node_directories_, [](const std::filesystem::path& directory) {
            return std::filesystem::exists(directory / kArchiveIdentityName);
