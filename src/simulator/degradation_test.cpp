@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "collective/tree.h"
@@ -142,12 +143,20 @@ TEST_F(DegradedClusterTest, DiskBeyondTheReplicaTimeoutCostsNoMoreThanADeadNode)
   expect_rate_without_node(index, measure_steps_per_second());
 }
 
-TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNode) {
+/// The node is evicted for its silence, rejoins and gets work. It must then hand that over without a second eviction.
+TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNodeAfterItsHandover) {
   start_cluster(6);
   const MachineIndex index = cluster_->find_coordinator().value();
   degrade_node(index, {.wire_slowdown = 10000});
-  wait_for_adaptation();
+  const auto has_degraded_member = [&] {
+    return std::ranges::any_of(cluster_->get_newest_view()->get_members(), &Member::is_degraded);
+  };
+  ASSERT_TRUE(get_simulator().run_until(has_degraded_member, 1min));
+  const Duration exclusion_time = get_simulator().get_time();
+  run_steps(20);
+  EXPECT_LT(get_simulator().get_time() - exclusion_time, 20s);
   const double degraded_rate = measure_steps_per_second(600);
+  EXPECT_EQ(get_simulator().get_machine(index).get_incarnation_count(), 2U);
   EXPECT_EQ(get_member(index).slow_resource, Resource::kLink);
   expect_rate_without_node(index, degraded_rate);
 }
