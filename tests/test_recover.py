@@ -1,11 +1,15 @@
 """`recover` continues a run whose voters are lost for good."""
 
+import os
 import shutil
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-from cluster_harness import SMALL_WORKLOAD, LocalCluster, compute_reference, get_status, run_nudge, wait_until
+import pytest
+
+from cluster_harness import (SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference, get_status, run_nudge,
+                             wait_until)
 
 
 def run_recover(directory: Path, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
@@ -53,3 +57,123 @@ def test_restored_backup_does_not_complete_a_majority(start_cluster: Callable[..
 
 def test_directory_without_a_run_is_refused(tmp_path: Path) -> None:
     assert "holds no run" in run_recover(tmp_path, expected_code=1).stderr
+
+
+def run_to_step(directory: Path, step: int) -> None:
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--cost-scale", 0, "--steps", step, "--data-dir", directory)
+
+
+def expect_lost_quorum(cluster: LocalCluster) -> None:
+    def has_decided() -> bool:
+        status = cluster.get_status()
+        assert status["state"] != "running"
+        return "the log has no quorum" in status["reason"]
+
+    wait_until(has_decided, "the run pauses")
+
+
+def restore_backup(backup: Path, directory: Path, method: str) -> None:
+    if method == "new_directory":
+        shutil.rmtree(directory)
+        shutil.copytree(backup, directory)
+        return
+    for path in backup.iterdir():
+        target = directory / path.name
+        is_unchanged = target.exists() and target.read_bytes() == path.read_bytes()
+        is_selected = {"all_files": True, "changed_files": not is_unchanged,
+                       "log_files": path.name == "control.log" or path.name.startswith("commits-")}[method]
+        if is_selected:
+            shutil.copyfile(path, target)
+
+
+RESTORE_METHODS = ["new_directory", "all_files", "changed_files", "log_files"]
+
+
+@pytest.mark.parametrize("method", RESTORE_METHODS)
+def test_run_does_not_recover_from_a_backup(start_cluster: Callable[..., LocalCluster], data_directory: Path,
+                                            tmp_path: Path, method: str) -> None:
+    run_to_step(data_directory, 5)
+    shutil.copytree(data_directory / "n00", tmp_path / "backup")
+    run_to_step(data_directory, 10)
+    for name in "n01", "n02":
+        shutil.rmtree(data_directory / name)
+    restore_backup(tmp_path / "backup", data_directory / "n00", method)
+    expect_lost_quorum(start_cluster(3))
+
+
+@pytest.mark.parametrize("method", RESTORE_METHODS[:3])
+def test_recovery_mark_in_a_backup_is_ignored(start_cluster: Callable[..., LocalCluster], data_directory: Path,
+                                              tmp_path: Path, method: str) -> None:
+    run_to_step(data_directory, 5)
+    run_recover(data_directory / "n00")
+    shutil.copytree(data_directory / "n00", tmp_path / "backup")
+    run_to_step(data_directory, 10)
+    for name in "n01", "n02":
+        shutil.rmtree(data_directory / name)
+    restore_backup(tmp_path / "backup", data_directory / "n00", method)
+    cluster = start_cluster(3)
+    expect_lost_quorum(cluster)
+
+    cluster.kill_nodes(0)
+    run_recover(data_directory / "n00")
+    cluster.restart_node(0)
+    cluster.wait_for_status(state="running")
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_run_recovers_from_two_lost_directories(data_directory: Path, tmp_path: Path, is_copied: bool) -> None:
+    run_to_step(data_directory, 5)
+    directory = shutil.copytree(data_directory, tmp_path / "copy") if is_copied else data_directory
+    for name in "n01", "n02":
+        shutil.rmtree(directory / name)
+    run_to_step(directory, 10)
+
+
+@pytest.mark.parametrize("prefix", ["added", "n0"])
+def test_run_does_not_take_added_voters_for_lost_logs(start_cluster: Callable[..., LocalCluster],
+                                                      processes: ProcessGroup, tmp_path: Path, prefix: str) -> None:
+    cluster = start_cluster(3, "--cost-scale", 8)
+    cluster.run.wait_for_lines(3)
+    added_nodes = [processes.start_nudge(
+        "node", SMALL_WORKLOAD, "--name", f"{prefix}{index}", "--listen", processes.reserve_address(), "--join",
+        cluster.nodes[0]["address"], "--data-dir", tmp_path / f"added{index}", "--secret-file",
+        cluster.directory / "secret") for index in (3, 4)]
+    cluster.wait_for_status(state="running", node_count=5)
+    for name in "n01", "n02":
+        run_nudge("drain", "--data-dir", cluster.directory, name)
+    cluster.wait_for_status(state="running", node_count=3)
+    cluster.stop_run()
+    for node in added_nodes:
+        node.process.wait()
+    expect_lost_quorum(start_cluster(3))
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy2, os.link], ids=["copied", "hard_linked"])
+def test_node_refuses_the_stored_archive_of_a_copied_cluster(processes: ProcessGroup, data_directory: Path,
+                                                             tmp_path: Path,
+                                                             copy_function: Callable[[str, str], object]) -> None:
+    archive = tmp_path / "archive"
+
+    def run_nodes(directory: Path, step: int, *options: object, expected_code: int = 0) -> str:
+        addresses = [processes.reserve_address() for _ in range(3)]
+        nodes = [processes.start_nudge(
+            "node", SMALL_WORKLOAD, "--scale", 1, "--cost-scale", 0, "--steps", step, "--listen", address, "--join",
+            ",".join(addresses), "--data-dir", directory / f"n0{index}", "--secret-file", secret, *options)
+            for index, address in enumerate(addresses)]
+        for node in nodes:
+            node.wait_for_exit(expected_code)
+        return nodes[0].read_stderr()
+
+    secret = tmp_path / "secret"
+    secret.write_text("secret")
+    run_nodes(data_directory, 4, "--archive", archive, "--keep-every", 2)
+    archived_names = sorted(archive.rglob("*"))
+    copy = shutil.copytree(data_directory, tmp_path / "copy", copy_function=copy_function)
+    assert "may belong to the original" in run_nodes(copy, 8, expected_code=1)
+    assert sorted(archive.rglob("*")) == archived_names
+    run_nodes(copy, 8, "--reset", "archive")
+    shutil.copytree((data_directory / "n01").rename(tmp_path / "backup"), data_directory / "n01")
+    run_nodes(data_directory, 6)
+    moved = shutil.copytree(data_directory, tmp_path / "moved")
+    run_nodes(moved, 8, "--archive", archive)
+    run_nodes(moved, 10)

@@ -112,8 +112,9 @@ std::string LocalNode::describe_exit() const {
   return fmt::format("{} died of signal {} ({}): {}", name, signal_number, strsignal(signal_number), message);
 }
 
-LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::filesystem::path& secret_file,
-                           const RunOptions& options, const ProcessOptions& process_options) {
+LocalCluster::LocalCluster(const std::filesystem::path& directory, bool is_copied,
+                           const std::filesystem::path& secret_file, const RunOptions& options,
+                           const ProcessOptions& process_options) {
   const auto add_node = [&](std::uint32_t index) {
     const std::string name = format_node_name(index);
     nodes_.push_back({name, directory / name, index >= options.node_count, ports_.emplace_back().get_address()});
@@ -129,7 +130,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, const std::fi
   if (options.node_count >= kMinNodeCount) {
     std::vector<std::filesystem::path> directories(nodes_.size());
     std::ranges::transform(nodes_, directories.begin(), &LocalNode::data_directory);
-    recover_complete_cluster(directories);
+    recover_complete_cluster(directories, is_copied);
   }
 
   const bool is_new_run = !StoredCluster({directory}).has_run();

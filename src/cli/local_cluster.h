@@ -35,7 +35,8 @@ struct LocalNode {
 class LocalCluster {
  public:
   /// Starts the nodes and writes cluster.json. Call it from the main thread. `options` has its scale and node count.
-  LocalCluster(const std::filesystem::path& directory, const std::filesystem::path& secret_file,
+  /// `is_copied` is false if the previous `run` of these nodes used the same `directory`.
+  LocalCluster(const std::filesystem::path& directory, bool is_copied, const std::filesystem::path& secret_file,
                const RunOptions& options, const ProcessOptions& process_options);
   ~LocalCluster();
 

@@ -18,13 +18,14 @@ StoredRun mark_for_recovery(const std::filesystem::path& directory) {
   return run;
 }
 
-void recover_complete_cluster(const std::vector<std::filesystem::path>& directories) {
+void recover_complete_cluster(const std::vector<std::filesystem::path>& directories, bool is_parent_copied) {
   std::vector<std::unique_ptr<Disk>> owners;
-  std::vector<Disk*> disks;
+  std::vector<LocalDisk> disks;
   disks.reserve(directories.size());
   for (const std::filesystem::path& directory : directories)
-    disks.push_back(owners.emplace_back(open_directory_read_only(directory)).get());
-  if (const std::optional<std::size_t> index = find_recoverable_disk(disks)) mark_for_recovery(directories[*index]);
+    disks.push_back({directory.filename(), owners.emplace_back(open_directory_read_only(directory)).get()});
+  if (const std::optional<std::size_t> index = find_recoverable_disk(disks, is_parent_copied))
+    mark_for_recovery(directories[*index]);
 }
 
 }  // namespace nudge

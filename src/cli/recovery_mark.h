@@ -11,8 +11,7 @@ namespace nudge {
 /// Returns what `directory` holds. Throws Error if that is no run, or if a node is running in it.
 StoredRun mark_for_recovery(const std::filesystem::path& directory);
 
-/// `directories` are all that a run has. Marks one if the log lacks a quorum only because 2 voters have lost their
-/// logs.
-void recover_complete_cluster(const std::vector<std::filesystem::path>& directories);
+/// `directories` are those of a local cluster. Marks the one that find_recoverable_disk selects, if any.
+void recover_complete_cluster(const std::vector<std::filesystem::path>& directories, bool is_parent_copied);
 
 }  // namespace nudge

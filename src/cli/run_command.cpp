@@ -13,6 +13,7 @@
 #include "cli/source_options.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
+#include "membership/start_check.h"
 #include "observability/snapshot_collector.h"
 #include "platform/process_tuning.h"
 
@@ -44,10 +45,7 @@ void check_archive_is_not_inherited(const RunCommandOptions& options) {
   const RunOptions& run = options.run;
   if (run.archive_directory.empty() || run.settings.named.contains(kArchiveSetting)) return;
   if (is_original_directory(options.directory)) return;
-  throw_error(
-      "{} was copied or moved, and its stored archive {} may belong to the original. Give a copy its own --archive or "
-      "--reset archive, and a moved directory the same --archive once",
-      options.directory.string(), run.archive_directory.string());
+  throw Error(describe_inherited_archive(options.directory, run.archive_directory));
 }
 
 /// After the nodes have exited.
@@ -81,6 +79,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   keep_stored_settings(options.run.archive_directory, options.run);
   prepare_run_source(options.directory, options.run, create_application);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);
+  const bool is_copied = !is_original_directory(options.directory);
   const std::filesystem::path secret_file =
       prepare_run_secret(options.directory, StoredCluster({options.directory}).has_run());
   apply_default_memory_budget(options.run, options.run.node_count);
@@ -89,7 +88,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
     fmt::print(stderr, "settings: {}\n", format_settings_text(format_settings(options.run)));
 
   install_stop_handlers();
-  LocalCluster nodes(options.directory, secret_file, options.run, options.process);
+  LocalCluster nodes(options.directory, is_copied, secret_file, options.run, options.process);
   endpoint_file.publish({nodes.list_addresses(), secret_file});
   RunStatus status;
   std::optional<std::string> exit_failure;

@@ -33,6 +33,7 @@ StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& c
   const std::filesystem::path directory = config.run.archive_directory;
   StartSurvey survey{{.archive_directory = directory, .founding_error = describe_unwritable_archive(directory)}};
   StartSources& sources = survey.sources;
+  sources.is_archive_named = config.run.settings.named.contains(kArchiveSetting);
   if (std::error_code error; std::filesystem::equivalent(directory, config.data_directory, error)) {
     throw_error("--archive must not be the node's data directory {}", config.data_directory.string());
   }

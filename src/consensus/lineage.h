@@ -24,6 +24,8 @@ class Lineage {
   /// beyond kMaxGenerationCount.
   void add_generation(Generation generation, Step base_step);
 
+  /// The step after which the newest generation began.
+  [[nodiscard]] Step get_base_step() const { return starts_.empty() ? Step{} : starts_.back().base_step; }
   /// A step that is not committed yet is attributed to the newest generation.
   [[nodiscard]] StepOrigin find_origin(Step step) const;
   /// False if another generation commits the step of `origin` here. True for a step before the oldest generation.

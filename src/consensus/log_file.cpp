@@ -97,15 +97,17 @@ void LogFile::replace_contents(const BufferChain& state, const BufferChain& reco
   if (replacement_) replacement_->deferred_appends.clear();
   replacement_ = std::make_shared<Replacement>(
       Replacement{.marks_offset = marks_offset, .size_bytes = size_bytes, .marked_bytes = size_bytes});
-  disk_.replace(kControlLogFileName, std::move(contents),
-                [this, file = replacement_, size_bytes, callback = std::move(callback)](std::error_code error) {
-                  file->has_failed = static_cast<bool>(error);
-                  file->synced_bytes = error ? 0 : size_bytes;
-                  is_intact_ |= !error;
-                  is_copy_ &= file->has_failed;
-                  for (const auto& append : std::exchange(file->deferred_appends, {})) append();
-                  callback(!error);
-                });
+  disk_.replace(
+      kControlLogFileName, std::move(contents),
+      [this, file = replacement_, size_bytes, position, callback = std::move(callback)](std::error_code error) {
+        file->has_failed = static_cast<bool>(error);
+        file->synced_bytes = error ? 0 : size_bytes;
+        if (!error) synced_position_ = position;
+        is_intact_ |= !error;
+        is_copy_ &= file->has_failed;
+        for (const auto& append : std::exchange(file->deferred_appends, {})) append();
+        callback(!error);
+      });
 }
 
 void LogFile::append_records(BufferChain records, LogPosition position, Callback callback) {
@@ -113,15 +115,18 @@ void LogFile::append_records(BufferChain records, LogPosition position, Callback
   position_ = position;
   const std::uint64_t offset = replacement_->size_bytes;
   replacement_->size_bytes += get_size_bytes(records);
-  auto append = [this, offset, end_offset = replacement_->size_bytes, records = std::move(records),
+  auto append = [this, offset, position, end_offset = replacement_->size_bytes, records = std::move(records),
                  callback = std::move(callback)] {
     if (replacement_->has_failed) return callback(false);
     write_sync_mark([] {});
     disk_.write(kControlLogFileName, offset, records,
-                [file = replacement_, end_offset, callback](std::error_code error) {
+                [this, file = replacement_, end_offset, position, callback](std::error_code error) {
                   // A write behind a failed one is unreadable, even if it succeeded.
                   file->has_failed |= static_cast<bool>(error);
-                  if (!file->has_failed) file->synced_bytes = end_offset;
+                  if (!file->has_failed) {
+                    file->synced_bytes = end_offset;
+                    synced_position_ = position;
+                  }
                   callback(!file->has_failed);
                 });
   };

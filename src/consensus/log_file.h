@@ -54,6 +54,8 @@ class LogFile {
   [[nodiscard]] bool is_copy() const { return is_copy_; }
   /// Of the last write that was issued.
   [[nodiscard]] const LogPosition& get_position() const { return position_; }
+  /// Of the last write of this incarnation that has succeeded. Zero before the first.
+  [[nodiscard]] const LogPosition& get_synced_position() const { return synced_position_; }
 
  private:
   /// The file from one call of replace_contents to the next.
@@ -71,6 +73,7 @@ class LogFile {
 
   Disk& disk_;
   LogPosition position_;
+  LogPosition synced_position_;
   bool is_intact_;
   bool is_copy_;
   std::shared_ptr<Replacement> replacement_;

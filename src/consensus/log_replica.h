@@ -57,6 +57,7 @@ class LogReplica {
   /// False from a loss of synced entries until the file has been replaced with a current log.
   [[nodiscard]] bool is_log_intact() const { return file_.is_intact(); }
   [[nodiscard]] bool is_log_copied() const { return file_.is_copy(); }
+  [[nodiscard]] const LogPosition& get_synced_position() const { return file_.get_synced_position(); }
   [[nodiscard]] Generation get_generation() const { return generation_; }
   [[nodiscard]] Generation get_promised_generation() const { return promised_generation_; }
   /// The server's snapshot with its whole log applied. Requires a server that is not empty.

@@ -14,9 +14,17 @@ constexpr unsigned kGenerationRandomBits = 24;
 constexpr Term kBaseTerm = 1;
 constexpr LogIndex kBaseIndex = 2;
 
+/// A mark of `recover` has lapsed if a later generation has committed a step.
 bool is_abandoned(Joiners joiners) {
-  return std::any_of(joiners.begin(), joiners.end(),
-                     [](const JoinRequest* j) { return j->log && j->log->is_abandoned; });
+  std::optional<Generation> marked_generation;
+  Generation committing_generation;
+  for (const JoinRequest* joiner : joiners) {
+    if (!joiner->log) continue;
+    const LogSummary& log = *joiner->log;
+    if (log.is_abandoned) marked_generation = std::max(marked_generation, std::optional(log.position.generation));
+    committing_generation = std::max(committing_generation, log.lineage.find_origin(log.committed_step).generation);
+  }
+  return marked_generation >= committing_generation;
 }
 
 /// The last epoch that a running node has seen as a member. If nonzero, the invocation continues.
@@ -92,7 +100,8 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   Delay delay = latest ? check_restart(joiners, candidates, *latest) : check_founding(joiners, is_founder);
   if (!delay) delay = check_attendance(joiners, latest);
   if (delay) return *delay;
-  begin_round(joiners, choose_participants(candidates, latest), latest ? latest->log.position : LogPosition{});
+  begin_round(joiners, choose_participants(candidates, latest, is_abandoned(joiners)),
+              latest ? latest->log.position : LogPosition{});
   return describe_round();
 }
 
@@ -171,10 +180,11 @@ Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::o
   return std::nullopt;
 }
 
-std::set<NodeId> Bootstrapper::choose_participants(Joiners candidates, const std::optional<LatestLog>& latest) const {
+std::set<NodeId> Bootstrapper::choose_participants(Joiners candidates, const std::optional<LatestLog>& latest,
+                                                   bool is_forced) const {
   std::set<NodeId> ids;
   if (latest) ids.insert(latest->holder.id);
-  if (latest && !is_abandoned(candidates)) {
+  if (latest && !is_forced) {
     const VoterQuorum quorum = match_voters(latest->log, candidates);
     ids.insert(quorum.intact_ids.begin(), quorum.intact_ids.end());
     return ids;

@@ -63,7 +63,8 @@ class Bootstrapper {
   [[nodiscard]] bool is_startup_over() const;
   [[nodiscard]] Delay check_restart(Joiners joiners, Joiners candidates, const LatestLog& latest);
   /// The holder of the latest log, and the voters of the next generation.
-  [[nodiscard]] std::set<NodeId> choose_participants(Joiners candidates, const std::optional<LatestLog>& latest) const;
+  [[nodiscard]] std::set<NodeId> choose_participants(Joiners candidates, const std::optional<LatestLog>& latest,
+                                                     bool is_forced) const;
   void begin_round(Joiners joiners, const std::set<NodeId>& participants, const LogPosition& position);
   void receive_promise(NodeId source, Promise promise);
   void finish_round(const Round& round);

@@ -161,6 +161,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     update_pause_reason();
     history_service_.handle_tick();
     replica_.write_sync_mark();
+    join_client_.update_log_stamp();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
     shutdown_.handle_tick();

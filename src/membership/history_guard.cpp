@@ -7,8 +7,9 @@ bool HistoryGuard::can_follow_history(const Lineage& lineage, Step committed_ste
   if (state_ && state_->committed_step >= origin.step) origin = state_->lineage.find_origin(state_->committed_step);
   if (lineage.includes_origin(origin)) return true;
   // The histories have diverged, as after `recover`. Steps are deterministic, so a node whose own history has ended
-  // loses nothing by joining one that has computed all of them again.
-  return !is_running_() && committed_step >= origin.step;
+  // loses nothing by joining one that has computed all of them again. A new generation has acknowledged nothing
+  // until 3 nodes have joined it, but includes its base step.
+  return !is_running_() && std::max(committed_step, lineage.get_base_step()) >= origin.step;
 }
 
 bool HistoryGuard::can_follow_coordinator(const RootAnnouncement& coordinator, Step committed_step) const {

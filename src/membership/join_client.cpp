@@ -23,7 +23,12 @@ JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const Con
   const std::optional<DiskLabel> label = read_disk_label(platform.disk);
   label_ = label ? *label : DiskLabel{.id = {platform.process.generate_random() | 1U}};
   is_label_saved_ = label.has_value();
-  if (!label && !replica.build_latest_state(state) && history.get_last_step() == Step{}) replica.create_empty_log();
+  // A mark from a backup may have been used long ago.
+  if (platform.disk.is_copy(kLabelFileName) || recovery_stamp_.get_provenance({}) != Provenance::kOriginal)
+    label_.abandoned_generation = {};
+  const std::optional<ReplicatedState> stored_state = replica.build_latest_state(state);
+  log_provenance_ = log_stamp_.get_provenance(stored_state ? stored_state->position : LogPosition{});
+  if (!label && !stored_state && history.get_last_step() == Step{}) replica.create_empty_log();
   messenger.subscribe<Prepare>([this](NodeId source, Prepare prepare) { receive_prepare(source, prepare.generation); });
   messenger.subscribe<InstallGeneration>([this](NodeId source, const InstallGeneration& installation) {
     if (installation.snapshot.position.generation != replica_.get_promised_generation()) return;
@@ -87,7 +92,8 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                       .member_epoch = member_epoch_,
                       .promised_generation = std::max(label_.promised_generation, replica_.get_generation()),
                       .is_log_intact = replica_.is_log_intact(),
-                      .is_log_copied = replica_.is_log_copied()};
+                      .is_log_copied = replica_.is_log_copied() || log_provenance_ == Provenance::kCopied};
+  request.is_log_overwritten = !request.is_log_copied && log_provenance_ == Provenance::kOverwritten;
   // The history beside an intact log without a run is a copy of the archive's, from an interrupted founding.
   request.has_commits =
       latest ? latest->committed_step > Step{} : !request.is_log_intact && history_.get_last_step() > Step{};
@@ -136,9 +142,23 @@ void JoinClient::follow_state() {
       requests_.submit_command("seed_list", *command);
   }
   member_generation_ = state_->position.generation;
+  if (member_configuration_ != state_->configuration) {
+    member_configuration_ = state_->configuration;
+    unstamped_position_ = state_->position;
+  }
   if (label_.abandoned_generation == Generation{}) return;
   label_.abandoned_generation = {};
-  save_label([](bool /*is_saved*/) {});
+  save_label([this](bool is_saved) { is_saved ? recovery_stamp_.remove_stamp() : void(); });
+}
+
+void JoinClient::update_log_stamp() {
+  if (!unstamped_position_ || is_stamping_ || replica_.get_synced_position() < *unstamped_position_) return;
+  log_provenance_ = Provenance::kOriginal;
+  is_stamping_ = true;
+  log_stamp_.write_stamp(*unstamped_position_, [this, position = *unstamped_position_](std::error_code error) {
+    is_stamping_ = false;
+    if (!error && unstamped_position_ == position) unstamped_position_.reset();
+  });
 }
 
 std::optional<std::string> JoinClient::find_restart_cause() const {

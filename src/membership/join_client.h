@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "consensus/directory_stamp.h"
 #include "consensus/disk_label.h"
 #include "consensus/log_replica.h"
 #include "membership/request_queue.h"
@@ -22,6 +23,8 @@ class JoinClient {
   void request_admission(bool is_urgent);
   /// Notes whether the state has this node as a member.
   void follow_state();
+  /// Call on every tick. Stamps the directory once a member's log has synced a new configuration.
+  void update_log_stamp();
   /// Why this incarnation can't take part in the coordinator's log, if so.
   [[nodiscard]] std::optional<std::string> find_restart_cause() const;
 
@@ -47,6 +50,12 @@ class JoinClient {
   std::size_t label_write_count_ = 0;  ///< In progress.
   Epoch member_epoch_;                 ///< The last of which this incarnation was a member.
   Generation member_generation_;
+  DirectoryStamp log_stamp_{platform_.disk, kLogStampName};
+  DirectoryStamp recovery_stamp_{platform_.disk, kRecoveryStampName};
+  Provenance log_provenance_ = Provenance::kOriginal;  ///< By `log_stamp_`.
+  Configuration member_configuration_;
+  std::optional<LogPosition> unstamped_position_;  ///< Of the state that brought `member_configuration_`.
+  bool is_stamping_ = false;
   TimePoint next_request_time_;
   std::optional<TimePoint> installation_time_;
 };

@@ -163,13 +163,14 @@ struct JoinRequest {
   /// The last of which this incarnation was a member. If nonzero, it holds soft state.
   Epoch member_epoch;
   Generation promised_generation;
-  std::optional<LogSummary> log;  ///< Sent only while there is no coordinator.
-  bool is_log_intact = false;     ///< The disk has every entry and promise that it has synced under its id.
-  bool is_log_copied = false;     ///< The log may be from a backup, and then only appears to be intact.
-  bool has_commits = false;       ///< Also if only its commit history is readable.
+  std::optional<LogSummary> log;    ///< Sent only while there is no coordinator.
+  bool is_log_intact = false;       ///< The disk has every entry and promise that it has synced under its id.
+  bool is_log_copied = false;       ///< The log may be from a backup, and then only appears to be intact.
+  bool is_log_overwritten = false;  ///< The same for Provenance::kOverwritten.
+  bool has_commits = false;         ///< Also if only its commit history is readable.
   std::vector<PruneMark> prune_marks;
   NUDGE_FIELDS(member, sources, prune_marks, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact,
-               is_log_copied, has_commits)
+               is_log_copied, is_log_overwritten, has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.

@@ -11,8 +11,15 @@ namespace nudge {
 /// present, although the voters have no quorum. Returns what this disk holds. Throws Error if that is no run.
 StoredRun abandon_stored_voters(Disk& disk, Disk::WriteCallback callback);
 
-/// `disks` are all that a run has, so no newer log can appear. If they lack a quorum because at most 2 voters have lost
-/// their logs, returns the index of the one to mark with abandon_stored_voters.
-[[nodiscard]] std::optional<std::size_t> find_recoverable_disk(std::span<Disk* const> disks);
+/// The directory of a node that `run` starts.
+struct LocalDisk {
+  std::string node_name;
+  Disk* disk = nullptr;
+};
+
+/// If `disks` lack a quorum only because at most 2 of them have lost their logs, and nothing indicates a newer log
+/// elsewhere, returns the index of the one to mark with abandon_stored_voters. `is_parent_copied` tells that their
+/// common directory was copied or moved as a whole.
+[[nodiscard]] std::optional<std::size_t> find_recoverable_disk(std::span<const LocalDisk> disks, bool is_parent_copied);
 
 }  // namespace nudge

@@ -249,5 +249,47 @@ TEST_F(SecondHistoryTest, SecondRunOnEmptySeedsStopsWhenItHearsOfTheFirst) {
   EXPECT_THAT(cluster_.get_status(1).reason, HasSubstr("on empty data directories"));
 }
 
+TEST(RestartTest, UsedRecoveryMarkDoesNotRestartTheLogAgain) {
+  // A copy is recognized by itself. The rollback of a snapshot is revealed by a node with the later generation.
+  for (const bool is_copy : {true, false}) {
+    SCOPED_TRACE(is_copy);
+    ControlCluster cluster({.node_count = 3, .seed_count = 3});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(3));
+    for (const MachineIndex index : {1, 2}) cluster.get_machine(index).kill();
+    run_recover_command(cluster.get_simulator(), cluster.get_machine(0));
+    Volume backup = cluster.get_machine(0).get_volume();
+    for (auto& [name, file] : backup.files) is_copy ? file.mark_as_copy() : void();
+    cluster.start_nodes({0, 1, 2, 3, 4, 5});
+    ASSERT_TRUE(cluster.wait_until_running(6));
+    cluster.get_machine(1).kill();
+    ASSERT_TRUE(cluster.wait_until_running(5));
+    cluster.get_simulator().run_for(3s);
+    for (MachineIndex index = 0; index < 6; ++index) cluster.get_machine(index).kill();
+    cluster.get_machine(0).get_volume() = backup;
+    if (is_copy) cluster.get_machine(1).get_volume().files.clear();
+    cluster.start_nodes({0, 1, 6});
+    cluster.get_simulator().run_for(100s);
+    EXPECT_THAT(cluster.get_status(0).reason, HasSubstr("the log has no quorum"));
+    cluster.start_nodes({2, 3, 4, 5});
+    EXPECT_TRUE(cluster.wait_until_running(7));
+  }
+}
+
+TEST(RestartTest, LogOfAnEarlierGenerationBesideNewerCommitFilesJoinsARestartOfThreeNodes) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  auto& files = cluster.get_machine(1).get_volume().files;
+  const SimulatedFile backup = files.at(kControlLogFileName);
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.get_simulator().run_for(5s);
+  cluster.cut_all_power();
+  files[kControlLogFileName] = backup;
+  cluster.start_all_nodes();
+  EXPECT_TRUE(cluster.wait_until_running(3));
+}
+
 }  // namespace
 }  // namespace nudge

@@ -17,11 +17,27 @@ void check_joiner_origin(const RunKey& key, const JoinRequest& joiner) {
               joiner.member.name, difference);
 }
 
+/// A copy of all data directories has the original's stored --archive, so both clusters would write to it.
+void check_archive_is_not_shared(const std::string& directory, Joiners joiners) {
+  const bool has_owner = std::ranges::any_of(joiners, [](const JoinRequest* joiner) {
+    return joiner->sources.is_archive_named || (joiner->log && !joiner->is_log_copied);
+  });
+  if (!directory.empty() && !has_owner) throw Error(describe_inherited_archive("each data directory", directory));
+}
+
 }  // namespace
+
+std::string describe_inherited_archive(const std::string& subject, const std::string& archive_directory) {
+  return fmt::format(
+      "{} was copied or moved, and its stored archive {} may belong to the original. Give a copy its own --archive or "
+      "--reset archive, and a moved directory the same --archive once",
+      subject, archive_directory);
+}
 
 void check_start_sources(const ReplicatedState& state, bool has_stored_log, Joiners joiners) {
   const RunKey key = create_run_key(state.identity, state.variables);
   const std::string directory = get_setting(read_stored_settings(state.settings, state.variables), kArchiveSetting);
+  if (has_stored_log) check_archive_is_not_shared(directory, joiners);
   // A node with a stale disk may assume an archive that the run no longer uses.
   const auto has_archived_step = [&](const JoinRequest* joiner) {
     return joiner->sources.archive_directory == directory && joiner->sources.rank.archived_step > Step{};

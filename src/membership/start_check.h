@@ -9,4 +9,7 @@ namespace nudge {
 /// `has_stored_log` tells whether `state` is from a data directory.
 void check_start_sources(const ReplicatedState& state, bool has_stored_log, Joiners joiners);
 
+/// The error for the copied data directories that `subject` names.
+[[nodiscard]] std::string describe_inherited_archive(const std::string& subject, const std::string& archive_directory);
+
 }  // namespace nudge

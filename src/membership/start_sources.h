@@ -23,10 +23,12 @@ struct StartSources {
   SourceRank rank;
   std::string origin_digest;          ///< Of rank.origin_step.
   std::string archive_directory;      ///< As in kArchiveSetting.
+  bool is_archive_named = false;      ///< On the node's command line.
   bool has_matching_archive = false;  ///< The archive has steps of this node's run identity.
   std::string archive_read_error;     ///< If not empty, the archive may have any step.
   std::string founding_error;         ///< If not empty, this node can only take part in a run that has saved steps.
-  NUDGE_FIELDS(rank, origin_digest, archive_directory, has_matching_archive, archive_read_error, founding_error)
+  NUDGE_FIELDS(rank, origin_digest, archive_directory, is_archive_named, has_matching_archive, archive_read_error,
+               founding_error)
 };
 
 /// What has determined a scale, on this node or on the peer from which it was adopted. Later values take precedence.

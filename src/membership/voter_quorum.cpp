@@ -29,7 +29,8 @@ VoterQuorum match_voters(const LogSummary& log, Joiners joiners) {
     if (const auto holder = std::ranges::find_if(joiners, has_intact_log); holder != joiners.end()) {
       voter = create_server((*holder)->member, true);
       quorum.intact_ids.push_back(voter.id);
-      if ((*holder)->is_log_copied) quorum.copied_voters.push_back(voter);
+      if ((*holder)->is_log_copied || (*holder)->is_log_overwritten) quorum.copied_voters.push_back(voter);
+      if ((*holder)->is_log_overwritten) ++quorum.overwritten_count;
     } else {
       (std::ranges::any_of(joiners, is_replacement) ? quorum.lost_voters : quorum.absent_voters).push_back(voter);
     }

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <system_error>
 #include <vector>
@@ -37,6 +38,11 @@ struct FileInfo {
   std::uint64_t size_bytes = 0;
 };
 
+struct FileMetadata {
+  std::uint64_t inode = 0;
+  std::int64_t change_time_ns = 0;
+};
+
 struct FileSystemInfo {
   std::uint64_t id = 0;  ///< Equal on all nodes that use the file system. Zero if unknown.
   bool is_in_memory = false;
@@ -66,6 +72,8 @@ class Disk {
 
   /// Blocking. True if the file is known to be a copy of one that `replace` wrote, as after a restore from a backup.
   [[nodiscard]] virtual bool is_copy(const std::string& /*name*/) { return false; }
+  /// Blocking. The name "." is the directory. Nothing after an error, or if this disk has no metadata.
+  [[nodiscard]] virtual std::optional<FileMetadata> read_metadata(const std::string& /*name*/) { return std::nullopt; }
 
   /// Blocking. Empty if the directory has no path.
   [[nodiscard]] virtual std::string get_canonical_path() { return {}; }

@@ -36,4 +36,10 @@ bool is_copied_file(const std::filesystem::path& path) {
   return marked_time_ns != *time_ns;
 }
 
+std::optional<FileMetadata> read_file_metadata(const std::filesystem::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  return FileMetadata{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+}
+
 }  // namespace nudge

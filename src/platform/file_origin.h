@@ -2,6 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+
+#include "platform/disk.h"
 
 namespace nudge {
 
@@ -10,5 +13,8 @@ void mark_file_as_original(int descriptor);
 
 /// True if the file was never marked, or has the mark of another. False if it is missing or the file system can't tell.
 [[nodiscard]] bool is_copied_file(const std::filesystem::path& path);
+
+/// Nothing after an error.
+[[nodiscard]] std::optional<FileMetadata> read_file_metadata(const std::filesystem::path& path);
 
 }  // namespace nudge

@@ -60,6 +60,9 @@ class ReadOnlyDisk : public Disk {
 
   bool is_copy(const std::string& name) override { return is_copied_file(directory_ / name); }
   std::string get_canonical_path() override { return fs::weakly_canonical(directory_); }
+  std::optional<FileMetadata> read_metadata(const std::string& name) override {
+    return read_file_metadata(directory_ / name);
+  }
 
   void read(const std::string&, std::uint64_t, std::uint64_t, ReadCallback) override { refuse_operation(); }
   void write(const std::string&, std::uint64_t, BufferChain, WriteCallback) override { refuse_operation(); }

@@ -1,0 +1,70 @@
+#include "consensus/directory_stamp.h"
+
+#include "consensus/log_file.h"
+#include "consensus/record_file.h"
+
+namespace nudge {
+
+DirectoryStamp::DirectoryStamp(Disk& disk, std::string name) : disk_(disk), name_(std::move(name)) {
+  const std::optional<FileMetadata> directory = disk.read_metadata(".");
+  if (!directory) return;
+  const RecordFile file = read_record_file(disk, name_);
+  if (file.payloads.empty()) return;
+  const auto stored = decode_payload<Contents>(name_, file.payloads.front());
+  const std::optional<Contents> current = read_current_contents(stored.anchor_index, {});
+  if (directory->inode != stored.directory_inode) {
+    provenance_ = Provenance::kCopied;
+  } else if (!current || current->anchor_change_time_ns != stored.anchor_change_time_ns) {
+    provenance_ = Provenance::kOverwritten;
+  }
+  contents_ = stored;
+}
+
+Provenance DirectoryStamp::get_provenance(const LogPosition& position) const {
+  const bool is_outdated = contents_ && position < contents_->position;
+  return std::max(provenance_, is_outdated ? Provenance::kOverwritten : Provenance::kOriginal);
+}
+
+std::string DirectoryStamp::format_anchor_name(std::uint8_t index) const {
+  return fmt::format("{}-anchor-{}", name_, index);
+}
+
+std::optional<DirectoryStamp::Contents> DirectoryStamp::read_current_contents(std::uint8_t index,
+                                                                              const LogPosition& position) const {
+  const std::optional<FileMetadata> anchor = disk_.read_metadata(format_anchor_name(index));
+  const std::optional<FileMetadata> directory = disk_.read_metadata(".");
+  if (!anchor || !directory) return std::nullopt;
+  return Contents{index, anchor->change_time_ns, directory->inode, position};
+}
+
+void DirectoryStamp::write_stamp(const LogPosition& position, Disk::WriteCallback callback) {
+  if (!disk_.read_metadata(".")) return callback({});
+  const std::uint8_t index = contents_ && contents_->anchor_index == 0 ? 1 : 0;
+  const auto write_contents = [this, index, position, callback = std::move(callback)](std::error_code anchor_error) {
+    if (anchor_error) return callback(anchor_error);
+    const std::optional<Contents> contents = read_current_contents(index, position);
+    if (!contents) return callback(std::make_error_code(std::errc::io_error));
+    disk_.replace(name_, {encode_file_header(), frame_record(encode(*contents))},
+                  [this, index, contents, callback](std::error_code error) {
+                    if (error) return callback(error);
+                    contents_ = contents;
+                    provenance_ = Provenance::kOriginal;
+                    disk_.remove(format_anchor_name(index ^ 1U), callback);
+                  });
+  };
+  disk_.replace(format_anchor_name(index), {encode_file_header(), frame_record(encode(position))}, write_contents);
+}
+
+void DirectoryStamp::remove_stamp() {
+  if (!contents_) return;
+  for (const std::string& name : {format_anchor_name(contents_->anchor_index), name_})
+    disk_.remove(name, [](std::error_code /*error*/) {});
+  contents_.reset();
+}
+
+Provenance read_log_provenance(Disk& disk, const StoredLog& log) {
+  if (disk.is_copy(kControlLogFileName)) return Provenance::kCopied;
+  return DirectoryStamp(disk, kLogStampName).get_provenance(log.state ? log.state->position : LogPosition{});
+}
+
+}  // namespace nudge
