@@ -53,7 +53,8 @@ class HistoryRedundancyTest : public testing::Test, ClusterObserver {
     const Machine& machine = *cluster_.list_running_machines().front();
     // A drain is void unless the requesting node's own state has 3 other members.
     ASSERT_TRUE(wait_until([&] { return member_counts_[machine.get_name()] == member_count; }));
-    SimulatedCluster::find_node(machine)->get_control().request_drain(machine.get_name());
+    ControlPlane& control = SimulatedCluster::find_node(machine)->get_control();
+    control.request_drain(control.get_disk_id());
   }
 
   std::optional<std::uint32_t> get_min_copies() {
