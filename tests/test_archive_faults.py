@@ -1,5 +1,6 @@
 """Archives that are restored, damaged or read-only, and nodes that archive without a quorum."""
 
+import os
 import secrets
 import shutil
 import signal
@@ -37,7 +38,7 @@ def test_absent_steps_are_named_and_written_again(data_directory, archive, tmp_p
     warnings = "\n".join(get_status(*location)["warnings"])
     assert "steps 12, 14, which a resume copies" in warnings and "step 8, which the nodes no longer hold" in warnings
 
-    run_steps(data_directory, 30, *options)
+    assert "no intact copy of the kept step 8." in run_steps(data_directory, 30, *options, expected_code=1)
     for step in (12, 14):
         check_export(step, tmp_path, "--archive", archive)
     assert "step 8." in run_nudge("verify", "--archive", archive, expected_code=1).stderr
@@ -52,20 +53,57 @@ def test_verify_does_not_accept_an_empty_mount_point(data_directory, archive, tm
     assert "steps 4, 8, 9." in result.stderr
 
 
-@pytest.mark.parametrize(("damaged_steps", "first_intact_step"), [([4], 1), ([4, 8], 5)])
-def test_history_survives_corrupt_old_manifests(damaged_steps, first_intact_step, data_directory, archive, tmp_path):
-    # One job may publish manifests out of order, and then a later one holds more of the history.
-    for step_count in (4, 8, 12, 16):
-        run_steps(tmp_path / "first-job", step_count, "--archive", archive, "--keep-every", 4)
+def resume_with_corrupt_manifests(damaged_steps, data_directory, archive):
+    """Returns the first step whose digest has survived."""
     for step in damaged_steps:
         corrupt_byte(get_manifest_path(archive, step), 100)
-    expected_lines = compute_reference(SMALL_WORKLOAD, 3, 30)[first_intact_step - 1:]
     result = run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 30, "--data-dir", data_directory,
-                       "--archive", archive)
+                       "--archive", archive, expected_code=1)
+    assert f"finished at step 30, but the --archive directory {archive} has no intact copy" in result.stderr
+    first_intact_step = int(result.stdout.split()[1])
+    expected_lines = compute_reference(SMALL_WORKLOAD, 3, 30)[first_intact_step - 1:]
     assert result.stdout.splitlines() == expected_lines
     assert ("steps 1 to 4 are lost" in result.stderr) == (first_intact_step > 1)
     result = run_nudge("watch", "--data-dir", data_directory, "--from", first_intact_step)
     assert result.stdout.splitlines() == expected_lines
+    return first_intact_step
+
+
+@pytest.mark.parametrize(("damaged_steps", "first_intact_step"), [([4], 1), ([4, 8], 5)])
+def test_history_survives_corrupt_old_manifests(damaged_steps, first_intact_step, data_directory, archive, tmp_path):
+    for step_count in (4, 8, 12, 16):
+        run_steps(tmp_path / "first-job", step_count, "--archive", archive, "--keep-every", 4)
+    assert resume_with_corrupt_manifests(damaged_steps, data_directory, archive) == first_intact_step
+
+
+@pytest.mark.parametrize(("damaged_steps", "first_intact_steps"), [([4], {1}), ([4, 8], {1, 5})])
+def test_history_of_one_job_survives_corrupt_old_manifests(damaged_steps, first_intact_steps, data_directory, archive,
+                                                           tmp_path):
+    # One job may publish manifests out of order, and then a later one holds more of the history.
+    run_steps(tmp_path / "first-job", 16, "--archive", archive, "--keep-every", 4)
+    assert resume_with_corrupt_manifests(damaged_steps, data_directory, archive) in first_intact_steps
+
+
+@pytest.mark.parametrize(("step", "damage"), [(10, "truncated"), (10, "corrupt"), (10, "deleted"), (4, "truncated")])
+def test_finished_run_fails_on_damaged_archived_step(step, damage, data_directory, archive, tmp_path):
+    options = ["--archive", archive, "--keep-every", 4, "--keep-last", 1]
+    run_steps(tmp_path / "first-job", 10, *options)
+    for path in archive.glob(f"step-{step:010}/*.segment"):
+        if damage == "corrupt":
+            corrupt_byte(path, path.stat().st_size // 2)
+        else:
+            path.unlink() if damage == "deleted" else os.truncate(path, 100)
+    assert f"no intact copy of the kept step {step}." in run_steps(data_directory, 10, *options, expected_code=1)
+
+
+def test_status_names_truncated_part_of_released_step(start_cluster, data_directory, archive):
+    run_steps(data_directory, 10, "--archive", archive, "--keep-every", 4, "--keep-last", 1)
+    for path in archive.glob("step-0000000004/*.segment"):
+        os.truncate(path, 100)
+    assert "lacks the kept step 4," in "\n".join(get_status("--archive", archive)["warnings"])
+    cluster = start_cluster(3, "--keep-every", 1000)
+    wait_until(lambda: cluster.get_status()["committed_step"] > 10, "the run has resumed")
+    wait_until(lambda: "lacks the kept step 4," in "\n".join(cluster.get_status()["warnings"]), "step 4 is named", 60)
 
 
 @pytest.mark.parametrize("node_count", [3, 4])

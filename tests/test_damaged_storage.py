@@ -82,9 +82,9 @@ def test_nodes_behind_archive_do_not_resume(processes: ProcessGroup, data_direct
 def test_finished_run_fills_a_lost_archive_again(data_directory: Path, archive: Path, tmp_path: Path) -> None:
     shutil.rmtree(archive)
     options = ["--archive", archive, "--keep-every", 4]
-    run_steps(data_directory, 12, *options)
+    assert "no intact copy of the kept steps 4, 8." in run_steps(data_directory, 12, *options, expected_code=1)
     check_export(12, tmp_path, "--archive", archive)
-    run_steps(data_directory, 13, *options)
+    assert "no intact copy of the kept steps 4, 8." in run_steps(data_directory, 13, *options, expected_code=1)
     check_export(13, tmp_path, "--archive", archive)
 
 
@@ -164,7 +164,7 @@ def test_hard_linked_snapshot_survives_a_resume_of_the_original(data_directory: 
 
 def test_short_resume_warns_of_a_deleted_archive(archive: Path, data_directory: Path) -> None:
     shutil.rmtree(archive)
-    assert "lacks the kept steps 4, 8" in run_steps(data_directory, 16)
+    assert "lacks the kept steps 4, 8" in run_steps(data_directory, 16, expected_code=1)
 
 
 def test_copied_directory_is_refused_until_it_has_its_own_id(data_directory: Path) -> None:

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <limits>
+
 #include "cli/offline_archiver.h"
 #include "client/stored_cluster.h"
 #include "platform/blocking_call.h"
@@ -62,6 +64,25 @@ std::optional<std::string> complete_archive(const std::filesystem::path& archive
   } catch (const Error& error) {
     return describe_incomplete_archive(archive_directory, error);
   }
+}
+
+void check_archive_is_complete(const std::filesystem::path& archive_directory,
+                               const std::filesystem::path& data_directory) {
+  if (archive_directory.empty()) return;
+  StoredCluster stored({data_directory, archive_directory});
+  std::set<Step> steps = stored.list_unarchived_steps(std::numeric_limits<std::size_t>::max());
+  const Step last_step = stored.get_run().committed_step;
+  const RetentionState retention = parse_retention_state(stored.get_run().variables);
+  // The nodes have just read the last step back, unless it was released before.
+  if (last_step > retention.origin_step && last_step <= retention.archived && !steps.contains(last_step)) {
+    const std::optional<StepVerification> result = stored.verify_in_archive(stored.read_commit(last_step));
+    if (!result || result->min_copies == 0) steps.insert(last_step);
+  }
+  if (steps.empty()) return;
+  throw_error(
+      "the run has finished at step {}, but the --archive directory {} has no intact copy of the kept {}. Mount the "
+      "right directory, restore the files from a backup, or `prune` steps that are not needed",
+      last_step, archive_directory.string(), StepSet(steps).format_steps());
 }
 
 void contribute_to_archive(const std::filesystem::path& archive_directory,

@@ -21,6 +21,10 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 [[nodiscard]] std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
                                                           const std::filesystem::path& data_directory);
 
+/// For a `run` that has finished. Throws Error if the archive lacks a kept step, or if the last step is corrupt there.
+void check_archive_is_complete(const std::filesystem::path& archive_directory,
+                               const std::filesystem::path& data_directory);
+
 /// For a `node` that exits before its cluster has completed the archive. Prints the outcome.
 void contribute_to_archive(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory);
 

@@ -18,6 +18,9 @@
 namespace nudge {
 namespace {
 
+/// Bounds the load of a status on the file server.
+constexpr std::size_t kMaxStatusPartCount = 64;
+
 OfflineReader& open_reader(std::optional<OfflineReader>& reader, const std::vector<Disk*>& disks) {
   return reader ? *reader : reader.emplace(disks);
 }
@@ -279,21 +282,34 @@ std::vector<AbsentStep> StoredCluster::list_absent_steps() const {
   return absent_steps;
 }
 
+std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count) const {
+  std::set<Step> steps;
+  for (const AbsentStep& absent : list_absent_steps()) steps.insert(absent.step);
+  const RetentionState retention = parse_retention_state(get_run().variables);
+  for (const Step step : archived_steps_) {
+    if (retention.is_pruned(step)) continue;
+    try {
+      const std::vector<ArchivePart> parts = read_manifest(*archive_, step).parts;
+      const bool is_complete = std::ranges::all_of(
+          std::span(parts).first(std::min(parts.size(), max_part_count)), [this](const ArchivePart& part) {
+            std::error_code error;
+            return file_size(archive_directory_ / part.file_name, error) >= part.get_size_bytes() && !error;
+          });
+      if (!is_complete) steps.insert(step);
+    } catch (const Error&) {
+      steps.insert(step);
+    }
+  }
+  return steps;
+}
+
 std::vector<std::string> StoredCluster::list_archive_warnings() const {
   // An unmounted archive is an empty directory.
   const auto is_empty = [](const std::filesystem::path& directory) { return std::filesystem::is_empty(directory); };
   if (!has_archive() && std::ranges::none_of(directories_, is_empty)) {
     return nudge::list_archive_warnings(logged_archive_state_);
   }
-  std::set<Step> steps;
-  for (const AbsentStep& absent : list_absent_steps()) steps.insert(absent.step);
-  const RetentionState retention = parse_retention_state(get_run().variables);
-  for (const Step step : archived_steps_) {
-    std::error_code error;
-    const bool lacks_parts =
-        std::filesystem::is_empty(archive_directory_ / format_step_directory_name(step), error) || error;
-    if (lacks_parts && !retention.is_pruned(step)) steps.insert(step);
-  }
+  const std::set<Step> steps = list_unarchived_steps(kMaxStatusPartCount);
   ArchiveState state;
   StepSet steps_on_nodes;
   for (const Step step : steps) (is_saved_on_nodes(step) ? steps_on_nodes : state.lost_steps).append_step(step);

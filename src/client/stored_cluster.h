@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "consensus/stored_run.h"
@@ -69,7 +70,10 @@ class StoredCluster {
   [[nodiscard]] bool has_archive() const;
   /// The kept steps that have no manifest in the archive, in ascending order.
   [[nodiscard]] std::vector<AbsentStep> list_absent_steps() const;
-  /// Names the absent steps, and those whose parts were deleted. Reads no part.
+  /// The absent steps, and those whose manifest is corrupt, or of whose first `max_part_count` parts one is missing or
+  /// truncated. Reads no part.
+  [[nodiscard]] std::set<Step> list_unarchived_steps(std::size_t max_part_count) const;
+  /// Names the unarchived steps.
   [[nodiscard]] std::vector<std::string> list_archive_warnings() const;
   [[nodiscard]] std::vector<std::string> list_corrupt_control_files() const;
 

@@ -136,6 +136,8 @@ Buffer SequentialReader::read_range(const std::filesystem::path& path, std::uint
   path_ = path;
   begin_offset_ = offset;
   end_offset_ = offset + size_bytes;
+  if (size_bytes == 0 && std::cmp_less(check_system_call(::lseek(file_.get_descriptor(), 0, SEEK_END)), offset))
+    throw std::system_error(std::make_error_code(std::errc::invalid_seek));
   return read_open_file(file_, offset, size_bytes);
 }
 

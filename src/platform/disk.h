@@ -78,7 +78,8 @@ class Disk {
   /// Blocking. Empty if the directory has no path.
   [[nodiscard]] virtual std::string get_canonical_path() { return {}; }
 
-  /// Returns fewer bytes at the end of the file.
+  /// Returns fewer bytes at the end of the file. In the archive, a `size` of zero checks the size of the file without
+  /// reading it, and fails with std::errc::invalid_seek if that is below `offset`.
   virtual void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) = 0;
   /// Creates the file if needed. On success the bytes and the directory entry are synced. Queued writes share a sync.
   virtual void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) = 0;

@@ -22,7 +22,10 @@ class SimulatedArchiveMount final : public Disk {
     return select_disk().read_blocking(name, offset, size);
   }
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override {
-    select_disk().read(name, offset, size, std::move(callback));
+    if (size > 0 || offset == 0) return select_disk().read(name, offset, size, std::move(callback));
+    select_disk().read(name, offset - 1, 1, [callback](std::error_code error, const Buffer& bytes) {
+      callback(!error && bytes.empty() ? std::make_error_code(std::errc::invalid_seek) : error, {});
+    });
   }
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override {
     if (!reject_if_read_only(callback)) select_disk().write(name, offset, std::move(data), std::move(callback));

@@ -87,8 +87,9 @@ void ArchiveSteps::find_missing_parts(const std::vector<ArchivePart>& parts, Dep
     const std::uint64_t size_bytes = depth == Depth::kSample || end_offset == 0 ? 0 : 1;
     const auto on_read = [=, name = part.file_name, writer = part.segment.writer](std::error_code error,
                                                                                   const Buffer& bytes) {
-      if (error || bytes.size() != size_bytes) {
-        (*errors)[writer] = fmt::format("cannot read {}: {}", name, error ? error.message() : "it is truncated");
+      const bool is_truncated = error ? error == std::errc::invalid_seek : bytes.size() != size_bytes;
+      if (error || is_truncated) {
+        (*errors)[writer] = fmt::format("cannot read {}: {}", name, is_truncated ? "it is truncated" : error.message());
       }
       join();
     };

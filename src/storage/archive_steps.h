@@ -9,7 +9,7 @@ namespace nudge {
 class ArchiveSteps {
  public:
   enum class Depth : std::uint8_t {
-    kSample,    ///< The manifest is intact, and a few random parts exist. Reads no part, so it recalls none from tape.
+    kSample,    ///< The manifest is intact, and a few random parts have their size. Recalls no part from tape.
     kSizes,     ///< The manifest is intact and has the committed digest, and every part has its full size.
     kContents,  ///< Also, every byte of every part is intact.
   };
