@@ -57,6 +57,9 @@ target_link_libraries(enum_application PRIVATE nudge)
 add_executable(client_reader tests/client_reader.cpp)
 target_link_libraries(client_reader PRIVATE nudge::nudge)
 
+add_executable(repeated_reader tests/repeated_reader.cpp)
+target_link_libraries(repeated_reader PRIVATE nudge::nudge)
+
 add_executable(localized_application tests/localized_application.cpp)
 target_link_libraries(localized_application PRIVATE nudge)
 

@@ -5,8 +5,10 @@ import functools
 import json
 import os
 import re
+import shutil
 import subprocess
 import tempfile
+import weakref
 from collections.abc import Generator, Iterator, Sequence
 from dataclasses import dataclass
 from typing import IO, Any
@@ -47,11 +49,16 @@ class Client:
         """
         self._program = os.fspath(program)
         self._workload_arguments = [] if workload is None else ["--workload", os.path.abspath(workload)]
+        self._environment = {"NUDGE_PRINT_EXIT_CODE": "1"}
         if directory is not None and not addresses and secret_file is None:
             self._cluster_arguments = ["--data-dir", os.path.abspath(directory)]
         elif directory is None and addresses and secret_file is not None:
             address_list = addresses if isinstance(addresses, str) else ",".join(addresses)
             self._cluster_arguments = [f"--connect={address_list}", "--secret-file", os.path.abspath(secret_file)]
+            # Each subcommand leaves the members and the run that it has met to the next.
+            cache_directory = tempfile.mkdtemp(prefix="nudge-client-")
+            weakref.finalize(self, _remove_cache_directory, cache_directory, os.getpid())
+            self._environment["NUDGE_CLIENT_CACHE"] = os.path.join(cache_directory, "cache.json")
         else:
             raise ValueError("pass either directory, or both addresses and secret_file")
 
@@ -133,7 +140,7 @@ class Client:
             try:
                 process = subprocess.Popen([self._program, name, *self._cluster_arguments, *arguments],
                                            stdin=input_reader, stdout=subprocess.PIPE, stderr=error_file,
-                                           env={**os.environ, "NUDGE_PRINT_EXIT_CODE": "1"})
+                                           env={**os.environ, **self._environment})
             except OSError as error:
                 raise NudgeError(f"cannot start {self._program}: {error.strerror}; pass its path as program") from error
             with process:
@@ -148,6 +155,12 @@ class Client:
                     process.kill()
                     raise
                 _check_exit_code(name, process, error_file)
+
+
+def _remove_cache_directory(directory: str, owner_pid: int) -> None:
+    """A forked child leaves the directory to its parent."""
+    if os.getpid() == owner_pid:
+        shutil.rmtree(directory, ignore_errors=True)
 
 
 def _format_repeated_option(name: str, values: Sequence[str]) -> list[str]:

@@ -125,6 +125,7 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
   ClientConnection connection(secret);
   for (int attempt = 1; !inherit_options(connection, choose_peers(), is_founding, options); ++attempt) {
     if (is_listed) break;
+    connection.throw_if_refused(JoinList::get_conclusive_refusal_count(peers.size()));
     if (signal_latch.poll_signal()) return false;
     if (attempt % 100 == 10) {
       fmt::print(stderr, "waiting for a node of --join to answer ({})\n", connection.get_last_failure());
@@ -206,6 +207,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   options.control.join_addresses = config.join_addresses;
   options.control.is_draining = config.is_draining;
   options.control.is_new_run = config.is_new_run;
+  options.control.has_been_member = state.first_epoch != Epoch{} || state.is_reexecuted;
   Node node(platform, *workload.application, options);
   Telemetry telemetry(platform, node);
   telemetry.set_timeline(timeline);
@@ -241,12 +243,8 @@ void check_original_is_not_running(const NodeConfig& config, const std::string& 
   if (addresses.empty() || is_directory_in_use(config.data_directory)) return;
   const std::optional<DiskLabel> label = read_disk_label(*open_directory_read_only(config.data_directory));
   if (!label) return;
-  std::optional<StatusReply> reply;
-  try {
-    reply = ClientConnection(secret).call(addresses.front(), StatusRequest{}, kQueryTimeout);
-  } catch (const Error&) {
-    return;  // A node that refuses the handshake belongs to another cluster.
-  }
+  const std::optional<StatusReply> reply =
+      ClientConnection(secret).call(addresses.front(), StatusRequest{}, kQueryTimeout);
   if (!reply || reply->disk_id != label->id) return;
   throw_error(
       "{} is a copy of the data directory of the node that runs at {}. Stop that node to move it, or delete {} in the "

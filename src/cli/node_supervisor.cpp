@@ -98,9 +98,13 @@ void NodeSupervisor::complete_invocation(const std::function<void()>& callback) 
   });
 }
 
+std::optional<TimePoint> NodeSupervisor::find_exit_deadline() const {
+  if (config_.process.wall_time_s <= 0) return std::nullopt;
+  return state_.start_time + from_seconds(config_.process.wall_time_s) - kArchiveExitMargin;
+}
+
 TimePoint NodeSupervisor::compute_archive_deadline() const {
-  const double wall_time_s = config_.process.wall_time_s;
-  if (wall_time_s > 0) return state_.start_time + from_seconds(wall_time_s) - kArchiveExitMargin;
+  if (const std::optional<TimePoint> deadline = find_exit_deadline()) return *deadline;
   // A stop or a batch job has an unknown time limit, which the scheduler enforces, and may lose the nodes' disks.
   const bool is_stopped = get_exit_code(end_status_.value(), final_step_.value()) == ExitCode::kResumable;
   return std::chrono::steady_clock::now() + (is_stopped || is_slurm_task() ? kMaxWallTimeMargin : Duration::zero());
@@ -109,7 +113,7 @@ TimePoint NodeSupervisor::compute_archive_deadline() const {
 void NodeSupervisor::exit_process(ExitCause cause) {
   switch (cause) {
     case ExitCause::kCompleted:
-      return service_.wait_for_clients([this] { exit_with_outcome(end_status_.value()); });
+      return service_.wait_for_clients(find_exit_deadline(), [this] { exit_with_outcome(end_status_.value()); });
     case ExitCause::kStoppedWhilePaused:
       return host_.get_process().exit(ExitCode::kResumable,
                                       fmt::format("{}, while the run was {}", state_.stop_reason.value_or(""),

@@ -28,6 +28,8 @@ class NodeSupervisor final : public NodeObserver {
  private:
   void request_stop(const std::string& reason);
   void complete_invocation(const std::function<void()>& callback);
+  /// Nothing without --wall-time.
+  [[nodiscard]] std::optional<TimePoint> find_exit_deadline() const;
   [[nodiscard]] TimePoint compute_archive_deadline() const;
   void write_report();
   void write_timeline() const;

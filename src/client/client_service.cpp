@@ -14,6 +14,10 @@ constexpr Duration kSessionTimeout = std::chrono::seconds(10);
 /// A run without a commit for this long is described as stuck.
 constexpr Duration kStuckTime = std::chrono::seconds(5);
 constexpr std::size_t kMaxDrainedIdCount = 1024;
+/// Followed by the id of a node that has had a reader.
+constexpr std::string_view kReaderNodePrefix = "client/reader_node/";
+
+std::string format_reader_node_variable(NodeId id) { return fmt::format("{}{:x}", kReaderNodePrefix, id); }
 
 /// Empty if `request` is well-formed.
 std::string find_command_error(const CommandRequest& request) {
@@ -59,13 +63,7 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
       stored_run_(read_stored_run(platform.disk)),
       position_writer_(platform, node.get_control()),
       answer_timer_(clock_, [this] { answer_held_requests(); }),
-      expiry_timer_(clock_, [this] {
-        std::erase_if(sessions_, [&](const auto& entry) {
-          return !entry.second.held_request && clock_.get_time() - entry.second.request_time > kSessionTimeout;
-        });
-        if (sessions_.empty()) return notify_if_clients_finished();
-        expiry_timer_.start(kSessionTimeout / 4);
-      }) {
+      expiry_timer_(clock_, [this] { expire_sessions(); }) {
   Messenger& messenger = node.get_messenger();
   subscribe_request<StatusRequest>(node, [this](NodeId client, const StatusRequest& request) {
     send_tagged_reply(node_, client, build_status(request));
@@ -82,6 +80,13 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
   subscribe_request<TraceRequest>(node, [this](NodeId client, const TraceRequest& request) {
     send_tagged_reply(node_, client, execute_trace_request(request));
   });
+  messenger.subscribe<SessionRenewal>(
+      [this](NodeId source, SessionRenewal renewal) { receive_renewal(source, renewal); });
+  messenger.subscribe<SessionQuery>([this, &messenger](NodeId member, SessionQuery) {
+    if (!has_readers()) return messenger.send(member, SessionEnd{});
+    waiting_members_.insert(member);
+    messenger.send(member, SessionRenewal{});
+  });
   messenger.subscribe<SessionEnd>([this](NodeId client, SessionEnd) { close_session(client); });
   messenger.add_link_failure_handler(
       [this](NodeId peer, const Address&, LinkFailure, const std::string&) { close_session(peer); });
@@ -89,8 +94,17 @@ ClientService::ClientService(const Platform& platform, Node& node, Telemetry& te
   node.add_observer(*this);
 }
 
-void ClientService::wait_for_clients(std::function<void()> callback) {
+void ClientService::wait_for_clients(std::optional<TimePoint> deadline, std::function<void()> callback) {
   on_clients_finished_ = std::move(callback);
+  if (deadline) exit_deadline_ = std::max(*deadline, clock_.get_time() + kSessionTimeout);
+  Messenger& messenger = node_.get_messenger();
+  for (Rank rank = 0; view_ && rank < view_->get_size(); ++rank) {
+    const NodeId id = view_->get_id(rank);
+    if (id == messenger.get_self() || !node_.get_control().get_variables().contains(format_reader_node_variable(id)))
+      continue;
+    renew_session(id).is_member = true;
+    messenger.send(id, SessionQuery{});
+  }
   notify_if_clients_finished();
 }
 
@@ -201,11 +215,49 @@ TraceReply ClientService::execute_trace_request(const TraceRequest& request) {
 
 ClientService::Session& ClientService::renew_session(NodeId client) {
   expiry_timer_.start_unless_pending(kSessionTimeout / 4);
-  return sessions_[client] = {clock_.get_time()};
+  Session& session = sessions_[client];
+  session.request_time = clock_.get_time();
+  return session;
+}
+
+void ClientService::receive_renewal(NodeId source, const SessionRenewal& renewal) {
+  if (!renewal.is_from_reader && !sessions_.contains(source)) return;
+  renew_session(source).is_reader = renewal.is_from_reader;
+  if (renewal.is_from_reader) announce_readers();
+}
+
+void ClientService::announce_readers() {
+  if (!view_ || std::exchange(has_announced_readers_, true)) return;
+  ControlPlane& control = node_.get_control();
+  std::set<std::string> former_keys;
+  for (const auto& [key, value] : control.get_variables()) {
+    if (key.starts_with(kReaderNodePrefix)) former_keys.insert(key);
+  }
+  for (const Member& member : view_->get_members()) former_keys.erase(format_reader_node_variable(member.id));
+  for (const std::string& key : former_keys) control.set_variable(key, "");
+  control.set_variable(format_reader_node_variable(node_.get_messenger().get_self()), "true");
+}
+
+bool ClientService::has_readers() const {
+  return std::ranges::any_of(sessions_, [](const auto& entry) { return entry.second.is_reader; });
+}
+
+void ClientService::expire_sessions() {
+  const TimePoint now = clock_.get_time();
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return (exit_deadline_ && now >= *exit_deadline_) ||
+           (!entry.second.held_request && now - entry.second.request_time > kSessionTimeout);
+  });
+  for (const auto& [id, session] : sessions_) {
+    if (session.is_member) node_.get_messenger().send(id, SessionQuery{});
+  }
+  if (!sessions_.empty()) expiry_timer_.start(kSessionTimeout / 4);
+  notify_if_clients_finished();
 }
 
 void ClientService::receive_commits_request(NodeId client, const CommitsRequest& request) {
   Session& session = renew_session(client);
+  session.held_request.reset();
   if (request.first_step <= node_.get_control().get_status().committed_step || telemetry_.is_final()) {
     return answer_commits_request(client, request);
   }
@@ -241,6 +293,9 @@ void ClientService::close_session(NodeId client) {
 }
 
 void ClientService::notify_if_clients_finished() {
+  if (!has_readers()) {
+    for (const NodeId member : std::exchange(waiting_members_, {})) node_.get_messenger().send(member, SessionEnd{});
+  }
   if (sessions_.empty() && on_clients_finished_)
     position_writer_.flush_positions(std::exchange(on_clients_finished_, nullptr));
 }

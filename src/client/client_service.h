@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "client/protocol.h"
 #include "consensus/stored_run.h"
@@ -21,9 +22,10 @@ class ClientService final : public NodeObserver {
   ClientService(const Platform& platform, Node& node, Telemetry& telemetry, RunIdentity identity,
                 Buffer shared_options);
 
-  /// After the run has ended: calls back once every client that follows the commits through this node has ended
-  /// its session or has been silent for a timeout, and the archive has the positions of the consumers.
-  void wait_for_clients(std::function<void()> callback);
+  /// After the run has ended: calls back once every client that follows the commits through this node, and every
+  /// reader of another member, has ended its session or has been silent for a timeout, and the archive has the
+  /// positions of the consumers. Waits for clients until `deadline` at most, but at least for that timeout.
+  void wait_for_clients(std::optional<TimePoint> deadline, std::function<void()> callback);
 
   /// `callback` gets the reason when a client stops a run whose log is unavailable.
   void set_stop_callback(std::function<void(const std::string&)> callback) { on_stop_ = std::move(callback); }
@@ -39,6 +41,8 @@ class ClientService final : public NodeObserver {
   struct Session {
     TimePoint request_time;
     std::optional<CommitsRequest> held_request;
+    bool is_reader = false;  ///< The client may read records from any member.
+    bool is_member = false;  ///< Stands for the readers of another member.
   };
 
   [[nodiscard]] StatusReply build_status(const StatusRequest& request);
@@ -47,6 +51,11 @@ class ClientService final : public NodeObserver {
   [[nodiscard]] CommandReply execute_command(const CommandRequest& request);
   [[nodiscard]] TraceReply execute_trace_request(const TraceRequest& request);
   Session& renew_session(NodeId client);
+  void receive_renewal(NodeId source, const SessionRenewal& renewal);
+  /// Tells the other members, through the log, to query this node before they exit.
+  void announce_readers();
+  [[nodiscard]] bool has_readers() const;
+  void expire_sessions();
   void receive_commits_request(NodeId client, const CommitsRequest& request);
   void answer_commits_request(NodeId client, const CommitsRequest& request);
   void answer_held_requests();
@@ -65,6 +74,9 @@ class ClientService final : public NodeObserver {
   std::vector<NodeId> drained_ids_;
   TimePoint progress_time_;  ///< Of the latest commit or view.
   std::map<NodeId, Session> sessions_;
+  std::set<NodeId> waiting_members_;  ///< Have sent a SessionQuery, and await the SessionEnd.
+  bool has_announced_readers_ = false;
+  std::optional<TimePoint> exit_deadline_;
   std::uint64_t trace_session_id_ = 0;
   Timer answer_timer_;
   Timer expiry_timer_;

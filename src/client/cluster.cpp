@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "client/client_cache.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
 #include "transport/listener.h"
@@ -25,6 +26,7 @@ constexpr std::size_t kQueryWidth = 8;
 constexpr std::size_t kMaxQueryWidth = 256;
 /// The wait for the copy count, which nodes determine anew after each membership change.
 constexpr Duration kCopyCountTimeout = 3s;
+constexpr Duration kSessionRenewalInterval = 500ms;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -57,6 +59,10 @@ Cluster::Cluster(ClusterLocation location)
   }
   for (const Address& address : location_.addresses) static_cast<void>(split_address(address));
   refresh_addresses();
+  if (location_.addresses.empty()) return;
+  const ClientCache cache = read_client_cache();
+  pin_.set_tag(cache.run);
+  for (const Address& address : cache.addresses) addresses_.add_address(address);
 }
 
 Cluster::~Cluster() { end_session(); }
@@ -90,11 +96,19 @@ void Cluster::refresh_addresses() {
 void Cluster::end_session() {
   if (session_address_) connection_->end_session(*session_address_);
   session_address_.reset();
+  next_renewal_time_ = {};
+}
+
+void Cluster::renew_session() {
+  if (!session_address_ || get_time() < next_renewal_time_) return;
+  next_renewal_time_ = get_time() + kSessionRenewalInterval;
+  connection_->renew_session(*session_address_);
 }
 
 void Cluster::switch_node() {
+  if (!addresses_.empty() && session_address_.value_or(addresses_.front()) == addresses_.front())
+    addresses_.rotate_addresses(1);
   end_session();
-  addresses_.rotate_addresses(1);
 }
 
 void Cluster::skip_silent_nodes() {
@@ -146,9 +160,14 @@ std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) 
   for (int round = 0; (round < 2 || get_time() < deadline) && !is_stopped(); ++round) {
     for (std::size_t first = 0; first < addresses_.size();) {
       const std::vector<Address> group = addresses_.select_range(first, std::clamp(first, kQueryWidth, kMaxQueryWidth));
-      if (auto reply = query_group(group, request, timeout)) return reply;
+      if (auto reply = query_group(group, request, timeout)) {
+        refresh_members(Address(addresses_.front()), reply->epoch);
+        return reply;
+      }
       first += group.size();
     }
+    // Another process may have taken the address of a dead node, and the live ones may just be slow.
+    if (connection_) connection_->throw_if_refused(round == 0 ? addresses_.size() : 1);
     std::this_thread::sleep_for(20ms);
     timeout = kContactTimeout;
   }
@@ -158,7 +177,14 @@ std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) 
 void Cluster::add_member_addresses(const StatusReply& reply) {
   if (reply.members.empty() || reply.members.size() < reply.member_count) return;
   addresses_.add_members(reply.members);
-  member_epoch_ = reply.epoch;
+  if (std::exchange(member_epoch_, reply.epoch) != reply.epoch && !location_.addresses.empty())
+    write_client_cache({pin_.get_tag(), addresses_.get_addresses()});
+}
+
+void Cluster::refresh_members(const Address& address, Epoch epoch) {
+  if (epoch == Epoch{} || epoch == member_epoch_) return;
+  const auto status = connection_->call(address, StatusRequest{.max_member_count = kAllMembers}, kQueryTimeout);
+  if (status) add_member_addresses(*status);
 }
 
 bool Cluster::update_to_newest_status(StatusReply& reply) {
@@ -254,8 +280,8 @@ Variables Cluster::get_variables() {
 
 PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {
   if (addresses_.empty()) return poll_without_nodes(next_step, consume_commit);
-  if (session_address_ != addresses_.front()) end_session();
-  const Address address = addresses_.front();
+  // After the end of the run, the other nodes wait only as long as this session lasts.
+  const Address address = session_address_.value_or(addresses_.front());
   auto reply =
       connection_->call(address, CommitsRequest{.first_step = next_step, .needs_totals = needs_totals}, kPollTimeout);
   if (!reply) {
@@ -267,10 +293,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   failure_count_ = 0;
   has_had_contact_ = true;
   session_address_ = address;
-  if (reply->epoch != Epoch{} && reply->epoch != member_epoch_) {
-    const auto status = connection_->call(address, StatusRequest{.max_member_count = kAllMembers}, kQueryTimeout);
-    if (status) add_member_addresses(*status);
-  }
+  refresh_members(address, reply->epoch);
 
   PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};
   for (const CommitRecord& commit : reply->commits) {
@@ -307,6 +330,7 @@ PollResult Cluster::poll_directories(Step& next_step, const CommitConsumer& cons
 
 PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit) {
   failure_count_ = 0;
+  if (connection_) connection_->throw_if_refused(1);
   if (is_stopped()) {
     const PollResult result = poll_directories(next_step, consume_commit, Step{});
     // A cluster that vanished while it was being watched may be restarted.
@@ -319,7 +343,10 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
 std::optional<CommandReply> Cluster::send_command(const CommandRequest& command) {
   if (addresses_.empty()) return std::nullopt;
   std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
-  if (command.kind == CommandKind::kStop) session_address_ = addresses_.front();
+  if (reply && command.kind == CommandKind::kStop && session_address_ != addresses_.front()) {
+    end_session();
+    session_address_ = addresses_.front();
+  }
   if (reply && !reply->error.empty()) throw Error(reply->error);
   if (!reply) addresses_.rotate_addresses(1);
   return reply;

@@ -52,6 +52,8 @@ class Cluster {
   [[nodiscard]] std::vector<SavedStep> list_saved_steps();
   void read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record,
                  const RecordSelection& selection = {});
+  /// Reports progress in reading steps. After the end of the run, all nodes wait for a client that does so.
+  void renew_session();
   /// Lets the node in use exit, which otherwise waits for this client after the end of the run.
   void end_session();
   /// The status shows whether it took effect. Without a reply, it may have, and the next call uses another node.
@@ -83,6 +85,8 @@ class Cluster {
   [[nodiscard]] bool are_directories_current();
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
+  /// Asks the node at `address` for its members, unless those of its `epoch` are known.
+  void refresh_members(const Address& address, Epoch epoch);
   /// Makes the node with the most current reply the one in use.
   [[nodiscard]] std::optional<StatusReply> query_group(const std::vector<Address>& group, const StatusRequest& request,
                                                        Duration timeout);
@@ -112,6 +116,7 @@ class Cluster {
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
   AddressList addresses_;
   std::optional<Address> session_address_;
+  TimePoint next_renewal_time_;
   std::size_t failure_count_ = 0;  ///< The nodes that have not answered since the last successful poll.
   bool has_had_contact_ = false;
   bool is_in_use_ = false;

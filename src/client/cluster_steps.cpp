@@ -151,6 +151,7 @@ void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>
             throw ConsumerFailure();
           }
           last_patch = record.patch;
+          renew_session();
         },
         selection);
   } catch (const ConsumerFailure& failure) {

@@ -13,6 +13,7 @@ void ClientConnection::subscribe_reply() {
     if (call == pending_calls_.end()) return;
     addresses_by_node_[source] = call->second.address;
     call->second.reply = std::move(reply);
+    has_received_reply_ = true;
     call_finished_.notify_one();
   });
 }
@@ -63,6 +64,18 @@ std::string ClientConnection::get_last_failure() {
   return last_failure_;
 }
 
+void ClientConnection::throw_if_refused(std::size_t min_count) {
+  const std::scoped_lock lock(mutex_);
+  if (has_received_reply_ || refusals_.empty() || refusals_.size() < min_count) return;
+  const auto& [address, detail] = *refusals_.begin();
+  throw_error("the connection was refused by {}: {}. Check that --secret-file holds the cluster's secret", address,
+              detail);
+}
+
+void ClientConnection::renew_session(const Address& address) {
+  host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionRenewal{true}); });
+}
+
 void ClientConnection::end_session(const Address& address) {
   host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionEnd{}); });
 }
@@ -94,12 +107,11 @@ void ClientConnection::record_link_failure(NodeId peer, Address address, LinkFai
                                            const std::string& detail) {
   const std::scoped_lock lock(mutex_);
   if (auto known = addresses_by_node_.extract(peer)) address = known.mapped();
-  bool is_refused = false;
   for (auto& [request_id, call] : pending_calls_) {
-    is_refused |= call.failure == LinkFailure::kRefused;
     if (call.address == address && !call.reply.has_value()) call.failure = failure;
   }
-  if (!is_refused) last_failure_ = fmt::format("{}: {}", address, detail);
+  last_failure_ = fmt::format("{}: {}", address, detail);
+  if (failure == LinkFailure::kRefused) refusals_[address] = detail;
   call_finished_.notify_one();
 }
 
@@ -115,25 +127,36 @@ std::vector<std::any> ClientConnection::exchange_messages(const std::vector<Addr
     for (std::size_t index = 0; index < addresses.size(); ++index) send(addresses[index], first_id + index);
   });
   lock.lock();
-  call_finished_.wait_for(lock, timeout, [&] {
+  const auto is_finished = [&] {
     bool is_waiting = false;
     for (const auto& [request_id, call] : pending_calls_) {
       if (call.reply.has_value() && is_sufficient(call.reply)) return true;
       is_waiting |= !call.reply.has_value() && !call.failure;
     }
     return !is_waiting;
-  });
+  };
+  for (TimePoint progress_time = std::chrono::steady_clock::now();
+       !call_finished_.wait_until(lock, progress_time + timeout, is_finished);) {
+    lock.unlock();
+    const TimePoint receive_time = find_last_receive_time();
+    lock.lock();
+    if (receive_time <= progress_time) break;
+    progress_time = receive_time;
+  }
 
   std::vector<std::any> replies;
-  bool is_refused = false;
-  for (auto& [request_id, call] : std::exchange(pending_calls_, {})) {
-    is_refused |= call.failure == LinkFailure::kRefused;
-    replies.push_back(std::move(call.reply));
-  }
-  if (is_refused && std::ranges::none_of(replies, &std::any::has_value)) {
-    throw_error("the connection was refused by {}. Check that --secret-file holds the cluster's secret", last_failure_);
-  }
+  for (auto& [request_id, call] : std::exchange(pending_calls_, {})) replies.push_back(std::move(call.reply));
   return replies;
+}
+
+TimePoint ClientConnection::find_last_receive_time() {
+  const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
+  const std::scoped_lock lock(mutex_);
+  TimePoint time;
+  for (const auto& [request_id, call] : pending_calls_) {
+    if (!call.reply.has_value() && !call.failure) time = std::max(time, messenger_.get_receive_time(call.address));
+  }
+  return time;
 }
 
 }  // namespace nudge

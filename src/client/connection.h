@@ -25,8 +25,8 @@ class ClientConnection {
   explicit ClientConnection(const std::string& secret, RunPin* pin = nullptr);
   ~ClientConnection();
 
-  /// Sends `request` to every address. Returns the replies by index, once all have answered or failed, `timeout` has
-  /// passed, or `is_sufficient` accepts a reply. Throws Error if no node answered and one refused the handshake.
+  /// Sends `request` to every address. Returns the replies by index, once all have answered, failed or sent no
+  /// byte for `timeout`, or `is_sufficient` accepts a reply.
   template <typename Request, typename Reply = typename Request::Reply>
   std::vector<std::optional<Reply>> call_all(
       const std::vector<Address>& addresses, Request request, Duration timeout,
@@ -62,6 +62,10 @@ class ClientConnection {
   [[nodiscard]] std::vector<RunTag> query_run_tags(const std::vector<Address>& addresses, Duration timeout);
   /// Why the latest link failed.
   [[nodiscard]] std::string get_last_failure();
+  /// Throws Error if no node has ever answered, and at least `min_count` addresses have refused the handshake.
+  void throw_if_refused(std::size_t min_count);
+  /// May be called on the event loop.
+  void renew_session(const Address& address);
   void end_session(const Address& address);
   /// Calls `consume_record` on the event loop, and rethrows its exceptions. See ClusterReader::read_step.
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
@@ -94,6 +98,8 @@ class ClientConnection {
   std::vector<std::any> exchange_messages(const std::vector<Address>& addresses,
                                           std::function<void(const Address&, std::uint64_t)> send, Duration timeout,
                                           const std::function<bool(const std::any&)>& is_sufficient);
+  /// Of the links on which a pending call awaits its reply.
+  [[nodiscard]] TimePoint find_last_receive_time();
 
   RunPin* pin_;
   Host host_;
@@ -105,6 +111,8 @@ class ClientConnection {
   std::map<std::uint64_t, PendingCall> pending_calls_;
   std::map<NodeId, Address> addresses_by_node_;
   std::string last_failure_;
+  std::map<Address, std::string> refusals_;  ///< The cause of each failed handshake.
+  bool has_received_reply_ = false;
   std::thread loop_thread_;
 };
 

@@ -291,11 +291,13 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
         !register_consumer(cluster, options.consumer, first_step, wait_for_current_status(cluster, options));
   };
   TimePoint contact_time = std::chrono::steady_clock::now();
+  bool is_retrying = false;
   PositionRecorder recorder(cluster, options.consumer, next_step - 1);
   while (true) {
     const Step first_step = next_step;
     PollResult result = cluster.poll_commits(next_step, false, [&](const CommitRecord& commit) {
       if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
+      cluster.renew_session();
       if (commit.previous_step < first_step) register_if_resumed(first_step);
       const bool is_reading = consume_commit(commit);
       recorder.set_position(commit.step);
@@ -309,7 +311,15 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
     if (result.is_reachable) register_if_resumed(next_step);
     on_poll(result);
     const TimePoint now = std::chrono::steady_clock::now();
-    if (result.is_reachable) contact_time = now;
+    if (result.is_reachable) {
+      contact_time = now;
+      is_retrying = false;
+    }
+    // This process may have been suspended, so all nodes are asked once more before the timeout counts.
+    if (now - contact_time > options.timeout && !std::exchange(is_retrying, true) && cluster.query_nodes(0)) {
+      contact_time = std::chrono::steady_clock::now();
+      continue;
+    }
     if (now - contact_time > options.timeout ||
         (!cluster.has_had_contact() && now - contact_time > kFirstContactTimeout)) {
       throw_error("cannot reach the cluster for step {}: {}", next_step, cluster.describe_unreachability());

@@ -100,6 +100,20 @@ struct CommandReply {
   NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, run)
 };
 
+/// From a client that is making progress, or from a node that answers a SessionQuery while it has such a client.
+struct SessionRenewal {
+  static constexpr MessageTraits kTraits = make_client_traits(24);
+  bool is_from_reader = false;
+  NUDGE_FIELDS(is_from_reader)
+};
+
+/// From a node that is ready to exit. Answered with SessionRenewal, and with SessionEnd once no reader remains.
+struct SessionQuery {
+  static constexpr MessageTraits kTraits = make_client_traits(25);
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 /// The client no longer follows the commits through this node, which therefore need not wait for it at exit.
 struct SessionEnd {
   static constexpr MessageTraits kTraits = make_client_traits(7);

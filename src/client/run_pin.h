@@ -27,6 +27,7 @@ class RunPin {
   void set_configured_addresses(const std::vector<Address>& addresses) {
     configured_addresses_ = {addresses.begin(), addresses.end()};
   }
+  void set_tag(const RunTag& tag) { tag_ = tag; }
   /// Returns false if another key is pinned.
   [[nodiscard]] bool pin_key(RunKeyHash key_hash);
   /// Completes the tag from the most frequent among the `responders` to one request. A resume from the archive has a

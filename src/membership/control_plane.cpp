@@ -2,6 +2,7 @@
 #include "membership/control_plane.h"
 
 #include <algorithm>
+#include <set>
 
 #include "consensus/stored_run.h"
 #include "membership/directory_guard.h"
@@ -179,10 +180,27 @@ class ReplicatedControlPlane final : public ControlPlane {
     join_client_.request_admission(is_urgent);
   }
 
-  void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+  /// Returns true if the seeds that have refused the handshake show that this node has the wrong secret or version.
+  bool record_refusal(const Address& address, const std::string& detail) {
     const std::vector<Address>& seeds = options_.join_addresses;
-    if (failure == LinkFailure::kRefused && !state_ && !tree_.get_parent() &&
-        std::count(seeds.begin(), seeds.end(), address) > 0) {
+    if (state_ || tree_.get_parent() || std::ranges::count(seeds, address) == 0) return false;
+    const bool is_new = refusing_seeds_.insert(address).second;
+    const std::size_t other_count = seeds.size() - std::ranges::count(seeds, options_.address);
+    // Until the start-up time is over, one of the remaining seeds may still answer.
+    const bool is_conclusive = refusing_seeds_.size() >= other_count ||
+                               (refusing_seeds_.size() >= JoinList::get_conclusive_refusal_count(other_count) &&
+                                tree_.get_leaderless_time() > options_.timeouts.startup);
+    if (is_conclusive && !options_.has_been_member) return true;
+    if (is_new) {
+      platform_.process.log(LogLevel::kWarning, fmt::format("the --join address {} refuses this node, and counts as "
+                                                            "unreachable: {}",
+                                                            address, detail));
+    }
+    return false;
+  }
+
+  void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+    if (failure == LinkFailure::kRefused && record_refusal(address, detail)) {
       return platform_.process.exit(ExitCode::kFailed, fmt::format("{} refused this node: {}", address, detail));
     }
     tree_.handle_link_failure(peer, address);
@@ -324,6 +342,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   RootRole root_;
   Shutdown shutdown_;
 
+  std::set<Address> refusing_seeds_;
   Timer tick_timer_;
   Timer route_timer_;
   std::vector<NodeId> followed_path_;

@@ -26,6 +26,12 @@ class JoinList {
     return std::max<std::size_t>(7, 1 + node_count / kFanOut);
   }
 
+  /// This many of `other_seed_count` seeds must refuse the handshake to show that this node has the wrong secret. Fewer
+  /// may be other processes on the addresses of dead seeds.
+  [[nodiscard]] static constexpr std::size_t get_conclusive_refusal_count(std::size_t other_seed_count) {
+    return std::min<std::size_t>(3, other_seed_count / 2 + 1);
+  }
+
   /// `options` must stay valid.
   JoinList(const ControlOptions& options, NodeId self);
 

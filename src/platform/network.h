@@ -84,6 +84,8 @@ class Network {
 
   /// Whether a message to `peer` would leave without waiting for a handshake.
   [[nodiscard]] virtual bool is_connected(NodeId peer) const = 0;
+  /// When bytes, also of an incomplete message, last arrived on the link of send_to_address. Zero if unknown.
+  [[nodiscard]] virtual TimePoint get_receive_time(const Address& /*address*/) const { return {}; }
   [[nodiscard]] virtual std::size_t get_peer_count() const = 0;
   [[nodiscard]] virtual LinkEstimate get_link_estimate() const = 0;
   /// Call on the event loop.

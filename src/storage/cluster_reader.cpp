@@ -16,11 +16,15 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kReadWindowBytes = 32 << 20;
 constexpr std::uint64_t kRecordOverheadBytes = 1024;
 constexpr Duration kMinRequestTimeout = 10s;
+/// A shorter call of the consumer is not worth a pass over all requests.
+constexpr Duration kMinBlockedTime = 1ms;
 constexpr double kMinBytesPerSecond = 5e6;
 
 }  // namespace
 
 /// Lists the step on all nodes until the tokens are complete, then reads a sliding window of records from the holders.
+/// If nodes fail and the holders run out, it lists the step again, provided that the last listing has delivered a
+/// record.
 class ClusterReader::Implementation {
  public:
   Implementation(Clock& clock, Messenger& messenger)
@@ -65,6 +69,8 @@ class ClusterReader::Implementation {
     RecordTally tally;
     std::vector<RecordSummary> listing;  ///< The records in `tally`.
     std::map<PatchId, Entry> entries;    ///< Not consumed yet.
+    std::optional<PatchId> last_patch;   ///< The last that was consumed.
+    bool has_progress = false;           ///< Since the last listing began.
   };
 
   void request_listing(const Address& address, bool needs_member_addresses) {
@@ -91,8 +97,9 @@ class ClusterReader::Implementation {
       holders.insert(listed.summary.copy_index == 0 ? holders.end() : holders.begin(), &holder);
     }
     if (!is_complete && read_->tally.matches_commit(read_->commit)) {
-      std::erase_if(read_->entries,
-                    [this](const auto& entry) { return !read_->selection.includes_patch(entry.first); });
+      std::erase_if(read_->entries, [this](const auto& entry) {
+        return !read_->selection.includes_patch(entry.first) || entry.first <= read_->last_patch;
+      });
     }
     for (const Address& address : reply.member_addresses) request_listing(address, false);
     advance_read();
@@ -128,11 +135,16 @@ class ClusterReader::Implementation {
     advance_read();
   }
 
+  /// A request does not expire while a slow link is still delivering bytes.
+  [[nodiscard]] TimePoint compute_deadline(const Request& request) const {
+    return std::max(request.deadline, messenger_.get_receive_time(request.address) + kMinRequestTimeout);
+  }
+
   void expire_requests() {
     timeout_timer_.start(1s);
     while (read_) {
       const auto expired = std::ranges::find_if(
-          read_->requests, [this](const auto& entry) { return entry.second.deadline < clock_.get_time(); });
+          read_->requests, [this](const auto& entry) { return compute_deadline(entry.second) < clock_.get_time(); });
       if (expired == read_->requests.end()) return advance_read();
       mark_node_failed(Address(expired->second.address), "timeout");
     }
@@ -140,14 +152,35 @@ class ClusterReader::Implementation {
 
   void advance_read() {
     if (read_->tally.matches_commit(read_->commit)) {
-      auto& entries = read_->entries;
-      for (auto entry = entries.begin(); entry != entries.end() && entry->second.record; entry = entries.erase(entry)) {
-        read_->consume_record(*entry->second.record);
-      }
-      if (entries.empty()) return finish_read("");
+      consume_records();
+      if (read_->entries.empty()) return finish_read("");
       request_window();
     }
-    if (read_->requests.empty()) finish_read(describe_failure());
+    if (!read_->requests.empty()) return;
+    read_->has_progress && !read_->failures.empty() ? repeat_listing() : finish_read(describe_failure());
+  }
+
+  void consume_records() {
+    const TimePoint start_time = clock_.get_time();
+    auto& entries = read_->entries;
+    for (auto entry = entries.begin(); entry != entries.end() && entry->second.record; entry = entries.erase(entry)) {
+      read_->consume_record(*entry->second.record);
+      read_->last_patch = entry->first;
+      read_->has_progress = true;
+    }
+    // The consumer blocks the event loop, so no reply can have arrived in that time.
+    const Duration blocked_time = clock_.get_time() - start_time;
+    if (blocked_time < kMinBlockedTime) return;
+    for (auto& [id, request] : read_->requests) request.deadline = compute_deadline(request) + blocked_time;
+  }
+
+  /// A failed node may have restarted, and repair may have copied its records to others.
+  void repeat_listing() {
+    const std::unique_ptr<StepRead> former = std::move(read_);
+    read_ = std::make_unique<StepRead>(StepRead{former->commit, std::move(former->consume_record),
+                                                std::move(former->on_completion), former->selection, former->run});
+    read_->last_patch = former->last_patch;
+    for (const Address& address : former->asked_addresses) request_listing(address, true);
   }
 
   void request_window() {
@@ -181,8 +214,9 @@ class ClusterReader::Implementation {
     std::string text = describe_loss(read_->commit, read_->listing, unreadable_patches);
     if (read_->failures.empty()) return text;
     const auto& [address, cause] = *read_->failures.begin();
-    return fmt::format("{}. {} of {} nodes did not answer, such as {}: {}", text, read_->failures.size(),
-                       read_->asked_addresses.size(), address, cause);
+    return fmt::format(
+        "step {} cannot be read now, as {} of {} nodes did not answer, such as {}: {}. Without their disks, {}",
+        read_->commit.step, read_->failures.size(), read_->asked_addresses.size(), address, cause, text);
   }
 
   void finish_read(const std::string& error) {

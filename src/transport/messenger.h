@@ -134,6 +134,7 @@ class Messenger final : private NetworkHandler {
   [[nodiscard]] std::int64_t get_send_surplus(Protocol protocol) const {
     return send_surpluses_[static_cast<std::size_t>(protocol)];
   }
+  [[nodiscard]] TimePoint get_receive_time(const Address& address) const { return network_.get_receive_time(address); }
   [[nodiscard]] NodeId get_self() const { return self_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 

@@ -25,6 +25,9 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
 
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override { return links_.get_peer_count(); }
+  [[nodiscard]] TimePoint get_receive_time(const Address& address) const override {
+    return links_.get_receive_time(address);
+  }
   [[nodiscard]] LinkEstimate get_link_estimate() const override { return links_.get_link_estimate(); }
   [[nodiscard]] LinkHealth check_link_health() override;
 

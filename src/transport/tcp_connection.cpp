@@ -118,15 +118,13 @@ void TcpConnection::start_as_connector(const Address& address, NodeId expected_p
   } catch (const Error& error) {
     return fail_link(LinkFailure::kRefused, error.what());
   }
-  const auto resolver = std::make_shared<tcp::resolver>(context_.io_context);
-  resolver->async_resolve(target.host, target.port,
-                          [this, self = shared_from_this(), resolver](std::error_code error, const auto& entries) {
-                            if (state_ == State::kClosed) return;
-                            if (error) return fail_with_error(error);
-                            std::vector<StreamSocket::endpoint_type> endpoints;
-                            for (const auto& entry : entries) endpoints.emplace_back(entry.endpoint());
-                            asio::async_connect(socket_, endpoints, continue_with(&TcpConnection::send_hello));
-                          });
+  context_.resolver.resolve_address(
+      target, [this, self = shared_from_this()](std::error_code error, const HostResolver::Endpoints& entries) {
+        if (state_ == State::kClosed) return;
+        if (error) return fail_with_error(error);
+        const std::vector<StreamSocket::endpoint_type> endpoints(entries.begin(), entries.end());
+        asio::async_connect(socket_, endpoints, continue_with(&TcpConnection::send_hello));
+      });
 }
 
 void TcpConnection::start_as_acceptor(StreamSocket socket) {
@@ -209,6 +207,7 @@ void TcpConnection::receive_frames() {
     return fail_link(LinkFailure::kReset, "not enough memory for an incoming message");
   }
   activity_time_ = get_monotonic_time();
+  receive_time_.store(activity_time_, std::memory_order_relaxed);
   if (std::vector<WireMessage>& messages = reader_->get_messages(); !messages.empty()) {
     on_messages(messages);
     messages.clear();

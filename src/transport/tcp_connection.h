@@ -12,6 +12,7 @@
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
 #include "transport/handshake.h"
+#include "transport/host_resolver.h"
 #include "transport/link_estimator.h"
 #include "transport/link_limits.h"
 #include "transport/unix_socket.h"
@@ -27,6 +28,7 @@ struct ConnectionContext {
   bool uses_unix_sockets = false;
   LinkEstimator estimator;
   std::vector<std::byte> read_buffer = std::vector<std::byte>(std::size_t{64} << 10U);
+  HostResolver resolver{io_context};
 };
 
 /// Used on the event loop's thread only. The methods that make system calls, and all hooks, run without the node lock.
@@ -61,6 +63,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   [[nodiscard]] bool has_urgent_messages() const { return writer_.has_urgent_messages(); }
   /// When a frame was last sent or received, or the handshake began.
   [[nodiscard]] TimePoint get_activity_time() const { return activity_time_; }
+  /// Thread-safe. When bytes last arrived after the handshake, or zero.
+  [[nodiscard]] TimePoint get_receive_time() const { return receive_time_.load(std::memory_order_relaxed); }
   /// Thread-safe. Payload bytes that have left the queue.
   [[nodiscard]] std::uint64_t get_framed_bytes() const { return framed_bytes_.load(std::memory_order_relaxed); }
 
@@ -124,6 +128,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   std::atomic<std::uint64_t> framed_bytes_ = 0;
 
   TimePoint activity_time_;
+  std::atomic<TimePoint> receive_time_{};
   std::optional<TimePoint> silence_start_time_;
   bool is_unanswered_ = false;
   bool has_data_in_flight_ = false;

@@ -96,6 +96,10 @@ class LinkTable final : public TcpNetwork {
     if (links == links_by_peer_.end()) return 0;
     return links->second.front()->enqueued_bytes - links->second.front()->get_framed_bytes();
   }
+  [[nodiscard]] TimePoint get_receive_time(const Address& address) const override {
+    const auto link = links_by_address_.find(address);
+    return link == links_by_address_.end() ? TimePoint{} : link->second->get_receive_time();
+  }
   [[nodiscard]] std::size_t get_peer_count() const override { return links_by_peer_.size(); }
   [[nodiscard]] LinkEstimate get_link_estimate() const override { return estimate_; }
   [[nodiscard]] LinkHealth check_link_health() override {
