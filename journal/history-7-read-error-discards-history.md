@@ -7,5 +7,7 @@ file was written again.
 
 **Fix.** EMFILE, ENFILE and ENOMEM cause a retry and record nothing. After another error the file is not counted as a
 copy, and only a whole copy replaces it.
+Connections without the secret, which caused the shortage, may take only a quarter of the descriptor limit.
 
-**Test.** `CommitHistoryTest.FailedReadDiscardsNothing`.
+**Test.** `CommitHistoryTest.FailedReadDiscardsNothing` and
+`Handshake.SilentConnectionsTakeAtMostAQuarterOfTheDescriptorLimit`.

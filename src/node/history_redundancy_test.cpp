@@ -4,13 +4,17 @@
 #include "consensus/history_segment.h"
 #include "consensus/stored_commit_index.h"
 #include "graph/testing/ring_application.h"
-#include "simulator/simulated_cluster.h"
+#include "simulator/simulation_run.h"
 #include "simulator/volume_reader.h"
 
 namespace nudge {
 namespace {
 
 using namespace std::chrono_literals;
+
+std::error_code fail_commit_file_write(const std::string& name, std::uint64_t /*offset*/, const BufferChain& /*data*/) {
+  return name.starts_with("commits-") ? std::make_error_code(std::errc::io_error) : std::error_code();
+}
 
 class HistoryRedundancyTest : public testing::Test, ClusterObserver {
  protected:
@@ -42,9 +46,9 @@ class HistoryRedundancyTest : public testing::Test, ClusterObserver {
   /// Its writes of commit files fail while are_history_writes_failing_.
   Machine& add_node_without_history() {
     Machine& machine = cluster_.add_node();
-    machine.get_volume().intercept_write = [this](const std::string& name, std::uint64_t, const BufferChain&) {
-      const bool is_failing = are_history_writes_failing_ && name.starts_with("commits-");
-      return is_failing ? std::make_error_code(std::errc::io_error) : std::error_code();
+    machine.get_volume().intercept_write = [this](const std::string& name, std::uint64_t offset,
+                                                  const BufferChain& data) {
+      return are_history_writes_failing_ ? fail_commit_file_write(name, offset, data) : std::error_code();
     };
     return machine;
   }
@@ -106,6 +110,25 @@ TEST_F(HistoryRedundancyTest, MinCopiesOmitsAReplacementWithoutTheHistory) {
   are_history_writes_failing_ = false;
   ASSERT_TRUE(wait_until([&] { return get_min_copies() == 3; }));
   EXPECT_TRUE(has_first_kept_commit(replacement));
+}
+
+TEST(HistoryRedundancy, CheckersAcceptAReplacementThatCopiesTheHistoryLate) {
+  const RingApplication application({.pair_count = 3, .step_count = 400});
+  const ExpectedRun expected = compute_expected_run(application, {400}, 1);
+  SimulationOptions options;
+  options.cluster.link_delay = 10ms;
+  options.cluster.node.control.settings = {.final_step = {400}, .keep_last = 2, .keep_every = 10};
+  SimulationRun run(application, options);
+  run.add_checkers(expected);
+  run.start();
+  SimulatedCluster& cluster = run.get_cluster();
+  while (cluster.get_acknowledged_step() < Step{200}) run.run_for(100ms);
+  cluster.get_simulator().get_machine(2).kill();
+  Volume& volume = cluster.add_node().get_volume();
+  volume.intercept_write = fail_commit_file_write;
+  EXPECT_NO_THROW(run.run_for(15s));
+  volume.intercept_write = nullptr;
+  EXPECT_NO_THROW(run.run_until_finished());
 }
 
 TEST_F(HistoryRedundancyTest, ScrubbingRestoresACommitFileOfARunningNode) {

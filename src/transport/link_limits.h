@@ -16,8 +16,8 @@ struct LinkLimits {
   Duration idle_timeout = std::chrono::seconds(30);
   /// How often the timeouts are checked.
   Duration check_interval = std::chrono::milliseconds(500);
-  /// Accepted connections that have not proved the secret. At the limit, one that is older than
-  /// `min_handshake_time` gives way to a new one.
+  /// Accepted connections that have not proved the secret, at most a quarter of RLIMIT_NOFILE. At the limit, one that
+  /// is older than `min_handshake_time` gives way to a new one.
   std::size_t max_unauthenticated_count = 512;
   Duration min_handshake_time = std::chrono::seconds(2);
 };

@@ -1,7 +1,5 @@
 #include "transport/messenger.h"
 
-#include <set>
-
 namespace nudge {
 
 Messenger::Messenger(Clock& clock, Network& network, Process& process)
@@ -22,11 +20,16 @@ void Messenger::begin_epoch(Epoch epoch, const std::function<void()>& notify_com
   NUDGE_CHECK(epoch > epoch_);
   epoch_ = epoch;
   send_surpluses_ = {};
+  blocked_sources_.clear();
+  blocked_destinations_.clear();
   notify_components();
   deferred_bytes_ = 0;
   deliver_all(deferred_);
   overflow_sources_.erase(overflow_sources_.begin(), overflow_sources_.lower_bound(epoch));
-  if (overflow_sources_.contains(epoch)) overflow_timer_.start(Duration::zero());
+  if (auto overflow = overflow_sources_.extract(epoch)) {
+    blocked_sources_ = std::move(overflow.mapped());
+    overflow_timer_.start(Duration::zero());
+  }
 }
 
 void Messenger::defer_message(Epoch epoch, Envelope envelope) {
@@ -35,15 +38,19 @@ void Messenger::defer_message(Epoch epoch, Envelope envelope) {
   if (deferred_bytes_ < kMaxDeferredBytes && !overflow_sources_.contains(epoch)) {
     deferred_bytes_ += kOverheadBytes + get_size_bytes(envelope.payload);
     deferred_.push_back(std::move(envelope));
-  } else if (overflow_sources_.emplace(epoch, envelope.source).second) {
+    return;
+  }
+  if (!overflow_sources_.contains(epoch)) {
     process_.log(LogLevel::kWarning, fmt::format("dropping messages of epoch {}: {} bytes are deferred in epoch {}",
                                                  epoch, deferred_bytes_, epoch_));
   }
+  overflow_sources_[epoch].insert(envelope.source);
 }
 
 void Messenger::report_overflow() {
-  if (const auto overflow = overflow_sources_.extract(epoch_))
-    on_link_failure(overflow.mapped(), {}, LinkFailure::kTimeout, "too many messages arrived before their epoch");
+  if (!blocked_sources_.empty())
+    on_link_failure(*blocked_sources_.begin(), {}, LinkFailure::kTimeout,
+                    "too many messages arrived before their epoch");
 }
 
 void Messenger::on_message(NodeId source, MessageType type, BufferChain payload) {
@@ -69,7 +76,7 @@ void Messenger::deliver_message(NodeId source, MessageType type, BufferChain pay
   Decoder decoder(payload);
   Epoch epoch;
   decoder(epoch);
-  if (subscription->second.scope == MessageScope::kAlways || epoch == epoch_) {
+  if (subscription->second.scope == MessageScope::kAlways || (epoch == epoch_ && !blocked_sources_.contains(source))) {
     --send_surpluses_[type >> 8U];
     subscription->second.handler(source, decoder);
   } else if (epoch > epoch_) {
@@ -78,6 +85,12 @@ void Messenger::deliver_message(NodeId source, MessageType type, BufferChain pay
 }
 
 void Messenger::on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+  if (peer != self_ && is_member(peer)) {
+    blocked_destinations_.insert(peer);
+    if (const auto held = held_messages_.find(peer); held != held_messages_.end())
+      std::erase_if(held->second.messages,
+                    [&](const HeldMessage& message) { return is_blocked(peer, message.traits); });
+  }
   for (const LinkFailureHandler& handler : link_failure_handlers_) handler(peer, address, failure, detail);
 }
 
@@ -101,8 +114,15 @@ bool Messenger::decode_message(NodeId source, const MessageTraits& traits, Decod
   }
 }
 
-void Messenger::send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
+bool Messenger::is_blocked(NodeId destination, const MessageTraits& traits) const {
+  return traits.scope == MessageScope::kEpoch && blocked_destinations_.contains(destination);
+}
+
+void Messenger::send_payload(NodeId destination, Lane lane, const MessageTraits& traits, BufferChain payload) {
+  const MessageType type = traits.get_type();
+  // A blocked message counts as in transit, so that its absence is not taken for a deadlock of the application.
   ++send_surpluses_[type >> 8U];
+  if (is_blocked(destination, traits)) return;
   send_held_messages(destination);
   if (destination != self_) return transmit_payload(destination, lane, type, std::move(payload));
   loopback_.push_back({self_, type, std::move(payload)});
@@ -115,10 +135,10 @@ void Messenger::transmit_payload(NodeId destination, Lane lane, MessageType type
   network_.send(destination, lane, type, std::move(payload));
 }
 
-void Messenger::hold_payload(NodeId destination, WireMessage message, Duration max_delay) {
-  if (destination == self_ || max_delay <= Duration::zero())
-    return send_payload(destination, message.lane, message.type, std::move(message.payload));
-  ++send_surpluses_[message.type >> 8U];
+void Messenger::hold_payload(NodeId destination, HeldMessage message, Duration max_delay) {
+  if (destination == self_ || max_delay <= Duration::zero() || is_blocked(destination, message.traits))
+    return send_payload(destination, message.traits.lane, message.traits, std::move(message.payload));
+  ++send_surpluses_[message.traits.get_type() >> 8U];
   HeldMessages& held = held_messages_[destination];
   held.messages.push_back(std::move(message));
   const TimePoint deadline = clock_.get_time() + max_delay;
@@ -132,8 +152,8 @@ void Messenger::send_held_messages(NodeId destination) {
   const auto entry = held_messages_.extract(destination);
   if (!entry) return;
   clock_.cancel_timer(entry.mapped().timer_id);
-  for (WireMessage& message : entry.mapped().messages)
-    transmit_payload(destination, message.lane, message.type, std::move(message.payload));
+  for (HeldMessage& message : entry.mapped().messages)
+    transmit_payload(destination, message.traits.lane, message.traits.get_type(), std::move(message.payload));
 }
 
 void Messenger::set_persistent_peers(Protocol protocol, std::vector<NodeId> peers) {

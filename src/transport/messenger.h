@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -68,7 +69,8 @@ class MessageObserver {
 };
 
 /// Encodes, dispatches and filters messages by epoch. Within an epoch, delivery between its members is reliable and
-/// ordered per lane, because a link failure between members ends the epoch. Malformed messages are logged and dropped.
+/// ordered per lane, because a link failure between members ends the epoch. Until then, no epoch-scoped message follows
+/// one that may be lost. Malformed messages are logged and dropped.
 class Messenger final : private NetworkHandler {
  public:
   using LinkFailureHandler = std::function<void(NodeId, const Address&, LinkFailure, const std::string& detail)>;
@@ -97,19 +99,19 @@ class Messenger final : private NetworkHandler {
   /// `destination` may be this node. The handler never runs inside this call.
   template <typename Message>
   void send(NodeId destination, const Message& message, Lane lane = Message::kTraits.lane) {
-    send_payload(destination, lane, Message::kTraits.get_type(), encode(epoch_, message));
+    send_payload(destination, lane, Message::kTraits, encode(epoch_, message));
   }
   /// Shares the write of the next message to `destination`, which it precedes, or else leaves after `max_delay`.
   template <typename Message>
   void send_within(NodeId destination, const Message& message, Duration max_delay) {
-    hold_payload(destination, {Message::kTraits.lane, Message::kTraits.get_type(), encode(epoch_, message)}, max_delay);
+    hold_payload(destination, {Message::kTraits, encode(epoch_, message)}, max_delay);
   }
   /// Encodes once.
   template <typename Message>
   void send_to_all(const std::vector<NodeId>& destinations, const Message& message) {
     if (destinations.empty()) return;
     const BufferChain payload = encode(epoch_, message);
-    for (const NodeId id : destinations) send_payload(id, Message::kTraits.lane, Message::kTraits.get_type(), payload);
+    for (const NodeId id : destinations) send_payload(id, Message::kTraits.lane, Message::kTraits, payload);
   }
   template <typename Message>
   void send_to_address(const Address& address, const Message& message) {
@@ -148,8 +150,12 @@ class Messenger final : private NetworkHandler {
     MessageType type;
     BufferChain payload;
   };
+  struct HeldMessage {
+    MessageTraits traits;
+    BufferChain payload;
+  };
   struct HeldMessages {
-    std::vector<WireMessage> messages;
+    std::vector<HeldMessage> messages;
     TimePoint deadline = TimePoint::max();
     TimerId timer_id;
   };
@@ -163,9 +169,10 @@ class Messenger final : private NetworkHandler {
   void add_subscription(const MessageTraits& traits, std::function<void(NodeId, Decoder&)> handler);
   bool decode_message(NodeId source, const MessageTraits& traits, Decoder& decoder,
                       const std::function<void()>& read_fields);
-  void send_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload);
+  [[nodiscard]] bool is_blocked(NodeId destination, const MessageTraits& traits) const;
+  void send_payload(NodeId destination, Lane lane, const MessageTraits& traits, BufferChain payload);
   void transmit_payload(NodeId destination, Lane lane, MessageType type, BufferChain payload);
-  void hold_payload(NodeId destination, WireMessage message, Duration max_delay);
+  void hold_payload(NodeId destination, HeldMessage message, Duration max_delay);
   void send_held_messages(NodeId destination);
   void defer_message(Epoch epoch, Envelope envelope);
   void report_overflow();
@@ -180,7 +187,9 @@ class Messenger final : private NetworkHandler {
   std::array<std::int64_t, 256> send_surpluses_{};  ///< By protocol.
   std::vector<Envelope> deferred_;
   std::uint64_t deferred_bytes_ = 0;
-  std::map<Epoch, NodeId> overflow_sources_;  ///< By epoch: the sender of a message that was dropped.
+  std::map<Epoch, std::set<NodeId>> overflow_sources_;  ///< By epoch: the senders of the messages that were dropped.
+  std::set<NodeId> blocked_sources_;                    ///< Those of this epoch.
+  std::set<NodeId> blocked_destinations_;               ///< Members whose link has failed in this epoch.
   Timer overflow_timer_;
   std::vector<Envelope> loopback_;
   Timer loopback_timer_;

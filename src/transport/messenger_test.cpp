@@ -98,6 +98,41 @@ TEST_F(MessengerTest, ReportsAnOverflowOfDeferredMessagesAsALinkFailureInTheirEp
   deliver_messages();
   EXPECT_EQ(delivered_count, 64U);
   EXPECT_THAT(failed_peers, ElementsAre(sender.messenger.get_self()));
+
+  sender.messenger.send(receiver_id, EpochMessage{1});
+  sender.messenger.send(receiver_id, UnscopedMessage{2});
+  sender.messenger.begin_epoch(Epoch{2}, [] {});
+  sender.messenger.send(receiver_id, EpochMessage{3});
+  deliver_messages();
+  receiver.messenger.begin_epoch(Epoch{2}, [] {});
+  EXPECT_THAT(receiver.values, ElementsAre(2, 3));
+}
+
+TEST_F(MessengerTest, NoMessageOfTheEpochFollowsALinkFailure) {
+  bool has_link_failed = false;
+  sender.messenger.set_member_filter([](NodeId) { return true; });
+  sender.messenger.add_link_failure_handler(
+      [&](NodeId, const Address&, LinkFailure, const std::string&) { has_link_failed = true; });
+  sender.messenger.send(receiver_id, EpochMessage{1});
+  sender.messenger.send_within(receiver_id, EpochMessage{2}, std::chrono::hours(1));
+  // The first reset is repaired, and only a repetition is reported.
+  for (int reset_count = 0; reset_count < 2; ++reset_count) {
+    deliver_messages();
+    simulator.get_machine(0).reset_links(simulator.get_machine(1));
+  }
+  deliver_messages();
+  ASSERT_TRUE(has_link_failed);
+  sender.messenger.send(receiver_id, EpochMessage{3});
+  sender.messenger.send_within(receiver_id, EpochMessage{4}, std::chrono::hours(1));
+  sender.messenger.send(receiver_id, UnscopedMessage{5});
+  deliver_messages();
+  EXPECT_THAT(receiver.values, ElementsAre(1, 5));
+  EXPECT_EQ(sender.messenger.get_send_surplus(Protocol::kRouting), 5);
+
+  for (Receiver* node : {&sender, &receiver}) node->messenger.begin_epoch(Epoch{1}, [] {});
+  sender.messenger.send(receiver_id, EpochMessage{6});
+  deliver_messages();
+  EXPECT_THAT(receiver.values, ElementsAre(1, 5, 6));
 }
 
 TEST_F(MessengerTest, DropsMessagesOfAnEarlierEpochUnlessTheyAreUnscoped) {

@@ -1,6 +1,7 @@
 #include "transport/tcp_network.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <deque>
@@ -14,6 +15,13 @@ namespace nudge {
 namespace {
 
 class LinkTable;
+
+/// Strangers must not take the file descriptors that the disk and the members' links need.
+std::size_t limit_to_descriptor_share(std::size_t connection_count) {
+  rlimit descriptor_limit{};
+  if (getrlimit(RLIMIT_NOFILE, &descriptor_limit) != 0) return connection_count;
+  return std::min<rlim_t>(connection_count, descriptor_limit.rlim_cur / 4);
+}
 
 struct OutgoingMessage {
   WireMessage message;
@@ -307,6 +315,7 @@ class LinkTable final : public TcpNetwork {
   }
 
   void start_listeners(const TcpNetworkOptions& options) {
+    max_unauthenticated_count_ = limit_to_descriptor_share(context_.limits.max_unauthenticated_count);
     const auto reserve_capacity = [this] { return reserve_handshake_capacity(); };
     BoundAcceptor bound = open_tcp_acceptor(context_.io_context, options.listen_address);
     listen_address_ = bound.address;
@@ -324,7 +333,7 @@ class LinkTable final : public TcpNetwork {
 
   bool reserve_handshake_capacity() {
     const std::lock_guard guard(loop_.get_lock());
-    if (unauthenticated_links_.size() < context_.limits.max_unauthenticated_count) return true;
+    if (unauthenticated_links_.size() < max_unauthenticated_count_) return true;
     Link& oldest = *unauthenticated_links_.front();
     if (loop_.get_time() - oldest.get_activity_time() < context_.limits.min_handshake_time) return false;
     unauthenticated_links_.pop_front();
@@ -374,6 +383,7 @@ class LinkTable final : public TcpNetwork {
   absl::flat_hash_map<NodeId, std::vector<Link*>> links_by_peer_;  ///< Oldest first.
   absl::flat_hash_map<Address, Link*> links_by_address_;
   std::deque<Link*> unauthenticated_links_;  ///< Oldest first.
+  std::size_t max_unauthenticated_count_ = 0;
   std::vector<LinkPointer> scheduled_links_;
   std::vector<NodeId> persistent_peers_;
   LinkEstimate estimate_;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <asio/io_context.hpp>
 #include <asio/read.hpp>
@@ -409,6 +410,20 @@ TEST(Handshake, SilentConnectionsAreBoundedAndDoNotLockOutAPeer) {
   TestEndpoint client(create_options(2));
   client.send_to_address(node.network->get_listen_address(), 5);
   EXPECT_TRUE(node.wait_for_messages(1));
+}
+
+TEST(Handshake, SilentConnectionsTakeAtMostAQuarterOfTheDescriptorLimit) {
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit low_limit{256, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  TestEndpoint node(create_options(1, {.handshake_timeout = 60s, .min_handshake_time = 50ms}));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const auto start_time = std::chrono::steady_clock::now();
+  std::vector<std::unique_ptr<RawClient>> silent_clients;
+  std::generate_n(std::back_inserter(silent_clients), 65, [&] { return std::make_unique<RawClient>(node); });
+  EXPECT_EQ(silent_clients.front()->read_until_closed().size(), sizeof(Hello));
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, 60s);
 }
 
 }  // namespace

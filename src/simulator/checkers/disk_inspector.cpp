@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "consensus/stored_commit_index.h"
 #include "simulator/checkers/kept_steps.h"
 #include "storage/offline_reader.h"
 
@@ -88,6 +89,23 @@ std::string DiskInspector::find_shortage(const DiskSet& set, const std::vector<S
     }
   }
   return {};
+}
+
+std::string DiskInspector::find_commit_shortage(const DiskSet& set, const std::vector<Step>& steps,
+                                                std::size_t copy_count) {
+  std::map<Step, std::set<MachineIndex>> owners;
+  const auto has_enough_copies = [&](Step step) { return owners[step].size() >= copy_count; };
+  for (std::size_t index = 0; index < set.get_disks().size(); ++index) {
+    if (std::ranges::all_of(steps, has_enough_copies)) break;
+    if (set.get_owner(index) == DiskSet::kArchiveOwner) continue;
+    StoredCommitIndex commits(*set.get_disks()[index]);
+    for (const Step step : steps) {
+      if (commits.has_commit(step)) owners[step].insert(set.get_owner(index));
+    }
+  }
+  const auto step = std::ranges::find_if_not(steps, has_enough_copies);
+  if (step == steps.end()) return {};
+  return fmt::format("the commit of step {} is intact only on the disks [{}]", *step, fmt::join(owners[*step], ", "));
 }
 
 }  // namespace nudge

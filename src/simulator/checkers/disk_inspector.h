@@ -55,6 +55,10 @@ class DiskInspector final : public ClusterObserver {
   /// `domain_count` failure domains. Empty if there is none.
   [[nodiscard]] std::string find_shortage(const DiskSet& set, const std::vector<Step>& steps, std::size_t copy_count,
                                           std::size_t domain_count = 0) const;
+  /// Describes the first of the ascending `steps` whose commit `set` has intact on fewer than `copy_count` machines.
+  /// Empty if there is none. It replays each control.log, so it is too slow for every commit.
+  [[nodiscard]] static std::string find_commit_shortage(const DiskSet& set, const std::vector<Step>& steps,
+                                                        std::size_t copy_count);
 
  private:
   struct Incarnation {

@@ -63,8 +63,10 @@ void DurabilityChecker::check_repair() {
     std::vector<Member> members = cluster_.get_newest_view()->get_members();
     std::erase_if(members, [&](const Member& member) { return broken_addresses.contains(member.address); });
     set.add_volume(DiskSet::kArchiveOwner, simulator.get_archive());
-    const std::string shortage = inspector_.find_shortage(set, inspector_.list_saved_steps(), kRequiredCopyCount,
-                                                          count_available_domains(View({}, {}, members)));
+    const std::vector<Step> steps = inspector_.list_saved_steps();
+    std::string shortage =
+        inspector_.find_shortage(set, steps, kRequiredCopyCount, count_available_domains(View({}, {}, members)));
+    if (shortage.empty()) shortage = DiskInspector::find_commit_shortage(set, steps, kRequiredCopyCount);
     if (shortage.empty()) return;
     if (simulator.get_time() > deadline)
       return report_violation("repair does not finish: {}{}", shortage, cluster_.describe_nodes());

@@ -71,7 +71,12 @@ void StatusChecker::check_redundancy(const Machine& machine, Observation& observ
   DiskSet set;
   inspector_.add_member_disks(*observation.view, set);
   set.add_volume(DiskSet::kArchiveOwner, cluster_.get_simulator().get_archive());
-  const std::string shortage = inspector_.find_shortage(set, steps, counts.first, counts.second);
+  std::string shortage = inspector_.find_shortage(set, steps, counts.first, counts.second);
+  if (shortage.empty() && verified_step == Step{}) {
+    // The later commits are on the voters, which may be members of a later epoch only.
+    std::erase_if(steps, [&](Step step) { return step > observation.view->get_base_step(); });
+    shortage = DiskInspector::find_commit_shortage(set, steps, counts.first);
+  }
   if (shortage.empty()) return;
   report_violation("{} reports min_copies {} and min_failure_domains {} in epoch {}, but {}", machine.get_name(),
                    counts.first, counts.second, observation.view->get_epoch(), shortage);
