@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import NUDGE, SMALL_WORKLOAD, compute_reference, get_status, run_nudge
+from cluster_harness import NUDGE, SMALL_WORKLOAD, LocalCluster, compute_reference, get_status, run_nudge, wait_until
 
 # One --archive setting that each node resolves in its own working directory, as a mount point on its own host.
 MOUNTED_ARCHIVE = "--archive", "/proc/self/cwd/mount/archive"
@@ -92,11 +92,27 @@ def test_origin_survives_a_missing_first_mount(processes, tmp_path):
     assert get_status("--archive", archive)["origin"]["step"] == 3
 
 
-def test_new_run_with_an_unwritable_mount_is_refused_on_all_nodes(processes, tmp_path):
+@pytest.mark.parametrize("mount, expected_cause", [("unwritable", "n01: cannot write to the directory"),
+                                                   ("unreadable", "n01: cannot read the --archive directory")])
+def test_new_run_with_mostly_bad_mounts_is_refused_on_all_nodes(processes, tmp_path, mount, expected_cause):
     job = Job(processes, tmp_path / "first", 3)
     for index in range(3):
-        job.start_node(index, *MOUNTED_ARCHIVE, mount="unwritable" if index == 1 else "shared")
-    job.wait_for_refusal("n01: cannot write to the directory")
+        job.start_node(index, *MOUNTED_ARCHIVE, mount=mount if index > 0 else "shared")
+    job.wait_for_refusal(expected_cause)
+
+
+@pytest.mark.parametrize("start", ["founding", "continuation", "resume"])
+def test_two_bad_mounts_do_not_prevent_the_first_archived_step(processes, tmp_path, start):
+    options = []
+    if start != "founding":
+        run_steps(tmp_path / ("first" if start == "resume" else "source"), 3)
+    if start == "continuation":
+        options = ["--from", tmp_path / "source"]
+    job = Job(processes, tmp_path / "first", 5)
+    for index, mount in enumerate(["unreadable", "shared", "unwritable", "shared", "shared"]):
+        job.start_node(index, *MOUNTED_ARCHIVE, "--scale", 3, *options, mount=mount)
+    job.wait_for_success()
+    assert get_status("--archive", tmp_path / "mount" / "archive")["committed_step"] == 12
 
 
 def test_from_applies_although_the_first_node_omits_it(processes, tmp_path):
@@ -115,6 +131,7 @@ def test_different_origins_are_refused_on_all_nodes(processes, tmp_path):
     for index, step in enumerate([6, 6, 5]):
         job.start_node(index, "--from", tmp_path / "source", "--from-step", step)
     job.wait_for_refusal("the --from of n02 differs")
+    assert list(job.directory.glob("*/commits-*")) == []
 
 
 @pytest.mark.parametrize("empty_indexes", [(3, 4), (0, 1)])
@@ -152,3 +169,51 @@ def test_archive_of_another_workload_is_refused_on_all_nodes(processes, tmp_path
     for index in range(5):
         job.start_node(index, *MOUNTED_ARCHIVE, workload=workload, mount="empty" if index == 4 else "shared")
     job.wait_for_refusal("the archive holds a different run")
+
+
+def test_surviving_node_does_not_let_directories_behind_the_archive_resume(processes, tmp_path):
+    archive = tmp_path / "archive"
+    options = "--archive", archive, "--keep-every", 2, "--steps", 1_000_000
+    job = Job(processes, tmp_path / "first", 3)
+    for index in range(3):
+        job.start_node(index, *options)
+    wait_until(lambda: list(archive.glob("*.manifest")), "a step is archived")
+    for node in job.nodes[1:]:
+        node.process.kill()
+        node.process.wait()
+    survivor_location = "--connect", job.addresses[0], "--secret-file", job.secret_file
+    wait_until(lambda: get_status(*survivor_location)["state"] == "paused", "the survivor pauses")
+    run_steps(tmp_path / "second", get_status(*survivor_location)["committed_step"] + 30, "--archive", archive)
+    expected_names = sorted(archive.glob("*.manifest"))
+    job.nodes.clear()
+    for index in 1, 2:
+        job.start_node(index, *options)
+    job.wait_for_refusal("but the --archive directory has step")
+    assert sorted(archive.glob("*.manifest")) == expected_names
+
+
+def resume_with_stale_first_directory(processes, directory, backup):
+    shutil.rmtree(directory / "n00")
+    backup.rename(directory / "n00")
+    job = Job(processes, directory, 3)
+    for index in range(3):
+        job.start_node(index)
+    job.wait_for_success()
+    assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3)
+
+
+def test_former_archive_of_a_stale_node_is_ignored(processes, tmp_path, archive):
+    shutil.copytree(tmp_path / "first", tmp_path / "copy")
+    shutil.copytree(tmp_path / "first" / "n00", tmp_path / "backup")
+    run_steps(tmp_path / "first", 12)
+    run_steps(tmp_path / "copy", 8, "--archive", tmp_path / "own_archive")
+    resume_with_stale_first_directory(processes, tmp_path / "copy", tmp_path / "backup")
+
+
+def test_step_count_lapses_although_the_first_node_has_not_reached_it(processes, tmp_path, data_directory):
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", 10, "--cost-scale", 60)
+    cluster.run.wait_for_lines(1)
+    assert len(cluster.stop_run()) < 10
+    shutil.copytree(data_directory / "n00", tmp_path / "backup")
+    run_steps(data_directory, 10)
+    resume_with_stale_first_directory(processes, data_directory, tmp_path / "backup")

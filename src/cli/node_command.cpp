@@ -189,6 +189,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
 
   NodeOptions options = build_node_options(config.run, workload, identity);
   options.control.settings_request = config.run.settings;
+  options.default_final_step = {workload.application->get_step_count()};
   options.adopt_settings = [&](const SettingMap& settings) {
     const bool needs_restart = adopt_settings({.assumed = settings, .is_resume = true}, config.run);
     workload.final_step.value = config.run.workload.step_count.value_or(workload.application->get_step_count());

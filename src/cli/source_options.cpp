@@ -16,9 +16,15 @@ std::string normalize_directory(const std::string& directory) {
   return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
 }
 
+/// Keeps the symbolic links of a path whose mount fails on this node.
+std::filesystem::path resolve_path_if_readable(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(std::filesystem::absolute(path), error);
+  return error ? std::filesystem::absolute(path).lexically_normal() : resolved;
+}
+
 bool contains_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
-  return *std::filesystem::relative(std::filesystem::absolute(path), std::filesystem::absolute(directory)).begin() !=
-         "..";
+  return *resolve_path_if_readable(path).lexically_relative(resolve_path_if_readable(directory)).begin() != "..";
 }
 
 std::optional<Variables> find_stored_variables(const std::filesystem::path& directory) {

@@ -41,6 +41,7 @@ StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& c
     read_archived_run(directory, survey);
   } catch (const std::exception& error) {
     sources.archive_read_error = fmt::format("cannot read the --archive directory: {}", error.what());
+    sources.rank.mount_rank = -1;
   }
   for (const std::string& error : {sources.founding_error, sources.archive_read_error}) {
     if (!error.empty()) fmt::print(stderr, "{}{}\n", kWarningPrefix, error);

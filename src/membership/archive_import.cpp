@@ -27,6 +27,7 @@ void check_archive_is_not_ahead(Step committed_step, Step archived_step) {
 }
 
 ReplicatedState ArchiveImporter::create_first_state() {
+  imported_archive_.reset();
   ReplicatedState state{.run_id = {platform_.process.generate_random() | 1U}, .identity = options_.run_identity};
   const std::optional<ArchivedRun> archive = open_archive_or_origin(options_, state);
   if (archive) import_archive(*archive, state);
@@ -35,6 +36,14 @@ ReplicatedState ArchiveImporter::create_first_state() {
 
 /// After a read error, check_start_sources still compares the steps that the nodes have listed at their start.
 void ArchiveImporter::reconcile_with_archive(ReplicatedState& state) {
+  imported_archive_.reset();
+  // On a stale disk, this node has opened an archive that the run no longer uses.
+  const SettingMap stored = read_stored_settings(state.settings, state.variables);
+  const SettingsRequest& request = options_.settings_request;
+  if (!request.named.contains(kArchiveSetting) && stored.contains(kArchiveSetting) &&
+      stored.at(kArchiveSetting) != get_setting(request.assumed, kArchiveSetting)) {
+    return;
+  }
   std::optional<ArchivedRun> archive;
   try {
     if (options_.open_archive) archive = options_.open_archive();
@@ -61,7 +70,12 @@ void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState
                  [&](const CommitRecord& commit) { return commit.step <= archive.base_step; });
     step = commits.back().step;
   }
-  copy_archived_commits(archive);
+  imported_archive_ = archive;
+}
+
+void ArchiveImporter::import_history() {
+  if (const std::optional<ArchivedRun> archive = std::exchange(imported_archive_, std::nullopt))
+    copy_archived_commits(*archive);
 }
 
 void ArchiveImporter::complete_history(const ReplicatedState& state) {

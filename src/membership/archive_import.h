@@ -21,6 +21,8 @@ class ArchiveImporter {
   [[nodiscard]] ReplicatedState create_first_state();
   /// For a `state` from the disks. Throws Error if the archive has a later step.
   void reconcile_with_archive(ReplicatedState& state);
+  /// Call once the state from one of these two methods is accepted. Copies its archived commits, in the background.
+  void import_history();
   /// Continues the commit history of `state` from the archive or the source of --from, in the background.
   void complete_history(const ReplicatedState& state);
 
@@ -31,6 +33,7 @@ class ArchiveImporter {
   Platform platform_;
   const ControlOptions& options_;
   CommitHistory& history_;
+  std::optional<ArchivedRun> imported_archive_;  ///< Of the last state, until import_history.
   bool is_copying_ = false;
 };
 

@@ -338,6 +338,10 @@ void Bootstrapper::finish_round(const Round& round) {
     if (previous) apply_prune_marks(joiners_.list_prune_marks(), state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
     check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));
+    archive_.import_history();
+  } else {
+    // Another job may have continued from the archive while the surviving nodes were paused.
+    check_archived_steps(state, select_main_run(joiners_.get_joiners()));
   }
   state.position = {round.generation, kBaseTerm, kBaseIndex};
   state.lineage.add_generation(round.generation, state.committed_step);

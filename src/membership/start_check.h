@@ -9,6 +9,9 @@ namespace nudge {
 /// `has_stored_log` tells whether `state` is from a data directory.
 void check_start_sources(const ReplicatedState& state, bool has_stored_log, Joiners joiners);
 
+/// The part of check_start_sources that also applies if the log restarts within an invocation.
+void check_archived_steps(const ReplicatedState& state, Joiners joiners);
+
 /// The error for the copied data directories that `subject` names.
 [[nodiscard]] std::string describe_inherited_archive(const std::string& subject, const std::string& archive_directory);
 

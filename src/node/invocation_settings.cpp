@@ -6,13 +6,16 @@
 
 namespace nudge {
 
-void resolve_invocation_settings(SettingsRequest request, const RunSettings& former_settings, ReplicatedState& state) {
+void resolve_invocation_settings(SettingsRequest request, Step default_final_step, const RunSettings& former_settings,
+                                 ReplicatedState& state) {
   request.assumed.merge(read_stored_settings(state.settings, {}));
   // The log decides, because this node's own disk may be empty or stale.
   const SettingMap stored = read_stored_settings(former_settings, state.variables);
   const bool is_new_run = former_settings == RunSettings{} && state.committed_step == Step{};
+  const bool has_assumed_steps = !get_setting(request.assumed, kStepsSetting).empty();
   if (!is_new_run) resume_settings(stored, state.committed_step, request);
   const SettingMap values = request.merge_values();
+  if (has_assumed_steps && get_setting(values, kStepsSetting).empty()) state.settings.final_step = default_final_step;
   state.settings = apply_settings(state.settings, values);
   write_stored_settings(values, state.variables);
   const std::vector<std::string> consumers =

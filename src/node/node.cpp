@@ -25,12 +25,13 @@ void limit_prune_files_if_readable(Disk& archive, ReplicatedState& state) {
   }
 }
 
-ControlOptions add_callbacks(ControlOptions options, Disk* archive, const CheckpointTracker& checkpoints) {
-  options.begin_invocation = [&checkpoints, archive, request = options.settings_request,
+ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Disk* archive,
+                             const CheckpointTracker& checkpoints) {
+  options.begin_invocation = [&checkpoints, archive, default_final_step, request = options.settings_request,
                               files = options.input_file_variables](const RunSettings& former_settings,
                                                                     ReplicatedState& state) {
     if (archive != nullptr) limit_prune_files_if_readable(*archive, state);
-    resolve_invocation_settings(request, former_settings, state);
+    resolve_invocation_settings(request, default_final_step, former_settings, state);
     if (!state.variables.contains(kInputFileVariablePrefix)) state.variables.insert(files.begin(), files.end());
     checkpoints.begin_invocation(former_settings, state);
   };
@@ -58,8 +59,9 @@ class Node::Components final : public ControlObserver {
                       storage->on_checkpoint(checkpoint);
                       release_steps(checkpoint);
                     }),
-        control(
-            create_control_plane(platform, messenger, add_callbacks(options.control, platform.archive, checkpoints))),
+        control(create_control_plane(
+            platform, messenger,
+            add_callbacks(options.control, options.default_final_step, platform.archive, checkpoints))),
         health(platform, messenger, *control,
                {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
                 .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),

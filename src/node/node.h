@@ -21,6 +21,7 @@ class OriginSource;
 
 struct NodeOptions {
   ControlOptions control;
+  Step default_final_step;  ///< The application's, without --steps.
   std::string policy = kDefaultPolicyName;
   /// Tasks up to this time run in visits even on a small patch, since the ready queue costs a few microseconds each.
   Duration base_light_task_time = std::chrono::microseconds(20);
