@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, WORKLOAD_DIRECTORY, LocalCluster, ProcessGroup,
-                             compute_reference, export_reference, export_step, run_nudge, wait_until)
+                             compute_reference, export_reference, export_step, get_status, run_nudge, wait_until)
 
 
 def run_steps(data_directory: Path, step_count: int, *options: object, expected_code: int = 0) -> str:
@@ -41,6 +41,15 @@ def test_archive_does_not_count_as_copy_on_nodes(data_directory: Path, archive: 
     shutil.rmtree(data_directory / "n02")
     output = run_nudge("verify", "--data-dir", data_directory, "--archive", archive, expected_code=1).stdout
     assert "step 12: 2 copies on nodes" in output
+
+
+def test_snapshot_of_a_directory_is_no_further_copy(data_directory: Path) -> None:
+    run_steps(data_directory, 5)
+    shutil.copytree(data_directory / "n00", data_directory / "n00.snapshot", copy_function=os.link)
+    run_nudge("verify", "--data-dir", data_directory)
+    shutil.rmtree(data_directory / "n02")
+    assert "step 5: 2 copies on nodes" in run_nudge("verify", "--data-dir", data_directory, expected_code=1).stdout
+    assert get_status("--data-dir", data_directory)["min_copies"] == 2
 
 
 @pytest.mark.parametrize("damaged_step", [4, 12])

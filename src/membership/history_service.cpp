@@ -25,14 +25,19 @@ HistoryService::HistoryService(const Platform& platform, Messenger& messenger, c
       state_(state),
       on_change_(std::move(on_change)),
       importer_(platform, options, history),
-      scrubber_(platform.clock, history, [this] {
-        follow_state();
-        on_change_();
-      }) {
+      scrubber_(platform.clock, history,
+                [this] {
+                  follow_state();
+                  on_change_();
+                }),
+      fallback_(platform.disk, history, [this](Step first_step) { request_from_random_member(first_step); }) {
   messenger.subscribe<HistoryRequest>([this](NodeId source, const HistoryRequest& request) {
-    read_commits(request.first_step, kMaxReplyCommitCount, [this, source](std::vector<CommitRecord> commits) {
+    const auto send_reply = [this, source](std::vector<CommitRecord> commits) {
       messenger_.send(source, HistoryReply{std::move(commits)});
-    });
+    };
+    auto recent = select_recent_commits(request.first_step, kMaxReplyCommitCount);
+    recent ? send_reply(std::move(*recent))
+           : history_.read_commits(request.first_step, kMaxReplyCommitCount, send_reply);
   });
   messenger.subscribe<HistoryReply>(
       [this](NodeId source, const HistoryReply& reply) { receive_commits(source, reply); });
@@ -77,6 +82,7 @@ void HistoryService::flush_history() {
 }
 
 void HistoryService::handle_tick() {
+  fallback_.handle_tick();
   if (++tick_count_ % kFlushTickCount == 0) flush_history();
   if (state_ && request_deadline_ && *request_deadline_ < platform_.clock.get_time()) handle_request_failure();
   follow_state();
@@ -127,6 +133,7 @@ NodeId HistoryService::choose_source() {
 }
 
 void HistoryService::receive_commits(NodeId source, const HistoryReply& reply) {
+  fallback_.receive_commits(reply.commits);
   const Step former_step = history_.get_last_step();
   history_.append_commits(reply.commits);
   const auto finish_request = [this, source](bool has_progress) {
@@ -144,13 +151,23 @@ void HistoryService::receive_commits(NodeId source, const HistoryReply& reply) {
   on_change_();
 }
 
+std::optional<std::vector<CommitRecord>> HistoryService::select_recent_commits(Step first_step,
+                                                                               std::size_t max_count) const {
+  if (!state_) return std::nullopt;
+  std::vector<CommitRecord> commits = select_commits(state_->recent_commits, first_step, max_count);
+  if (commits.empty() && first_step <= state_->committed_step) return std::nullopt;
+  return commits;
+}
+
+void HistoryService::request_from_random_member(Step first_step) {
+  if (!state_ || state_->members->get_sorted_ids().empty()) return;
+  const std::vector<NodeId>& members = state_->members->get_sorted_ids();
+  messenger_.send(members[platform_.process.generate_random() % members.size()], HistoryRequest{first_step});
+}
+
 void HistoryService::read_commits(Step first_step, std::size_t max_count, CommitHistory::ReadCallback callback) {
-  if (state_) {
-    if (first_step > state_->committed_step) return callback({});
-    std::vector<CommitRecord> commits = select_commits(state_->recent_commits, first_step, max_count);
-    if (!commits.empty()) return callback(std::move(commits));
-  }
-  history_.read_commits(first_step, max_count, std::move(callback));
+  auto recent = select_recent_commits(first_step, max_count);
+  recent ? callback(std::move(*recent)) : fallback_.read_commits(first_step, max_count, std::move(callback));
 }
 
 }  // namespace nudge

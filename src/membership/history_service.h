@@ -6,6 +6,7 @@
 
 #include "consensus/history_scrubber.h"
 #include "membership/archive_import.h"
+#include "membership/commit_read_fallback.h"
 #include "membership/control_tree.h"
 
 namespace nudge {
@@ -29,6 +30,10 @@ class HistoryService {
   /// The step up to which the files must be synced for this disk to count as a copy of every commit.
   [[nodiscard]] Step get_required_step() const;
   [[nodiscard]] bool is_voter() const;
+  /// Nothing if only the commit files can have `first_step`.
+  [[nodiscard]] std::optional<std::vector<CommitRecord>> select_recent_commits(Step first_step,
+                                                                               std::size_t max_count) const;
+  void request_from_random_member(Step first_step);
   void flush_history();
   void handle_request_failure();
   void request_commits();
@@ -44,6 +49,7 @@ class HistoryService {
   std::function<void()> on_change_;
   ArchiveImporter importer_;
   HistoryScrubber scrubber_;
+  CommitReadFallback fallback_;
   Step catch_up_step_;  ///< The committed step when the history last ended before the state's commits.
   NodeId source_;
   std::optional<TimePoint> request_deadline_;

@@ -265,6 +265,47 @@ TEST(DiskFault, InvocationWithNothingToComputeRepairsCorruptCopies) {
   EXPECT_EQ(count_copies_on(cluster, {0, 1, 2}), 3);
 }
 
+TEST(DiskFault, TornBatchThatWasNeverCommittedIsNoCorruptCopy) {
+  StorageCluster cluster(3, {.patch_count = 1});
+  for (const std::size_t index : {1, 2}) get_volume(cluster, index).is_hung = true;
+  cluster.compute_step({1});
+  ASSERT_FALSE(cluster.wait_for_commit({1}, 1s));
+  for (std::size_t index = 0; index < 3; ++index) cluster.get_machine(index).kill();
+  for (const std::size_t index : {1, 2}) get_volume(cluster, index) = {};
+  // In a reused file, the unwritten part of a batch has former bytes.
+  ASSERT_EQ(get_volume(cluster, 0).files.size(), 1);
+  SimulatedFile& torn_file = get_volume(cluster, 0).files.begin()->second;
+  torn_file.write(1024, {torn_file.read(0, kBatchAlignmentBytes - 1024)});
+  for (std::size_t index = 0; index < 3; ++index) cluster.restart_node(index);
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.commit_steps(1));
+  EXPECT_EQ(cluster.verify_step({1}).min_copies, 3);
+  EXPECT_EQ(cluster.verify_step({1}).corrupt_copy_count, 0);
+}
+
+TEST(DiskFault, RepairDoesNotRecreateTheRestOfACompactedSegment) {
+  StorageCluster cluster(3, {.patch_count = 1, .static_chunk_count = 16});
+  ASSERT_TRUE(cluster.commit_steps(60));
+  for (std::size_t index = 0; index < 3; ++index) cluster.get_machine(index).kill();
+  // Only the target of the repair has the space for a compaction, which ends between two of the slow windows.
+  for (const std::size_t index : {0, 1}) {
+    get_volume(cluster, index).capacity_bytes = 0;
+    get_volume(cluster, index).slowdown = 500;
+  }
+  get_volume(cluster, 2) = {};
+  for (std::size_t index = 0; index < 3; ++index) cluster.restart_node(index);
+  cluster.start_epoch();
+  for (std::uint64_t last_pruned_step = 1; last_pruned_step <= 5; ++last_pruned_step) {
+    cluster.update_log([&](SharedLog& log) { log.variables.insert(format_prune_variable({{last_pruned_step}, 0})); });
+    for (Duration time{}; time < 700ms; time += 20ms) {
+      cluster.get_simulator().run_for(20ms);
+      for (const auto& [name, file] : get_volume(cluster, 2).files) {
+        ASSERT_TRUE(!is_segment_name(name) || decode_batch_header({file.read(0, kBatchHeaderBytes)})) << name;
+      }
+    }
+  }
+}
+
 TEST(DiskFault, PauseNamesEveryFullDisk) {
   StorageCluster cluster(3, {.patch_count = 1});
   for (std::size_t index = 0; index < 3; ++index) get_volume(cluster, index).capacity_bytes = 0;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <limits>
 #include <mutex>
+#include <numeric>
 #include <set>
 #include <thread>
 
 #include "base/parallel.h"
+#include "consensus/disk_label.h"
 #include "storage/archive_format.h"
 #include "storage/record_tally.h"
 
@@ -40,6 +42,18 @@ bool matches_commit(const std::vector<ListedRecord>& records, const CommitRecord
   for (const ListedRecord& record : records) tally.add_record(record);
   return tally.matches_commit(commit);
 }
+
+/// The distinct disks that hold something. Each is named by the index of its first source.
+class HolderSet {
+ public:
+  void add_holder(std::uint32_t disk_index) {
+    if (std::ranges::count(disk_indices_, disk_index) == 0) disk_indices_.push_back(disk_index);
+  }
+  [[nodiscard]] std::uint32_t get_copy_count() const { return static_cast<std::uint32_t>(disk_indices_.size()); }
+
+ private:
+  SmallVector<std::uint32_t, kReplicaCount> disk_indices_;
+};
 
 }  // namespace
 
@@ -76,6 +90,15 @@ class OfflineReader::Source {
   }
 
   [[nodiscard]] Disk& get_disk() const { return disk_; }
+  /// Nothing for an archive, or if the label is missing or unreadable.
+  [[nodiscard]] std::optional<DiskId> read_disk_id() const {
+    try {
+      const std::optional<DiskLabel> label = segment_files_.empty() ? std::nullopt : read_disk_label(disk_);
+      return label ? std::optional(label->id) : std::nullopt;
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
   [[nodiscard]] const std::vector<FileInfo>& get_segment_files() const { return segment_files_; }
 
   /// Returns false if all were indexed already.
@@ -105,7 +128,7 @@ class OfflineReader::Source {
   [[nodiscard]] CatalogPointer load_catalog(Step step, const PatchRange& range = kAllPatches) {
     std::vector<SegmentFile> files;
     try {
-      if (std::ranges::binary_search(archived_steps_, step)) {
+      if (has_archived_step(step)) {
         files = select_parts(read_manifest(disk_, step), range);
       }
     } catch (const Error&) {
@@ -116,18 +139,28 @@ class OfflineReader::Source {
       const SegmentIndex& segment = segments_[batch.segment_index];
       files.push_back({segment.get_file_name(), segment.get_id(), 0, {batch.location}});
     }
-    CatalogPointer result;
-    StepCatalog::load_catalog(
-        std::make_shared<StepCatalog>(step, std::move(files), create_blocking_read_function(disk_),
-                                      [this](const SegmentId&) { ++corruption_count_; }),
-        [&](CatalogPointer catalog) { result = std::move(catalog); });
-    return result;
+    return load_files(step, std::move(files));
   }
+
+  /// The corrupt copies in each batch with records of `step`, by file name and offset.
+  [[nodiscard]] std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> count_corruption_by_batch(Step step) {
+    std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> counts;
+    for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
+      const SegmentIndex& segment = segments_[batch.segment_index];
+      const CatalogPointer catalog =
+          load_files(step, {{segment.get_file_name(), segment.get_id(), 0, {batch.location}}});
+      for (const ListedRecord& listed : catalog->list_records())
+        std::ignore = read_record_blocking(*catalog, listed.summary.patch);
+      counts[{segment.get_file_name(), batch.location.offset}] = take_corruption_count();
+    }
+    return counts;
+  }
+  [[nodiscard]] bool has_archived_step(Step step) const { return std::ranges::binary_search(archived_steps_, step); }
 
   /// True if the step is in segments without any corrupt or missing batch, so that its records need no reading. Each
   /// segment is read once and in order, however many steps refer to its chunks.
   [[nodiscard]] bool verify_segments(Step step) {
-    if (std::ranges::binary_search(archived_steps_, step)) return false;
+    if (has_archived_step(step)) return false;
     for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
       const auto [entry, is_new] = is_intact_by_segment_.try_emplace(batch.segment_index);
       if (is_new) entry->second = is_segment_intact(segments_[batch.segment_index]);
@@ -144,6 +177,15 @@ class OfflineReader::Source {
     BatchLocation location;
     [[nodiscard]] Step get_step() const { return location.step; }
   };
+
+  [[nodiscard]] CatalogPointer load_files(Step step, std::vector<SegmentFile> files) {
+    CatalogPointer result;
+    StepCatalog::load_catalog(
+        std::make_shared<StepCatalog>(step, std::move(files), create_blocking_read_function(disk_),
+                                      [this](const SegmentId&) { ++corruption_count_; }),
+        [&](CatalogPointer catalog) { result = std::move(catalog); });
+    return result;
+  }
 
   bool index_segments(const std::function<bool(const FileInfo&)>& is_selected) {
     for (const FileInfo& file : unindexed_files_) {
@@ -179,6 +221,28 @@ OfflineReader::OfflineReader(const std::vector<Disk*>& disks) {
 
 OfflineReader::OfflineReader(OfflineReader&&) noexcept = default;
 OfflineReader::~OfflineReader() = default;
+
+std::vector<std::uint32_t> OfflineReader::identify_disks() const {
+  std::map<DiskId, std::uint32_t> first_indices;
+  std::vector<std::uint32_t> disk_indices;
+  for (std::uint32_t index = 0; index < sources_.size(); ++index) {
+    const std::optional<DiskId> id = sources_[index]->read_disk_id();
+    disk_indices.push_back(id ? first_indices.try_emplace(*id, index).first->second : index);
+  }
+  return disk_indices;
+}
+
+std::uint64_t OfflineReader::count_repairable_corruption(Step step) {
+  std::map<std::pair<std::string, std::uint64_t>, std::vector<std::uint64_t>> counts_by_batch;
+  for (const auto& source : sources_) {
+    for (const auto& [batch, count] : source->count_corruption_by_batch(step)) counts_by_batch[batch].push_back(count);
+  }
+  std::uint64_t total_count = 0;
+  for (const auto& [batch, counts] : counts_by_batch) {
+    if (std::ranges::min(counts) == 0) total_count += std::reduce(counts.begin(), counts.end());
+  }
+  return total_count;
+}
 
 bool OfflineReader::index_all_segments() { return std::ranges::count_if(sources_, &Source::index_all_segments) > 0; }
 
@@ -229,17 +293,18 @@ StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
       if (is_intact || read_record_blocking(*catalog, summary.patch)) intact_hashes[index].push_back(summary.hash);
     }
   });
-  absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.
+  if (disk_indices_.empty()) disk_indices_ = identify_disks();
+  absl::flat_hash_map<Hash128, HolderSet> holders;  // By record hash.
   StepVerification verification{.min_copies = std::numeric_limits<std::uint32_t>::max()};
   for (std::size_t index = 0; index < sources_.size(); ++index) {
-    for (const Hash128& hash : intact_hashes[index]) ++copy_counts[hash];
+    for (const Hash128& hash : intact_hashes[index]) holders[hash].add_holder(disk_indices_[index]);
     verification.corrupt_copy_count += sources_[index]->take_corruption_count();
   }
 
   const std::vector<ListedRecord> listing = merge_listings(catalogs);
   std::vector<PatchId> corrupt_patches;
   for (const ListedRecord& listed : listing) {
-    const std::uint32_t copy_count = copy_counts[listed.summary.hash];
+    const std::uint32_t copy_count = holders[listed.summary.hash].get_copy_count();
     verification.min_copies = std::min(verification.min_copies, copy_count);
     if (copy_count == 0) corrupt_patches.push_back(listed.summary.patch);
   }
@@ -247,57 +312,67 @@ StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
     verification.min_copies = 0;
     verification.loss = describe_loss(commit, list_summaries(listing), corrupt_patches);
   }
+  const auto is_archive = [&](const auto& source) { return source->has_archived_step(commit.step); };
+  if (verification.corrupt_copy_count > 0 && verification.min_copies >= kReplicaCount &&
+      std::ranges::none_of(sources_, is_archive)) {
+    verification.corrupt_copy_count = count_repairable_corruption(commit.step);
+  }
   return verification;
 }
 
 std::map<Step, OfflineReader::BatchTally> OfflineReader::tally_batches() const {
-  using SegmentCopies = std::vector<std::pair<Disk*, FileInfo>>;
+  using SegmentCopies = std::vector<std::pair<std::size_t, FileInfo>>;  // With the index of each source.
   std::map<std::string, SegmentCopies> copies_by_name;
-  for (const auto& source : sources_) {
-    for (const FileInfo& file : source->get_segment_files())
-      copies_by_name[file.name].emplace_back(&source->get_disk(), file);
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    for (const FileInfo& file : sources_[index]->get_segment_files())
+      copies_by_name[file.name].emplace_back(index, file);
   }
   const std::vector<std::pair<std::string, SegmentCopies>> segments(copies_by_name.begin(), copies_by_name.end());
   std::map<Step, BatchTally> tallies;
   std::mutex mutex;
   run_in_parallel(std::thread::hardware_concurrency(), segments.size(), [&](std::size_t segment_index) {
-    std::map<std::tuple<std::uint64_t, Step, RecordSum>, std::uint32_t> copy_counts;  // By batch.
-    for (const auto& [disk, file] : segments[segment_index].second) {
-      std::optional<SegmentIndex> index = scan_segment(*disk, file);
+    std::map<std::tuple<std::uint64_t, Step, RecordSum>, HolderSet> holders;  // By batch.
+    for (const auto& [source_index, file] : segments[segment_index].second) {
+      Disk& disk = sources_[source_index]->get_disk();
+      std::optional<SegmentIndex> index = scan_segment(disk, file);
       if (!index) continue;
-      index->read_digests(*disk);
+      index->read_digests(disk);
       for (const BatchLocation& batch : index->get_batches()) {
         if (batch.record_count > 0 &&
             covers_extent(index->get_intact_extents(), {batch.offset, batch.get_end_offset()}))
-          ++copy_counts[{batch.offset, batch.step, {batch.record_count, batch.digest}}];
+          holders[{batch.offset, batch.step, {batch.record_count, batch.digest}}].add_holder(
+              disk_indices_[source_index]);
       }
     }
     const std::scoped_lock lock(mutex);
-    for (const auto& [batch, copy_count] : copy_counts) {
+    for (const auto& [batch, batch_holders] : holders) {
       BatchTally& tally = tallies[std::get<Step>(batch)];
       tally.sum += std::get<RecordSum>(batch);
-      tally.min_copies = std::min(tally.min_copies, copy_count);
+      tally.min_copies = std::min(tally.min_copies, batch_holders.get_copy_count());
     }
   });
   return tallies;
 }
 
 std::uint32_t OfflineReader::count_listed_copies(const CommitRecord& commit) {
+  if (disk_indices_.empty()) disk_indices_ = identify_disks();
   if (!batch_tallies_) batch_tallies_ = tally_batches();
   const BatchTally& tally = (*batch_tallies_)[commit.step];
   if (tally.sum == RecordSum{commit.patch_count, commit.digest.low}) return tally.min_copies;
   // Records are missing, were computed twice or are in an archive.
   index_all_segments();
   std::vector<CatalogPointer> catalogs;
-  absl::flat_hash_map<Hash128, std::uint32_t> copy_counts;  // By record hash.
-  for (const auto& source : sources_) {
-    const CatalogPointer& catalog = catalogs.emplace_back(source->load_catalog(commit.step));
-    for (const ListedRecord& listed : catalog->list_records()) ++copy_counts[listed.summary.hash];
+  absl::flat_hash_map<Hash128, HolderSet> holders;  // By record hash.
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    const CatalogPointer& catalog = catalogs.emplace_back(sources_[index]->load_catalog(commit.step));
+    for (const ListedRecord& listed : catalog->list_records())
+      holders[listed.summary.hash].add_holder(disk_indices_[index]);
   }
   const std::vector<ListedRecord> listing = merge_listings(catalogs);
   if (listing.empty() || !matches_commit(listing, commit)) return 0;
   std::uint32_t min_copies = std::numeric_limits<std::uint32_t>::max();
-  for (const ListedRecord& listed : listing) min_copies = std::min(min_copies, copy_counts[listed.summary.hash]);
+  for (const ListedRecord& listed : listing)
+    min_copies = std::min(min_copies, holders[listed.summary.hash].get_copy_count());
   return min_copies;
 }
 

@@ -14,8 +14,10 @@
 namespace nudge {
 
 struct StepVerification {
-  /// The fewest disks that hold an intact copy of any record, or 0 if a record is lost.
+  /// The fewest disks that hold an intact copy of any record, or 0 if a record is lost. Directories with one disk id,
+  /// such as a snapshot and its original, are one disk.
   std::uint32_t min_copies = 0;
+  /// If the step has 3 copies, omits the batches that no disk has intact: a crash has torn them before their commit.
   std::uint64_t corrupt_copy_count = 0;
   /// Empty unless min_copies is 0. Names what is lost.
   std::string loss;
@@ -72,10 +74,15 @@ class OfflineReader {
 
   /// Returns false if all were indexed already.
   bool index_all_segments();
+  /// For each source, the index of the first one with its disk id.
+  [[nodiscard]] std::vector<std::uint32_t> identify_disks() const;
+  /// The corrupt record copies of `step` in the batches of which some disk has an intact copy.
+  [[nodiscard]] std::uint64_t count_repairable_corruption(Step step);
   [[nodiscard]] OfflineStep load_step(Step step, const PatchRange& range);
   [[nodiscard]] std::map<Step, BatchTally> tally_batches() const;
 
   std::vector<std::unique_ptr<Source>> sources_;
+  std::vector<std::uint32_t> disk_indices_;  ///< From identify_disks. Empty until copies are counted.
   std::optional<std::map<Step, BatchTally>> batch_tallies_;
 };
 
