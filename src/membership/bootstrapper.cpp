@@ -13,6 +13,8 @@ constexpr unsigned kGenerationRandomBits = 24;
 /// The position of a generation's first snapshot. libraft never sends a snapshot whose index is 1.
 constexpr Term kBaseTerm = 1;
 constexpr LogIndex kBaseIndex = 2;
+/// A longer round would delay the one without a hung disk, which another joiner can make possible.
+constexpr int kMaxRoundTimeoutFactor = 8;
 
 /// A mark of `recover` has lapsed if a later generation has committed a step.
 bool is_abandoned(Joiners joiners) {
@@ -94,6 +96,7 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   for (const JoinRequest* joiner : joiners) {
     if (joiner->has_commits) run_holder_name_ = joiner->member.name;
   }
+  update_growth_time(joiners);
   if (joiners.size() < kMinNodeCount) return announce_pause(describe_shortage(joiners, former));
   const std::vector<const JoinRequest*> candidates = select_candidates(joiners);
   const std::optional<LatestLog> latest = find_latest_log(candidates);
@@ -111,25 +114,53 @@ bool Bootstrapper::has_open_link(NodeId id) const {
 
 bool Bootstrapper::is_unreachable(NodeId id) const { return unanswering_ids_.contains(id) && !has_open_link(id); }
 
+bool Bootstrapper::is_slow(NodeId id) const { return unanswering_ids_.contains(id) && has_open_link(id); }
+
 std::vector<const JoinRequest*> Bootstrapper::select_candidates(Joiners joiners) const {
-  std::vector<const JoinRequest*> reachable(joiners.begin(), joiners.end());
-  std::erase_if(reachable, [this](const JoinRequest* joiner) { return is_unreachable(joiner->member.id); });
-  const std::optional<LatestLog> latest = find_latest_log(reachable);
-  if (latest && !is_abandoned(joiners) && match_voters(latest->log, reachable).is_sufficient()) return reachable;
+  for (const bool omits_slow_nodes : {true, false}) {
+    std::vector<const JoinRequest*> candidates(joiners.begin(), joiners.end());
+    std::erase_if(candidates, [&](const JoinRequest* joiner) {
+      return is_unreachable(joiner->member.id) || (omits_slow_nodes && is_slow(joiner->member.id));
+    });
+    const std::optional<LatestLog> latest = find_latest_log(candidates);
+    if (latest && !is_abandoned(joiners) && match_voters(latest->log, candidates).is_sufficient()) return candidates;
+  }
   return {joiners.begin(), joiners.end()};
 }
 
 RootAnnouncement Bootstrapper::describe_round() const {
-  std::vector<std::string> names;
+  std::vector<std::string> unreachable_names;
+  std::vector<std::string> slow_names;
   for (const NodeId id : unanswering_ids_) {
     const JoinRequest* joiner = joiners_.find_joiner(id);
-    if (joiner != nullptr && round_ && round_->participants.contains(id) && is_unreachable(id))
-      names.push_back(joiner->member.name);
+    if (joiner != nullptr && round_ && round_->participants.contains(id) && !round_->promises.contains(id))
+      (is_slow(id) ? slow_names : unreachable_names).push_back(joiner->member.name);
   }
-  if (names.empty()) return announce_formation("starting the log");
-  return announce_pause(
-      fmt::format("{} can't start the log without a link to {}. The run continues when the links work.", options_.name,
-                  format_names(names)));
+  if (!unreachable_names.empty()) {
+    return announce_pause(
+        fmt::format("{} can't start the log without a link to {}. The run continues when the links work.",
+                    options_.name, format_names(unreachable_names)));
+  }
+  if (slow_names.empty()) return announce_formation("starting the log");
+  return announce_pause(fmt::format("the log can't start until {} has synced control.id. Its disk is slow or hangs.",
+                                    format_names(slow_names)));
+}
+
+void Bootstrapper::update_growth_time(Joiners joiners) {
+  if (!has_quorum_ || joiners.size() > max_joiner_count_) {
+    max_joiner_count_ = joiners.size();
+    growth_time_ = joiners_.get_growth_time();
+  }
+  const std::optional<LatestLog> latest = find_latest_log(joiners);
+  has_quorum_ = joiners.size() >= kMinNodeCount &&
+                (latest ? is_abandoned(joiners) || match_voters(latest->log, joiners).is_sufficient()
+                        : has_founding_node_count(joiners.size()));
+}
+
+bool Bootstrapper::has_founding_node_count(std::size_t joiner_count) const {
+  const std::size_t expected_count = options_.expected_node_count;
+  // No disk held a run when the nodes started, but those behind a partition may have founded one since.
+  return options_.is_new_run ? 2 * joiner_count > expected_count : is_founding_quorum(joiner_count, expected_count);
 }
 
 std::string Bootstrapper::describe_shortage(Joiners joiners, std::span<const Member> former) const {
@@ -160,7 +191,7 @@ bool Bootstrapper::is_startup_over() const {
   // A few of many machines are usually late, and can join in a later epoch.
   const bool is_nearly_complete =
       joiners_.get_size() < expected_count && 50 * joiners_.get_size() >= 49 * expected_count;
-  return platform_.clock.get_time() - joiners_.get_growth_time() >=
+  return platform_.clock.get_time() - growth_time_ >=
          (is_nearly_complete ? 2 * options_.timeouts.startup / 5
                              : options_.timeouts.startup + 4 * options_.timeouts.get_scale_margin(expected_count));
 }
@@ -170,9 +201,8 @@ Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::o
   const bool is_continuation = latest && find_member_epoch(joiners) != Epoch{};
   const std::size_t expected_count =
       latest && is_continuation ? latest->log.member_count : options_.expected_node_count;
-  const bool is_quiet = is_continuation
-                            ? now - joiners_.get_growth_time() >= options_.timeouts.get_election_grace_period()
-                            : is_startup_over();
+  const bool is_quiet =
+      is_continuation ? now - growth_time_ >= options_.timeouts.get_election_grace_period() : is_startup_over();
   if (joiners.size() < expected_count && !is_quiet)
     return announce_formation(describe_formation(joiners.size(), expected_count));
   const bool has_all_voters = latest && !is_abandoned(joiners) && match_voters(latest->log, joiners).is_complete();
@@ -194,6 +224,9 @@ std::set<NodeId> Bootstrapper::choose_participants(Joiners candidates, const std
   std::erase_if(linked, [&](const JoinRequest* joiner) {
     return !unanswering_ids_.empty() && !has_open_link(joiner->member.id);
   });
+  std::vector<const JoinRequest*> responsive = linked;
+  std::erase_if(responsive, [this](const JoinRequest* joiner) { return is_slow(joiner->member.id); });
+  if (responsive.size() >= kMinNodeCount) linked = std::move(responsive);
   for (const Server& voter : choose_new_voters(linked.size() >= kMinNodeCount ? linked : candidates))
     ids.insert(voter.id);
   return ids;
@@ -215,9 +248,7 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
   if (platform_.clock.get_time() < notice_expiry_time_)
     return announce_pause(fmt::format("{} is a voter of an existing run, and has not joined.", notice_address_));
   const std::size_t expected_count = options_.expected_node_count;
-  // No disk held a run when the nodes started, but those behind a partition may have founded one since.
-  const bool has_node_quorum =
-      options_.is_new_run ? 2 * joiners.size() > expected_count : is_founding_quorum(joiners.size(), expected_count);
+  const bool has_node_quorum = has_founding_node_count(joiners.size());
   // Without this condition, each small tree of a large cluster that is starting would contact all seeds.
   if (has_node_quorum || is_startup_over()) survey_.poll_seeds(joiners_);
   if (const std::optional<Address> holder = survey_.find_run_holder(joiners_)) {
@@ -258,19 +289,26 @@ Bootstrapper::Delay Bootstrapper::check_restart(Joiners joiners, Joiners candida
   }
   Duration wait{};
   for (const Server& voter : quorum.absent_voters) {
+    // A voter that was only left out of the round has already shown that its log names the same voters.
+    const auto has_same_voters = [&](const JoinRequest* joiner) {
+      return joiner->member.disk == voter.disk && joiner->log && joiner->log->configuration == latest.log.configuration;
+    };
+    if (std::ranges::any_of(joiners, has_same_voters)) continue;
     // The wait is short if the voter can't be running behind a partition, and the quorum outnumbers 2 restored disks.
     const bool is_dead = refusing_addresses_.contains(voter.address);
     wait = std::max(wait, is_dead && quorum.intact_ids.size() >= kMinNodeCount ? options_.timeouts.absent_voter / 6
                                                                                : options_.timeouts.absent_voter);
   }
-  if (platform_.clock.get_time() - joiners_.get_growth_time() >= wait) return std::nullopt;
+  if (platform_.clock.get_time() - growth_time_ >= wait) return std::nullopt;
   for (const Server& voter : quorum.absent_voters) messenger_.send_to_address(voter.address, Heartbeat{});
   return announce_pause(fmt::format("waiting up to {} s for the voters {}, whose logs may be newer.", to_seconds(wait),
                                     format_server_names(quorum.absent_voters)));
 }
 
 void Bootstrapper::begin_round(Joiners joiners, const std::set<NodeId>& participants, const LogPosition& position) {
-  Round round{.deadline = platform_.clock.get_time() + options_.timeouts.first_contact,
+  const bool needs_slow_node = std::ranges::any_of(participants, [this](NodeId id) { return is_slow(id); });
+  timeout_factor_ = needs_slow_node ? std::min(2 * timeout_factor_, kMaxRoundTimeoutFactor) : 1;
+  Round round{.deadline = platform_.clock.get_time() + timeout_factor_ * options_.timeouts.first_contact,
               .participants = participants,
               .position = position,
               .is_forced = is_abandoned(joiners),
@@ -377,6 +415,7 @@ void Bootstrapper::cancel_round() {
   refusal_.reset();
   refusing_addresses_.clear();
   unanswering_ids_.clear();
+  has_quorum_ = false;
 }
 
 }  // namespace nudge

@@ -52,9 +52,13 @@ class Bootstrapper {
   [[nodiscard]] bool has_open_link(NodeId id) const;
   /// True if a round has timed out on `id` and its link is not open. Before the first epoch, nobody relays.
   [[nodiscard]] bool is_unreachable(NodeId id) const;
-  /// Leaves out the unreachable joiners, as if they were silent, if the others have a quorum of the voters' disks.
+  /// True if a round has timed out on `id` although its link is open.
+  [[nodiscard]] bool is_slow(NodeId id) const;
+  /// Leaves out the unreachable and the slow joiners, if the others have a quorum of the voters' disks.
   [[nodiscard]] std::vector<const JoinRequest*> select_candidates(Joiners joiners) const;
   [[nodiscard]] RootAnnouncement describe_round() const;
+  void update_growth_time(Joiners joiners);
+  [[nodiscard]] bool has_founding_node_count(std::size_t joiner_count) const;
   [[nodiscard]] Delay check_attendance(Joiners joiners, const std::optional<LatestLog>& latest) const;
   [[nodiscard]] Delay check_founding(Joiners joiners, bool is_founder);
   [[nodiscard]] std::string describe_shortage(Joiners joiners, std::span<const Member> former) const;
@@ -78,6 +82,12 @@ class Bootstrapper {
   TimePoint founding_time_;
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
+  int timeout_factor_ = 1;  ///< Of the last round. It doubles while rounds need a slow node.
+  /// The waits for further nodes begin at this arrival. While the joiners have a quorum, only one that exceeds
+  /// `max_joiner_count_` counts, so a node that leaves and returns postpones nothing.
+  TimePoint growth_time_;
+  std::size_t max_joiner_count_ = 0;
+  bool has_quorum_ = false;
   std::optional<std::string> refusal_;  ///< Why the invocation cannot start.
   std::set<Address> refusing_addresses_;
   std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out.

@@ -291,5 +291,59 @@ TEST(RestartTest, LogOfAnEarlierGenerationBesideNewerCommitFilesJoinsARestartOfT
   EXPECT_TRUE(cluster.wait_until_running(3));
 }
 
+/// Each replacement of a file then takes longer than the first round of promises.
+void slow_down_disk(ControlCluster& cluster, MachineIndex index) {
+  cluster.get_machine(index).get_volume().slowdown = 8000;
+}
+
+TEST(RestartTest, MajorityRestartsWithoutTheVoterWhoseDiskIsSlowOrHangs) {
+  for (MachineIndex index = 0; index < 10; ++index) {
+    SCOPED_TRACE(index);
+    ControlCluster cluster({.node_count = 5, .seed_count = 5});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(5));
+    cluster.cut_all_power();
+    index < 5 ? slow_down_disk(cluster, index) : void(cluster.get_machine(index % 5).get_volume().is_hung = true);
+    const Step step = cluster.get_acknowledged_step();
+    cluster.start_all_nodes();
+    cluster.get_simulator().run_for(25s);
+    EXPECT_GT(cluster.get_acknowledged_step(), step + 100);
+  }
+}
+
+TEST(RestartTest, QuorumThatNeedsASlowDiskNamesItAndRestarts) {
+  ControlCluster cluster({.node_count = 5, .seed_count = 5});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.cut_all_power();
+  for (const MachineIndex index : {3, 4}) cluster.get_machine(index).get_volume().files.clear();
+  slow_down_disk(cluster, 2);
+  const Epoch epoch = cluster.get_latest_epoch();
+  cluster.start_all_nodes();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_EQ(cluster.get_status(0).state, RunState::kPaused);
+  EXPECT_THAT(cluster.get_status(0).reason, HasSubstr("until n02 has synced control.id"));
+  cluster.get_simulator().run_for(120s);
+  EXPECT_GT(cluster.get_latest_epoch(), epoch);
+}
+
+TEST(RestartTest, FlappingNodeDoesNotPostponeARestartWithoutOneVoter) {
+  for (const Duration period : {7s, 20s}) {
+    ControlCluster cluster({.node_count = 5, .seed_count = 5});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(5));
+    cluster.cut_all_power();
+    const Step step = cluster.get_acknowledged_step();
+    cluster.start_nodes({0, 1, 2, 3});
+    for (Duration time{}; time < 40s; time += period) {
+      cluster.get_simulator().run_for(period - 3s);
+      cluster.get_machine(3).kill();
+      cluster.get_simulator().run_for(3s);
+      cluster.start_node(3);
+    }
+    EXPECT_GT(cluster.get_acknowledged_step(), step + 100);
+  }
+}
+
 }  // namespace
 }  // namespace nudge

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/voter_plan.h"
 #include "storage/segment_compaction.h"
 
 namespace nudge {
@@ -12,6 +13,8 @@ constexpr Duration kMinPassInterval = std::chrono::milliseconds(500);
 constexpr Duration kMaxPassInterval = std::chrono::minutes(5);
 /// A corrupt copy waits this long for repair, which is impossible once the other holders have compacted theirs.
 constexpr Duration kSalvageDelay = std::chrono::minutes(1);
+/// Two ticks of the control plane. A node that is not a voter writes a changed state on the next one.
+constexpr Duration kStateSaveDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -35,11 +38,27 @@ void Pruner::on_view() {
 
 void Pruner::update_retention() {
   context_.retention = {context_.control.get_settings(), context_.control.get_variables(), context_.committed_step};
+  update_deletion_limit();
 
   const std::size_t rule_count = context_.retention.get_logged_state().prune_rules.size();
   if (std::exchange(rule_count_, rule_count) == rule_count) return;
   pass_interval_ = kMinPassInterval;
   if (!is_in_pass_) pass_timer_.start(pass_interval_);
+}
+
+/// Without the voters' logs, `recover` continues from the step that the other nodes have on their disks. It is behind
+/// the dropped steps until they have saved the state that drops them.
+void Pruner::update_deletion_limit() {
+  const RetentionState& retention = context_.retention.get_logged_state();
+  const Step step = std::max(context_.committed_step, retention.horizon + 1);
+  if (context_.view->get_size() <= kTargetVoterCount || context_.has_run_ended()) {
+    return store_.raise_deletion_limit(step);
+  }
+  if (std::exchange(scheduled_retention_, retention) == retention) return;
+  context_.platform.clock.start_timer(kStateSaveDelay, [this, step] {
+    store_.raise_deletion_limit(step);
+    store_.delete_dropped_segments();
+  });
 }
 
 void Pruner::begin_pass() {
@@ -99,7 +118,10 @@ bool Pruner::can_compact(const SegmentIndex& segment) const {
       std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step >= context_.committed_step;
   const std::uint64_t kept_bytes = segment.get_batches().back().get_end_offset() -
                                    count_pruned_bytes(segment, context_.retention.get_logged_state());
-  return !is_in_use && kept_bytes + kBatchTargetBytes < context_.platform.disk.get_free_bytes();
+  const bool has_recent_drop = std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
+    return batch.step >= store_.get_deletion_limit() && context_.retention.get_logged_state().is_dropped(batch.step);
+  });
+  return !is_in_use && !has_recent_drop && kept_bytes + kBatchTargetBytes < context_.platform.disk.get_free_bytes();
 }
 
 }  // namespace nudge

@@ -24,6 +24,7 @@ class Pruner {
   void update_retention();
 
  private:
+  void update_deletion_limit();
   void begin_pass();
   void compact_next_segment();
   void finish_compaction(const SegmentIndex& source, const SegmentId& compacted_id,
@@ -35,7 +36,8 @@ class Pruner {
   ReplicaStore& store_;
   StepCatalog::CorruptionHandler on_failure_;
   std::function<void()> on_replacement_;
-  std::vector<PruneMark> marks_;  ///< Until the first view.
+  std::vector<PruneMark> marks_;                       ///< Until the first view.
+  std::optional<RetentionState> scheduled_retention_;  ///< The last one for which the deletion limit will rise.
   std::size_t rule_count_ = 0;
   std::vector<SegmentId> pending_segments_;  ///< Of the current pass over the store.
   std::map<SegmentId, TimePoint> first_failure_times_;

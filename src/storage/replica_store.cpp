@@ -362,8 +362,9 @@ bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
   }
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
          !repair_deadlines_.contains(segment.get_id()) &&
-         std::ranges::all_of(segment.get_batches(),
-                             [&](const BatchLocation& batch) { return context_.retention.is_deletable(batch.step); });
+         std::ranges::all_of(segment.get_batches(), [&](const BatchLocation& batch) {
+           return batch.step < deletion_limit_ && context_.retention.is_deletable(batch.step);
+         });
 }
 
 }  // namespace nudge

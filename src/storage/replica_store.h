@@ -50,6 +50,9 @@ class ReplicaStore {
   /// whole disk has failed.
   void read_verified_batch(const SegmentId& id, const BatchLocation& batch, std::function<void(Buffer)> callback);
   void delete_dropped_segments();
+  /// Only dropped steps before this one are deleted.
+  [[nodiscard]] Step get_deletion_limit() const { return deletion_limit_; }
+  void raise_deletion_limit(Step step) { deletion_limit_ = std::max(deletion_limit_, step); }
   /// Protects the file that is being written from deletion: its indexed part may hold only dropped steps.
   void set_compaction_output(std::optional<SegmentId> id) { compaction_output_ = id; }
   /// Indexes the synced file of `compacted`, and deletes `source`. Returns false instead if `source` has changed.
@@ -95,6 +98,7 @@ class ReplicaStore {
 
   StorageContext& context_;
   Disk& disk_;
+  Step deletion_limit_;
   Callbacks callbacks_;
   mutable DiskMonitor monitor_;  ///< Reads report their errors to it.
   SegmentRescanner rescanner_;
