@@ -51,6 +51,9 @@ target_link_libraries(rule_breaking_application PRIVATE nudge OpenMP::OpenMP_CXX
 add_executable(spawning_application tests/spawning_application.cpp)
 target_link_libraries(spawning_application PRIVATE nudge)
 
+add_executable(verbose_application tests/verbose_application.cpp)
+target_link_libraries(verbose_application PRIVATE nudge)
+
 add_executable(enum_application tests/enum_application.c)
 target_link_libraries(enum_application PRIVATE nudge)
 

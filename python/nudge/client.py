@@ -1,7 +1,6 @@
 """Follows a run through the program's subcommands, which authenticate, verify and fail over."""
 
 import contextlib
-import functools
 import json
 import os
 import re
@@ -20,6 +19,7 @@ from nudge.series import Series, parse_series
 
 PathArgument = str | os.PathLike[str]
 EXIT_CODE_LINE = re.compile(r"^exit code: (\d+)$", re.MULTILINE)
+ERROR_PREFIX = re.compile(r"^error: ", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -114,11 +114,14 @@ class Client:
         if level is not None:
             arguments.append(f"--level={level}")
         with contextlib.closing(self._export_patches(step, arguments)) as patches:
+            layout = None
             for patch in patches:
-                yield self.mesh_layout.decode_patch(patch)
+                layout = layout or self.mesh_layout
+                yield layout.decode_patch(patch)
 
-    @functools.cached_property
+    @property
     def mesh_layout(self) -> MeshLayout:
+        """Each access asks the run, because another one may have replaced it."""
         return MeshLayout(json.loads(self._read_output("status", "--configuration")))
 
     def _export_patches(self, step: int, selection_arguments: list[str]) -> Generator[Patch, None, None]:
@@ -181,5 +184,5 @@ def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO
         exit_code = int(printed[1])
     if exit_code != 0:
         outcome = "was terminated" if exit_code is None else f"exited with code {exit_code}"
-        message = EXIT_CODE_LINE.sub("", errors).rpartition("error: ")[2].strip()
+        message = ERROR_PREFIX.split(EXIT_CODE_LINE.sub("", errors), maxsplit=1)[-1].strip()
         raise NudgeError(f"{name} {outcome}: {message}") from None

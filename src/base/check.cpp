@@ -6,7 +6,7 @@
 namespace nudge {
 
 void abort_on_failed_check(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
+  print_to_stderr("{}:{}: check failed: {}\n", file, line, condition);
   std::abort();
 }
 

@@ -1,8 +1,9 @@
-// Assertions that stay on in release builds, and formatted errors.
+// Assertions that stay on in release builds, and formatted errors and messages.
 #pragma once
 
 #include <fmt/format.h>
 
+#include <cstdio>
 #include <utility>
 
 #include "nudge/types.h"
@@ -15,6 +16,12 @@ namespace nudge {
 template <typename... Arguments>
 [[noreturn]] void throw_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw Error(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+/// Ignores a failed write, on which fmt::print would throw: a lost message must not change the outcome.
+template <typename... Arguments>
+void print_to_stderr(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  std::fputs(fmt::format(format, std::forward<Arguments>(arguments)...).c_str(), stderr);
 }
 
 }  // namespace nudge

@@ -51,7 +51,7 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
   const bool has_run = std::filesystem::exists(archive_directory / kArchiveIdentityName, ignored_error) ||
                        find_stored_identity({data_directory});
   if (!has_run) throw Error(message);
-  fmt::print(stderr, "{}{}\n", kWarningPrefix, message);
+  print_to_stderr("{}{}\n", kWarningPrefix, message);
 }
 
 std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
@@ -91,9 +91,9 @@ void contribute_to_archive(const std::filesystem::path& archive_directory,
   try {
     probe_archive_directory(archive_directory);
     const StepSet steps = contribute_remaining_steps(data_directory, archive_directory);
-    if (!steps.is_empty()) fmt::print(stderr, "archived {} from the nodes' disks\n", steps.format_steps());
+    if (!steps.is_empty()) print_to_stderr("archived {} from the nodes' disks\n", steps.format_steps());
   } catch (const Error& error) {
-    fmt::print(stderr, "{}{}\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
+    print_to_stderr("{}{}\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
   }
 }
 

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "cli/classic_locale.h"
+#include "cli/output.h"
 #include "cli/setting_options.h"
 #include "client/operations.h"
 #include "client/protocol.h"
@@ -95,16 +96,18 @@ int CommandLine::execute(int argc, char** argv) {
   parser_.parse_complete_callback([&classic_locale] { classic_locale.reset(); });
   try {
     parser_.parse(argc, argv);
+    // `node` prints nothing on stdout itself.
+    if (!parser_.got_subcommand("node")) flush_stdout();
     if (!parser_.get_subcommands().empty()) return static_cast<int>(exit_code_);
-    fmt::print(stderr, "{}", parser_.help());
+    print_to_stderr("{}", parser_.help());
     return kUsageExitCode;
   } catch (const CLI::ParseError& error) {
     return parser_.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::bad_alloc&) {
-    fmt::print(stderr, "error: out of memory; use a smaller --scale or more nodes\n");
+    print_to_stderr("error: out of memory; use a smaller --scale or more nodes\n");
     return static_cast<int>(ExitCode::kFailed);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    print_to_stderr("error: {}\n", error.what());
     const bool is_incomplete = dynamic_cast<const IncompleteCommandError*>(&error) != nullptr;
     return static_cast<int>(is_incomplete ? ExitCode::kResumable : ExitCode::kFailed);
   }

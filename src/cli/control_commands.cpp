@@ -21,13 +21,13 @@ void bind_cluster_and_name(CLI::App& command, RequestOptions& options) {
 }
 
 ExitCode execute_stop(const RequestOptions& options, const ApplicationFactory& /*create_application*/) {
-  fmt::print(stderr, "stopped at step {}\n", Client(options.location).stop_run());
+  print_to_stderr("stopped at step {}\n", Client(options.location).stop_run());
   return ExitCode::kFinished;
 }
 
 ExitCode execute_drain(const RequestOptions& options, const ApplicationFactory& /*create_application*/) {
   Client(options.location).drain_node(options.name);
-  fmt::print(stderr, "{} is drained and has left the cluster\n", options.name);
+  print_to_stderr("{} is drained and has left the cluster\n", options.name);
   return ExitCode::kFinished;
 }
 

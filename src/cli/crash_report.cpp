@@ -68,8 +68,7 @@ void print_last_node_output(const std::filesystem::path& node_directory, const s
     if (lines.size() > kShownOutputLineCount) lines.pop_front();
   }
   if (lines.empty()) return;
-  fmt::print(stderr, "last output in {}:\n  {}\n", (node_directory / kStderrFileName).string(),
-             fmt::join(lines, "\n  "));
+  print_to_stderr("last output in {}:\n  {}\n", (node_directory / kStderrFileName).string(), fmt::join(lines, "\n  "));
 }
 
 }  // namespace
@@ -81,7 +80,7 @@ void flush_application_output() {
       if (_gfortran_flush_i4 != nullptr) _gfortran_flush_i4(nullptr);
     });
   } catch (const std::exception& error) {
-    fmt::print(stderr, "{}\n", error.what());
+    print_to_stderr("{}\n", error.what());
   }
 }
 
@@ -138,7 +137,7 @@ CrashReporter create_local_crash_reporter(const Workload& workload, const Worklo
     if (options != nullptr) report.copy_task_inputs(options->path);
     report.publish_saved_task({});
     if (!fault.is_fatal()) return;
-    fmt::print(stderr, "error: {}\n", report.format_summary());
+    print_to_stderr("error: {}\n", report.format_summary());
     exit_immediately(static_cast<int>(ExitCode::kFailed));
   });
 }
@@ -156,7 +155,7 @@ void print_node_crash_report(const std::filesystem::path& cluster_directory, con
   if (best_directory.empty()) return;
   print_last_node_output(best_directory, read_first_line(best_directory / kCrashReportFileName));
   std::ifstream stream(best_directory / kCrashReportFileName);
-  for (std::string line; std::getline(stream, line);) fmt::print(stderr, "{}\n", line);
+  for (std::string line; std::getline(stream, line);) print_to_stderr("{}\n", line);
 }
 
 }  // namespace nudge

@@ -63,13 +63,6 @@ class DashboardCache {
   TimePoint expiry_time_;
 };
 
-/// The library passes ranges to a content provider without checking them against the content's size.
-httplib::Server::HandlerResponse refuse_range_request(const httplib::Request& request, httplib::Response& response) {
-  if (request.ranges.empty()) return httplib::Server::HandlerResponse::Unhandled;
-  response.status = 416;
-  return httplib::Server::HandlerResponse::Handled;
-}
-
 /// Response::set_content would compress with Brotli's slowest level, which gains nothing on loopback.
 void set_uncompressed_content(httplib::Response& response, const std::string& content, const char* content_type) {
   response.set_content_provider(content.size(), content_type,
@@ -80,8 +73,7 @@ void set_uncompressed_content(httplib::Response& response, const std::string& co
 
 void serve_dashboard(SnapshotCollector& collector, int port) {
   DashboardCache cache(collector);
-  httplib::Server server;
-  server.set_pre_routing_handler(refuse_range_request);
+  HttpServer server;
   server.set_default_headers(
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
   // Other users of the host can reach the port, and so can a web site that resolves its own name to 127.0.0.1.

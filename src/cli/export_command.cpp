@@ -1,5 +1,6 @@
 // `export`: writes one saved step to a file or a plotfile directory.
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/step_export.h"
 #include "client/cluster.h"
 #include "consensus/run_origin.h"
@@ -40,6 +41,7 @@ Workload load_run_workload(const std::filesystem::path& path, const RunIdentity&
 }
 
 ExitCode execute_export(const ExportOptions& options, const ApplicationFactory& create_application) {
+  redirect_application_output();
   Cluster cluster(options.location);
   const Step step{options.step};
   const auto read_records = [&](const RecordConsumer& consume_record, const RecordSelection& selection) {

@@ -45,7 +45,7 @@ void IncidentRelay::select_recipients(const View& view) {
 
 void IncidentRelay::send_incidents(const std::vector<Incident>& incidents) const {
   const auto print_failure = [](const std::exception& error) {
-    fmt::print(stderr, "warning: cannot send the crash to other nodes: {}\n", error.what());
+    print_to_stderr("warning: cannot send the crash to other nodes: {}\n", error.what());
   };
   try {
     const IncidentsRequest request{.node_name = incidents.back().node_name, .incidents = incidents};

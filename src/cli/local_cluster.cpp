@@ -185,6 +185,7 @@ bool LocalCluster::has_restarted_node() const {
 }
 
 std::vector<const LocalNode*> LocalCluster::reap_nodes() {
+  const std::scoped_lock lock(reap_mutex_);
   std::vector<const LocalNode*> ended_nodes;
   for (LocalNode& node : nodes_) {
     int status = 0;
@@ -210,6 +211,7 @@ std::vector<std::string> LocalCluster::read_new_warnings() {
 }
 
 void LocalCluster::send_signal(int signal_number) {
+  const std::scoped_lock lock(reap_mutex_);
   for (const LocalNode& node : nodes_) {
     if (!node.wait_status) kill(node.pid, signal_number);
   }

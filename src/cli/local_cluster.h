@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,6 +49,7 @@ class LocalCluster {
   std::vector<const LocalNode*> reap_nodes();
   /// Returns the warnings that the nodes have printed since the last call, each distinct one once.
   [[nodiscard]] std::vector<std::string> read_new_warnings();
+  /// Another thread may call it.
   void send_signal(int signal_number);
   /// Kills the nodes that SIGSTOP has frozen, as they cannot exit.
   void kill_frozen_nodes();
@@ -58,6 +60,7 @@ class LocalCluster {
   void write_cluster_file(const std::filesystem::path& path) const;
 
   std::vector<LocalNode> nodes_;
+  std::mutex reap_mutex_;  ///< Keeps send_signal from using the id of a reaped process.
   std::deque<PortReservation> ports_;
 };
 

@@ -21,7 +21,7 @@ void bind_options(CLI::App& command, MetricsOptions& options) {
 }
 
 void serve_metrics(Cluster& cluster, const Address& listen_address) {
-  httplib::Server server;
+  HttpServer server;
   std::mutex cluster_mutex;
   server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
     try {

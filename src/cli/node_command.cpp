@@ -24,6 +24,7 @@
 #include "membership/join_list.h"
 #include "observability/timeline_file.h"
 #include "platform/exit_deadline.h"
+#include "platform/inherited_state.h"
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "platform/process_tuning.h"
@@ -128,7 +129,7 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
     connection.throw_if_refused(JoinList::get_conclusive_refusal_count(peers.size()));
     if (signal_latch.poll_signal()) return false;
     if (attempt % 100 == 10) {
-      fmt::print(stderr, "waiting for a node of --join to answer ({})\n", connection.get_last_failure());
+      print_to_stderr("waiting for a node of --join to answer ({})\n", connection.get_last_failure());
     }
     std::this_thread::sleep_for(attempt < 10 ? 50ms : 300ms);
   }
@@ -256,8 +257,8 @@ void check_original_is_not_running(const NodeConfig& config, const std::string& 
 void warn_if_cores_are_shared(const NodeConfig& config) {
   const std::size_t core_count = count_allowed_cores();
   if (!config.process.is_pinned || config.first_core + config.run.worker_count <= core_count) return;
-  fmt::print(stderr, "{}--pin has only {} cores, so workers share them and lost_fraction is too high\n", kWarningPrefix,
-             core_count);
+  print_to_stderr("{}--pin has only {} cores, so workers share them and lost_fraction is too high\n", kWarningPrefix,
+                  core_count);
 }
 
 /// With an --archive, only the other nodes can tell a new run from a missing mount.
@@ -272,6 +273,7 @@ void choose_batch_scale(NodeConfig& config, const Workload& workload, const Appl
 }
 
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
+  ignore_broken_pipes();
   ProcessState state;
   NodeConfig config = arguments;
   config.is_new_run &= !state.is_reexecuted;
@@ -303,7 +305,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   if (arguments.listen_address.empty()) choose_batch_scale(config, workload, create_application, start.sources);
   const Buffer given_options = encode_shared_options(config.run);
   if (!has_complete_options && !complete_options(config, secret, state.signal_latch)) {
-    fmt::print(stderr, "{}: stopped by a signal before a node of --join answered\n", config.name);
+    print_to_stderr("{}: stopped by a signal before a node of --join answered\n", config.name);
     return ExitCode::kResumable;
   }
   if (encode_shared_options(config.run) != given_options) {
@@ -341,7 +343,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   if (!state.end_status && outcome.exit_code == ExitCode::kFinished) {
     write_text_file(config.data_directory / kDrainedFileName, "");
   }
-  fmt::print(stderr, "{}: {}\n", config.name, outcome.reason);
+  print_to_stderr("{}: {}\n", config.name, outcome.reason);
   return outcome.exit_code;
 }
 

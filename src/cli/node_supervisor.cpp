@@ -149,7 +149,7 @@ void NodeSupervisor::write_report() {
     const std::filesystem::path& path = config_.run.workload.report_path;
     call_with_timeout(path, kOutputFileTimeout, [path, totals] { write_report_file(path, totals); });
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    print_to_stderr("error: {}\n", error.what());
     is_report_failed_ = true;
   }
 }
@@ -165,7 +165,7 @@ void NodeSupervisor::write_timeline() const {
                         file.commit();
                       });
   } catch (const std::exception& error) {
-    fmt::print(stderr, "warning: {}\n", error.what());
+    print_to_stderr("warning: {}\n", error.what());
   }
 }
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdio>
 #include <filesystem>
-#include <fstream>
 #include <string_view>
 
 #include "base/buffer.h"
@@ -12,11 +12,15 @@ namespace nudge {
 
 struct RunTotals;
 
+/// From now on, what the process prints goes to stderr. Only step lines and an OutputFile reach the former stdout.
+void redirect_application_output();
+/// Throws Error if a write to stdout has failed, unless it is redirected.
+void flush_stdout();
 /// Prints and flushes `step STEP DIGEST` on stdout. Throws Error if stdout cannot be written.
 void print_step_line(Step step, std::string_view digest);
 
 /// A file that appears under its name only when it is complete and synced. Open it before the work, to fail early.
-/// A symbolic link is followed. A pipe or a device is written directly.
+/// A symbolic link is followed. A pipe, a device or an open descriptor is written directly.
 class OutputFile {
  public:
   /// Throws Error if `path` cannot be written.
@@ -31,11 +35,11 @@ class OutputFile {
   void commit();
 
  private:
-  void check_stream() const;
+  void check_success(bool is_successful) const;
 
   std::filesystem::path path_;
   std::filesystem::path partial_path_;  ///< Empty if path_ is written directly.
-  std::ofstream stream_;
+  std::FILE* stream_ = nullptr;
 };
 
 /// As publish_output, but throws Error.

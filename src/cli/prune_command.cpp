@@ -121,9 +121,9 @@ void drop_inherited_archive(const PruneOptions& options, StatusReply& run) {
     return is_copied_directory(path) || is_copied_directory(path / "..");
   };
   if (std::ranges::none_of(options.location.directories, is_copy)) return;
-  fmt::print(stderr,
-             "{} was copied or moved, so its stored archive {}, which may belong to the original, is left unchanged\n",
-             options.location.directories.front().string(), stored_directory);
+  print_to_stderr(
+      "{} was copied or moved, so its stored archive {}, which may belong to the original, is left unchanged\n",
+      options.location.directories.front().string(), stored_directory);
   run.settings.erase(kArchiveSetting);
 }
 

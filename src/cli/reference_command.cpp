@@ -61,6 +61,7 @@ ReferenceStart load_reference_start(SourceRun& source) {
 }
 
 ExitCode execute_reference(const ReferenceCommandOptions& arguments, const ApplicationFactory& create_application) {
+  redirect_application_output();
   ReferenceCommandOptions options = arguments;
   const std::unique_ptr<SourceRun> source = options.source.directories.empty()
                                                 ? nullptr

@@ -30,11 +30,11 @@ ExitCode execute_replay(const ReplayOptions& options, const ApplicationFactory& 
   const Workload workload = load_workload(workload_options, saved.scale, create_application);
   const Application& application = *workload.application;
   if (application.get_configuration() != saved.configuration) {
-    fmt::print(stderr, "warning: the configuration differs from that of the run: {}\n",
-               describe_identity_difference(saved.configuration, application.get_configuration()));
+    print_to_stderr("warning: the configuration differs from that of the run: {}\n",
+                    describe_identity_difference(saved.configuration, application.get_configuration()));
   }
   if (!saved.backup.is_complete()) {
-    fmt::print(stderr, "warning: blocks that the task writes in place may contain its writes up to the fault\n");
+    print_to_stderr("warning: blocks that the task writes in place may contain its writes up to the fault\n");
   }
 
   const CrashReporter crash_reporter = create_local_crash_reporter(workload, nullptr);
@@ -42,9 +42,9 @@ ExitCode execute_replay(const ReplayOptions& options, const ApplicationFactory& 
   execution.adopt_decoded(application);
   saved.backup.restore_inputs(execution.get_state());
   const std::string description = execution.describe_task(application, saved.task);
-  fmt::print(stderr, "running {}\n", description);
+  print_to_stderr("running {}\n", description);
   std::ignore = replay_task(application, encode(execution), saved.task, std::byte{0});
-  fmt::print(stderr, "the task returned without an error\n");
+  print_to_stderr("the task returned without an error\n");
   return ExitCode::kFinished;
 }
 

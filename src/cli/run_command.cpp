@@ -15,6 +15,7 @@
 #include "client/secret.h"
 #include "membership/start_check.h"
 #include "observability/snapshot_collector.h"
+#include "platform/inherited_state.h"
 #include "platform/process_tuning.h"
 
 namespace nudge {
@@ -60,11 +61,13 @@ void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
     snapshot.cluster.status = status;
     write_text_file(options.dashboard_path, format_dashboard_page(build_dashboard_data(snapshot)));
   } catch (const Error& error) {
-    fmt::print(stderr, "no dashboard was written: {}\n", error.what());
+    print_to_stderr("no dashboard was written: {}\n", error.what());
   }
 }
 
 ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactory& create_application) {
+  redirect_application_output();
+  ignore_broken_pipes();
   RunCommandOptions options = arguments;
   options.directory = std::filesystem::absolute(options.directory);
   check_source_is_separate(options.run, options.directory);
@@ -85,7 +88,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   apply_default_memory_budget(options.run, options.run.node_count);
   raise_descriptor_limit();
   if (options.run.settings.is_resume)
-    fmt::print(stderr, "settings: {}\n", format_settings_text(format_settings(options.run)));
+    print_to_stderr("settings: {}\n", format_settings_text(format_settings(options.run)));
 
   install_stop_handlers();
   LocalCluster nodes(options.directory, is_copied, secret_file, options.run, options.process);
@@ -105,7 +108,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   if (!report_path.empty()) {
     const std::optional<std::string> report = nodes.read_report();
     if (report) write_text_file(report_path, *report);
-    if (!report) fmt::print(stderr, "no report was written, as no node saw the end of the run\n");
+    if (!report) print_to_stderr("no report was written, as no node saw the end of the run\n");
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
   const std::optional<std::string> archive_failure =
@@ -117,7 +120,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   if (exit_failure) throw Error(*exit_failure);
   if (archive_failure) throw Error(*archive_failure);
   if (code == ExitCode::kFinished) check_archive_is_complete(options.run.archive_directory, options.directory);
-  fmt::print(stderr, "{}\n", format_outcome(status, workload.final_step));
+  print_to_stderr("{}\n", format_outcome(status, workload.final_step));
   return code;
 }
 

@@ -17,9 +17,18 @@ using namespace std::chrono_literals;
 /// After the end, the wait for nodes that still serve clients or that missed the end.
 constexpr Duration kExitTimeout = 12s;
 constexpr Duration kWarningInterval = 1s;
+constexpr Duration kSignalPollInterval = 10ms;
 
 std::atomic<int> stop_signal_count = 0;
 std::atomic<int> interrupt_count = 0;
+
+/// Has a thread of its own, because a write to stdout or stderr may block for any time.
+void forward_stop_signals(const std::stop_token& stop_token, LocalCluster& nodes) {
+  for (bool is_forwarded = false; !stop_token.stop_requested(); std::this_thread::sleep_for(kSignalPollInterval)) {
+    if (is_abort_requested()) return nodes.send_signal(SIGKILL);
+    if (stop_signal_count > 0 && !std::exchange(is_forwarded, true)) nodes.send_signal(SIGTERM);
+  }
+}
 
 }  // namespace
 
@@ -49,6 +58,7 @@ RunFollower::RunFollower(Step final_step, LocalCluster& nodes) : final_step_(fin
 
 std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& secret_file) {
   Cluster cluster({.addresses = nodes_.list_addresses(), .secret_file = secret_file});
+  const std::jthread signal_forwarder(forward_stop_signals, std::ref(nodes_));
   while (!is_abort_requested()) {
     const PollResult poll = cluster.poll_commits(next_step_, display_.is_update_due(), print_commit_);
     if (!poll.is_last) display_.show_status(poll.status);
@@ -59,7 +69,6 @@ std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& 
     show_warnings();
     if (stop_signal_count > 0 && !std::exchange(is_stopping_, true)) {
       display_.show_message("stopping at a committed step; a second Ctrl-C kills the nodes");
-      nodes_.send_signal(SIGTERM);
     }
     if (is_stopping_) nodes_.kill_frozen_nodes();
     if (nodes_.has_live_node()) continue;

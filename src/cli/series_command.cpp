@@ -44,7 +44,7 @@ void bind_options(CLI::App& command, SeriesOptions& options) {
 std::vector<ReductionResult> read_series_results(Cluster& cluster, Step first_step, Step last_step) {
   std::vector<ReductionResult> results;
   cluster.read_commits(first_step, [&](const CommitRecord& commit) {
-    if (is_history_gap(commit)) fmt::print(stderr, "{}{}\n", kWarningPrefix, describe_history_gap(commit));
+    if (is_history_gap(commit)) print_to_stderr("{}{}\n", kWarningPrefix, describe_history_gap(commit));
     std::ranges::copy_if(commit.reductions, std::back_inserter(results), [&](const ReductionResult& result) {
       return first_step <= result.key.step && result.key.step <= last_step && !result.values.empty();
     });

@@ -66,9 +66,9 @@ void keep_stored_settings(const std::filesystem::path& directory, RunOptions& op
   if (!error.empty()) throw_error("--keep-every, with the stored settings of {}: {}", directory.string(), error);
   if (!settings.contains(kArchiveSetting) && !options.settings.named.contains(kArchiveSetting) &&
       parse_retention_state(run.variables).archived > Step{}) {
-    fmt::print(stderr,
-               "{}this run has an archive, but release 0.1 did not store its path. Give --archive to continue it\n",
-               kWarningPrefix);
+    print_to_stderr(
+        "{}this run has an archive, but release 0.1 did not store its path. Give --archive to continue it\n",
+        kWarningPrefix);
   }
 }
 
@@ -77,7 +77,7 @@ bool adopt_settings(const SettingsRequest& run, RunOptions& options) {
   SettingsRequest named{.named = former.settings.named, .is_resume = true};
   named.named.erase(kConsumerSetting);
   if (const std::string conflict = describe_settings_conflict(run, named); !conflict.empty()) {
-    fmt::print(stderr, "{}an added node takes the settings of the run: {}\n", kWarningPrefix, conflict);
+    print_to_stderr("{}an added node takes the settings of the run: {}\n", kWarningPrefix, conflict);
   }
   options.settings = run;
   options.settings.assumed.merge(format_settings({}));

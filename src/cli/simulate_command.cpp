@@ -211,15 +211,15 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   SimulationOutputs outputs(options.outputs, run.get_cluster());
   run.start();
   run.run_until_finished();
-  fmt::print(stderr, "simulated: {}\n", format_disruptions(run.get_disruptions()));
+  print_to_stderr("simulated: {}\n", format_disruptions(run.get_disruptions()));
 
   const RunTotals totals = run.collect_totals();
   const double bound = compute_lost_fraction_bound(totals, simulation.cluster.simulator.profile);
   const double roofline_s = compute_roofline_step_seconds(totals, simulation.cluster.simulator.profile);
-  fmt::print(stderr, "simulated: {:.1f} ms per step (roofline {:.1f} ms)\n",
-             1000 * to_seconds(totals.wall_time) / static_cast<double>(totals.step_count), 1000 * roofline_s);
-  fmt::print(stderr, "simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
-             totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
+  print_to_stderr("simulated: {:.1f} ms per step (roofline {:.1f} ms)\n",
+                  1000 * to_seconds(totals.wall_time) / static_cast<double>(totals.step_count), 1000 * roofline_s);
+  print_to_stderr("simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
+                  totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
   outputs.write_files(totals);
   if (options.run.workload.report_path.empty()) return;
   Json report = build_report(totals);
@@ -230,7 +230,7 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   report["simulated_events"] = run.get_cluster().get_simulator().get_event_count();
   report["traffic"] = build_traffic_report(run.get_cluster().list_traffic(), totals.step_count, totals.wall_time);
   report["commits"] = series.build_report();
-  write_text_file(options.run.workload.report_path, report.dump(2) + "\n");
+  write_text_file(options.run.workload.report_path, report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
 }
 
 void check_options(const SimulateOptions& options, Step final_step) {
@@ -245,6 +245,7 @@ void check_options(const SimulateOptions& options, Step final_step) {
 }
 
 ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFactory& create_application) {
+  redirect_application_output();
   const Workload workload = load_workload(options.run.workload, options.run.node_count, create_application);
   check_options(options, workload.final_step);
   SimulationOptions simulation = build_simulation_options(options, workload);
@@ -255,7 +256,7 @@ ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFacto
   try {
     run_simulation(options, workload, simulation, printer);
   } catch (const DiscardedDataError& error) {
-    fmt::print(stderr, "{}, so the simulation starts again and keeps them in memory\n", error.what());
+    print_to_stderr("{}, so the simulation starts again and keeps them in memory\n", error.what());
     simulation.cluster.discards_chunk_data = false;
     run_simulation(options, workload, simulation, printer);
   }

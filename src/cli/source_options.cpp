@@ -128,8 +128,7 @@ void prepare_run_source(const std::filesystem::path& data_directory, RunOptions&
   // Some refusals need a patch.
   std::ignore = source->convert_record(source->read_record(records.front().patch));
   options.source.step = source->get_origin().step.value;
-  fmt::print(stderr, "continuing from the {} patches of {}\n", records.size(),
-             describe_run_origin(source->get_origin()));
+  print_to_stderr("continuing from the {} patches of {}\n", records.size(), describe_run_origin(source->get_origin()));
 }
 
 std::optional<RunOrigin> prepare_node_source(NodeConfig& config, const std::filesystem::path& archive_directory,

@@ -44,7 +44,7 @@ StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& c
     sources.rank.mount_rank = -1;
   }
   for (const std::string& error : {sources.founding_error, sources.archive_read_error}) {
-    if (!error.empty()) fmt::print(stderr, "{}{}\n", kWarningPrefix, error);
+    if (!error.empty()) print_to_stderr("{}{}\n", kWarningPrefix, error);
   }
 
   const std::filesystem::path readable_directory = sources.archive_read_error.empty() ? directory : "";

@@ -90,7 +90,7 @@ void export_step(const ExportTarget& target, Step step, const std::function<RunI
   };
   read_records(write_record, selection);
   file.commit();
-  if (is_empty) fmt::print(stderr, "{}step {} has no patch in this --box and --level\n", kWarningPrefix, step);
+  if (is_empty) print_to_stderr("{}step {} has no patch in this --box and --level\n", kWarningPrefix, step);
 }
 
 void create_initial_records(const Application& application, const RecordConsumer& consume_record,

@@ -55,8 +55,8 @@ std::vector<std::string> prune_stopped_directory(const std::filesystem::path& di
     return has_saved_step(segment, retention) && is_version_1_segment(*disk, segment);
   });
   if (version_1_count > 0) {
-    fmt::print(stderr, "{} segments in {} keep their size: the run's build could not read them after a compaction\n",
-               version_1_count, directory.string());
+    print_to_stderr("{} segments in {} keep their size: the run's build could not read them after a compaction\n",
+                    version_1_count, directory.string());
   }
   std::vector<std::string> remaining_files;
   for (const SegmentIndex& segment : segments) {

@@ -127,11 +127,11 @@ ExitCode execute_trace(const TraceOptions& options, const ApplicationFactory& /*
 
   TraceSession session(cluster, members);
   const StepRange steps = begin_trace(session, options, status.final_step);
-  fmt::print(stderr, "tracing steps {} to {}\n", steps.first, steps.last);
+  print_to_stderr("tracing steps {} to {}\n", steps.first, steps.last);
   const PollResult result = watch_commits(
       cluster, {.first_step = steps.last}, [](const CommitRecord&) { return false; }, [](const PollResult&) {});
   if (has_ended(result.status.state) && result.status.committed_step < steps.last) {
-    fmt::print(stderr, "warning: the run ended at step {}\n", result.status.committed_step);
+    print_to_stderr("warning: the run ended at step {}\n", result.status.committed_step);
   }
 
   std::map<Rank, NodeTrace> traces;
@@ -140,7 +140,7 @@ ExitCode execute_trace(const TraceOptions& options, const ApplicationFactory& /*
     if (fetched[index]) {
       traces[ranks[index]] = std::move(*fetched[index]);
     } else {
-      fmt::print(stderr, "warning: {} is missing: it failed, or another client started a trace\n", members[index].name);
+      print_to_stderr("warning: {} is missing: it failed, or another client started a trace\n", members[index].name);
     }
   }
   if (traces.empty()) throw_error("no node returned its trace of steps {} to {}", steps.first, steps.last);

@@ -29,10 +29,10 @@ void write_trace_file(const std::filesystem::path& path, const std::vector<Membe
   for (const auto& [rank, trace] : traces) {
     job_count += trace.jobs.size();
     if (trace.dropped_event_count == 0) continue;
-    fmt::print(stderr, "warning: {} kept its first {} events and dropped {}; trace fewer steps\n", members[rank].name,
-               TraceRecorder::kMaxEventCount, trace.dropped_event_count);
+    print_to_stderr("warning: {} kept its first {} events and dropped {}; trace fewer steps\n", members[rank].name,
+                    TraceRecorder::kMaxEventCount, trace.dropped_event_count);
   }
-  fmt::print(stderr, "wrote {} jobs of {} nodes to {}\n", job_count, traces.size(), path.string());
+  print_to_stderr("wrote {} jobs of {} nodes to {}\n", job_count, traces.size(), path.string());
 }
 
 }  // namespace nudge

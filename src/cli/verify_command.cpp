@@ -116,7 +116,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
                 StepSet(damaged_steps).format_steps(), describe_repair(damaged_steps, readable_steps, archived_steps));
   }
   if (!has_archive && !stored.list_absent_steps().empty()) {
-    fmt::print(stderr, "the steps in the run's archive were not checked: add --archive DIR\n");
+    print_to_stderr("the steps in the run's archive were not checked: add --archive DIR\n");
   }
   if (!corrupt_files.empty()) {
     throw_error("all {} saved steps are intact, but {} control files are corrupt", saved_count, corrupt_files.size());

@@ -85,7 +85,7 @@ std::filesystem::path prepare_run_secret(const std::filesystem::path& directory,
   std::filesystem::path path = directory / "secret";
   const bool is_owner = is_original_directory(directory);
   if (has_run && !is_owner && std::filesystem::remove(path)) {
-    fmt::print(stderr, "{} was copied or moved, so it gets a new secret\n", directory.string());
+    print_to_stderr("{} was copied or moved, so it gets a new secret\n", directory.string());
   }
   create_secret_file(path);
   // The user may have supplied the file.

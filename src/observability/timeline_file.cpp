@@ -97,7 +97,7 @@ std::vector<SavedTimeline> read_timeline_files(const std::vector<std::filesystem
       timelines.push_back(decode_timeline_file({std::istreambuf_iterator(file), {}}));
       timelines.back().write_time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path));
     } catch (const std::runtime_error& error) {
-      fmt::print(stderr, "warning: skipping {}: {}\n", path.string(), error.what());
+      print_to_stderr("warning: skipping {}: {}\n", path.string(), error.what());
     }
   }
   return timelines;

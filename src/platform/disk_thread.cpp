@@ -6,6 +6,8 @@
 #include <cmath>
 #include <thread>
 
+#include "base/check.h"
+
 namespace nudge {
 namespace {
 
@@ -33,7 +35,12 @@ void run_verifier(DiskOperation& operation, bool is_written) {
 std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std::filesystem::path& directory,
                                                      FileAccess access) {
   auto disk_thread = std::make_shared<DiskThread>(loop, directory, access);
-  std::thread(&DiskThread::run_rounds, disk_thread).detach();
+  try {
+    std::thread(&DiskThread::run_rounds, disk_thread).detach();
+  } catch (const std::system_error& error) {
+    // Callers take a std::system_error for an error of the disk.
+    throw_error("cannot start a thread for disk I/O: {}; check `ulimit -u`, `-d` and `-v`", error.what());
+  }
   return disk_thread;
 }
 

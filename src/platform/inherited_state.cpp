@@ -52,6 +52,11 @@ void normalize_thread_stack_size() {
 
 }  // namespace
 
+// Unlike SIG_IGN, a handler is not inherited by the programs that the application starts.
+void ignore_broken_pipes() {
+  std::signal(SIGPIPE, [](int) {});
+}
+
 void normalize_inherited_state() {
   normalize_standard_streams();
   normalize_signals();

@@ -8,4 +8,7 @@ namespace nudge {
 /// signals stay ignored, as `nohup` intends. Call it before opening a file or starting a thread.
 void normalize_inherited_state();
 
+/// From now on, a write to a pipe without a reader fails with EPIPE, and does not end the process.
+void ignore_broken_pipes();
+
 }  // namespace nudge

@@ -64,7 +64,7 @@ void Simulator::update_tunnel_loads(TunnelTable& tunnels) {
 
 void Simulator::log(LogLevel level, Duration time, const std::string& source, const std::string& message) const {
   if (!options_.log_level || level < *options_.log_level) return;
-  fmt::print(stderr, "{:11.6f} {}: {}\n", to_seconds(time), source, message);
+  print_to_stderr("{:11.6f} {}: {}\n", to_seconds(time), source, message);
 }
 
 }  // namespace nudge

@@ -1,0 +1,22 @@
+// A mesh program that prints to stdout. Its input selects the texts that test_streams.py needs.
+#include <cstdio>
+
+#include "nudge/mesh.h"
+
+int main(int argc, char** argv) {
+  return nudge::run_main(argc, argv, [](nudge::Parameters& input) {
+    std::puts("loaded the tables");
+    nudge::mesh::Simulation<2> simulation(
+        {.root_patches = {2, 2}, .patch_cells = 8, .upper = {input.get_number("length", 1), 1, 1}, .step_count = 3});
+    const auto field = simulation.add_field("u");
+    simulation.set_initializer([](nudge::mesh::Region&) { std::puts("initialized a patch"); });
+    const auto fill_field = [=, fails = input.get_boolean("fails", false)](nudge::mesh::Region& region) {
+      if (fails) throw nudge::Error("relative error: 0.003");
+      const auto values = region.write(field);
+      region.for_each_cell([&](const nudge::mesh::Index& cell) { values(cell) = 1; });
+    };
+    simulation.add_kernel(input.get_boolean("has_latin_1_name", false) ? "temp\xe9rature" : "fill", fill_field)
+        .writes(field);
+    return simulation;
+  });
+}
