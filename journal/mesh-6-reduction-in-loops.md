@@ -18,3 +18,7 @@ the library of 48feb99.
 **A later check.** A model tester of the core saw that an `awaits` at the start of a retry's body gives the rejected attempt's
 result in the next attempt. That is the documented "latest result of this step", also at 48feb99, and a body may await the
 rejected error estimate on purpose. The manual now says so.
+
+The same tester got 404 instead of 4 from `add_retry { contribute 1; await; contribute 100 }`: restoring an attempt only
+reopened contributions, and left open those of the rejected attempt. It now restores the flags exactly.
+`Reductions.DropsTheUnawaitedContributionOfARejectedAttempt` fails without that. No release had the bug.

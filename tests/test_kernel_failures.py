@@ -112,8 +112,18 @@ def test_single_process_names_and_saves_the_task(command: list[object], failure:
 @pytest.mark.parametrize("callback", ["factory", "initialize_patch", "build_stage", "finish_stage"])
 def test_reference_fails_if_a_callback_exits(callback: str, start_failing: Starter) -> None:
     reference = start_failing("exit", APPLICATION, "reference", callback=callback)
-    assert re.match(rf"error: ({callback}|the application) .*called exit\(0\)", read_error(reference))
-    assert reference.read_lines()[-1] == "buffered message"
+    reference.wait_for_exit(1)
+    lines = reference.read_stderr().splitlines()
+    assert "buffered message" in lines
+    lines.remove("buffered message")
+    assert re.match(rf"error: ({callback}|the application) .*called exit\(0\)", lines[-1])
+
+
+def test_stack_overflow_does_not_reach_the_stack_of_another_thread(start_failing: Starter) -> None:
+    """The compiler merges three calls of fill_stack into one frame, which skipped a guard page in 1 of 6 runs."""
+    for _ in range(30):
+        process = start_failing("stack_overflow", APPLICATION, "reference", "--threads", 3, callback="run_task")
+        assert "raised SIGSEGV" in read_error(process)
 
 
 @pytest.mark.skipif(shutil.which("gdb") is None, reason="needs gdb")

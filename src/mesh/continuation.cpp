@@ -16,13 +16,9 @@ std::string get_entry(const Configuration& configuration, const std::string& key
 
 /// Any other entry of the mesh library determines the patches' ids, shapes, links or coordinates.
 bool is_changeable_entry(const std::string& key) {
-  constexpr std::array kPrefixes{"amr.field.",
-                                 "amr.scalar.",
-                                 "amr.reduction.",
-                                 "amr.regrid_interval",
-                                 "amr.refinement_buffer",
-                                 "amr.refine_initial_state",
-                                 "amr.descriptor_version"};
+  constexpr std::array kPrefixes{
+      "amr.field.",          "amr.scalar.",           "amr.reduction.",           "amr.cache_block.",
+      "amr.regrid_interval", "amr.refinement_buffer", "amr.refine_initial_state", "amr.descriptor_version"};
   return !key.starts_with("amr.") ||
          std::ranges::any_of(kPrefixes, [&](const char* prefix) { return key.starts_with(prefix); });
 }
@@ -43,6 +39,7 @@ class PatchConverter {
       : program_(std::move(program)),
         former_fields_(find_stored_indices(former, "amr.field.")),
         former_scalars_(find_stored_indices(former, "amr.scalar.")),
+        former_cache_blocks_(find_stored_indices(former, "amr.cache_block.")),
         reductions_(*program_, former) {
     for (const Field field : program_->persistent_fields) {
       const std::string& name = program_->fields[field.index].name;
@@ -77,6 +74,12 @@ class PatchConverter {
       patch.move_block(get_current_block(field), Lifetime::kPersistent, former,
                        get_current_block({static_cast<std::uint32_t>(match->second)}));
     }
+    // They are part of the digest, also in the steps that do not compute them again.
+    for (const auto& [name, block] : program_->cache_blocks) {
+      const auto match = former_cache_blocks_.find(name);
+      if (match != former_cache_blocks_.end())
+        patch.move_block(block, Lifetime::kPersistent, former, static_cast<BlockId>(match->second));
+    }
     for (std::size_t index = 0; index < program_->scalars.size(); ++index) {
       const auto match = former_scalars_.find(program_->scalars[index].name);
       if (match != former_scalars_.end()) stage.descriptor.scalars[index] = stored.scalars.at(match->second);
@@ -109,6 +112,7 @@ class PatchConverter {
   std::shared_ptr<const Program> program_;
   StoredIndices former_fields_;
   StoredIndices former_scalars_;
+  StoredIndices former_cache_blocks_;
   InheritedReductions reductions_;
   std::vector<Field> new_fields_;
 };

@@ -94,6 +94,8 @@ struct Program {
   // Set by compile.
   std::vector<std::pair<std::string, TaskFunction>> task_types;
   std::vector<std::string> block_names;
+  /// Persistent blocks that depend only on the mesh. The key names all else that determines the content.
+  std::map<std::string, BlockId> cache_blocks;
   TaskType await_task = 0;
   TaskType prefetch_task = 0;
   BlockId ordering_block = 0;  ///< Always empty. Accesses to it only order tasks.

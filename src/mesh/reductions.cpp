@@ -324,7 +324,7 @@ void back_up_open_contributions(const Program& program, PatchEditor& patch, bool
     if (!history) continue;
     for (ContributionFlags& flags : history->get_flags()) {
       if (restores) {
-        flags.is_open = flags.is_open || flags.was_open_before_retry;
+        flags.is_open = flags.was_open_before_retry;
       } else {
         flags.was_open_before_retry = flags.is_open;
       }

@@ -82,6 +82,18 @@ TEST_F(Reductions, StoresTheAcceptedAttemptOfARetry) {
   EXPECT_THAT(list_stored_values(), testing::ElementsAre(2 * 203));
 }
 
+TEST_F(Reductions, DropsTheUnawaitedContributionOfARejectedAttempt) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{});
+  const auto add_body = [&] {
+    add_contributor(sum, 1);
+    add_reader(sum);
+    add_contributor(sum, 10);
+  };
+  simulation.add_retry(add_body, [](Control& control) { return control.get_attempt() < 1; });
+  EXPECT_THAT(list_results(), testing::ElementsAre(2 * 101));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(2 * 110));
+}
+
 TEST_F(Reductions, LagGivesTheLastIterationOfALoop) {
   const Reduction sum = simulation.add_reduction("sum", Sum{}, {.lag = 1, .initial_value = -1});
   const Reduction unstored = simulation.add_reduction("unstored", Sum{}, {.lifetime = Lifetime::kStep});

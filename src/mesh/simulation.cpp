@@ -139,6 +139,8 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
   for (std::size_t index = 0; index < program.reductions.size(); ++index) {
     configuration[fmt::format("amr.reduction.{}.name", index)] = program.reductions[index].name;
   }
+  for (const auto& [name, block] : program.cache_blocks)
+    configuration[fmt::format("amr.cache_block.{}.name", block)] = name;
   add_regrid_allowances(program, configuration);
   return configuration;
 }

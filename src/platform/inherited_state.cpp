@@ -16,6 +16,8 @@ namespace {
 
 /// Address space only: the pages are allocated when they are used.
 constexpr std::size_t kUnlimitedThreadStackBytes = std::size_t{256} << 20U;
+/// Address space only. A frame that is larger than the guard overflows into the next mapping, such as another stack.
+constexpr std::size_t kThreadStackGuardBytes = std::size_t{8} << 20U;
 
 void normalize_signals() {
   // If SIGCHLD is ignored, the kernel discards the exit status of children, and waitpid never returns them.
@@ -40,12 +42,12 @@ void normalize_standard_streams() {
 }
 
 /// Threads get the stack size of `ulimit -s`, but only 2 MiB if that is unlimited.
-void normalize_thread_stack_size() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_STACK, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY) return;
+void normalize_thread_stacks() {
   pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kUnlimitedThreadStackBytes);
+  if (pthread_getattr_default_np(&attributes) != 0) return;
+  if (rlimit limit{}; getrlimit(RLIMIT_STACK, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY)
+    pthread_attr_setstacksize(&attributes, kUnlimitedThreadStackBytes);
+  pthread_attr_setguardsize(&attributes, kThreadStackGuardBytes);
   pthread_setattr_default_np(&attributes);
   pthread_attr_destroy(&attributes);
 }
@@ -60,7 +62,7 @@ void ignore_broken_pipes() {
 void normalize_inherited_state() {
   normalize_standard_streams();
   normalize_signals();
-  normalize_thread_stack_size();
+  normalize_thread_stacks();
   umask(umask(S_IRWXG | S_IRWXO) & ~mode_t{S_IRWXU});
   raise_descriptor_limit();
 }

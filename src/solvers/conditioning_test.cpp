@@ -159,6 +159,30 @@ TEST(Conditioning, AxisAverageOfALinearProfileIsAccurateForAnyWeight) {
   }
 }
 
+TEST(Conditioning, ContinuationKeepsTheGatherTreeOfASkippedSolve) {
+  TestMesh mesh(2, {.root_patches = {4, 1}, .patch_cells = 8, .max_level = 1, .regrid_interval = 100});
+  const Field values = mesh.add_field(get_noise);
+  mesh.simulation.add_while(
+      [](Control& control) { return control.get_step() == Step{2} && control.get_iteration() == 0; },
+      [&] { mesh.simulation.add_axis_sum("sum", {.result = values, .source = values, .axes = {0}}); });
+  ReferenceStart start{Step{2}};
+  std::vector<Hash128> digests;
+  const auto record_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+    if (commit.step == Step{3}) digests.push_back(commit.digest);
+    if (commit.step != Step{2}) return;
+    const Continuation continuation = mesh.simulation.plan_continuation(mesh.simulation.get_configuration());
+    for (const PatchRecord& record : records) {
+      PatchState former(record);
+      continuation.convert_patch(former, start.patches.emplace_back(record.patch, record.token));
+    }
+  };
+  const ReferenceOptions options{
+      .final_step = Step{3}, .needs_records = [](Step) { return true; }, .on_step = record_step};
+  run_reference(mesh.simulation, options);
+  run_reference(mesh.simulation, options, std::move(start));
+  EXPECT_EQ(digests.at(0), digests.at(1));
+}
+
 TEST(Conditioning, SolversWorkOnARefinedMeshWithoutACriterion) {
   ReferenceStart start;
   std::vector<Hash128> digests;

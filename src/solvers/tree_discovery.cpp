@@ -40,6 +40,10 @@ void TreeDiscovery::compile(Program& program) {
     max_tree_count_ = std::clamp<std::size_t>(count_elements(extents) / kMinSliceLineCount, 1,
                                               std::min(extents[*axis], kMaxSliceCount));
   }
+  if (!can_have_levels(program)) return;
+  program.cache_blocks[fmt::format("{} gather trees along {} with regrid_interval {}", max_tree_count_,
+                                   axes_.to_string(), program.topology.get_options().regrid_interval)] =
+      neighbors_block_;
 }
 
 void TreeDiscovery::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {

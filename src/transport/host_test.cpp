@@ -149,7 +149,7 @@ TEST(HostDeathTest, LoopOutlivesAFatalSignalInApplicationCode) {
     });
     const RepeatedJob jobs(host, 1, [] { std::thread(std::abort).join(); });
     const HostOutcome outcome = host.run();
-    print_to_stderr("{}\n", outcome.reason);
+    fmt::print(stderr, "{}\n", outcome.reason);
     _exit(outcome.has_abandoned_threads ? 3 : 4);
   };
   EXPECT_EXIT(run_crashing_job(), testing::ExitedWithCode(3), "raised SIGABRT");
