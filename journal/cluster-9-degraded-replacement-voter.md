@@ -7,4 +7,7 @@ as one.
 
 **Fix.** It becomes one whenever fewer than 3 voters keep up with the log.
 
+The simulator then found that a standby with a hung disk kept its position against a degraded member, because only a fit
+candidate could displace it. Any better candidate now does (`VoterPlan.StalledStandbyYieldsToABetterCandidate`).
+
 **Test.** `DegradedClusterTest.DegradedNodeReplacesAVoterWithAFailingDisk`.

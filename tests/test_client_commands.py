@@ -178,3 +178,15 @@ def test_consumer_that_starts_during_a_resume_is_registered(start_cluster, data_
                 assert cluster.get_status()["consumers"] == {"spectra": first_step - 1}
             finally:
                 watch.kill()
+
+
+def test_consumer_is_archived_although_the_registering_node_dies(start_cluster, tmp_path):
+    archive = tmp_path / "archive"
+    cluster = start_cluster(4, "--archive", archive)
+    cluster.run.wait_for_lines(5)
+    wait_until((archive / "run.identity").exists, "the archive is claimed")
+    # Its stdin is empty, so it ends without having acknowledged a step.
+    cluster.processes.start_nudge("watch", *cluster.get_connect_arguments(3), "--consumer", "spectra",
+                                  "--acknowledge").wait_for_exit(1)
+    cluster.kill_nodes(3)
+    wait_until((archive / "consumer-spectra.position").exists, "the archive has the consumer")

@@ -80,16 +80,8 @@ class VoterPlanner {
     const bool is_full = fit_voter_count_ >= kTargetVoterCount;
     if (is_full && domain_counts_.size() == fit_voter_count_) return std::nullopt;
 
-    const Member* candidate = find_fit_candidate();
-    if (candidate == nullptr && working_voter_count_ < compute_required_voter_count()) {
-      candidate = find_candidate(members_.get_view(), next, domain_counts_,
-                                 [this](const Member& member) { return can_vote(member); });
-    }
-    if (candidate == nullptr && count_live_voters() < kMinNodeCount) {
-      candidate =
-          find_candidate(members_.get_view(), next, domain_counts_, [](const Member& /*member*/) { return true; });
-    }
-    if (candidate == nullptr) return std::nullopt;
+    const Member* candidate = find_best_candidate();
+    if (candidate == nullptr || !is_needed(*candidate)) return std::nullopt;
     if (is_full &&
         get_count(domain_counts_, *candidate) + 1 >= get_count(domain_counts_, *find_voter_in_fullest_domain())) {
       return std::nullopt;
@@ -103,6 +95,9 @@ class VoterPlanner {
   /// One that still syncs goes last, because the quorum may depend on it.
   enum class Urgency : std::uint8_t { kNone, kSyncing, kIneligible, kDead, kSuperseded };
 
+  /// As a voter, from the worst to the best.
+  enum class Fitness : std::uint8_t { kStalled, kDraining, kDegraded, kFit };
+
   [[nodiscard]] Urgency get_removal_urgency(const Server& server) const {
     const Member* member = members_.find_member(server.id);
     if (member != nullptr && !is_replaceable(server, *member)) return Urgency::kNone;
@@ -114,12 +109,13 @@ class VoterPlanner {
     return member == nullptr ? Urgency::kDead : Urgency::kIneligible;
   }
 
-  [[nodiscard]] bool is_fit(const Member& member) const { return member.is_active() && !health_.is_stalled(member.id); }
-
-  /// Unlike is_fit, also true for a degraded member.
-  [[nodiscard]] bool can_vote(const Member& member) const {
-    return !member.is_draining && !health_.is_stalled(member.id);
+  [[nodiscard]] Fitness get_fitness(const Member& member) const {
+    if (health_.is_stalled(member.id)) return Fitness::kStalled;
+    if (member.is_draining) return Fitness::kDraining;
+    return member.is_degraded() ? Fitness::kDegraded : Fitness::kFit;
   }
+  [[nodiscard]] bool is_fit(const Member& member) const { return get_fitness(member) == Fitness::kFit; }
+  [[nodiscard]] bool can_vote(const Member& member) const { return get_fitness(member) >= Fitness::kDegraded; }
 
   /// Degraded members vote only to reach this count. Four voters tolerate no more failures than three.
   [[nodiscard]] std::size_t compute_required_voter_count() const {
@@ -128,18 +124,28 @@ class VoterPlanner {
     return count >= kTargetVoterCount ? kTargetVoterCount : kMinNodeCount;
   }
 
-  [[nodiscard]] const Member* find_fit_candidate() const {
-    return find_candidate(members_.get_view(), configuration_, domain_counts_,
-                          [this](const Member& m) { return is_fit(m); });
+  [[nodiscard]] const Member* find_best_candidate() const {
+    for (const Fitness fitness : {Fitness::kFit, Fitness::kDegraded, Fitness::kDraining, Fitness::kStalled}) {
+      const Member* candidate = find_candidate(members_.get_view(), configuration_, domain_counts_,
+                                               [&](const Member& member) { return get_fitness(member) == fitness; });
+      if (candidate != nullptr) return candidate;
+    }
+    return nullptr;
   }
 
-  /// An ineligible standby stays while the log can't do without it, and a degraded voter until it has a successor.
+  /// Whether the voters need a further one of the fitness of `candidate`.
+  [[nodiscard]] bool is_needed(const Member& candidate) const {
+    return is_fit(candidate) || count_live_voters() < kMinNodeCount ||
+           (can_vote(candidate) && working_voter_count_ < compute_required_voter_count());
+  }
+
+  /// An unfit standby stays while it is needed and there is no better one, and a degraded voter until it has a
+  /// successor.
   [[nodiscard]] bool is_replaceable(const Server& server, const Member& member) const {
     if (is_fit(member)) return false;
     if (server.is_voter) return !can_vote(member) || working_voter_count_ > compute_required_voter_count();
-    const bool is_needed = count_live_voters() < kMinNodeCount ||
-                           (can_vote(member) && working_voter_count_ < compute_required_voter_count());
-    return !is_needed || find_fit_candidate() != nullptr;
+    const Member* candidate = find_best_candidate();
+    return !is_needed(member) || (candidate != nullptr && get_fitness(*candidate) > get_fitness(member));
   }
 
   [[nodiscard]] std::size_t count_live_voters() const {
