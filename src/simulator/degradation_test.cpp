@@ -85,11 +85,20 @@ class DegradedClusterTest : public testing::Test {
     return view.get_members()[view.find_rank(id).value()];
   }
 
-  std::uint64_t count_tasks(MachineIndex index, std::uint64_t step_count) {
-    Node& node = *SimulatedCluster::find_node(get_simulator().get_machine(index));
-    const std::uint64_t first_count = node.get_counters().tasks_executed;
+  /// Steps are acknowledged in batches, so the number that run meanwhile varies. A share does not depend on it.
+  double measure_task_share(MachineIndex index, std::uint64_t step_count) {
+    const auto count_tasks = [](const std::vector<Machine*>& machines) {
+      std::uint64_t count = 0;
+      for (const Machine* machine : machines)
+        count += SimulatedCluster::find_node(*machine)->get_counters().tasks_executed;
+      return static_cast<double>(count);
+    };
+    const std::vector<Machine*> node{&get_simulator().get_machine(index)};
+    const std::vector<Machine*> all_nodes = cluster_->list_running_machines();
+    const double first_count = count_tasks(node);
+    const double first_total = count_tasks(all_nodes);
     run_steps(step_count);
-    return node.get_counters().tasks_executed - first_count;
+    return (count_tasks(node) - first_count) / (count_tasks(all_nodes) - first_total);
   }
 
   Epoch get_epoch() { return cluster_->get_newest_view()->get_epoch(); }
@@ -216,7 +225,7 @@ TEST_F(DegradedClusterTest, DegradedNodeReplacesAVoterWithAFailingDisk) {
 TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {
   start_cluster(6);
   const Epoch first_epoch = get_epoch();
-  const std::uint64_t healthy_task_count = count_tasks(2, 10);
+  const double healthy_share = measure_task_share(2, 10);
   const auto repair_node = degrade_node(2, {.disk_slowdown = 400});
   get_simulator().run_for(20s);
   EXPECT_TRUE(get_member(2).is_degraded());
@@ -226,7 +235,7 @@ TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {
   repair_node();
   get_simulator().run_for(40s);
   EXPECT_FALSE(get_member(2).is_degraded());
-  EXPECT_GT(count_tasks(2, 10), healthy_task_count * 8 / 10);
+  EXPECT_GT(measure_task_share(2, 10), 0.8 * healthy_share);
   EXPECT_EQ(get_epoch(), first_epoch + 2);
 }
 
