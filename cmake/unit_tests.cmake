@@ -48,6 +48,9 @@ find_package(OpenMP REQUIRED COMPONENTS CXX)
 add_executable(rule_breaking_application tests/rule_breaking_application.cpp)
 target_link_libraries(rule_breaking_application PRIVATE nudge OpenMP::OpenMP_CXX)
 
+add_executable(chain_application tests/chain_application.cpp)
+target_link_libraries(chain_application PRIVATE nudge)
+
 add_executable(spawning_application tests/spawning_application.cpp)
 target_link_libraries(spawning_application PRIVATE nudge)
 

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstdlib>
 #include <stdexcept>
 #include <string>
@@ -55,6 +56,7 @@ void overrun_heap_array() {
   if (failure == "exception") throw std::runtime_error("negative density");
   if (failure == "bad_alloc") throw std::bad_alloc();
   if (failure == "abort") std::abort();
+  if (failure == "sigkill") std::raise(SIGKILL);
   if (failure == "heap_overrun") overrun_heap_array();
   if (failure == "stack_overflow") fill_stack(1 << 30);
   if (failure == "large_stack") fill_stack(4096);

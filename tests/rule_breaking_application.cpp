@@ -45,7 +45,9 @@ PatchId get_previous(PatchId patch) { return {(patch.value + kPatchCount - 1) % 
 class RuleBreakingApplication final : public Application {
  public:
   explicit RuleBreakingApplication(Parameters input)
-      : mistake_(input.get_string("mistake", "")), table_bytes_(input.get_integer("table_bytes", 2048)) {}
+      : mistake_(input.get_string("mistake", "")),
+        aftermath_(input.get_string("aftermath", "")),
+        table_bytes_(input.get_integer("table_bytes", 2048)) {}
 
  private:
   [[nodiscard]] bool is_faulty(const StageInfo& stage, std::string_view mistake) const {
@@ -103,6 +105,8 @@ class RuleBreakingApplication final : public Application {
     if (has_mistake("repeated_receive")) builder.receives(get_previous(stage.patch), 0);
     if (has_mistake("unsent_message")) builder.receives({0}, kExtraTag);
     if (has_mistake("missing_destination")) builder.sends(kUnusedId, kExtraTag);
+    if (stage.step > kFaultyStep && aftermath_ == "deadlock") builder.receives(kUnusedId, tag);
+    if (stage.step > kFaultyStep && aftermath_ == "exception") throw Error("a later failure");
     if (has_mistake("unreceived_message")) builder.sends({0}, kExtraTag);
     if (has_mistake("future_reduction")) builder.awaits({stage.step + 1, 0});
     if (has_mistake("expired_reduction")) builder.awaits({stage.step - 1, 0});
@@ -203,6 +207,7 @@ class RuleBreakingApplication final : public Application {
   }
 
   std::string mistake_;
+  std::string aftermath_;  ///< What happens in the steps after kFaultyStep.
   std::uint64_t table_bytes_;
 };
 

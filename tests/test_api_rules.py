@@ -159,3 +159,11 @@ def test_chunks_with_equal_hashes_keep_their_bytes(run_command: Runner, data_dir
         source = ("--archive", archive) if step == 4 else ("--data-dir", data_directory)
         run_program(PROGRAM, "export", *source, "--step", step, "--format", "raw", "--output", actual_path)
         assert actual_path.read_bytes() == expected_path.read_bytes()
+
+
+@pytest.mark.parametrize("aftermath", ["deadlock", "exception"])
+@pytest.mark.parametrize("mistake", ["missing_destination", "unreceived_merge", "skipped_round"])
+def test_mistake_in_an_unstored_step_precedes_a_later_failure(mistake: str, aftermath: str,
+                                                              run_command: Runner) -> None:
+    result = run_command("simulate", "--commit-interval", 6, mistake=mistake, aftermath=aftermath, expected_code=1)
+    assert ERRORS[mistake][0] in result.stderr.splitlines()[-1]

@@ -198,3 +198,25 @@ def test_unlimited_stack_applies_to_workers(command: str, start_failing: Starter
     process = start_failing("large_stack", "prlimit", "--stack=unlimited", APPLICATION, command, *options,
                             callback="run_task")
     assert len(process.wait_for_exit()) == 8
+
+
+def test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes(start_failing: Starter,
+                                                                       data_directory: Path) -> None:
+    """The run then fails, or pauses because the dead nodes had all copies of a patch or a majority of the voters."""
+    run = start_failing("sigkill", APPLICATION, "run", "--nodes", 10, "--policy", "none", "--data-dir", data_directory)
+    run.wait_for_stderr("was running when its node was lost")
+    assert re.search(r"advance_density.* in step 4.* was running when its node was lost", run.read_stderr())
+    run.wait_for_output(lambda: re.search("paused at|the run failed", run.read_stderr()) is not None, "the run halts")
+    assert 3 <= len(set(re.findall(r"(n\d+) was killed", run.read_stderr()))) <= 4
+
+
+def test_progress_rate_does_not_rise_at_a_stop_during_a_hung_task(start_failing: Starter, data_directory: Path) -> None:
+    run = start_failing("hang", APPLICATION, "run", "--nodes", 3, "--task-timeout", 600, "--data-dir", data_directory)
+
+    def list_rates() -> list[int]:
+        return [int(rate) for rate in re.findall(r"at step 3 of 8, (\d+) steps per hour", run.read_stderr())]
+
+    run.wait_for_output(lambda: len(list_rates()) >= 2, "two progress lines of step 3")
+    run_program(APPLICATION, "stop", "--data-dir", data_directory)
+    run.wait_for_exit(EXIT_RESUMABLE)
+    assert list_rates() == sorted(list_rates(), reverse=True)

@@ -106,13 +106,22 @@ def test_pin_with_too_few_cores_warns(start_cluster: StartCluster) -> None:
 
 
 @pytest.mark.parametrize("budget_mib", [1, 1000])
-def test_exceeded_memory_budget_warns_and_does_not_stop_balancing(budget_mib: int, tmp_path: Path) -> None:
+def test_nodes_get_no_patches_beyond_the_memory_budget(budget_mib: int, tmp_path: Path) -> None:
     workload = tmp_path / "large_patches.toml"
     workload.write_text(SMALL_WORKLOAD.read_text().replace("patch_cells = 8", "patch_cells = 128"))
-    result = run_nudge("simulate", workload, "--nodes", 3, "--steps", 40, "--add-nodes", 3, "--add-at-step", 2,
-                       "--network", "slow", "--memory-budget-mib", budget_mib, "--report", tmp_path / "report.json")
-    assert json.loads((tmp_path / "report.json").read_text())["migrations"] >= 10
-    assert result.stderr.count("--memory-budget-mib") in (range(3, 7) if budget_mib == 1 else [0])
+
+    def simulate(*options: object) -> tuple[int, int]:
+        """Returns the number of migrations and of warnings."""
+        result = run_nudge("simulate", workload, "--nodes", 3, "--steps", 40, *options, "--memory-budget-mib",
+                           budget_mib, "--report", tmp_path / "report.json")
+        return (json.loads((tmp_path / "report.json").read_text())["migrations"],
+                result.stderr.count("--memory-budget-mib"))
+
+    migration_count, _ = simulate("--cost-scale", 100)
+    assert (migration_count == 0) == (budget_mib == 1)
+    migration_count, warning_count = simulate("--add-nodes", 3, "--add-at-step", 2, "--network", "slow")
+    assert migration_count >= 10
+    assert warning_count in (range(3, 7) if budget_mib == 1 else [0])
 
 
 def test_local_nodes_share_the_default_memory_budget(start_cluster: StartCluster) -> None:

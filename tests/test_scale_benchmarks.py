@@ -5,6 +5,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from cluster_harness import BINARY_DIRECTORY, TIMEOUT_S
 
 PAYLOAD_BYTES = 64 << 20
@@ -16,11 +18,11 @@ payload = {patch_fraction = 0.1, size_kib = 65536, modified_kib = 64}
 """
 
 
-def simulate_report(program: str, directory: Path, policy: str = "tiles") -> Any:
+def simulate_report(program: str, directory: Path, policy: str = "tiles", *options: str) -> Any:
     workload_path, report_path = directory / "workload.toml", directory / "report.json"
     workload_path.write_text(WORKLOAD)
     subprocess.run([BINARY_DIRECTORY / program, "simulate", workload_path, "--nodes", "3", "--report", report_path,
-                    "--policy", policy], check=True, capture_output=True, timeout=TIMEOUT_S)
+                    "--policy", policy, *options], check=True, capture_output=True, timeout=TIMEOUT_S)
     return json.loads(report_path.read_text())
 
 
@@ -30,9 +32,10 @@ def test_aliased_payloads_do_not_change_the_report(tmp_path: Path) -> None:
     assert simulate_report("nudge_aliased_payloads", tmp_path) == expected_report
 
 
-def test_payload_counts_for_the_heap_of_its_node_alone(tmp_path: Path) -> None:
-    """`none` has no trial, which initializes patches on nodes that do not own them."""
-    commit = simulate_report("nudge_heap_accounting", tmp_path, "none")["commits"][0]
+@pytest.mark.parametrize("options", [["none"], ["tiles", "--memory-budget-mib", "100"]])
+def test_payload_counts_for_the_heap_of_its_node_alone(tmp_path: Path, options: list[str]) -> None:
+    """The trial of `tiles` initializes patches on nodes that do not own them, if two of them fit in the budget."""
+    commit = simulate_report("nudge_heap_accounting", tmp_path, *options)["commits"][0]
     assert commit["peer_count"] == {"mean": 2, "max": 2}
     peak_bytes = commit["peak_heap_bytes"]
     assert peak_bytes["max"] > PAYLOAD_BYTES

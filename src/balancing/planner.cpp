@@ -28,8 +28,13 @@ class BarrierPlanner final : public Planner {
     }
     partitioned_checksum_ = survey.id_checksum;
     MoveProblem problem{.tiles = std::move(survey.tiles)};
-    for (const NodeId owner : owners_) problem.nodes.push_back({owner});
-    plan.map = cut_ranges(problem).map;
+    for (const NodeId owner : owners_) {
+      const NodeLoad& load = survey.nodes.at(owner);
+      problem.nodes.push_back(
+          {.id = owner, .size_bytes = load.size_bytes, .memory_budget_bytes = load.memory_budget_bytes});
+    }
+    MovePlan ranges = cut_ranges(problem);
+    plan.map = ranges.exceeds_memory_budget ? move_tiles(problem, table.get_last_map()).map : std::move(ranges.map);
     return plan;
   }
 

@@ -209,6 +209,7 @@ void Survey::merge_survey(Survey other) {
     known->second.finished_task_seconds += load.finished_task_seconds;
     known->second.size_bytes += load.size_bytes;
   }
+  for (const auto& [id, size_bytes] : other.candidate_bytes) candidate_bytes[id] += size_bytes;
   std::ranges::move(other.tiles, std::back_inserter(tiles));
   std::ranges::move(other.costs, std::back_inserter(costs));
   layouts.resize(std::max(layouts.size(), other.layouts.size()));
@@ -277,6 +278,9 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
     survey.id_checksum += mix_bits(sample.id.value);
     survey.task_seconds += request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
     node.size_bytes += static_cast<float>(sample.size_bytes);
+    if (request.candidate_map)
+      survey.candidate_bytes[request.candidate_map->find_owner(context.application, sample.id)] +=
+          static_cast<double>(sample.size_bytes);
   }
   estimate_loans(request.cost, samples, survey);
   survey.patch_count = static_cast<double>(samples.size());

@@ -30,12 +30,14 @@ struct SurveyRequest {
   /// If there are any, the survey also estimates the loads under these lattices and under TileMap::create_compact.
   std::vector<Lattice> lattices;
   std::uint64_t commit_interval = 1;
+  std::optional<TileMap> candidate_map;  ///< See Survey::candidate_bytes.
 
   /// For `overhead` that includes no task of the application.
   [[nodiscard]] double estimate_overhead_seconds(const NodeWork& overhead) const {
     return overhead_factor * cost.estimate_seconds(overhead);
   }
-  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, target_seconds, counts_patches, lattices, commit_interval)
+  NUDGE_FIELDS(cost, overhead_factor, max_tile_seconds, target_seconds, counts_patches, lattices, commit_interval,
+               candidate_map)
 };
 
 /// A range of patches that can move as a whole.
@@ -86,12 +88,13 @@ struct Survey {
   std::set<Step> spawn_steps;  ///< See LoadSampler.
   std::map<NodeId, NodeLoad> nodes;
   std::vector<TileLoad> tiles;
-  std::vector<LayoutLoad> layouts;  ///< In the order of Layouts::maps.
-  std::vector<CostFunction> costs;  ///< By the link estimates of the sampled nodes.
+  std::vector<LayoutLoad> layouts;           ///< In the order of Layouts::maps.
+  std::vector<CostFunction> costs;           ///< By the link estimates of the sampled nodes.
+  std::map<NodeId, double> candidate_bytes;  ///< The size of each owner's patches under SurveyRequest::candidate_map.
 
   void merge_survey(Survey other);
   NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, marginal_loan_seconds, patch_count, peer_count,
-               message_seconds, spawn_steps, nodes, tiles, layouts, costs)
+               message_seconds, spawn_steps, nodes, tiles, layouts, costs, candidate_bytes)
 };
 
 /// The maps between which the default policy chooses.

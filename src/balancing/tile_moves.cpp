@@ -22,6 +22,7 @@ void sort_by_id(std::vector<TileLoad>& tiles) {
 /// A node while tiles are assigned.
 struct NodeBalance : MoveProblem::Node {
   double migration_seconds = 0;
+  bool has_new_tiles = false;
 
   [[nodiscard]] double get_elapsed_seconds(double added_seconds = 0) const {
     return (seconds + added_seconds) * time_factor;
@@ -60,6 +61,7 @@ class NodeBalances {
         [this](NodeId id) { return indices_.contains(id) ? id : nodes[id.value % nodes.size()].id; });
     for (const NodeBalance& node : nodes) {
       plan.node_seconds.push_back(node.seconds);
+      plan.exceeds_memory_budget |= node.has_new_tiles && node.size_bytes > node.memory_budget_bytes;
       plan.migration_seconds = std::max(plan.migration_seconds, node.migration_seconds);
     }
     const auto [min_seconds, max_seconds] = find_elapsed_range();
@@ -101,7 +103,7 @@ class TileMover {
 
   [[nodiscard]] MovePlan plan_moves(const TileMap& map) {
     for (const TileLoad& tile : problem_.tiles) {
-      if (balances_.find_node(tile.owner) == nullptr) assign_tile(tile, *nodes_by_load_.begin()->second);
+      if (balances_.find_node(tile.owner) == nullptr) assign_tile(tile, select_destination(tile));
     }
     const std::vector sources(nodes_by_load_.rbegin(), nodes_by_load_.rend());
     for (const auto& [elapsed_seconds, source] : sources) {
@@ -112,6 +114,15 @@ class TileMover {
   }
 
  private:
+  /// The least busy node that has memory for `tile`, or else the one with the most free memory.
+  [[nodiscard]] NodeBalance& select_destination(const TileLoad& tile) {
+    for (const auto& [elapsed_seconds, node] : nodes_by_load_) {
+      if (node->has_memory_for(tile)) return *node;
+    }
+    return *std::ranges::max_element(
+        balances_.nodes, {}, [](const NodeBalance& node) { return node.memory_budget_bytes - node.size_bytes; });
+  }
+
   /// Returns false if no set of tiles is worth its cost.
   bool move_between(NodeBalance& source, NodeBalance& destination) {
     std::vector<const TileLoad*>& tiles = tiles_by_owner_[source.id];
@@ -157,6 +168,7 @@ class TileMover {
 
   void assign_tile(const TileLoad& tile, NodeBalance& destination) {
     change_node(destination, [&] { destination.add_tile(tile); });
+    destination.has_new_tiles = true;
     assignments_.push_back({tile.patches, destination.id});
   }
 
@@ -302,6 +314,7 @@ MovePlan cut_ranges(MoveProblem problem) {
     }
     node->add_tile(tile);
     if (owner == &*node) continue;
+    node->has_new_tiles = true;
     // A whole new range has only new halo peers, of which there are two for each of a tile.
     node->migration_seconds +=
         tile.migration_seconds + 2 * problem.new_peers_migration_seconds * tile.seconds / mean_seconds;

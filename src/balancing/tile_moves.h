@@ -38,7 +38,8 @@ struct MovePlan {
   std::vector<double> node_seconds;  ///< Afterwards, in the order of the problem's nodes.
   /// By how much the busiest node's elapsed time falls, or that of an empty node rises while the former does not.
   double gain_seconds = 0;
-  double migration_seconds = 0;  ///< Of the node for which the moves take longest.
+  double migration_seconds = 0;        ///< Of the node for which the moves take longest.
+  bool exceeds_memory_budget = false;  ///< A node gets a tile, and is then beyond its budget.
 };
 
 /// Gives each node, in their order, one range of ids with an equal elapsed time. `tiles` are all tiles. One that is too
@@ -49,7 +50,7 @@ struct MovePlan {
 [[nodiscard]] MovePlan cut_nearest_ranges(MoveProblem problem);
 
 /// Moves tiles of `map` from the busiest nodes to the least busy ones: the largest of a lattice, or else consecutive
-/// ones.
+/// ones. It exceeds a memory budget only for a tile that must move and fits on no node.
 [[nodiscard]] MovePlan move_tiles(MoveProblem problem, const TileMap& map);
 
 }  // namespace nudge

@@ -80,6 +80,18 @@ TEST_P(TileMovesTest, NoNodeReceivesMoreThanItsMemoryBudget) {
   EXPECT_THAT(plan_moves().node_seconds, ElementsAre(22, 4, 4));
 }
 
+TEST_P(TileMovesTest, DrainedTilesGoToTheNodesThatHaveMemory) {
+  add_nodes({10, 10, 10});
+  problem_.nodes.pop_back();
+  problem_.nodes[1].memory_budget_bytes = 12;
+  const MovePlan plan = plan_moves();
+  // The planner discards ranges that exceed a budget.
+  EXPECT_EQ(plan.exceeds_memory_budget, GetParam());
+  if (!GetParam()) {
+    EXPECT_THAT(plan.node_seconds, ElementsAre(18, 12));
+  }
+}
+
 TEST_P(TileMovesTest, NodesBetweenASurplusAndADeficitKeepTheirTiles) {
   add_nodes({20, 10, 10, 10, 5, 5});
   const MovePlan plan = plan_moves();

@@ -39,6 +39,7 @@ class TilePlanner final : public Planner {
   }
 
   Plan create_first_plan(const TileMap& map) override {
+    candidate_map_.reset();
     cost_ = CostFunction(context_.platform.network.get_link_estimate(), context_.view->get_members()[0].worker_count);
     return {.request = create_request(map, false), .overlap_step_count = map.is_compact() ? 0U : 1U};
   }
@@ -49,8 +50,15 @@ class TilePlanner final : public Planner {
     if (std::exchange(surveyed_step_, step) != step) {
       schedule_.add_survey(step, survey.spawn_steps);
       observe_loads(survey, map);
-      plan.map = select_layout(survey, map);
+      candidate_map_ = select_layout(survey, map);
+      if (candidate_map_ && may_exceed_memory_budget(survey)) {
+        has_requested_tiles_ = false;
+        return {.request = {.cost = cost_, .overhead_factor = overhead_factor_, .candidate_map = candidate_map_},
+                .step_count = 0};
+      }
     }
+    std::optional<TileMap> candidate_map = std::exchange(candidate_map_, std::nullopt);
+    if (candidate_map && fits_memory_budgets(survey)) plan.map = adopt_layout(std::move(*candidate_map));
     if (!plan.map &&
         (is_move_required_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(), retry_lost_seconds_))) {
       if (!std::exchange(has_requested_tiles_, true)) {
@@ -106,11 +114,8 @@ class TilePlanner final : public Planner {
     update_prediction_error(survey);
     double total_seconds = 0;
     std::size_t loaded_node_count = 0;
-    double max_excess_bytes = 0;  // A budget that is exceeded already must not prevent all moves.
     for (const auto& [id, load] : survey.nodes) {
       total_seconds += load.seconds;
-      if (load.size_bytes > load.memory_budget_bytes)
-        max_excess_bytes = std::max<double>(max_excess_bytes, load.size_bytes);
       loaded_node_count += load.seconds > 0 ? 1 : 0;
     }
     double total_speed = 0;
@@ -119,7 +124,7 @@ class TilePlanner final : public Planner {
       node.seconds = load.seconds;
       node.time_factor = estimate_time_factor(survey, node.id);
       node.size_bytes = load.size_bytes;
-      node.memory_budget_bytes = std::max<double>(load.memory_budget_bytes, max_excess_bytes);
+      node.memory_budget_bytes = load.memory_budget_bytes;
       total_speed += 1 / node.time_factor;
       loaded_node_count -= load.seconds > 0 ? 1 : 0;
     }
@@ -175,14 +180,29 @@ class TilePlanner final : public Planner {
         std::max(map.is_compact() ? mean_seconds_ + unpredicted_seconds_ : max_seconds_, min_imbalance * mean_seconds_);
     const double step_seconds = estimate_step_seconds(mean_seconds_, max_seconds, unlendable_share_) +
                                 std::exchange(migration_seconds_, 0) / schedule_.get_step_count();
-    std::optional<TileMap> new_map = layout_selector_.add_observation(
-        {survey, nodes_, schedule_.get_step_count(), step_seconds, min_imbalance}, map);
-    if (!new_map) return std::nullopt;
+    return layout_selector_.add_observation({survey, nodes_, schedule_.get_step_count(), step_seconds, min_imbalance},
+                                            map);
+  }
+
+  /// False if every node could hold all patches.
+  [[nodiscard]] bool may_exceed_memory_budget(const Survey& survey) const {
+    double total_bytes = 0;
+    for (const auto& [id, load] : survey.nodes) total_bytes += load.size_bytes;
+    return total_bytes > std::ranges::min(nodes_, {}, &MoveProblem::Node::memory_budget_bytes).memory_budget_bytes;
+  }
+
+  [[nodiscard]] static bool fits_memory_budgets(const Survey& survey) {
+    return std::ranges::all_of(survey.candidate_bytes, [&](const auto& entry) {
+      return entry.second <= survey.nodes.at(entry.first).memory_budget_bytes;
+    });
+  }
+
+  [[nodiscard]] TileMap adopt_layout(TileMap new_map) {
     for (MoveProblem::Node& node : nodes_) node.seconds = node.lost_seconds = node.imbalanced_step_count = 0;
     max_seconds_ = 0;
     schedule_.forget_gains();
     context_.platform.process.log(LogLevel::kInfo, fmt::format("after step {}, the placement changes to {}",
-                                                               surveyed_step_, describe_layout(*new_map)));
+                                                               surveyed_step_, describe_layout(new_map)));
     return new_map;
   }
 
@@ -209,8 +229,10 @@ class TilePlanner final : public Planner {
       // added.
       MovePlan new_ranges = cut_nearest_ranges(std::move(problem));
       const double seconds = estimate_profit_seconds(new_ranges, fragmentation_seconds_);
-      if (is_move_required_ || seconds > profit_seconds) moves = std::move(new_ranges);
-      profit_seconds = std::max(profit_seconds, seconds);
+      if (!new_ranges.exceeds_memory_budget) {
+        if (is_move_required_ || seconds > profit_seconds) moves = std::move(new_ranges);
+        profit_seconds = std::max(profit_seconds, seconds);
+      }
     }
     if (!is_move_required_ && profit_seconds <= 0) {
       retry_lost_seconds_ = 2 * get_max_lost_seconds();
@@ -268,6 +290,7 @@ class TilePlanner final : public Planner {
   CostFunction cost_;                     ///< Of the current survey.
   double overhead_factor_ = 1;            ///< Likewise.
   Step surveyed_step_;
+  std::optional<TileMap> candidate_map_;  ///< A new layout, while a repeated survey measures its sizes.
   double patches_per_node_ = 0;
   double mean_seconds_ = 0;
   double max_seconds_ = 0;            ///< Before the moves.

@@ -23,6 +23,8 @@ constexpr int kMaxRunCount = 4;
 constexpr double kRunTolerance = 0.05;
 constexpr std::size_t kMaxTrialPatchCount = 16;
 constexpr std::uint32_t kMaxSkippedStageCount = 4;
+/// The timed patch, and either a neighbor or a copy.
+constexpr std::uint64_t kTrialResidentPatchCount = 2;
 
 thread_local bool is_in_trial = false;
 
@@ -60,9 +62,13 @@ Duration run_ready_tasks(const Application& application, PatchExecution& executi
   return cpu_time / std::max(compute_task_count, 1);
 }
 
-/// Returns the initial patch `index` in its first stage that sends, or nothing if it computes or waits before.
-std::optional<PatchExecution> begin_first_stage(const Application& application, std::uint64_t index) {
-  PatchExecution execution(PatchState::create_initial(application, index));
+/// Returns the initial patch `index` in its first stage that sends, or nothing if it computes or waits before, or
+/// exceeds `max_patch_bytes`.
+std::optional<PatchExecution> begin_first_stage(const Application& application, std::uint64_t index,
+                                                std::uint64_t max_patch_bytes) {
+  std::optional<PatchState> state = PatchState::create_initial_within(application, index, max_patch_bytes);
+  if (!state) return std::nullopt;
+  PatchExecution execution(std::move(*state));
   execution.begin_step(Step{1});
   do {
     execution.begin_stage(application);
@@ -76,7 +82,8 @@ std::optional<PatchExecution> begin_first_stage(const Application& application, 
 }
 
 /// Returns false if the neighbors take longer than a trial can last. Their initializers would only delay step 1.
-bool receive_halos(const Application& application, PatchExecution& execution, PatchSample& sample) {
+bool receive_halos(const Application& application, PatchExecution& execution, PatchSample& sample,
+                   std::uint64_t max_patch_bytes) {
   std::vector<TaskIndex> ready_tasks;
   Duration cpu_time{};
   for (const PatchId source : sample.neighbors) {
@@ -84,7 +91,7 @@ bool receive_halos(const Application& application, PatchExecution& execution, Pa
     if (index == application.get_initial_patch_count()) continue;
     TaskOutputs outputs;
     cpu_time += measure_cpu_time([&] {
-      if (auto neighbor = begin_first_stage(application, index))
+      if (auto neighbor = begin_first_stage(application, index, max_patch_bytes))
         run_ready_tasks(application, *neighbor, false, outputs);
     });
     if (cpu_time > 2 * kTrialTimeout) return false;
@@ -99,14 +106,17 @@ bool receive_halos(const Application& application, PatchExecution& execution, Pa
 }
 
 /// Returns nothing unless the first stage has both halos and compute tasks that can run.
-std::optional<PatchSample> time_patch(const Application& application, std::uint64_t index) {
-  std::optional<PatchExecution> execution = begin_first_stage(application, index);
-  if (!execution) return std::nullopt;
+std::optional<PatchSample> time_patch(const Application& application, std::uint64_t index,
+                                      std::uint64_t max_patch_bytes) {
+  std::optional<PatchExecution> execution;
+  const Duration initialization_time =
+      measure_cpu_time([&] { execution = begin_first_stage(application, index, max_patch_bytes); });
+  if (!execution || initialization_time > 2 * kTrialTimeout) return std::nullopt;
   PatchSample sample{.size_bytes = execution->get_state().get_size_bytes()};
   for (const StageGraph::Port& port : execution->get_graph().get_receives()) {
     if (std::ranges::count(sample.neighbors, port.peer) == 0) sample.neighbors.push_back(port.peer);
   }
-  if (!receive_halos(application, *execution, sample) || sample.halo_bytes == 0) return std::nullopt;
+  if (!receive_halos(application, *execution, sample, max_patch_bytes) || sample.halo_bytes == 0) return std::nullopt;
 
   // Cold caches and interrupts only lengthen a run, so the shortest one counts, once another has come close to it.
   Duration min_time = Duration::max();
@@ -137,14 +147,19 @@ void TrialResult::merge_result(const TrialResult& other) {
 
 bool is_running_trial() { return is_in_trial; }
 
-Trial::Trial(const Platform& platform, const Application& application, JobSubmitter submit_job)
+Trial::Trial(const Platform& platform, const Application& application, std::uint64_t memory_budget_bytes,
+             JobSubmitter submit_job)
     : platform_(platform),
       application_(application),
+      max_patch_bytes_(memory_budget_bytes / kTrialResidentPatchCount),
       submit_job_(std::move(submit_job)),
       timeout_timer_(platform.clock, [this] { finish_trial(); }) {}
 
 void Trial::start_trial(std::size_t node_count, ResultCallback on_result) {
   on_result_ = std::move(on_result);
+  // A node would hold more than its share of the patches, and so few give a lattice no advantage.
+  if (application_.get_initial_patch_count() < kTrialResidentPatchCount * node_count)
+    return timeout_timer_.start(Duration::zero());
   timeout_timer_.start(node_count < kLargeTrialNodeCount ? 2 * kTrialTimeout : kTrialTimeout);
   time_next_patch();
 }
@@ -158,10 +173,10 @@ void Trial::cancel_trial() {
 void Trial::time_next_patch() {
   const auto sample = std::make_shared<std::optional<PatchSample>>();
   const std::uint64_t index = platform_.process.generate_random() % application_.get_initial_patch_count();
-  const auto run = [&application = application_, sample, index] {
+  const auto run = [&application = application_, sample, index, max_patch_bytes = max_patch_bytes_] {
     is_in_trial = true;
     try {
-      *sample = time_patch(application, index);
+      *sample = time_patch(application, index, max_patch_bytes);
     } catch (const std::exception&) {
       sample->reset();  // Step 1 reports the same error.
     }

@@ -38,7 +38,9 @@ class Trial {
   using JobSubmitter = std::function<void(std::function<void()>, std::function<void()>)>;
   using ResultCallback = std::function<void(const TrialResult&)>;
 
-  Trial(const Platform& platform, const Application& application, JobSubmitter submit_job);
+  /// The private copies stay within `memory_budget_bytes`.
+  Trial(const Platform& platform, const Application& application, std::uint64_t memory_budget_bytes,
+        JobSubmitter submit_job);
 
   /// Calls `on_result` within 80 ms, even if a task is still running.
   void start_trial(std::size_t node_count, ResultCallback on_result);
@@ -50,6 +52,7 @@ class Trial {
 
   const Platform& platform_;
   const Application& application_;
+  std::uint64_t max_patch_bytes_;
   JobSubmitter submit_job_;
   ResultCallback on_result_;
   std::vector<PatchSample> samples_;

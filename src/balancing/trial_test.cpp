@@ -26,5 +26,21 @@ TEST(TrialTest, InitializesNoFurtherNeighborAfterItsTimeout) {
   EXPECT_LE(initializer_call_count, 27 + 2 * kNodeCount);
 }
 
+TEST(TrialTest, IsOmittedIfANodeWouldHoldMoreThanItsShare) {
+  int initializer_call_count = 0;
+  mesh::Simulation<2> simulation({.root_patches = {2, 1}, .patch_cells = 2});
+  const mesh::Field field = simulation.add_field("value", {.halo_width = 1});
+  simulation.set_initializer([&](mesh::Region&) { ++initializer_call_count; });
+  simulation.add_kernel("read", [](mesh::Region&) {}).reads(field);
+
+  SimulationOptions options;
+  options.cluster.node_count = 6;
+  options.cluster.node.control.settings.final_step = {1};
+  SimulationRun run(simulation, options);
+  run.start();
+  run.run_until_finished();
+  EXPECT_EQ(initializer_call_count, 2);
+}
+
 }  // namespace
 }  // namespace nudge

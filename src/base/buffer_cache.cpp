@@ -26,7 +26,8 @@ std::size_t get_size_class(std::size_t size_bytes) {
 
 }  // namespace
 
-BufferCache::BufferCache() : enclosing_cache_(std::exchange(thread_cache, this)) {}
+BufferCache::BufferCache(std::size_t capacity_bytes)
+    : capacity_bytes_(capacity_bytes), enclosing_cache_(std::exchange(thread_cache, this)) {}
 
 BufferCache::~BufferCache() {
   thread_cache = enclosing_cache_;
@@ -51,9 +52,10 @@ void* BufferCache::allocate_memory(std::size_t size_bytes) {
 }
 
 void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept {
-  if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator delete(memory);
+  if (thread_cache == nullptr || size_bytes > std::min(kMaxCachedBlockBytes, thread_cache->capacity_bytes_))
+    return ::operator delete(memory);
   // Otherwise sizes that are no longer in use could fill the cache for good.
-  if (thread_cache->cached_bytes_ + size_bytes > kMaxCachedBytes) thread_cache->clear();
+  if (thread_cache->cached_bytes_ + size_bytes > thread_cache->capacity_bytes_) thread_cache->clear();
   FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
   head = new (memory) FreeBlock{head};
 #ifdef __SANITIZE_ADDRESS__

@@ -11,7 +11,7 @@ class BufferCache {
  public:
   static constexpr std::size_t kMaxCachedBytes = std::size_t{4} << 20U;
 
-  BufferCache();
+  explicit BufferCache(std::size_t capacity_bytes = kMaxCachedBytes);
   BufferCache(const BufferCache&) = delete;
   BufferCache& operator=(const BufferCache&) = delete;
   ~BufferCache();
@@ -30,6 +30,7 @@ class BufferCache {
   void clear() noexcept;
 
   std::array<FreeBlock*, 192> free_lists_{};  ///< By size class.
+  std::size_t capacity_bytes_;
   std::size_t cached_bytes_ = 0;
   BufferCache* enclosing_cache_;
 };

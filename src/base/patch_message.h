@@ -17,6 +17,15 @@ struct ActivationId {
   NUDGE_FIELDS(patch, step)
 };
 
+/// Names a PatchMessage.
+struct MessageKey {
+  Step step;
+  PatchId destination;
+  PatchId source;
+  MessageTag tag = 0;
+  friend constexpr auto operator<=>(const MessageKey&, const MessageKey&) = default;
+};
+
 struct PatchMessage {
   ActivationId destination;
   PatchId source;

@@ -57,8 +57,10 @@ StepSummary StepSummary::create_report() {
   return report;
 }
 
+bool StepSummary::is_complete() const { return token_sum_ == kTotalToken; }
+
 std::optional<std::string> StepSummary::find_violation() const {
-  if (token_sum_ != kTotalToken) return std::nullopt;
+  if (!is_complete()) return std::nullopt;
   if (open_merges_.empty()) return round_violation_;
   return fmt::format("the merge target {} did not receive the sends_to_merge_target message of patch {} in step {}",
                      open_merges_.front().target, open_merges_.front().source, step_);

@@ -46,7 +46,9 @@ class StepSummary {
 
   /// Returns what other nodes need: no lists of patches, and no destinations that are among those patches.
   [[nodiscard]] StepSummary create_report();
-  /// Nothing unless the summary includes every activation of the step.
+  /// True if the summary includes every activation of the step.
+  [[nodiscard]] bool is_complete() const;
+  /// Nothing unless is_complete.
   [[nodiscard]] std::optional<std::string> find_violation() const;
 
   [[nodiscard]] const std::vector<PatchReference>& get_references() const { return references_; }

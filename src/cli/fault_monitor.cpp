@@ -32,6 +32,7 @@ FaultMonitor::FaultMonitor(const NodeConfig& config, const Workload& workload, P
       workers_(host.get_executor().get_worker_count()),
       tick_timer_(host.get_event_loop(), [this] { handle_tick(); }),
       relay_(node, secret),
+      witness_(*workload.application, host, node, [this] { return read_incident_log(); }),
       crash_reporter_(std::in_place, [this](const CallFault& fault) { handle_fault(fault); }) {
   node.add_observer(*this);
 }
@@ -56,6 +57,7 @@ void FaultMonitor::on_view(const ViewPointer& view) {
                           .epoch = view->get_epoch(),
                           .step = view->get_base_step() + 1};
   }
+  witness_.on_view(view);
   if (!tick_timer_.is_pending()) {
     tick_timer_.start(kMonitorTickInterval);
     // The previous image may have been unable to.
@@ -65,6 +67,7 @@ void FaultMonitor::on_view(const ViewPointer& view) {
 }
 
 void FaultMonitor::on_commit(const CommitRecord& commit) {
+  witness_.on_commit();
   const std::lock_guard guard(reporter_mutex_);
   incident_template_.step = commit.step + 1;
 }

@@ -8,6 +8,7 @@
 #include "cli/incident_relay.h"
 #include "cli/node_config.h"
 #include "cli/process_state.h"
+#include "cli/task_witness.h"
 #include "node/incident_log.h"
 #include "platform/crash_reporter.h"
 #include "transport/host.h"
@@ -71,6 +72,7 @@ class FaultMonitor final : public NodeObserver {
   Duration remaining_time_{};  ///< Until the node leaves.
   Timer tick_timer_;
   IncidentRelay relay_;
+  TaskWitness witness_;
 
   // The reporter's thread has its own copies, because the holder of the node lock may be deadlocked.
   mutable std::mutex reporter_mutex_;

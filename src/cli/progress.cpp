@@ -32,6 +32,10 @@ bool ProgressDisplay::is_update_due() const {
 void ProgressDisplay::show_progress(Step committed_step, Step final_step, const RunTotals& totals) {
   const double steps_per_hour = compute_steps_per_hour(totals);
   if (steps_per_hour <= 0 || pause_time_) return;
+  // The totals of an ended run omit the time since its last commit, which would raise the rate of a stalled run.
+  if (committed_step == shown_step_ && totals.wall_time < shown_wall_time_) return;
+  shown_step_ = committed_step;
+  shown_wall_time_ = totals.wall_time;
   const auto remaining_count = static_cast<double>(std::max(final_step, committed_step).value - committed_step.value);
   update_time_ = std::chrono::steady_clock::now();
   const std::string line = fmt::format("at step {} of {}, {:.0f} steps per hour, {:.1f}% lost time, {} left",

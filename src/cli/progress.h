@@ -31,6 +31,8 @@ class ProgressDisplay {
  private:
   bool is_terminal_;
   bool is_line_drawn_ = false;
+  Step shown_step_;
+  Duration shown_wall_time_{};
   std::string printed_line_;  ///< The last progress line, if stderr is no terminal.
   std::string line_;
   std::optional<TimePoint> update_time_;

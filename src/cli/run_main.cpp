@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -13,7 +15,14 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   normalize_inherited_state();
   limit_library_threads();
   const ExitGuard exit_guard;
-  CommandLine command_line(create_application);
+  suspend_application_traps();
+  const absl::Cleanup restore_traps = resume_application_traps;
+  const ApplicationFactory create_with_traps = [&create_application](const ApplicationOptions& options) {
+    resume_application_traps();
+    const absl::Cleanup suspend_traps = suspend_application_traps;
+    return create_application(options);
+  };
+  CommandLine command_line(create_with_traps);
   add_run_command(command_line);
   add_node_command(command_line);
   add_reference_command(command_line);

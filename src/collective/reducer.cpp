@@ -12,11 +12,19 @@ struct ResultsMessage {
   NUDGE_FIELDS(results, loads)
 };
 
+/// Follows a ResultsMessage with spilled results.
+struct ResultsProbe {
+  static constexpr MessageTraits kTraits{Protocol::kReduction, 3};
+  bool is_reply = false;
+  NUDGE_FIELDS(is_reply)
+};
+
 Buffer copy_doubles(const std::vector<double>& values) { return Buffer::copy_from(as_bytes(std::span(values))); }
 
 }  // namespace
 
-Reducer::Reducer(const Platform& platform, Messenger& messenger, Callbacks callbacks)
+Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spill_files,
+                 std::uint64_t base_resident_bytes, Callbacks callbacks)
     : messenger_(messenger),
       callbacks_(std::move(callbacks)),
       reports_(
@@ -25,7 +33,16 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, Callbacks callb
            .accept_report = [this](ReductionKey key, NodeId, const Report&) { return is_open(key); },
            .may_forward = [this](ReductionKey key) { return !tree_.parent || callbacks_.is_locally_complete(key); },
            .merge_reports = std::bind_front(&Reducer::merge_reports, this)},
-          &platform.clock) {
+          &platform.clock),
+      step_results_(spill_files, base_resident_bytes, callbacks_.on_load) {
+  messenger.subscribe<ResultsProbe>([this, &spill_files](NodeId source, ResultsProbe probe) {
+    if (!probe.is_reply) {
+      return spill_files.call_after_congestion([this, source, epoch = messenger_.get_epoch()] {
+        if (messenger_.get_epoch() == epoch) messenger_.send(source, ResultsProbe{true});
+      });
+    }
+    if (missing_reply_count_ > 0 && --missing_reply_count_ == 0) send_spilled_results();
+  });
   messenger.subscribe<ResultsMessage>([this](NodeId source, ResultsMessage message) {
     for (ResolvedReduction& result : message.results) result.values = Buffer::copy_from(result.values.get_bytes());
     spread_results(std::move(message.results), std::move(message.loads), source);
@@ -41,12 +58,35 @@ void Reducer::on_view(const View& view) {
 
   // A result may have reached only some survivors, and those no longer contribute to it.
   ResultsMessage known;
-  for (const auto& [key, result] : results_) {
-    if (key.step > committed_step_) known.results.push_back(result);
-  }
+  for (const auto& [key, result] : results_) known.results.push_back(result);
+  unsent_parts_ = step_results_.list_parts(known.results);
+  std::erase_if(known.results, [this](const ResolvedReduction& result) { return result.key.step <= committed_step_; });
+  missing_reply_count_ = 0;
+  send_spilled_results();
   if (known.results.empty()) return;
   messenger_.send_to_all(tree_.children, known);
   if (tree_.parent) messenger_.send(*tree_.parent, known);
+}
+
+void Reducer::send_spilled_results() {
+  while (!unsent_parts_.empty() && !step_results_.has_part(unsent_parts_.front())) unsent_parts_.pop_front();
+  if (unsent_parts_.empty()) return;
+  step_results_.read_part(unsent_parts_.front(),
+                          [this, epoch = messenger_.get_epoch()](std::vector<ResolvedReduction> results) {
+                            if (messenger_.get_epoch() != epoch) return;
+                            const std::vector<NodeId> neighbors = list_neighbors();
+                            missing_reply_count_ = neighbors.size();
+                            messenger_.send_to_all(neighbors, ResultsMessage{std::move(results)});
+                            messenger_.send_to_all(neighbors, ResultsProbe{});
+                          });
+  unsent_parts_.pop_front();
+}
+
+std::vector<NodeId> Reducer::list_neighbors() const {
+  // The largest subtrees are last among the children, and have the most hops to go.
+  std::vector<NodeId> neighbors(tree_.children.rbegin(), tree_.children.rend());
+  if (tree_.parent) neighbors.push_back(*tree_.parent);
+  return neighbors;
 }
 
 void Reducer::on_commit(const CommitRecord& commit) {
@@ -58,9 +98,8 @@ void Reducer::on_commit(const CommitRecord& commit) {
   if (results_.size() > known_count) callbacks_.on_results();
   std::erase_if(own_reports_, [this](const auto& entry) { return !is_open(entry.first); });
   reports_.close_rounds_if([this](ReductionKey key) { return !is_open(key); });
-  std::erase_if(results_, [&](const auto& entry) {
-    return entry.first.step + (entry.second.lifetime == Lifetime::kPersistent ? kMaxReductionLag : 0) <= commit.step;
-  });
+  std::erase_if(results_, [&](const auto& entry) { return entry.first.step + kMaxReductionLag <= commit.step; });
+  step_results_.drop_steps_through(commit.step);
 }
 
 void Reducer::add_contribution(const Contribution& contribution, const Token& token) {
@@ -91,7 +130,7 @@ void Reducer::forward_partials() {
 
 const ResolvedReduction* Reducer::find_result(ReductionKey key) const {
   const auto found = results_.find(key);
-  return found == results_.end() ? nullptr : &found->second;
+  return found == results_.end() ? step_results_.find_resident(key) : &found->second;
 }
 
 bool Reducer::advance_load_position(LoadPosition& position, const PartialReduction& partial) {
@@ -139,13 +178,9 @@ void Reducer::resolve_complete_reductions() {
 }
 
 void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source) {
-  std::erase_if(results, [this](const ResolvedReduction& result) {
-    return result.key.step <= committed_step_ || results_.contains(result.key);
-  });
+  std::erase_if(results, [this](const ResolvedReduction& result) { return !is_open(result.key); });
   if (results.empty()) return;
-  // The largest subtrees are last among the children, and have the most hops to go.
-  std::vector<NodeId> neighbors(tree_.children.rbegin(), tree_.children.rend());
-  if (tree_.parent) neighbors.push_back(*tree_.parent);
+  std::vector<NodeId> neighbors = list_neighbors();
   std::erase(neighbors, source);
   const ResultsMessage message{std::move(results), std::move(loads)};
   messenger_.send_to_all(neighbors, message);
@@ -157,6 +192,7 @@ void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector
 void Reducer::store_result(const ResolvedReduction& result) {
   own_reports_.erase(result.key);
   reports_.close_round(result.key);
+  if (result.lifetime == Lifetime::kStep) return step_results_.add_value(result.key, result, result.values.size());
   results_[result.key] = result;
 }
 

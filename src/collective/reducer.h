@@ -10,6 +10,7 @@
 #include "base/partial_reduction.h"
 #include "collective/predicted_load.h"
 #include "collective/tree_aggregator.h"
+#include "platform/spill_map.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -23,7 +24,7 @@ struct ResolvedReduction {
 
 /// Tokens decide when a reduction is complete. When a node forwards its partial result affects only the speed.
 /// Partial results are dropped in a new epoch, and the holders contribute again. Results are kept until no uncommitted
-/// step can await them.
+/// step can await them. Those with Lifetime::kStep may be spilled.
 class Reducer {
  public:
   struct Callbacks {
@@ -31,6 +32,8 @@ class Reducer {
     std::function<bool(ReductionKey)> is_locally_complete;
     /// find_result has more results. Never called from inside add_contribution.
     std::function<void()> on_results;
+    /// find_result has a result again for which load_result was called.
+    std::function<void()> on_load;
     std::function<void(Step step, const std::string& reason)> on_error;
     /// The members' loads travel with the first reduction of each step, and with its first persistent one.
     std::function<PredictedLoad()> predict_load;
@@ -38,7 +41,8 @@ class Reducer {
     std::function<void(const std::vector<PredictedLoad>& loads)> on_loads;
   };
 
-  Reducer(const Platform& platform, Messenger& messenger, Callbacks callbacks);
+  Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spill_files, std::uint64_t base_resident_bytes,
+          Callbacks callbacks);
 
   void on_view(const View& view);
   void on_commit(const CommitRecord& commit);
@@ -47,7 +51,13 @@ class Reducer {
   void add_contribution(const Contribution& contribution, const Token& token);
   /// Call when is_locally_complete may have become true.
   void forward_partials();
+  /// Null if the result is unknown or spilled.
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const;
+  [[nodiscard]] bool has_result(ReductionKey key) const {
+    return results_.contains(key) || step_results_.contains(key);
+  }
+  /// Starts to read the result, and returns true, if it is spilled.
+  [[nodiscard]] bool load_result(ReductionKey key) { return step_results_.load_value(key); }
 
  private:
   struct Report {
@@ -63,7 +73,7 @@ class Reducer {
   /// A step, and whether a persistent reduction of it has carried loads.
   using LoadPosition = std::pair<Step, bool>;
 
-  [[nodiscard]] bool is_open(ReductionKey key) const { return key.step > committed_step_ && !results_.contains(key); }
+  [[nodiscard]] bool is_open(ReductionKey key) const { return key.step > committed_step_ && !has_result(key); }
   /// Returns true if the reduction is one that carries loads.
   static bool advance_load_position(LoadPosition& position, const PartialReduction& partial);
   [[nodiscard]] Report merge_reports(ReductionKey key, const std::map<NodeId, Report>& reports) const;
@@ -71,6 +81,9 @@ class Reducer {
   /// Stores the new ones of `results`, and passes them to every tree neighbor except `source`.
   void spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source);
   void store_result(const ResolvedReduction& result);
+  /// Sends the next of `unsent_parts_` to the tree neighbors, whose replies then trigger the next call.
+  void send_spilled_results();
+  [[nodiscard]] std::vector<NodeId> list_neighbors() const;
 
   Messenger& messenger_;
   Callbacks callbacks_;
@@ -78,7 +91,10 @@ class Reducer {
   Step committed_step_;
   std::map<ReductionKey, OwnReport> own_reports_;
   TreeAggregator<ReductionKey, Report, MessageTraits{Protocol::kReduction, 1}> reports_;
-  std::map<ReductionKey, ResolvedReduction> results_;
+  std::map<ReductionKey, ResolvedReduction> results_;  ///< The persistent ones.
+  SpillMap<ReductionKey, ResolvedReduction> step_results_;
+  std::deque<std::uint32_t> unsent_parts_;  ///< Of `step_results_`, in this epoch.
+  std::size_t missing_reply_count_ = 0;
   LoadPosition reported_load_position_;
   // On the root.
   LoadPosition spread_load_position_;

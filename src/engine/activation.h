@@ -99,8 +99,9 @@ struct Activation : ActivationState {
   Step first_step;                 ///< It has had the same token on this node since then.
   Step last_step = kMaxStep;       ///< The patch's next step after this one was admitted separately.
   Phase phase = Phase::kGated;
-  bool is_light = false;      ///< Its visits run its compute tasks, which are never in the ready queue.
-  bool is_on_border = false;  ///< A message of its last visit that sent any was not delivered directly.
+  bool is_light = false;             ///< Its visits run its compute tasks, which are never in the ready queue.
+  bool is_on_border = false;         ///< A message of its last visit that sent any was not delivered directly.
+  std::uint32_t max_port_count = 0;  ///< Of its stages on this node.
 
   SmallVector<ReductionKey, 2> awaited_keys;  ///< The results that its stage lacked after the last visit.
   Measurements measurements;

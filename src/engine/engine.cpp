@@ -22,17 +22,20 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                       RecordCompressor(context.application)},
       core_(context.application, *this, context.counters, context.platform.executor.get_worker_count(),
             base_light_task_time),
-      reducer_(context.platform, context.messenger,
+      spill_files_(context.platform, [this] { context_.platform.executor.wake_worker(); }),
+      reducer_(context.platform, context.messenger, spill_files_, context.resident_traffic_bytes,
                {.is_locally_complete = [this](ReductionKey key) { return core_.get_table().have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
+                .on_load = [this] { deliver_loaded_inputs(); },
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); },
                 .predict_load = [this] { return lender_->predict_load(); },
                 .on_loads = [this](const std::vector<PredictedLoad>& loads) { lender_->on_loads(loads); }}),
-      router_(context.platform, context.messenger, context.application, context.resident_traffic_bytes,
+      router_(context.platform, context.messenger, context.application, spill_files_, context.resident_traffic_bytes,
               {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
                .deliver_state = [this](const RoutedState& state) { receive_state(state); },
-               .retention = {.count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
-                             .on_congestion_end = [this] { context_.platform.executor.wake_worker(); }}}),
+               .count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
+               .on_congestion_end = [this] { context_.platform.executor.wake_worker(); },
+               .on_backlog_load = [this] { deliver_loaded_inputs(); }}),
       window_(context, reducer_),
       effect_timer_(context.platform.clock, [this] {
         apply_effects();
@@ -199,11 +202,16 @@ bool Engine::deliver_message(PatchMessage& message) {
 }
 
 void Engine::deliver_results() {
-  std::erase_if(retained_contributions_, [this](const auto& entry) { return find_result(entry.first) != nullptr; });
+  std::erase_if(retained_contributions_, [this](const auto& entry) { return reducer_.has_result(entry.first); });
   core_.deliver_results();
   wake_workers();
   router_.flush_all();
   report_progress();
+}
+
+void Engine::deliver_loaded_inputs() {
+  core_.deliver_loaded_inputs();
+  wake_workers();
 }
 
 void Engine::finish_step(Activation& activation, FinishedStep& finished) {

@@ -50,7 +50,7 @@ class Engine final : private EngineQueries {
   void flush_messages(bool has_idle_worker, bool is_packing);
 
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
-  /// False after a failure, and while the retained messages wait for the disk.
+  /// False after a failure, and while the messages wait for the disk or for their recipients.
   [[nodiscard]] bool may_start_jobs() const { return !has_failed_ && !router_.is_congested(); }
   /// True if the computation will go on without a message from another node.
   [[nodiscard]] bool has_pending_work() const;
@@ -75,6 +75,12 @@ class Engine final : private EngineQueries {
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const override {
     return reducer_.find_result(key);
   }
+  [[nodiscard]] bool load_result(ReductionKey key) override { return reducer_.load_result(key); }
+  void add_backlog_message(PatchMessage message) override { router_.add_backlog_message(std::move(message)); }
+  [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key) override {
+    return router_.take_backlog_message(key);
+  }
+  [[nodiscard]] bool has_backlog() const override { return router_.has_backlog(); }
   [[nodiscard]] bool is_remote(ActivationId id) const override { return router_.is_remote(id); }
   [[nodiscard]] VisitLimit reserve_steps(Step step, Step max_step) override;
   [[nodiscard]] bool needs_ready_queue(const Activation& activation) override {
@@ -86,6 +92,7 @@ class Engine final : private EngineQueries {
   void report_progress();
   bool deliver_message(PatchMessage& message);
   void deliver_results();
+  void deliver_loaded_inputs();
   void finish_step(Activation& activation, FinishedStep& finished);
   void start_successors(Activation& activation, FinishedStep& finished);
   void sample_successors(const Activation& activation, const StepEnd& end);
@@ -102,6 +109,7 @@ class Engine final : private EngineQueries {
   RecordContext record_context_;
   StoredByteCost stored_byte_cost_;
   EngineCore core_;
+  SpillFiles spill_files_;
   Reducer reducer_;
   Router router_;
   StepWindow window_;

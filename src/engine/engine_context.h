@@ -23,6 +23,7 @@ struct EngineContext {
   TraceRecorder& trace;
   WaitMeter& wait_meter;
   std::uint64_t resident_traffic_bytes = 0;  ///< See RetainedTraffic.
+  std::uint64_t memory_budget_bytes = 0;     ///< See BalancerContext.
 };
 
 }  // namespace nudge

@@ -13,11 +13,20 @@ constexpr Duration kLightTaskTimePerByte = std::chrono::nanoseconds(4);
 constexpr Duration kMaxLightTaskTime = std::chrono::milliseconds(5);
 /// The ranges of the workers are computed again once one in this many patches is new.
 constexpr std::size_t kPatchesPerUnassignedPatch = 8;
+constexpr std::size_t kMailboxStageCount = 3;
 
 /// False while a visit owns the execution. The visit that follows drops such a message.
 bool is_repeated_message(const Activation& activation, const PatchMessage& message) {
   return activation.phase == Activation::Phase::kInStage && !activation.mailbox.may_await(message) &&
          activation.execution.is_repeated(message);
+}
+
+/// True if the mailbox holds more than the messages of a few stages, and more than the size of its patch. A sender can
+/// be any number of stages ahead unless it also receives from its destination.
+bool is_mailbox_full(const Activation& activation, const PatchMessage& message) {
+  const std::size_t count = activation.mailbox.count_messages();
+  return count > kMailboxStageCount * (activation.max_port_count + 1) &&
+         count * (sizeof message + message.payload.size()) > activation.size_bytes;
 }
 
 }  // namespace
@@ -50,6 +59,7 @@ Activation& EngineCore::add_activation(ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
   Activation& activation = table_.add_activation(std::move(state));
   activation.is_light = false;
+  activation.max_port_count = static_cast<std::uint32_t>(activation.neighbors.size());
   ++unassigned_count_;
   gate_activation(activation);
   return activation;
@@ -127,8 +137,32 @@ bool EngineCore::deliver_message(PatchMessage& message) {
 }
 
 void EngineCore::add_message(Activation& activation, PatchMessage& message) {
+  if (is_mailbox_full(activation, message) &&
+      !(activation.phase == Activation::Phase::kInStage && activation.execution.is_received_in_stage(message))) {
+    return queries_.add_backlog_message(std::move(message));
+  }
   activation.mailbox.add_message(std::move(message));
   if (activation.mailbox.is_wait_over()) queue_visit(activation);
+}
+
+void EngineCore::take_backlog_messages(Activation& activation) {
+  if (!queries_.has_backlog()) return;
+  const std::span<const StageGraph::Port> ports = activation.execution.get_graph().get_receives();
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    if (activation.execution.has_message(index)) continue;
+    const MessageKey key{activation.id.step, activation.id.patch, ports[index].peer, ports[index].tag};
+    if (std::optional<PatchMessage> message = queries_.take_backlog_message(key))
+      activation.mailbox.add_message(std::move(*message));
+  }
+}
+
+void EngineCore::deliver_loaded_inputs() {
+  for (Activation* live : table_.get_live()) {
+    if (live->phase != Activation::Phase::kInStage) continue;
+    take_backlog_messages(*live);
+    const auto is_resident = [this](ReductionKey key) { return queries_.find_result(key) != nullptr; };
+    if (live->mailbox.is_wait_over() || std::ranges::any_of(live->awaited_keys, is_resident)) queue_visit(*live);
+  }
 }
 
 void EngineCore::send_messages(std::span<SentMessage> messages) {

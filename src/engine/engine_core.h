@@ -20,8 +20,14 @@ class EngineQueries {
     RecordContext* record_context = nullptr;  ///< Null unless `last_step` is stored.
   };
 
-  /// Null if the result is not known yet.
+  /// Null if the result is not known yet, or is spilled.
   [[nodiscard]] virtual const ResolvedReduction* find_result(ReductionKey key) const = 0;
+  /// Returns true if the result is spilled. EngineCore::deliver_loaded_inputs then follows.
+  [[nodiscard]] virtual bool load_result(ReductionKey key) = 0;
+  // See Router. EngineCore::deliver_loaded_inputs follows a load.
+  virtual void add_backlog_message(PatchMessage message) = 0;
+  [[nodiscard]] virtual std::optional<PatchMessage> take_backlog_message(const MessageKey& key) = 0;
+  [[nodiscard]] virtual bool has_backlog() const = 0;
   [[nodiscard]] virtual bool is_remote(ActivationId id) const = 0;
   /// How far a patch that is in `step` may run before its end of step must be among the effects, at most `max_step`.
   [[nodiscard]] virtual VisitLimit reserve_steps(Step step, Step max_step) = 0;
@@ -73,6 +79,8 @@ class EngineCore {
   bool deliver_message(PatchMessage& message);
   /// Call when find_result has more results.
   void deliver_results();
+  /// Call when spilled messages or results have been loaded.
+  void deliver_loaded_inputs();
 
   // Visits. The first two return false if there is none.
   [[nodiscard]] bool assign_short_visits(VisitBatch& batch);
@@ -94,6 +102,9 @@ class EngineCore {
   void add_interior_time(Duration cpu_time) { interior_time_ += cpu_time / worker_count_; }
   /// Adds tasks that ran on this node to its counters.
   void count_tasks(const KernelTimes::Entry& tasks);
+
+  /// Of the tasks that count_tasks has got. Nothing if there is none.
+  [[nodiscard]] std::optional<Duration> find_mean_task_time(std::uint32_t kernel) const;
 
   [[nodiscard]] EngineEffects& get_effects() { return effects_; }
   [[nodiscard]] std::size_t count_queued_jobs() const { return visits_.get_size() + queue_.get_compute_task_count(); }
@@ -118,6 +129,8 @@ class EngineCore {
   /// Gives each worker a range of ids, so that most messages stay in its cache.
   void assign_workers();
   void add_message(Activation& activation, PatchMessage& message);
+  /// Moves the messages that the stage lacks from the backlog to the mailbox.
+  void take_backlog_messages(Activation& activation);
   void send_messages(std::span<SentMessage> messages);
   void add_contribution(Activation& activation, Contribution& contribution);
   void update_load(Activation& activation, Duration task_time);

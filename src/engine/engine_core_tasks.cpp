@@ -115,6 +115,12 @@ void EngineCore::complete_task(Activation& activation, TaskIndex task, TaskOutpu
   outputs.contributions.clear();
 }
 
+std::optional<Duration> EngineCore::find_mean_task_time(std::uint32_t kernel) const {
+  const auto found = kernel_counters_.find(kernel);
+  if (found == kernel_counters_.end() || found->second->task_count == 0) return std::nullopt;
+  return found->second->cpu_time / static_cast<Duration::rep>(found->second->task_count);
+}
+
 void EngineCore::count_tasks(const KernelTimes::Entry& tasks) {
   counters_.tasks_executed += tasks.task_count;
   counters_.task_cpu_time += tasks.cpu_time;

@@ -125,9 +125,20 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
   // NOLINTEND(readability-identifier-naming,misc-non-private-member-variables-in-classes)
 
  private:
+  std::map<MessageKey, PatchMessage> backlog_;
+
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const override {
     return result && result->key == key ? &*result : nullptr;
   }
+  [[nodiscard]] bool load_result(ReductionKey /*key*/) override { return false; }
+  void add_backlog_message(PatchMessage message) override {
+    backlog_[{message.destination.step, message.destination.patch, message.source, message.tag}] = message;
+  }
+  [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key) override {
+    const auto entry = backlog_.extract(key);
+    return entry ? std::optional(entry.mapped()) : std::nullopt;
+  }
+  [[nodiscard]] bool has_backlog() const override { return !backlog_.empty(); }
   [[nodiscard]] bool is_remote(ActivationId /*id*/) const override { return false; }
   [[nodiscard]] VisitLimit reserve_steps(Step /*step*/, Step max_step) override {
     return {std::min(max_step, open_step)};

@@ -108,10 +108,19 @@ void EngineCore::finish_visit(Visit& visit) {
     effects_.finished_steps.emplace_back(&activation, std::move(*visit.finished_step));
     return;
   }
+  if (!activation.execution.has_stage()) {
+    // The batch had reached its limit of output bytes.
+    activation.phase = Activation::Phase::kQueued;
+    activation.mailbox.begin_wait({}, visit.messages);
+    erase_all(activation.awaited_keys);
+    return queue_visit(activation);
+  }
 
   activation.phase = Activation::Phase::kInStage;
   activation.port_count = static_cast<std::uint32_t>(activation.execution.get_graph().get_receives().size());
   activation.mailbox.begin_wait(visit.message_wait, visit.messages);
+  activation.max_port_count = std::max(activation.max_port_count, activation.port_count);
+  take_backlog_messages(activation);
   bool has_new_input = await_reductions(visit) || activation.mailbox.is_wait_over();
   if (activation.is_light) {
     if (visit.cpu_time > Duration{}) activation.visit_time = visit.cpu_time;
@@ -154,7 +163,8 @@ bool EngineCore::await_reductions(const Visit& visit) {
     keys.push_back(key);
     const ResolvedReduction* result = queries_.find_result(key);
     has_result |= is_visible_in_step(result, activation.id.step);
-    if (result == nullptr && visit.has_begun_stage) reduction_waiters_[key].push_back(&activation);
+    if (result == nullptr && !queries_.load_result(key) && visit.has_begun_stage)
+      reduction_waiters_[key].push_back(&activation);
   }
   return has_result;
 }

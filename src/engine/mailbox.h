@@ -22,13 +22,14 @@ class Mailbox {
   }
   /// Exchanges the messages for the empty `messages`, and ends the wait.
   void take_messages(std::vector<PatchMessage>& messages) {
+    taken_count_ = static_cast<std::uint32_t>(messages_.size());
     messages_.swap(messages);
     wait_ = {};
   }
   /// Takes back `early_messages`, which belong to later stages, and leaves that empty.
   void begin_wait(const MessageWait& wait, std::vector<PatchMessage>& early_messages) {
     wait_ = wait;
-    awaited_count_ = 0;
+    awaited_count_ = taken_count_ = 0;
     messages_.swap(early_messages);
     for (PatchMessage& message : early_messages) add_message(std::move(message));
     early_messages.clear();
@@ -39,11 +40,14 @@ class Mailbox {
   /// True if the messages may make a task ready.
   [[nodiscard]] bool is_wait_over() const { return awaited_count_ >= wait_.message_count; }
   [[nodiscard]] std::size_t count_early_messages() const { return messages_.size() - awaited_count_; }
+  /// Includes those that the running visit has taken.
+  [[nodiscard]] std::size_t count_messages() const { return messages_.size() + taken_count_; }
 
  private:
   std::vector<PatchMessage> messages_;
   MessageWait wait_;
   std::uint32_t awaited_count_ = 0;
+  std::uint32_t taken_count_ = 0;
 };
 
 }  // namespace nudge

@@ -37,6 +37,18 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction(Step oldes
   return std::nullopt;
 }
 
+StepSummaries StepWindow::copy_unstored_summaries(Step end_step) const {
+  StepSummaries summaries;
+  for (const auto& [commit_step, commit] : pending_commits_) {
+    for (const StepSummaries* part : {&commit.reported_summaries, &commit.unreported_work.summaries}) {
+      for (const auto& [step, summary] : *part) {
+        if (step < std::min(end_step, commit_step)) summaries[step].merge_summary(summary);
+      }
+    }
+  }
+  return summaries;
+}
+
 void StepWindow::add_step_work(Step step, const StepWork& work) {
   if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
   PendingCommit& commit = pending_commits_[get_commit_step(step)];
@@ -72,6 +84,9 @@ void StepWindow::report_steps_before(Step oldest_live_step) {
     // Storage takes a finished step to mean that the earlier ones are finished too.
     if (commit.reduction_keys && !reductions) return;
     commit.is_reported = true;
+    for (const auto& [summary_step, summary] : commit.unreported_work.summaries) {
+      if (summary_step < step) commit.reported_summaries[summary_step].merge_summary(summary);
+    }
     context_.storage.finish_step(step, std::exchange(commit.unreported_work, {}), std::move(reductions));
   }
 }

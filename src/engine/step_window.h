@@ -34,6 +34,9 @@ class StepWindow {
   /// The oldest reduction without which a step before `oldest_live_step` cannot commit.
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction(Step oldest_live_step) const;
 
+  /// Of this node's activations in the uncommitted steps before `end_step` that are not stored.
+  [[nodiscard]] StepSummaries copy_unstored_summaries(Step end_step) const;
+
   void add_step_work(Step step, const StepWork& work);
   void add_remote_bytes(Step step, std::uint64_t size_bytes);
   /// For every activation that finishes a stored step. Ignores others.
@@ -45,6 +48,7 @@ class StepWindow {
   /// This node's part in the steps that commit together.
   struct PendingCommit {
     FinishedWork unreported_work;
+    StepSummaries reported_summaries;  ///< Of the steps before the stored one.
     /// Their persistent reductions, once an activation has finished the last step.
     std::optional<std::vector<ReductionKey>> reduction_keys;
     bool is_reported = true;

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kRetainedReductionCount = 16;
 /// See InputBackup. More would take as long as many of these tasks do.
 constexpr std::uint64_t kMaxLightBackupBytes = 4 << 10;
+/// A patch that needs no input could otherwise produce the messages of a whole step before any leaves the batch.
+constexpr std::uint64_t kMaxBatchOutputBytes = 4 << 20;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ void VisitBatch::begin_batch(bool may_compute) {
   may_compute_ = may_compute;
   is_traced_ = false;
   cpu_time_ = {};
+  output_bytes_ = 0;
 }
 
 Visit& VisitBatch::add_visit(Activation& activation) {
@@ -118,6 +121,7 @@ bool VisitBatch::continue_visit(Visit& visit) {
     if (!execution.is_stage_done()) break;
     std::optional<StepEnd> step_end = execution.finish_stage(application_);
     if (step_end && !finish_step(visit, std::move(*step_end))) return false;
+    if (output_bytes_ > kMaxBatchOutputBytes) return false;
   }
   if (visit.compute_tasks.empty() || !may_compute_ || cpu_time_ >= 2 * kComputeTime) {
     visit.message_wait = execution.get_message_wait();
@@ -173,8 +177,12 @@ void VisitBatch::finish_task(Visit& visit, TaskIndex task) {
   visit.activation->measurements.add_messages(outputs_.messages);
   // A neighbor's tasks probably await the same open reduction, so its halos can wait for a larger batch.
   const bool is_deferrable = execution.is_awaiting_reduction();
-  for (PatchMessage& message : outputs_.messages)
+  for (PatchMessage& message : outputs_.messages) {
+    output_bytes_ += sizeof(SentMessage) + message.payload.size();
     results_.messages.push_back({std::move(message), visit.activation, is_deferrable});
+  }
+  for (const Contribution& contribution : outputs_.contributions)
+    output_bytes_ += contribution.values.size() * sizeof(double);
   std::ranges::move(outputs_.contributions, std::back_inserter(visit.contributions));
   outputs_.messages.clear();
   outputs_.contributions.clear();

@@ -82,7 +82,10 @@ class VisitBatch final : public Job {
   /// The caller sets the other inputs.
   [[nodiscard]] Visit& add_visit(Activation& activation);
   /// The batch keeps the recent results, for the stages that its visits begin.
-  void add_reduction(const ResolvedReduction& reduction) { reductions_.insert(reductions_.begin(), reduction); }
+  void add_reduction(const ResolvedReduction& reduction) {
+    // A result that was spilled is a slice of its file.
+    align_buffer(reductions_.insert(reductions_.begin(), reduction)->values, alignof(double));
+  }
   [[nodiscard]] const ResolvedReduction* find_reduction(ReductionKey key) const;
 
   [[nodiscard]] bool may_compute() const { return may_compute_; }
@@ -123,6 +126,7 @@ class VisitBatch final : public Job {
 
   std::size_t visit_index_ = 0;
   Part next_part_ = Part::kStart;
+  std::uint64_t output_bytes_ = 0;  ///< Of the messages and contributions so far.
   Duration cpu_time_{};
   TaskIndex selected_task_ = 0;
   std::vector<TaskIndex> ready_tasks_;  ///< Of the current visit, and not yet among its compute_tasks.

@@ -1,5 +1,7 @@
 #include "graph/application_scope.h"
 
+#include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <cstdlib>
 
@@ -20,6 +22,8 @@ namespace {
 
 /// OpenMP keeps its count per thread, and a new thread starts with the value that the library read when it was loaded.
 int openmp_thread_count = 1;
+/// A mask of FE_ constants.
+std::atomic<int> application_traps = 0;
 
 bool is_variable_set(const char* name) {
   const char* value = std::getenv(name);
@@ -45,8 +49,19 @@ void limit_library_threads() {
   limit_threads(flexiblas_set_num_threads, "OPENBLAS_NUM_THREADS", "BLIS_NUM_THREADS", "MKL_NUM_THREADS");
 }
 
+void suspend_application_traps() { application_traps = std::max(fedisableexcept(FE_ALL_EXCEPT), 0); }
+
+void resume_application_traps() {
+  const int traps = application_traps.load(std::memory_order_relaxed);
+  if (traps == 0) return;
+  // On x87, a flag that the runtime has raised would trap at the next instruction.
+  if (std::fetestexcept(traps) != 0) std::feclearexcept(traps);
+  feenableexcept(traps);
+}
+
 ApplicationScope::ApplicationScope() {
   fegetmode(&floating_point_mode_);
+  resume_application_traps();
   if (omp_set_num_threads != nullptr) omp_set_num_threads(openmp_thread_count);
 }
 

@@ -10,6 +10,12 @@ namespace nudge {
 /// child processes and to libraries that are loaded later. Call it before any thread starts.
 void limit_library_threads();
 
+/// Disables this thread's floating-point traps, so that they apply only within an ApplicationScope. The runtime's own
+/// arithmetic relies on infinities and NaNs. Call it after application code that may set the mode of the whole run.
+void suspend_application_traps();
+/// Enables the traps that suspend_application_traps has disabled.
+void resume_application_traps();
+
 /// Encloses one call of application code, so that neither its floating-point mode (rounding, flush to zero, traps) nor
 /// its OpenMP thread count reaches the runtime or a later call.
 class ApplicationScope {

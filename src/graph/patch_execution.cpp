@@ -126,11 +126,16 @@ bool PatchExecution::deliver_message(PatchMessage& message, std::vector<TaskInde
 }
 
 bool PatchExecution::is_repeated(const PatchMessage& message) const {
-  if (message.destination.step != step_ || !declarations_.has_receive(message.source, message.tag)) return false;
+  return message.destination.step == step_ && declarations_.has_receive(message.source, message.tag) &&
+         !is_received_in_stage(message);
+}
+
+bool PatchExecution::is_received_in_stage(const PatchMessage& message) const {
+  if (message.destination.step != step_) return false;
   bool is_of_current_stage = false;
   graph_.get_receive_table().visit_ports(message.source, message.tag,
                                          [&](std::uint32_t) { is_of_current_stage = true; });
-  return !is_of_current_stage;
+  return is_of_current_stage;
 }
 
 void PatchExecution::mark_as_arrived(const PatchMessage& message) {

@@ -80,6 +80,9 @@ class PatchExecution {
   bool deliver_message(PatchMessage& message, std::vector<TaskIndex>& ready_tasks);
   /// True if an earlier stage of this step has received `message`. deliver_message accepts and ignores such a one.
   [[nodiscard]] bool is_repeated(const PatchMessage& message) const;
+  /// True if a task of this stage receives `message`.
+  [[nodiscard]] bool is_received_in_stage(const PatchMessage& message) const;
+  [[nodiscard]] bool has_message(std::size_t receive_index) const { return messages_[receive_index].is_filled; }
   /// Only for describing the inputs that are still missing.
   void mark_as_arrived(const PatchMessage& message);
   [[nodiscard]] MessageWait get_message_wait() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <limits>
 
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
@@ -16,6 +17,20 @@ std::atomic<std::uint64_t> last_chunk_serial = 0;
 
 void unshare_buffer(Buffer& buffer) {
   if (buffer.is_shared()) buffer = Buffer::copy_from(buffer.get_bytes());
+}
+
+/// Only a lattice uses the tiles to find the initial patches, but the error must not depend on the placement.
+void validate_tile(const Application& application, PatchId patch) {
+  const TilePosition position = application.get_tile_position(patch);
+  if (std::ranges::equal(position, application.get_tile_grid(), std::less())) {
+    const PatchRange tile = application.get_tile_patches(position);
+    if (tile.first <= patch && patch <= tile.last) return;
+  }
+  // The default tiles need increasing ids, and that rule has an error of its own.
+  for (std::uint64_t index = 1; index < application.get_initial_patch_count(); ++index) {
+    if (application.get_initial_patch_id(index - 1) >= application.get_initial_patch_id(index)) return;
+  }
+  throw Error(kPatchWithoutTileError);
 }
 
 }  // namespace
@@ -49,19 +64,34 @@ PatchState::PatchState(const PatchRecord& record)
 }
 
 PatchState PatchState::create_initial(const Application& application, std::uint64_t index) {
+  return create_initial_within(application, index, std::numeric_limits<std::uint64_t>::max()).value();
+}
+
+std::optional<PatchState> PatchState::create_initial_within(const Application& application, std::uint64_t index,
+                                                            std::uint64_t max_size_bytes) {
+  SizeLimit limit{max_size_bytes};
   PatchState state(application.get_initial_patch_id(index),
                    compute_initial_token(index, application.get_initial_patch_count()));
   try {
     if (index > 0 && application.get_initial_patch_id(index - 1) >= state.id_) {
       throw_error("get_initial_patch_id does not increase at index {}", index);
     }
+    validate_tile(application, state.id_);
     const ApplicationCall call{"initialize_patch", state};
     const CallScope call_scope(call);
     const ApplicationScope scope;
-    application.initialize_patch(state);
+    state.size_limit_ = &limit;
+    try {
+      application.initialize_patch(state);
+    } catch (...) {
+      // The CallScope would report the exception as a fault of the application.
+      if (!limit.is_exceeded) throw;
+    }
   } catch (...) {
     rethrow_application_error(fmt::format("the initialization of patch {}", state.id_));
   }
+  if (limit.is_exceeded) return std::nullopt;
+  state.size_limit_ = nullptr;
   state.discard_step_blocks();
   return state;
 }
@@ -89,6 +119,10 @@ MutableBytes PatchState::write_block(BlockId block, ByteRange range) {
 MutableBytes PatchState::resize_block(BlockId block_id, std::uint64_t size_bytes, Lifetime lifetime) {
   reserve_block(block_id);
   Block& block = blocks_[block_id];
+  if (size_limit_ != nullptr && get_size_bytes() - block.data.size() + size_bytes > size_limit_->max_size_bytes) {
+    size_limit_->is_exceeded = true;
+    throw_error("patch {} exceeds the limit of {} bytes", id_, size_limit_->max_size_bytes);
+  }
   if (size_bytes != block.data.size() || block.data.is_shared()) {
     Buffer resized = Buffer::allocate(size_bytes);
     const MutableBytes bytes = resized.get_mutable_bytes();

@@ -43,6 +43,14 @@ Activation* AuditSampler::draw_activation(const ActivationTable& table) {
   return table.get_live().empty() ? nullptr : table.get_live()[draw_index(table.get_live().size())];
 }
 
+std::optional<double> AuditSampler::estimate_task_seconds(const Activation& activation, TaskIndex task) const {
+  const std::optional<Duration> mean_time =
+      core_.find_mean_task_time(activation.execution.get_graph().get_tasks()[task].kernel);
+  if (!mean_time) return std::nullopt;
+  // The task's own estimate is only a default if it was queued before its kernel had run.
+  return std::max<double>(activation.tasks[task].estimated_seconds, to_seconds(*mean_time));
+}
+
 void AuditSampler::sample_task(const ActivationTable& table) {
   Activation* drawn = is_sample_due() ? draw_activation(table) : nullptr;
   if (drawn == nullptr || drawn->tasks.empty()) return;
@@ -50,13 +58,14 @@ void AuditSampler::sample_task(const ActivationTable& table) {
   if (activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0) return;
   const auto task = static_cast<TaskIndex>(draw_index(activation.tasks.size()));
   if (activation.tasks[task].queue_entry == 0) return;
+  const std::optional<double> task_seconds = estimate_task_seconds(activation, task);
+  if (!task_seconds) return;
 
   const NodeId partner = partners_[draw_index(partners_.size())];
   const std::uint64_t size_bytes = count_transfer_bytes(activation.execution, {&task, 1});
   if (size_bytes > loans_.count_free_bytes(partner)) return;
   const double cost_seconds = kMessageEndsPerAudit * costs_.get_message_seconds() +
-                              2 * (activation.tasks[task].estimated_seconds +
-                                   costs_.estimate_transfer_seconds(static_cast<double>(size_bytes)));
+                              2 * (*task_seconds + costs_.estimate_transfer_seconds(static_cast<double>(size_bytes)));
   TaskPriority priority = kInteriorPriority | make_stage_key(activation.id.step + kSampleDelaySteps, 0);
   if (SpeedMeter& speed_meter = context_.wait_meter.get_speed_meter(); speed_meter.needs_audit()) {
     speed_meter.count_audit();
@@ -76,7 +85,10 @@ void AuditSampler::on_task_start(Activation& activation, TaskIndex task) {
   if (audit_fraction_ <= 0) return;
   if (std::ldexp(static_cast<double>(context_.platform.process.generate_random() >> 11U), -53) >= audit_fraction_)
     return;
-  borrower_.add_own_tasks(loans_.start_audit(partners_[draw_index(partners_.size())], activation, task, 0));
+  NodeId partner = partners_[draw_index(partners_.size())];
+  // Both copies precede this node's next task, so they cannot accumulate as they would on a slow partner.
+  if (loans_.count_free_bytes(partner) == 0) partner = context_.messenger.get_self();
+  borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, 0));
 }
 
 }  // namespace nudge

@@ -11,9 +11,14 @@ namespace nudge {
 class AuditSampler {
  public:
   /// `audit_fraction` is the share of tasks that are audited in addition to the default sample.
-  AuditSampler(const EngineContext& context, const LoanCosts& costs, LoanTable& loans, Borrower& borrower,
-               double audit_fraction)
-      : context_(context), costs_(costs), loans_(loans), borrower_(borrower), audit_fraction_(audit_fraction) {}
+  AuditSampler(const EngineContext& context, const LoanCosts& costs, const EngineCore& core, LoanTable& loans,
+               Borrower& borrower, double audit_fraction)
+      : context_(context),
+        costs_(costs),
+        core_(core),
+        loans_(loans),
+        borrower_(borrower),
+        audit_fraction_(audit_fraction) {}
 
   /// Without partners, both executions run on this node.
   void set_partners(std::vector<NodeId> partners);
@@ -27,6 +32,8 @@ class AuditSampler {
 
  private:
   [[nodiscard]] bool is_sample_due() const;
+  /// Nothing if the kernel has not run on this node.
+  [[nodiscard]] std::optional<double> estimate_task_seconds(const Activation& activation, TaskIndex task) const;
   [[nodiscard]] Activation* draw_activation(const ActivationTable& table);
   [[nodiscard]] std::size_t draw_index(std::size_t count) const {
     return context_.platform.process.generate_random() % count;
@@ -34,6 +41,7 @@ class AuditSampler {
 
   const EngineContext& context_;
   const LoanCosts& costs_;
+  const EngineCore& core_;
   LoanTable& loans_;
   Borrower& borrower_;
   double audit_fraction_;

@@ -39,7 +39,7 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
                 [this](TaskResult& result) {
                   loans_.add_results({}, {&result, 1});
                 }),
-      audits_(context, costs_, loans_, borrower_, audit_fraction),
+      audits_(context, costs_, core_, loans_, borrower_, audit_fraction),
       poll_(context, costs_, *this),
       requests_(costs_, worker_count_),
       request_timer_(context.platform.clock, [this] { request_tasks(context_.platform.clock.get_time()); }),

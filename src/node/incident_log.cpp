@@ -26,7 +26,11 @@ std::string format_fault(const std::string& task, const std::string& cause) {
 
 std::string encode_incidents(const std::vector<Incident>& incidents) {
   if (incidents.empty()) return {};
-  const auto newest = std::span(incidents).last(std::min(incidents.size(), kCrashCountOfFailure));
+  // Any of the tasks that a lost node ran may be the cause.
+  const auto loss_count = static_cast<std::size_t>(std::ranges::count_if(incidents, [&](const Incident& incident) {
+    return incident.kind == Incident::Kind::kLoss && incident.node_id == incidents.back().node_id;
+  }));
+  const auto newest = std::span(incidents).last(std::min(incidents.size(), kCrashCountOfFailure + loss_count));
   const Buffer bytes = flatten_chain(encode(std::vector(newest.begin(), newest.end())));
   return absl::Base64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
@@ -58,6 +62,12 @@ std::vector<Incident> IncidentLog::list_incidents_of(const std::string& node_nam
   return {range.begin(), range.end()};
 }
 
+bool IncidentLog::has_reported_fault(NodeId id) const {
+  return std::ranges::any_of(incidents_, [&](const Incident& incident) {
+    return incident.node_id == id && (incident.is_crash() || incident.kind == Incident::Kind::kTimeout);
+  });
+}
+
 std::vector<std::string> IncidentLog::list_warnings() const {
   std::vector<std::string> warnings;
   for (const Incident& incident : incidents_) {
@@ -81,6 +91,13 @@ std::optional<StepFailure> IncidentLog::find_step_failure() const {
     if (crashes.size() >= kCrashCountOfFailure) {
       return StepFailure{crash->step, fmt::format("{}, which is one of {} crashes since the last commit",
                                                   crash->format_message(), crashes.size())};
+    }
+  }
+  for (const Incident& loss : incidents_) {
+    if (loss.kind != Incident::Kind::kLoss || !is_open(loss)) continue;
+    for (const Incident& other : incidents_) {
+      if (other.kind == loss.kind && other.node_id != loss.node_id && other.has_same_task(loss))
+        return StepFailure{loss.step, fmt::format("{} and on {}", loss.format_message(), other.node_name)};
     }
   }
   return std::nullopt;

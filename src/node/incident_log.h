@@ -24,6 +24,7 @@ struct Incident {
     kTimeout,  ///< The node has abandoned the task.
     kCrash,
     kOutOfMemory,
+    kLoss,  ///< The node was lost without a report while the task ran. See TaskWitness.
   };
 
   [[nodiscard]] bool is_crash() const { return kind == Kind::kCrash || kind == Kind::kOutOfMemory; }
@@ -54,11 +55,13 @@ class IncidentLog {
   /// For incidents that may not have reached the variables yet.
   void replace_incidents_of(const std::string& node_name, const std::vector<Incident>& incidents);
   [[nodiscard]] std::vector<Incident> list_incidents_of(const std::string& node_name) const;
+  /// True if the incarnation has crashed or abandoned a task.
+  [[nodiscard]] bool has_reported_fault(NodeId id) const;
   /// One line for each overdue task of a member.
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 
   /// The application is at fault if one task crashes on two nodes, or if there are more open crashes than the two
-  /// node failures that a run tolerates.
+  /// node failures that a run tolerates. Likewise if two nodes were lost while they ran one task.
   [[nodiscard]] std::optional<StepFailure> find_step_failure() const;
   /// Extends `base_timeout` by the evidence that the task of `overdue` is long, not hung.
   [[nodiscard]] Duration compute_timeout(const Incident& overdue, Duration base_timeout) const;

@@ -2,8 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <array>
 #include <csignal>
 #include <exception>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -14,16 +16,17 @@
 namespace nudge {
 namespace {
 
-constexpr std::size_t kSignalStackBytes = std::size_t{128} << 10U;
+using SignalStack = std::array<std::byte, std::size_t{128} << 10U>;
 
 thread_local CallSlot* current_slot = nullptr;
+std::atomic<CallListener*> call_listener = nullptr;
 std::mutex slot_list_mutex;
 std::vector<CallSlot*> slot_list;
 
 class SlotRegistration {
  public:
   SlotRegistration() {
-    const stack_t stack{.ss_sp = signal_stack_.data(), .ss_flags = 0, .ss_size = signal_stack_.size()};
+    const stack_t stack{.ss_sp = signal_stack_->data(), .ss_flags = 0, .ss_size = signal_stack_->size()};
     const std::lock_guard guard(slot_list_mutex);
     slot_list.push_back(&slot_);
     sigaltstack(&stack, &previous_stack_);
@@ -42,7 +45,8 @@ class SlotRegistration {
 
  private:
   CallSlot slot_;
-  std::vector<std::byte> signal_stack_{kSignalStackBytes};
+  /// Uninitialized, so that it is not resident.
+  std::unique_ptr<SignalStack> signal_stack_ = std::make_unique_for_overwrite<SignalStack>();
   stack_t previous_stack_{};
 };
 
@@ -75,13 +79,20 @@ void CallSlot::inspect_call(const std::function<void(const ApplicationCall&)>& i
   if (const ApplicationCall* call = call_) inspect(*call);
 }
 
-CallScope::CallScope(const ApplicationCall& call) : slot_(CallSlot::get_for_this_thread()) {
+void CallScope::set_listener(CallListener* listener) { call_listener = listener; }
+
+CallScope::CallScope(const ApplicationCall& call)
+    : slot_(CallSlot::get_for_this_thread()),
+      listener_(call_listener),
+      serial_(listener_ != nullptr ? listener_->on_call_begin(call) : 0) {
+  slot_.call_count_.store(slot_.get_call_count() + 1, std::memory_order_relaxed);
   slot_.call_.store(&call, std::memory_order_release);
 }
 
 CallScope::~CallScope() {
   if (std::uncaught_exceptions() > 0) CrashReporter::report_fault(take_thrown_fault());
   slot_.call_ = nullptr;
+  if (serial_ != 0) listener_->on_call_end(serial_);
   while (slot_.pin_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <functional>
 
 namespace nudge {
@@ -20,6 +21,8 @@ class CallSlot {
 
   /// For the slot's own thread. Null outside a call.
   [[nodiscard]] const ApplicationCall* get_call() const { return call_.load(std::memory_order_relaxed); }
+  /// The calls that the thread has begun.
+  [[nodiscard]] std::uint64_t get_call_count() const { return call_count_.load(std::memory_order_relaxed); }
   /// The call, if there is one, does not end while `inspect` runs.
   void inspect_call(const std::function<void(const ApplicationCall&)>& inspect);
 
@@ -27,7 +30,19 @@ class CallSlot {
   friend class CallScope;
 
   std::atomic<const ApplicationCall*> call_ = nullptr;
+  std::atomic<std::uint64_t> call_count_ = 0;
   std::atomic<int> pin_count_ = 0;
+};
+
+/// Runs on the thread of each call.
+class CallListener {
+ public:
+  /// Unless the result is zero, on_call_end later gets it.
+  [[nodiscard]] virtual std::uint64_t on_call_begin(const ApplicationCall& call) = 0;
+  virtual void on_call_end(std::uint64_t serial) = 0;
+
+ protected:
+  ~CallListener() = default;
 };
 
 /// Attributes the thread's faults to `call`, and passes an exception that leaves the scope to the CrashReporter.
@@ -38,8 +53,13 @@ class CallScope {
   CallScope& operator=(const CallScope&) = delete;
   ~CallScope();
 
+  /// For all threads. `listener` may be null, and must outlive the calls that begin while it is set.
+  static void set_listener(CallListener* listener);
+
  private:
   CallSlot& slot_;
+  CallListener* listener_;
+  std::uint64_t serial_;  ///< From `listener_`.
 };
 
 }  // namespace nudge

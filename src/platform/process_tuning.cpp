@@ -86,6 +86,9 @@ void retain_freed_memory() {
 }
 
 void tune_node_process() {
+  // Each arena keeps its freed memory and its huge pages, so their number must not grow with the workers.
+  constexpr int kMaxArenaCount = 8;
+  mallopt(M_ARENA_MAX, kMaxArenaCount);
   retain_freed_memory();
   request_huge_pages();
   raise_descriptor_limit();

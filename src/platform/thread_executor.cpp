@@ -24,6 +24,8 @@ constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
 constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
+/// In the BufferCaches of all workers.
+constexpr std::size_t kMaxTotalCachedBytes = std::size_t{8} << 20U;
 constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
 
 /// Returns the measured CPU time of all parts.
@@ -102,7 +104,9 @@ void ThreadExecutor::wake_worker() {
 std::optional<std::uint64_t> ThreadExecutor::get_progress_count(std::size_t worker_index) const {
   const Worker* worker = workers_.at(worker_index).get();
   if (std::ranges::count(sleeping_workers_, worker) > 0) return std::nullopt;
-  return worker->progress_count.load(std::memory_order_relaxed);
+  // One part of a job can make several calls of the application, and the task timeout applies to each.
+  const CallSlot* slot = worker->call_slot;
+  return worker->progress_count.load(std::memory_order_relaxed) + (slot != nullptr ? slot->get_call_count() : 0);
 }
 
 void ThreadExecutor::inspect_call(std::size_t worker_index,
@@ -141,7 +145,7 @@ void ThreadExecutor::run_worker(Worker& worker) {
   if (!processors_.empty()) pin_thread(processors_.at(worker.index));
   lower_thread_priority();
   request_huge_pages();
-  const BufferCache buffer_cache;
+  const BufferCache buffer_cache(std::min(BufferCache::kMaxCachedBytes, kMaxTotalCachedBytes / workers_.size()));
   try {
     worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {

@@ -53,8 +53,7 @@ std::string explain_missing_initial_patches(const Application& application) {
   } catch (const Error& error) {
     return error.what();
   }
-  return "an initial patch is in no tile: get_tile_patches must return the ids for which get_tile_position returns "
-         "that position, within get_tile_grid";
+  return kPatchWithoutTileError;
 }
 
 }  // namespace
@@ -66,7 +65,7 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
       callbacks_(std::move(callbacks)),
       loader_(context, engine, dispatcher, origin_source),
       allows_lattice_(allows_lattice),
-      trial_(context.platform, context.application,
+      trial_(context.platform, context.application, context.memory_budget_bytes,
              [&dispatcher](auto run, auto complete) {
                dispatcher.submit_job({std::move(run), std::move(complete)});
              }),

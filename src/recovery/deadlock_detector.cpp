@@ -36,6 +36,7 @@ DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine,
       dispatcher_(dispatcher),
       poll_wave_(context.messenger, tree_,
                  [this](std::monostate, const auto& callback) { callback(measure_activity()); }),
+      finished_step_check_(context.messenger, tree_, engine.get_window()),
       poll_timer_(context.platform.clock, [this] { start_poll(); }) {}
 
 void DeadlockDetector::on_view(const View& view) {
@@ -61,15 +62,23 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
       activity.messages_in_transit == 0 && context_.control.get_status().state == RunState::kRunning;
   const bool is_at_failure = activity.failure && activity.failure->step <= activity.oldest_step;
   if (is_settled && is_at_failure && engine_.get_window().is_committed_before(activity.failure->step)) {
-    return engine_.fail_run(activity.failure->reason);
+    return fail_run(activity.failure->step, activity.failure->reason);
   }
   const bool is_stuck =
       is_settled && !is_at_failure && !activity.is_busy && !activity.is_oldest_gated && !activity.description.empty();
   unchanged_poll_count_ = is_stuck && activity == previous_activity_ ? unchanged_poll_count_ + 1 : 0;
   previous_activity_ = activity;
   if (unchanged_poll_count_ < kRequiredUnchangedPolls) return poll_timer_.start(kPollInterval);
-  engine_.fail_run(fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}",
-                               activity.oldest_step, activity.description));
+  fail_run(activity.oldest_step,
+           fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}",
+                       activity.oldest_step, activity.description));
+}
+
+void DeadlockDetector::fail_run(Step step, const std::string& reason) {
+  is_polling_ = true;
+  finished_step_check_.check_steps_before(step, [this, reason](const std::optional<std::string>& violation) {
+    engine_.fail_run(violation.value_or(reason));
+  });
 }
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {

@@ -7,6 +7,7 @@
 
 #include "collective/tree_wave.h"
 #include "engine/dispatcher.h"
+#include "recovery/finished_step_check.h"
 
 namespace nudge {
 
@@ -40,6 +41,8 @@ class DeadlockDetector {
 
   void start_poll();
   void evaluate_activity(const Activity& activity);
+  /// Reports a violation in the steps before `step` instead of `reason`.
+  void fail_run(Step step, const std::string& reason);
   [[nodiscard]] Activity measure_activity() const;
 
   const EngineContext& context_;
@@ -47,6 +50,7 @@ class DeadlockDetector {
   const Dispatcher& dispatcher_;
   TreePosition tree_;
   TreeWave<std::monostate, Activity, MessageTraits{Protocol::kDeadlock, 1}> poll_wave_;
+  FinishedStepCheck finished_step_check_;
   bool is_polling_ = false;
   Activity previous_activity_;
   int unchanged_poll_count_ = 0;

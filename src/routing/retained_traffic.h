@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "platform/spill_files.h"
 #include "routing/route_batch.h"
 
 namespace nudge {
@@ -34,13 +35,9 @@ struct SentTraffic {
 };
 
 /// Collects the traffic in *parts*, and spills each further part to a scratch file while the parts in memory exceed
-/// their limit. The files are soft state: a node that loses one restarts, and its work is run again.
+/// their limit.
 class RetainedTraffic {
  public:
-  struct Callbacks {
-    std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
-    std::function<void()> on_congestion_end;
-  };
   struct PartSummary {
     Step first_step;
     std::uint64_t serial = 0;
@@ -48,7 +45,9 @@ class RetainedTraffic {
     friend auto operator<=>(const PartSummary&, const PartSummary&) = default;
   };
 
-  RetainedTraffic(const Platform& platform, std::uint64_t base_resident_bytes, Callbacks callbacks);
+  /// `count_state_bytes` returns the size of this node's patches.
+  RetainedTraffic(SpillFiles& files, std::uint64_t base_resident_bytes,
+                  std::function<std::uint64_t()> count_state_bytes);
 
   void add_message(RetainedMessage sent);
   void add_state(const SentState& state);
@@ -63,11 +62,7 @@ class RetainedTraffic {
   [[nodiscard]] std::shared_ptr<const SentTraffic> read_part(std::uint64_t serial,
                                                              const std::function<void(const SentTraffic&)>& callback);
 
-  [[nodiscard]] std::uint64_t get_resident_limit() const {
-    return base_resident_bytes_ + callbacks_.count_state_bytes() / 4;
-  }
-  /// True while the disk is behind, but makes progress. The node should then produce no more traffic.
-  [[nodiscard]] bool is_congested() const;
+  [[nodiscard]] std::uint64_t get_resident_limit() const { return base_resident_bytes_ + count_state_bytes_() / 4; }
 
  private:
   struct Part {
@@ -76,34 +71,20 @@ class RetainedTraffic {
     absl::flat_hash_set<NodeId> recipients;
     std::uint64_t size_bytes = 0;                                            ///< In memory.
     std::shared_ptr<SentTraffic> traffic = std::make_shared<SentTraffic>();  ///< Null once it is spilled.
-    std::size_t file_index = 0;                                              ///< Likewise valid.
+    SpillFiles::File file;                                                   ///< Likewise valid.
   };
 
   void extend_open_part(Step step, NodeId recipient, std::uint64_t size_bytes);
   void close_open_part();
   void spill_part(std::uint64_t serial);
-  void finish_spill(std::uint64_t serial, std::size_t file_index, std::error_code error);
-  [[nodiscard]] std::optional<std::size_t> acquire_file();
-  /// A stalled disk counts as a failed read.
-  void check_unfinished_reads();
-  void restart_after_failed_read(const std::string& cause);
-  void warn_of_unspilled_part(const std::string& cause);
 
-  const Platform& platform_;
+  SpillFiles& files_;
   std::uint64_t base_resident_bytes_;
-  Callbacks callbacks_;
+  std::function<std::uint64_t()> count_state_bytes_;
   Part open_part_;
   std::map<std::uint64_t, Part> parts_;  ///< By serial. Their traffic no longer changes.
   std::uint64_t last_serial_ = 0;
   std::uint64_t resident_bytes_ = 0;
-  std::size_t unfinished_write_count_ = 0;
-  std::size_t file_count_ = 0;
-  std::vector<std::size_t> unused_file_indices_;
-  std::uint64_t initial_free_bytes_ = 0;  ///< Of the disk, before the first file.
-  bool has_warned_ = false;
-  std::size_t unfinished_read_count_ = 0;
-  Timer stall_timer_;
-  Timer read_timer_;
 };
 
 }  // namespace nudge

@@ -9,21 +9,26 @@ namespace {
 /// Bounds the cached owners of patches that no longer exist.
 constexpr std::uint64_t kOwnerCacheLifetimeSteps = 64;
 
+std::uint64_t count_message_bytes(const PatchMessage& message) { return sizeof message + message.payload.size(); }
+
 }  // namespace
 
-Router::Router(const Platform& platform, Messenger& messenger, const Application& application,
+Router::Router(const Platform& platform, Messenger& messenger, const Application& application, SpillFiles& spill_files,
                std::uint64_t resident_traffic_bytes, Callbacks callbacks)
     : platform_(platform),
       application_(application),
       messenger_(messenger),
+      spill_files_(spill_files),
       self_(messenger.get_self()),
       callbacks_(std::move(callbacks)),
       batcher_(platform, std::bind_front(&Router::send_batch, this)),
-      retained_(platform, resident_traffic_bytes, callbacks_.retention),
+      retained_(spill_files, resident_traffic_bytes, callbacks_.count_state_bytes),
+      backlog_(spill_files, resident_traffic_bytes, callbacks_.on_backlog_load),
+      send_window_(messenger, spill_files, callbacks_.on_congestion_end),
       deliveries_(messenger),
       replayer_(platform.clock, messenger, retained_, deliveries_,
                 {std::bind_front(&Router::route_traffic, this), std::bind_front(&Router::receive_batch, this),
-                 [this] { return is_idle_; }}) {
+                 [this] { return is_idle_; }, [this] { return spill_files_.is_congested(); }}) {
   messenger.subscribe<DecompressedBatch>(
       [this](NodeId sender, DecompressedBatch message) { receive_batch(sender, std::move(message.batch)); });
   messenger.subscribe<RouteBatch>(std::bind_front(&Router::receive_batch, this));
@@ -34,6 +39,7 @@ void Router::on_view(const ViewPointer& view) {
   view_ = view;
   deliveries_.on_view(*view);
   replayer_.on_view();
+  send_window_.on_view();
   known_step_ = std::min(known_step_, newest_step_);
   interrupted_step_ = std::max(batcher_.get_newest_stage().step, committed_step_ + 1);
   batcher_.clear();
@@ -42,8 +48,13 @@ void Router::on_view(const ViewPointer& view) {
 void Router::on_commit(Step step) {
   NUDGE_CHECK(step >= committed_step_);
   committed_step_ = step;
-  traffic_.erase(traffic_.begin(), traffic_.upper_bound(step));
+  for (; !traffic_.empty() && traffic_.begin()->first <= step; traffic_.erase(traffic_.begin())) {
+    for (const auto& [patch, messages] : traffic_.begin()->second.early_messages) {
+      for (const PatchMessage& message : messages) early_bytes_ -= count_message_bytes(message);
+    }
+  }
   retained_.drop_steps_through(step);
+  backlog_.drop_steps_through(step);
   deliveries_.on_commit();
   table_.drop_steps_through(step);
 }
@@ -93,7 +104,10 @@ void Router::deliver_early_messages(PatchId patch, Step first_step, Step last_st
   for (auto traffic = traffic_.lower_bound(first_step); traffic != traffic_.end() && traffic->first <= last_step;
        ++traffic) {
     if (auto early = traffic->second.early_messages.extract(patch)) {
-      for (PatchMessage& message : early.mapped()) callbacks_.deliver_message(message);
+      for (PatchMessage& message : early.mapped()) {
+        early_bytes_ -= count_message_bytes(message);
+        callbacks_.deliver_message(message);
+      }
     }
   }
 }
@@ -123,6 +137,7 @@ void Router::send_batch(NodeId peer, RouteBatch batch) {
   const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
   const auto compressed = compressor_.compress_batch(batch, cost.estimate_seconds({.transferred_bytes = 1}));
   compressed ? messenger_.send(peer, *compressed) : messenger_.send(peer, batch);
+  send_window_.count_batch(peer, batch);
 }
 
 void Router::receive_batch(NodeId sender, RouteBatch batch) {
@@ -134,7 +149,29 @@ void Router::receive_batch(NodeId sender, RouteBatch batch) {
 void Router::receive_message(PatchMessage message) {
   const auto [patch, step] = message.destination;
   if (step <= committed_step_ || callbacks_.deliver_message(message)) return;
+  if (early_bytes_ > retained_.get_resident_limit() / 2) return add_backlog_message(std::move(message));
+  early_bytes_ += count_message_bytes(message);
   traffic_[step].early_messages[patch].push_back(std::move(message));
+}
+
+void Router::add_backlog_message(PatchMessage message) {
+  // A slice would keep its whole batch alive.
+  message.payload = Buffer::copy_from(message.payload.get_bytes());
+  const MessageKey key{message.destination.step, message.destination.patch, message.source, message.tag};
+  const std::uint64_t payload_bytes = message.payload.size();
+  backlog_.add_value(key, std::move(message), payload_bytes);
+}
+
+std::optional<PatchMessage> Router::take_backlog_message(const MessageKey& key) {
+  const PatchMessage* resident = backlog_.find_resident(key);
+  if (resident == nullptr) {
+    backlog_.load_value(key);
+    return std::nullopt;
+  }
+  PatchMessage message = *resident;
+  message.payload = Buffer::copy_from(resident->payload.get_bytes());
+  backlog_.erase_value(key);
+  return message;
 }
 
 std::map<NodeId, RouteBatch> Router::route_traffic(const SentTraffic& traffic,

@@ -9,8 +9,10 @@
 #include <vector>
 
 #include "collective/view.h"
+#include "platform/spill_map.h"
 #include "routing/batch_compressor.h"
 #include "routing/route_batcher.h"
+#include "routing/send_window.h"
 #include "routing/tile_table.h"
 #include "routing/traffic_replayer.h"
 
@@ -34,10 +36,13 @@ class Router {
     std::function<bool(PatchMessage&)> deliver_message;
     /// The same state may be delivered more than once.
     std::function<void(const RoutedState&)> deliver_state;
-    RetainedTraffic::Callbacks retention;
+    std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
+    std::function<void()> on_congestion_end;
+    /// take_backlog_message has more messages.
+    std::function<void()> on_backlog_load;
   };
 
-  Router(const Platform& platform, Messenger& messenger, const Application& application,
+  Router(const Platform& platform, Messenger& messenger, const Application& application, SpillFiles& spill_files,
          std::uint64_t resident_traffic_bytes, Callbacks callbacks);
 
   /// Until set_table, nothing is sent, and the owners of the steps after get_newest_step are unknown.
@@ -64,6 +69,11 @@ class Router {
   void receive_message(PatchMessage message);
   /// Call when `patch` has begun to accept the messages of these steps.
   void deliver_early_messages(PatchId patch, Step first_step, Step last_step);
+  /// For a message that its destination does not need soon. It may be spilled.
+  void add_backlog_message(PatchMessage message);
+  /// Returns nothing if the backlog lacks the message, or has to load it.
+  [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key);
+  [[nodiscard]] bool has_backlog() const { return !backlog_.is_empty(); }
   /// Call before an activation of `step` may start.
   void reserve_step(Step step);
   /// The retained states of `step`.
@@ -79,9 +89,13 @@ class Router {
   [[nodiscard]] Step get_interrupted_step() const { return interrupted_step_; }
   /// See TrafficReplayer.
   void set_oldest_step(Step step) { replayer_.set_oldest_step(step); }
-  /// See RetainedTraffic.
-  [[nodiscard]] bool is_congested() const { return retained_.is_congested(); }
-  [[nodiscard]] bool has_background_work() const { return is_congested() || replayer_.is_active(); }
+  /// True while the disk or the recipients are behind. The node should then produce no more traffic.
+  [[nodiscard]] bool is_congested() const {
+    return spill_files_.is_congested() || send_window_.is_full(callbacks_.count_state_bytes());
+  }
+  [[nodiscard]] bool has_background_work() const {
+    return is_congested() || replayer_.is_active() || spill_files_.has_unfinished_reads();
+  }
   /// Call after a series of the calls above.
   void flush();
   void flush_all() { batcher_.flush_all(); }
@@ -101,11 +115,14 @@ class Router {
   const Platform& platform_;
   const Application& application_;
   Messenger& messenger_;
+  SpillFiles& spill_files_;
   NodeId self_;
   Callbacks callbacks_;
   RouteBatcher batcher_;
   BatchCompressor compressor_;
   RetainedTraffic retained_;
+  SpillMap<MessageKey, PatchMessage> backlog_;
+  SendWindow send_window_;
   DeliveryTracker deliveries_;
   TrafficReplayer replayer_;
   ViewPointer view_;
@@ -113,6 +130,7 @@ class Router {
   /// By patch and the first step of the map, because the application may compute tile positions slowly.
   mutable absl::flat_hash_map<std::pair<PatchId, Step>, NodeId> cached_owners_;
   std::map<Step, StepTraffic> traffic_;
+  std::uint64_t early_bytes_ = 0;  ///< Of the early messages in `traffic_`. Beyond a limit, they enter the backlog.
   Step committed_step_;
   Step known_step_;
   Step newest_step_;

@@ -123,7 +123,8 @@ void TrafficReplayer::answer_offers() {
     if (!sender.offered_step || *sender.offered_step > oldest_step_) continue;
     // The held messages may be of no use before a later one has arrived.
     if (is_stalled) raised_limit_bytes_ = std::max(raised_limit_bytes_, *sender.held_bytes * 3 / 2);
-    if (*sender.held_bytes > std::max(raised_limit_bytes_, retained_.get_resident_limit() / 2 / senders_.size())) {
+    if (callbacks_.is_disk_congested() ||
+        *sender.held_bytes > std::max(raised_limit_bytes_, retained_.get_resident_limit() / 2 / senders_.size())) {
       poll_timer_.start_unless_pending(kHeldBytesPollInterval);
       continue;
     }

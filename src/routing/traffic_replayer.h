@@ -14,7 +14,7 @@ namespace nudge {
 /// After each burst of parts, the sender offers the next part to the earlier recipients. A recipient replies once it
 /// has finished the steps before that part, and has used enough of that sender's messages. This cannot deadlock: no
 /// part with the cluster's oldest unfinished step waits for the first condition, and a stalled recipient raises its
-/// limit.
+/// limit. The messages beyond a few stages then enter the backlog of the Router, which spills them.
 class TrafficReplayer {
  public:
   struct Callbacks {
@@ -22,6 +22,7 @@ class TrafficReplayer {
     std::function<std::map<NodeId, RouteBatch>(const SentTraffic&, const std::function<bool(NodeId)>&)> route_traffic;
     std::function<void(NodeId sender, RouteBatch)> deliver_batch;
     std::function<bool()> is_idle;
+    std::function<bool()> is_disk_congested;
   };
 
   TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTraffic& retained, DeliveryTracker& deliveries,

@@ -188,12 +188,17 @@ class MisplacedTileSimulation final : public mesh::Simulation<2> {
 
 TEST(TileMethodsTest, InconsistentOverridesFailTheRun) {
   const MisplacedTileSimulation simulation;
-  SimulationOptions options;
-  options.cluster.node.control.settings.final_step = {2};
-  SimulationRun run(simulation, options);
-  run.start();
-  EXPECT_THAT([&] { run.run_until_finished(); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("get_tile_patches must return")));
+  // The first starts with a lattice, and the second compact.
+  for (const char* policy : {"tiles", "none"}) {
+    SimulationOptions options;
+    options.cluster.node.policy = policy;
+    options.cluster.node.control.settings.final_step = {2};
+    SimulationRun run(simulation, options);
+    run.start();
+    EXPECT_THAT([&] { run.run_until_finished(); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("get_tile_patches must return")))
+        << policy;
+  }
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 
 #include <bit>
 #include <cstring>
+#include <list>
 #include <memory>
+#include <mutex>
 #include <numeric>
 
 namespace nudge {
@@ -41,11 +43,38 @@ struct CodecWorkspace {
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
-CodecWorkspace& get_codec_workspace() {
-  thread_local const auto workspace = std::make_unique<CodecWorkspace>();
-  if (!workspace->compressor || !workspace->decompressor) throw std::bad_alloc();
-  return *workspace;
-}
+/// Borrows a workspace from a pool. One per thread would take most of a MiB for each worker.
+class WorkspaceLease {
+ public:
+  WorkspaceLease() {
+    if (const std::lock_guard guard(get_pool().mutex); !get_pool().unused.empty())
+      workspace_.splice(workspace_.end(), get_pool().unused, get_pool().unused.begin());
+    if (workspace_.empty()) workspace_.emplace_back();
+    if (!get_workspace().compressor || !get_workspace().decompressor) throw std::bad_alloc();
+  }
+  WorkspaceLease(const WorkspaceLease&) = delete;
+  WorkspaceLease& operator=(const WorkspaceLease&) = delete;
+  ~WorkspaceLease() {
+    const std::lock_guard guard(get_pool().mutex);
+    get_pool().unused.splice(get_pool().unused.begin(), workspace_);
+  }
+
+  [[nodiscard]] CodecWorkspace& get_workspace() { return workspace_.front(); }
+
+ private:
+  struct Pool {
+    std::mutex mutex;
+    std::list<CodecWorkspace> unused;
+  };
+
+  /// Never destroyed, because detached threads may outlive `main`.
+  static Pool& get_pool() {
+    static Pool& pool = *new Pool;
+    return pool;
+  }
+
+  std::list<CodecWorkspace> workspace_;  ///< One node, so that its return allocates nothing.
+};
 
 std::size_t count_padded_words(std::size_t content_bytes) {
   constexpr std::size_t kGroupBytes = kGroupWordCount * kWordBytes;
@@ -216,7 +245,8 @@ ChunkEncoding create_uniform_encoding(std::uint8_t difference_order, PlaneCodec 
 Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncoding& encoding,
                       const ChunkLayout& layout) {
   NUDGE_CHECK(!content.empty() && content.size() <= kChunkSizeBytes);
-  CodecWorkspace& workspace = get_codec_workspace();
+  WorkspaceLease lease;
+  CodecWorkspace& workspace = lease.get_workspace();
   const std::span words(workspace.words.data(), count_padded_words(content.size()));
   std::ranges::fill(words.last(kGroupWordCount), 0);
   std::memcpy(words.data(), content.data(), content.size());
@@ -248,7 +278,7 @@ bool is_frame_intact(ConstBytes frame, const Hash128& hash) {
 }
 
 Buffer decompress_chunk(ConstBytes frame, const Hash128& hash) {
-  return Buffer::copy_from(decode_frame(frame, hash, get_codec_workspace()));
+  return Buffer::copy_from(decode_frame(frame, hash, WorkspaceLease().get_workspace()));
 }
 
 }  // namespace nudge

@@ -1,0 +1,10 @@
+# The application's floating-point traps ended tree roots
+
+**Found by** a model tester of execution. With `feenableexcept` in the factory, one root after another died of SIGFPE.
+
+**Cause.** All threads inherited the traps, and the runtime relies on infinities, for example in the health analysis.
+
+**Fix.** `run_main` disables the traps that `main` or the factory has enabled, and each `ApplicationScope` enables them.
+Rounding and flush to zero stay process-wide, so no digest changes.
+
+**Tests.** `test_traps_of_the_application_do_not_apply_to_the_runtime` and `test_traps_of_the_application_apply_to_its_tasks`.

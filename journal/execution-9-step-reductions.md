@@ -1,0 +1,9 @@
+# Results of step reductions stayed in memory until the commit
+
+**Found by** a model tester of execution. 100 reductions of 2,048 values per step took 475 MiB at `--commit-interval 256`.
+
+**Cause.** A re-run needs every result since the last commit, and they were never spilled. A new epoch also sent all in one message.
+
+**Fix.** They are in a `SpillMap`, and a stage that awaits a spilled one has it loaded. A new epoch sends the spilled parts one at a time.
+
+**Tests.** `test_memory_bound_holds_without_a_commit` and `test_recovery_reads_spilled_inputs`.

@@ -1,0 +1,164 @@
+// A map whose values go to SpillFiles beyond a memory limit.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/codec.h"
+#include "platform/spill_files.h"
+
+namespace nudge {
+
+/// Collects the values in *parts*, in the order of their addition, and spills the oldest parts. The keys stay in
+/// memory. `Key` is ordered by its member `step` first.
+template <typename Key, typename Value>
+class SpillMap {
+ public:
+  using Values = std::vector<Value>;
+
+  /// The parts in memory take about half of `base_resident_bytes`. `on_load` follows each read that load_value starts.
+  SpillMap(SpillFiles& files, std::uint64_t base_resident_bytes, std::function<void()> on_load)
+      : files_(files), base_resident_bytes_(base_resident_bytes), on_load_(std::move(on_load)) {}
+
+  /// Ignored if `key` is present. `payload_bytes` is what `value` holds outside itself.
+  void add_value(const Key& key, Value value, std::uint64_t payload_bytes) {
+    if (contains(key)) return;
+    Part& part = parts_[open_serial_];
+    locations_.emplace(key, Location{open_serial_, static_cast<std::uint32_t>(part.values->size())});
+    part.values->push_back(std::move(value));
+    ++part.key_count;
+    // The factor covers the spare capacity of the vector, and the allocation of the payload.
+    part.size_bytes += 2 * sizeof(Value) + payload_bytes;
+    if (part.size_bytes >= base_resident_bytes_ / kPartsPerBase) close_open_part();
+  }
+
+  [[nodiscard]] bool is_empty() const { return locations_.empty(); }
+  [[nodiscard]] bool contains(const Key& key) const { return locations_.contains(key); }
+  /// Null if `key` is absent or spilled. Valid until the map changes.
+  [[nodiscard]] const Value* find_resident(const Key& key) const {
+    const auto found = locations_.find(key);
+    if (found == locations_.end()) return nullptr;
+    const Part& part = parts_.at(found->second.serial);
+    return part.values ? &part.values->at(found->second.index) : nullptr;
+  }
+
+  /// Starts to read the value, and returns true, if it is spilled. It may be spilled again after `on_load`.
+  bool load_value(const Key& key) {
+    const auto found = locations_.find(key);
+    if (found == locations_.end()) return false;
+    const std::uint32_t serial = found->second.serial;
+    Part& part = parts_.at(serial);
+    if (part.values) return false;
+    if (!std::exchange(part.is_loading, true))
+      read_part(serial, [this, serial](Values values) { cache_part(serial, std::move(values)); });
+    return true;
+  }
+
+  /// `key` is present.
+  void erase_value(const Key& key) { erase_location(locations_.find(key)); }
+  void drop_steps_through(Step step) {
+    while (!is_empty() && locations_.begin()->first.step <= step) erase_location(locations_.begin());
+  }
+
+  /// Appends the values of the parts without a file to `values`, erased ones too. Returns the serials of the others.
+  [[nodiscard]] std::deque<std::uint32_t> list_parts(Values& values) const {
+    std::deque<std::uint32_t> serials;
+    for (const auto& [serial, part] : parts_)
+      part.file ? serials.push_back(serial)
+                : void(values.insert(values.end(), part.values->begin(), part.values->end()));
+    return serials;
+  }
+  [[nodiscard]] bool has_part(std::uint32_t serial) const { return parts_.contains(serial); }
+  /// For a part with a file. `on_read` gets no values if all have been erased meanwhile.
+  void read_part(std::uint32_t serial, std::function<void(Values)> on_read) {
+    files_.read_file(parts_.at(serial).file.value(), [on_read = std::move(on_read)](const std::optional<Buffer>& body) {
+      on_read(body ? decode<Values>({*body}) : Values{});
+    });
+  }
+
+ private:
+  static constexpr std::uint64_t kPartsPerBase = 16;
+
+  struct Location {
+    std::uint32_t serial = 0;
+    std::uint32_t index = 0;
+  };
+  struct Part {
+    std::shared_ptr<Values> values = std::make_shared<Values>();  ///< Null while it is only in `file`.
+    std::optional<SpillFiles::File> file;
+    std::uint64_t size_bytes = 0;
+    std::size_t key_count = 0;
+    bool is_loading = false;
+  };
+  /// Parts in memory, oldest first.
+  struct PartQueue {
+    std::deque<std::pair<std::uint32_t, std::uint64_t>> entries;  ///< Serials and sizes.
+    std::uint64_t size_bytes = 0;
+
+    void push_part(std::uint32_t serial, std::uint64_t part_bytes) {
+      entries.emplace_back(serial, part_bytes);
+      size_bytes += part_bytes;
+    }
+    void erase_part(std::uint32_t serial) {
+      const auto found = std::ranges::find(entries, serial, &std::pair<std::uint32_t, std::uint64_t>::first);
+      if (found == entries.end()) return;
+      size_bytes -= found->second;
+      entries.erase(found);
+    }
+    /// Removes the oldest part if the queue exceeds `limit_bytes`, unless it is the only one.
+    std::optional<std::uint32_t> pop_excess_part(std::uint64_t limit_bytes) {
+      if (size_bytes <= limit_bytes || entries.size() < 2) return std::nullopt;
+      const std::uint32_t serial = entries.front().first;
+      erase_part(serial);
+      return serial;
+    }
+  };
+
+  void close_open_part() {
+    unwritten_parts_.push_part(open_serial_, parts_.at(open_serial_).size_bytes);
+    ++open_serial_;
+    while (const auto serial = unwritten_parts_.pop_excess_part(base_resident_bytes_ / 4)) {
+      files_.write_file([values = parts_.at(*serial).values] { return encode(*values); },
+                        [this, serial = *serial](SpillFiles::File file) {
+                          if (!has_part(serial)) return files_.release_file(file);
+                          parts_.at(serial).file = file;
+                          parts_.at(serial).values = nullptr;
+                        });
+    }
+  }
+
+  void cache_part(std::uint32_t serial, Values values) {
+    if (!has_part(serial)) return;
+    Part& part = parts_.at(serial);
+    part.is_loading = false;
+    part.values = std::make_shared<Values>(std::move(values));
+    cached_parts_.push_part(serial, part.size_bytes);
+    while (const auto evicted = cached_parts_.pop_excess_part(base_resident_bytes_ / 4))
+      parts_.at(*evicted).values = nullptr;
+    on_load_();
+  }
+
+  void erase_location(absl::btree_map<Key, Location>::iterator location) {
+    const std::uint32_t serial = location->second.serial;
+    locations_.erase(location);
+    Part& part = parts_.at(serial);
+    if (--part.key_count > 0) return;
+    if (part.file) files_.release_file(*part.file);
+    (part.file ? cached_parts_ : unwritten_parts_).erase_part(serial);
+    parts_.erase(serial);
+  }
+
+  SpillFiles& files_;
+  std::uint64_t base_resident_bytes_;
+  std::function<void()> on_load_;
+  absl::btree_map<Key, Location> locations_;
+  std::map<std::uint32_t, Part> parts_;  ///< By serial. Each has a key.
+  std::uint32_t open_serial_ = 0;
+  PartQueue unwritten_parts_;
+  PartQueue cached_parts_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,103 @@
+// A correct program that can stress a node's time and memory limits: a chain of patches, each of which sends to the
+// next one in every round. The input file has lines `NAME VALUE`, with the names in ChainApplication.
+#include <nudge/main.h>
+
+#include <algorithm>
+#include <cfenv>
+#include <chrono>
+#include <fstream>
+#include <thread>
+
+namespace {
+
+using namespace nudge;
+
+enum Kernel : std::uint32_t { kSend, kUpdate };
+
+class ChainApplication final : public Application {
+ public:
+  explicit ChainApplication(const ApplicationOptions& options) {
+    std::ifstream file(options.workload_path);
+    for (std::string name; file >> name;) file >> parameters_.at(name);
+    if (get_parameter("has_traps") != 0) feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+  }
+
+  [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return {}; }
+  [[nodiscard]] std::uint64_t get_step_count() const override { return get_parameter("step_count"); }
+  [[nodiscard]] std::string get_kernel_name(std::uint32_t kernel) const override {
+    return kernel == kSend ? "send" : "update";
+  }
+  [[nodiscard]] std::uint64_t get_initial_patch_count() const override { return get_parameter("patch_count"); }
+  [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override { return {index}; }
+
+  void initialize_patch(PatchEditor& patch) const override {
+    std::this_thread::sleep_for(std::chrono::milliseconds(get_parameter("initializer_ms")));
+    const bool is_large = patch.get_id().value < get_parameter("large_patch_count");
+    patch.resize_block(0, get_parameter(is_large ? "large_patch_bytes" : "patch_bytes"), Lifetime::kPersistent);
+  }
+
+  void build_stage(const StageInfo& stage, StageBuilder& builder) const override {
+    builder.add_task(kSend, 0, TaskKind::kCommunication).reads(0, kValueRange);
+    if (has_next_patch(stage)) builder.sends(stage.patch + 1, stage.stage_index);
+    if (has_reductions()) builder.contributes(stage.stage_index, ReductionOperator::kMax, Lifetime::kStep);
+    builder.add_task(kUpdate).writes(0, kValueRange);
+    if (stage.patch.value > 0) builder.receives(stage.patch - 1, stage.stage_index);
+    if (has_reductions()) builder.awaits({stage.step, stage.stage_index});
+  }
+
+  void run_task(TaskContext& task) const override {
+    task.get_kernel() == kSend ? send_value(task) : update_value(task);
+  }
+
+  void finish_stage(StageOutcome& outcome) const override {
+    if (outcome.get_stage().stage_index + 1 == get_parameter("round_count")) outcome.end_step();
+  }
+
+ private:
+  static constexpr ByteRange kValueRange{0, sizeof(std::uint64_t)};
+
+  [[nodiscard]] std::uint64_t get_parameter(const char* name) const { return parameters_.at(name); }
+  [[nodiscard]] bool has_reductions() const { return get_parameter("reduced_value_count") > 0; }
+  [[nodiscard]] bool has_next_patch(const StageInfo& stage) const {
+    return stage.patch.value + 1 < get_initial_patch_count();
+  }
+
+  void send_value(TaskContext& task) const {
+    const StageInfo& stage = task.get_stage();
+    const std::uint64_t value = view_as<std::uint64_t>(task.read_block(0, kValueRange))[0];
+    if (has_next_patch(stage)) {
+      const MutableBytes payload = task.send(stage.patch + 1, stage.stage_index, get_parameter("message_bytes"));
+      std::ranges::fill(view_as<std::uint64_t>(payload), value);
+    }
+    if (has_reductions()) {
+      task.contribute(stage.stage_index,
+                      std::vector(get_parameter("reduced_value_count"), static_cast<double>(value % 1000)));
+    }
+  }
+
+  void update_value(TaskContext& task) const {
+    const StageInfo& stage = task.get_stage();
+    std::uint64_t& value = view_as<std::uint64_t>(task.write_block(0, kValueRange))[0];
+    value = 31 * value + 1;
+    if (stage.patch.value > 0) value += view_as<std::uint64_t>(task.receive(stage.patch - 1, stage.stage_index)).back();
+    if (has_reductions())
+      value += static_cast<std::uint64_t>(task.get_reduction({stage.step, stage.stage_index}).back());
+    if (stage.step.value == get_parameter("zero_division_step")) {
+      const volatile double zero = 0;
+      value += 1 / zero > 0 ? 1 : 0;
+    }
+    if (!has_next_patch(stage)) std::this_thread::sleep_for(std::chrono::microseconds(get_parameter("last_task_us")));
+  }
+
+  std::map<std::string, std::uint64_t> parameters_{
+      {"step_count", 3},        {"round_count", 1},       {"patch_count", 6},   {"patch_bytes", 8},
+      {"large_patch_count", 0}, {"large_patch_bytes", 0}, {"message_bytes", 8}, {"reduced_value_count", 0},
+      {"initializer_ms", 0},    {"last_task_us", 0},      {"has_traps", 0},     {"zero_division_step", 0}};
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_main(argc, argv,
+                  [](const ApplicationOptions& options) { return std::make_shared<ChainApplication>(options); });
+}

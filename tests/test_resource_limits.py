@@ -1,0 +1,83 @@
+"""Correct programs finish within the documented limits of time and memory. See chain_application.cpp."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import BINARY_DIRECTORY, ProcessGroup, run_nudge, run_program
+
+PROGRAM = "chain_application"
+BASE_BOUND_BYTES = 100 << 20
+BOUND_TOLERANCE = 1.5  # docs/storage.md gives the bound as approximate.
+
+
+def write_input(directory: Path, **parameters: int) -> Path:
+    path = directory / "input.txt"
+    path.write_text("".join(f"{name} {value}\n" for name, value in parameters.items()))
+    return path
+
+
+def run_cluster(path: Path, *options: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
+    return run_program(PROGRAM, "run", path, "--scale", 1, "--data-dir", path.parent / "data", "--report",
+                       path.parent / "report.json", *options, expected_code=expected_code)
+
+
+def read_peak_bytes(directory: Path) -> int:
+    return int(json.loads((directory / "report.json").read_text())["peak_rss_bytes_max"])
+
+
+def test_traps_of_the_application_do_not_apply_to_the_runtime(tmp_path: Path) -> None:
+    """The health analysis divides by delays, which are zero on the nodes without a patch."""
+    path = write_input(tmp_path, has_traps=1, patch_count=1, step_count=500, last_task_us=8000)
+    assert "SIGFPE" not in run_cluster(path, "--nodes", 8).stderr
+    run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 8)
+
+
+def test_traps_of_the_application_apply_to_its_tasks(tmp_path: Path) -> None:
+    path = write_input(tmp_path, has_traps=1, zero_division_step=2)
+    error = run_cluster(path, "--nodes", 3, expected_code=1).stderr.splitlines()[-1]
+    assert "task update" in error and "step 2" in error and "SIGFPE" in error
+
+
+def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -> None:
+    """One initializer takes less than the third of the timeout that causes a warning, and two take more."""
+    path = write_input(tmp_path, initializer_ms=3500, patch_count=6)
+    assert "has been running" not in run_cluster(path, "--nodes", 3, "--workers", 3).stderr
+
+
+def test_memory_bound_holds_with_many_workers(tmp_path: Path) -> None:
+    path = tmp_path / "workload.toml"
+    path.write_text("mesh = {patches_per_node = 192, patch_cells = 32, fields = 4}\n"
+                    "cost = {min_ms = 0.3, max_ms = 0.3}\n")
+    run_nudge("run", path, "--nodes", 3, "--workers", 64, "--steps", 40, "--keep-last", 2, "--data-dir",
+              tmp_path / "data", "--report", tmp_path / "report.json")
+    field_bytes = 192 * 32 * 32 * 4 * 8
+    assert read_peak_bytes(tmp_path) < BOUND_TOLERANCE * (5 * field_bytes + BASE_BOUND_BYTES)
+
+
+@pytest.mark.parametrize("parameters", [
+    pytest.param({"step_count": 2, "round_count": 2000, "message_bytes": 65536, "last_task_us": 1000}, id="messages"),
+    pytest.param({"step_count": 50, "round_count": 20, "reduced_value_count": 32768}, id="reductions")])
+def test_memory_bound_holds_without_a_commit(tmp_path: Path, parameters: dict[str, int]) -> None:
+    """The last patch falls 250 MiB of messages behind, or the results of the reductions take 250 MiB."""
+    path = write_input(tmp_path, **parameters)
+    run = run_cluster(path, "--nodes", 3, "--commit-interval", 256, "--policy", "none")
+    assert run.stdout == run_program(PROGRAM, "reference", path, "--scale", 1, "--commit-interval", 256).stdout
+    assert read_peak_bytes(tmp_path) < BOUND_TOLERANCE * BASE_BOUND_BYTES
+
+
+@pytest.mark.parametrize("parameters", [
+    pytest.param({"round_count": 100, "message_bytes": 65536, "last_task_us": 1000}, id="messages"),
+    pytest.param({"round_count": 20, "reduced_value_count": 8192}, id="reductions")])
+def test_recovery_reads_spilled_inputs(processes: ProcessGroup, tmp_path: Path, parameters: dict[str, int]) -> None:
+    path = write_input(tmp_path, step_count=30, patch_count=8, **parameters)
+    options = [path, "--scale", 1, "--commit-interval", 256]
+    directory = tmp_path / "data"
+    run = processes.start_process(BINARY_DIRECTORY / PROGRAM, "run", *options, "--nodes", 4, "--data-dir", directory)
+    run.wait_for_output(lambda: any(directory.glob("*/messages-8.*")), "a node has spilled")
+    os.kill(json.loads((directory / "cluster.json").read_text())["nodes"][1]["pid"], signal.SIGKILL)
+    assert run.wait_for_exit() == run_program(PROGRAM, "reference", *options).stdout.splitlines()
