@@ -177,3 +177,19 @@ def test_node_refuses_the_stored_archive_of_a_copied_cluster(processes: ProcessG
     moved = shutil.copytree(data_directory, tmp_path / "moved")
     run_nodes(moved, 8, "--archive", archive)
     run_nodes(moved, 10)
+
+
+@pytest.mark.parametrize("command", ["recover", "run"])
+def test_directories_with_only_segments_get_their_key_back(data_directory: Path, tmp_path: Path, command: str) -> None:
+    run_to_step(data_directory, 5)
+    run_to_step(tmp_path / "other", 5)
+    if command == "recover":
+        (tmp_path / "other" / "n00").rename(data_directory / "n03")
+    for path in data_directory.glob("n0[123]/*"):
+        if path.suffix != ".segment":
+            path.unlink()
+    if command == "recover":
+        run_recover(data_directory)
+    else:
+        run_to_step(data_directory, 10)
+    assert sorted(path.parent.name for path in data_directory.glob("*/run-*.key")) == ["n00", "n01", "n02"]

@@ -14,6 +14,7 @@
 #include <fstream>
 #include <set>
 
+#include "cli/key_restoration.h"
 #include "cli/output.h"
 #include "cli/recovery_mark.h"
 #include "client/endpoint_file.h"
@@ -130,6 +131,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool is_copie
   if (options.node_count >= kMinNodeCount) {
     std::vector<std::filesystem::path> directories(nodes_.size());
     std::ranges::transform(nodes_, directories.begin(), &LocalNode::data_directory);
+    restore_run_keys(directories);
     recover_complete_cluster(directories, is_copied);
   }
 

@@ -1,5 +1,6 @@
 // `recover`: lets a run continue from the surviving disks when its voters are lost for good.
 #include "cli/commands.h"
+#include "cli/key_restoration.h"
 #include "cli/recovery_mark.h"
 #include "client/endpoint_file.h"
 #include "platform/linux_disk.h"
@@ -18,7 +19,9 @@ void bind_options(CLI::App& command, RecoverOptions& options) {
 
 ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory& /*create_application*/) {
   std::optional<Step> committed_step;
-  for (const std::filesystem::path& directory : expand_directories(options.directories)) {
+  const std::vector<std::filesystem::path> directories = expand_directories(options.directories);
+  restore_run_keys(directories);
+  for (const std::filesystem::path& directory : directories) {
     if (!read_stored_run(*open_directory_read_only(directory))) continue;
     const Step step = mark_for_recovery(directory).committed_step;
     fmt::print("{}: commits up to step {}\n", directory.string(), step);

@@ -5,16 +5,24 @@
 
 namespace nudge {
 
-StoredRun mark_for_recovery(const std::filesystem::path& directory) {
+void write_to_directory(const std::filesystem::path& directory,
+                        const std::function<void(Disk&, Disk::WriteCallback)>& write) {
   EventLoop loop;
   const std::unique_ptr<Disk> disk = open_data_directory(loop, directory);
   std::error_code write_error;
-  StoredRun run = abandon_stored_voters(*disk, [&](std::error_code error) {
+  write(*disk, [&](std::error_code error) {
     write_error = error;
     loop.stop();
   });
   loop.run();
   if (write_error) throw_error("can't write to {}: {}", directory.string(), write_error.message());
+}
+
+StoredRun mark_for_recovery(const std::filesystem::path& directory) {
+  StoredRun run;
+  write_to_directory(directory, [&](Disk& disk, Disk::WriteCallback callback) {
+    run = abandon_stored_voters(disk, std::move(callback));
+  });
   return run;
 }
 

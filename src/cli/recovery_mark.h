@@ -8,6 +8,10 @@
 
 namespace nudge {
 
+/// Opens the `directory` of a stopped node, and waits for the callback of `write`. Throws Error.
+void write_to_directory(const std::filesystem::path& directory,
+                        const std::function<void(Disk&, Disk::WriteCallback)>& write);
+
 /// Returns what `directory` holds. Throws Error if that is no run, or if a node is running in it.
 StoredRun mark_for_recovery(const std::filesystem::path& directory);
 

@@ -103,8 +103,10 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   Delay delay = latest ? check_restart(joiners, candidates, *latest) : check_founding(joiners, is_founder);
   if (!delay) delay = check_attendance(joiners, latest);
   if (delay) return *delay;
-  begin_round(joiners, choose_participants(candidates, latest, is_abandoned(joiners)),
-              latest ? latest->log.position : LogPosition{});
+  const std::set<NodeId> participants = choose_participants(candidates, latest, is_abandoned(joiners));
+  needs_handover_ = std::ranges::any_of(participants, [this](NodeId id) { return is_unreachable(id); }) &&
+                    can_others_start_log(joiners);
+  begin_round(joiners, participants, latest ? latest->log.position : LogPosition{});
   return describe_round();
 }
 
@@ -144,6 +146,14 @@ RootAnnouncement Bootstrapper::describe_round() const {
   if (slow_names.empty()) return announce_formation("starting the log");
   return announce_pause(fmt::format("the log can't start until {} has synced control.id. Its disk is slow or hangs.",
                                     format_names(slow_names)));
+}
+
+bool Bootstrapper::can_others_start_log(Joiners joiners) const {
+  std::vector<const JoinRequest*> others(joiners.begin(), joiners.end());
+  std::erase_if(others, [this](const JoinRequest* joiner) { return joiner->member.id == messenger_.get_self(); });
+  const std::optional<LatestLog> latest = find_latest_log(joiners);
+  if (!latest || is_abandoned(joiners)) return others.size() >= kMinNodeCount;
+  return match_voters(latest->log, others).is_sufficient();
 }
 
 void Bootstrapper::update_growth_time(Joiners joiners) {

@@ -27,6 +27,8 @@ class Bootstrapper {
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
   void handle_run_notice(const Address& voter_address);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
+  /// True once after a round has failed on this node's links, if the other joiners can start the log without it.
+  [[nodiscard]] bool take_handover_request() { return std::exchange(needs_handover_, false); }
   /// This node is no longer a root without a coordinator.
   void cancel_round();
   /// A running coordinator announces itself to the first seed on every tick. Until that seed must have heard it, a
@@ -57,6 +59,7 @@ class Bootstrapper {
   /// Leaves out the unreachable and the slow joiners, if the others have a quorum of the voters' disks.
   [[nodiscard]] std::vector<const JoinRequest*> select_candidates(Joiners joiners) const;
   [[nodiscard]] RootAnnouncement describe_round() const;
+  [[nodiscard]] bool can_others_start_log(Joiners joiners) const;
   void update_growth_time(Joiners joiners);
   [[nodiscard]] bool has_founding_node_count(std::size_t joiner_count) const;
   [[nodiscard]] Delay check_attendance(Joiners joiners, const std::optional<LatestLog>& latest) const;
@@ -88,6 +91,7 @@ class Bootstrapper {
   TimePoint growth_time_;
   std::size_t max_joiner_count_ = 0;
   bool has_quorum_ = false;
+  bool needs_handover_ = false;
   std::optional<std::string> refusal_;  ///< Why the invocation cannot start.
   std::set<Address> refusing_addresses_;
   std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out.

@@ -48,5 +48,28 @@ TEST(BrokenLinkTest, ResumeThatNeedsTheLinkPausesAndNamesIt) {
   EXPECT_TRUE(cluster.wait_until_running(3));
 }
 
+TEST(BrokenLinkTest, AnotherNodeStartsTheLogIfTheFirstSeedReachesOnlyOne) {
+  for (const bool is_resume : {false, true}) {
+    for (std::uint64_t seed = 0; seed < 16; ++seed) {
+      SCOPED_TRACE(fmt::format("is_resume {}, seed {}", is_resume, seed));
+      ControlCluster cluster({.node_count = 5, .seed = seed, .seed_count = 3});
+      if (is_resume) {
+        cluster.start_all_nodes();
+        ASSERT_TRUE(cluster.wait_until_running(5));
+        cluster.cut_all_power();
+      }
+      // A founding needs all 3 seeds, and the first one finds only other seeds.
+      const MachineIndex neighbor = 1 + seed % (is_resume ? 4 : 2);
+      for (MachineIndex index = 1; index < 5; ++index) {
+        if (index != neighbor) cluster.break_link(0, index);
+      }
+      const Step step = cluster.get_acknowledged_step();
+      cluster.start_all_nodes();
+      cluster.get_simulator().run_for(60s);
+      EXPECT_GT(cluster.get_acknowledged_step(), step + 100);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace nudge

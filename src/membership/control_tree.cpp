@@ -17,7 +17,9 @@ constexpr std::uint64_t kMaxConflictTickCount = 4;
 constexpr std::uint64_t kRefusalTickCount = 3;
 
 /// Among roots without a coordinator, the one that knows the latest state to start from is best.
-auto rank_starting_root(const Route& route) { return std::tuple(route.root_source_rank, ~route.root_seed_index); }
+auto rank_starting_root(const Route& route) {
+  return std::tuple(route.root_source_rank, ~route.root_handover_count, ~route.root_seed_index);
+}
 
 /// Greater is better. Earlier seeds win among equals, and then lower ids, as in the overlay.
 auto rank_root(const Route& route) {
@@ -371,6 +373,7 @@ void ControlTree::set_route(Route route) {
   if (route == route_) return;
   if (route_.has_coordinator()) coordinator_loss_time_ = platform_.clock.get_time();
   route_ = std::move(route);
+  if (route_.has_coordinator()) handover_count_ = 0;
   if (route_.root.is_refusal) refusal_ = route_.root.reason;
   for (const auto& [id, child] : children_) send_route(id, child);
   callbacks_.on_route_change();
@@ -404,6 +407,7 @@ Advertisement ControlTree::build_advertisement(bool needs_reply) const {
 
 Route ControlTree::build_own_route() const {
   Route route{announcement_, is_member() ? kUnlistedIndex : join_list_.get_own_index(), {self_}};
+  if (!route.has_coordinator()) route.root_handover_count = handover_count_;
   if (!is_member() && !route.has_coordinator()) {
     route.root_settings = options_.settings_request;
     route.root_source_rank = options_.start_sources.rank;

@@ -42,6 +42,8 @@ class ControlTree {
   void seek_preferred_parent();
   /// Sets what this node announces while it is a root. A coordinator always is one.
   void set_announcement(RootAnnouncement announcement);
+  /// From the next announcement on, another node that knows as late a state to start from becomes the root.
+  void lower_root_rank() { ++handover_count_; }
   /// On a coordinator: offers itself as the parent.
   void advertise_to(const std::vector<NodeId>& peers);
   /// On a root without a coordinator: asks the node at `address` for its route.
@@ -133,6 +135,7 @@ class ControlTree {
   std::uint64_t conflict_tick_count_ = 0;  ///< Consecutive ticks with a settings conflict.
   std::optional<std::string> refusal_;     ///< As the root has announced it. It outlasts the root's exit.
   std::uint64_t refusal_tick_count_ = 0;
+  std::uint32_t handover_count_ = 0;
   std::uint64_t redirect_count_ = 0;
   std::map<Address, TimePoint> seed_retry_times_;  ///< Of unanswered probes.
   Timer seed_timer_;

@@ -60,10 +60,11 @@ struct Route {
   std::vector<NodeId> path;                      ///< From the root to the sender.
   std::optional<SettingsRequest> root_settings;  ///< Present while the root may start an invocation.
   SourceRank root_source_rank;                   ///< Zero without root_settings.
+  std::uint32_t root_handover_count = 0;         ///< See ControlTree::lower_root_rank. Zero with a coordinator.
 
   [[nodiscard]] bool has_coordinator() const { return root.generation != Generation{}; }
   friend bool operator==(const Route&, const Route&) = default;
-  NUDGE_FIELDS(root, root_seed_index, path, root_settings, root_source_rank)
+  NUDGE_FIELDS(root, root_seed_index, path, root_settings, root_source_rank, root_handover_count)
 };
 
 /// Whose run identity holds when two nodes differ.

@@ -98,6 +98,7 @@ void RootRole::update_announcement() {
   RootAnnouncement announcement = bootstrapper_.attempt_bootstrap(tree_.is_founder(), former);
   if (tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period() && !announcement.is_refusal)
     announcement = {};
+  if (bootstrapper_.take_handover_request()) tree_.lower_root_rank();
   tree_.set_announcement(std::move(announcement));
 }
 

@@ -1,0 +1,7 @@
+# Broken links of the first seed paused a resume
+
+- **Found by:** a model tester of documented limits.
+- **Symptom:** The first seed reached only one of 4 other nodes, and the run paused although those had a quorum.
+- **Cause:** The root of the control tree contacts the voters directly, nothing is relayed before the first epoch, and no other node took over.
+- **Fix:** After a round has failed on its links, the root lowers its rank if the others have a quorum without it. Two voters that every quorum needs must still have a link: that would take relaying for Raft before the first epoch.
+- **Test:** `BrokenLinkTest.AnotherNodeStartsTheLogIfTheFirstSeedReachesOnlyOne`. `ResumeThatNeedsTheLinkPausesAndNamesIt` shows the remaining limit.
