@@ -66,6 +66,9 @@ target_link_libraries(client_reader PRIVATE nudge::nudge)
 add_executable(repeated_reader tests/repeated_reader.cpp)
 target_link_libraries(repeated_reader PRIVATE nudge::nudge)
 
+add_executable(stopping_watcher tests/stopping_watcher.cpp)
+target_link_libraries(stopping_watcher PRIVATE nudge::nudge)
+
 add_executable(localized_application tests/localized_application.cpp)
 target_link_libraries(localized_application PRIVATE nudge)
 

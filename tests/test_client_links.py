@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import signal
 import subprocess
 import time
@@ -13,7 +14,7 @@ import pytest
 import nudge
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S,
                              BackgroundProcess, LocalCluster, ProcessGroup, compute_reference, export_reference,
-                             get_status, run_nudge, wait_until)
+                             get_status, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
 
 StartCluster = Callable[..., LocalCluster]
@@ -273,3 +274,23 @@ def test_reading_client_learns_added_members(processes: ProcessGroup, tmp_path: 
             node.process.kill()
             node.process.wait()
         assert read_patch_count() == patch_count
+
+
+def test_watch_reads_all_steps_after_its_callback_stops_the_run(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(5)
+    result = run_program("stopping_watcher", cluster.nodes[0]["address"], cluster.directory / "secret")
+    assert result.stdout.splitlines() == cluster.run.wait_for_exit(EXIT_RESUMABLE)
+
+
+def test_library_raises_its_descriptor_limit(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(1)
+    argv = ["prlimit", "--nofile=64:", BINARY_DIRECTORY / "repeated_reader", cluster.nodes[0]["address"],
+            cluster.directory / "secret"]
+    with subprocess.Popen(argv, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        assert reader.stdin and reader.stdout
+        print(1, file=reader.stdin, flush=True)
+        assert int(reader.stdout.readline()) > 0
+        soft_limit, hard_limit = resource.prlimit(reader.pid, resource.RLIMIT_NOFILE)
+        assert soft_limit == hard_limit

@@ -139,6 +139,14 @@ def test_continued_run_releases_archived_steps(start_cluster, data_directory, tm
     cluster.stop_run()
 
 
+def test_continuation_finds_step_in_archive_of_source_directory(tmp_path):
+    source = tmp_path / "source"
+    run_workload(source, 10, "--archive", tmp_path / "archive", *RETENTION)
+    assert "4 archive" in run_nudge("list-steps", "--data-dir", source).stdout.splitlines()
+    result = run_workload(tmp_path / "data", 6, "--from", source, "--from-step", 4)
+    assert result.stdout.splitlines() == compute_reference(SMALL_WORKLOAD, 3, 6)
+
+
 def test_stat_error_does_not_hide_archived_step(tmp_path):
     archive = tmp_path / "archive"
     run_workload(tmp_path / "data", 6, "--archive", archive, *RETENTION)

@@ -81,6 +81,7 @@ class Cluster;
 /// Methods block, and throw Error with the cause. One thread at a time.
 class Client {
  public:
+  /// Raises the process's soft limit of open files to the hard one, since a read connects to every node.
   explicit Client(const ClusterLocation& location);
   ~Client();
 

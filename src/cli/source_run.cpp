@@ -35,9 +35,21 @@ void convert_commit(const Continuation& continuation, CommitRecord& commit) {
   }
 }
 
+/// Also opens the source's own archive if its nodes do not hold the step.
+StoredCluster open_source_directories(const SourceOptions& options) {
+  StoredCluster stored(options.directories);
+  const StoredRun& run = stored.get_run();
+  if (stored.has_archive() || !options.step || stored.is_saved_on_nodes({*options.step})) return stored;
+  const std::optional<std::filesystem::path> archive_directory = find_run_archive(run.variables, run.identity);
+  if (!archive_directory) return stored;
+  std::vector<std::filesystem::path> directories = options.directories;
+  directories.push_back(*archive_directory);
+  return StoredCluster(directories);
+}
+
 }  // namespace
 
-SourceRun::SourceRun(const SourceOptions& options) : stored_(options.directories) {
+SourceRun::SourceRun(const SourceOptions& options) : stored_(open_source_directories(options)) {
   const Step step{options.step.value_or(stored_.get_run().committed_step.value)};
   if (step == Step{}) throw_error("--from {} has no committed step", options.directories.front().string());
   commit_ = stored_.read_commit(step);

@@ -342,11 +342,10 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
 
 std::optional<CommandReply> Cluster::send_command(const CommandRequest& command) {
   if (addresses_.empty()) return std::nullopt;
+  // A stop opens a session, and a client has only one.
+  if (command.kind == CommandKind::kStop && session_address_) addresses_.move_to_front(*session_address_);
   std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
-  if (reply && command.kind == CommandKind::kStop && session_address_ != addresses_.front()) {
-    end_session();
-    session_address_ = addresses_.front();
-  }
+  if (reply && command.kind == CommandKind::kStop) session_address_ = addresses_.front();
   if (reply && !reply->error.empty()) throw Error(reply->error);
   if (!reply) addresses_.rotate_addresses(1);
   return reply;

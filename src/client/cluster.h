@@ -54,6 +54,8 @@ class Cluster {
                  const RecordSelection& selection = {});
   /// Reports progress in reading steps. After the end of the run, all nodes wait for a client that does so.
   void renew_session();
+  /// True if the current session has been renewed.
+  [[nodiscard]] bool has_reader_session() const { return next_renewal_time_ != TimePoint{}; }
   /// Lets the node in use exit, which otherwise waits for this client after the end of the run.
   void end_session();
   /// The status shows whether it took effect. Without a reply, it may have, and the next call uses another node.

@@ -2,8 +2,6 @@
 #include <algorithm>
 
 #include "client/cluster.h"
-#include "consensus/stored_settings.h"
-#include "platform/linux_disk.h"
 #include "storage/archive_owner.h"
 
 namespace nudge {
@@ -11,11 +9,6 @@ namespace {
 
 /// Wraps an Error of the consumer of records, which is no reason to try another source.
 struct ConsumerFailure : std::nested_exception {};
-
-/// Empty if the run has no archive.
-std::filesystem::path get_archive_directory(const Variables& variables) {
-  return get_setting(read_stored_settings({}, variables), kArchiveSetting);
-}
 
 /// The steps that the archive has according to the log.
 std::vector<Step> list_logged_archived_steps(const Variables& variables) {
@@ -30,12 +23,8 @@ std::vector<Step> list_logged_archived_steps(const Variables& variables) {
 
 /// The run's archive. Null unless this machine has it under the same path as the nodes.
 std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, const RunIdentity& identity) {
-  const std::filesystem::path directory = get_archive_directory(variables);
-  std::error_code error;
-  if (directory.empty() || !std::filesystem::exists(directory / kArchiveIdentityName, error)) return nullptr;
-  const RunKey key = create_run_key(identity, variables);
-  if (!describe_owner_difference(*open_directory_read_only(directory), key).empty()) return nullptr;
-  return std::make_unique<StoredCluster>(std::vector{directory});
+  const std::optional<std::filesystem::path> directory = find_run_archive(variables, identity);
+  return directory ? std::make_unique<StoredCluster>(std::vector{*directory}) : nullptr;
 }
 
 /// Throws Error if the run has committed the step of `archived` with another digest. `read_commit` returns the run's

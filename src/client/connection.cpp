@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <future>
 
+#include "platform/process_tuning.h"
+
 namespace nudge {
 
 template <typename Reply>
@@ -23,6 +25,8 @@ ClientConnection::ClientConnection(const std::string& secret, RunPin* pin)
       host_({.secret = secret}),
       messenger_(host_.get_event_loop(), host_.get_network(), host_.get_process()),
       reader_(host_.get_event_loop(), messenger_) {
+  // A read connects to every member.
+  raise_descriptor_limit();
   subscribe_reply<StatusReply>();
   subscribe_reply<CommitsReply>();
   subscribe_reply<CommandReply>();

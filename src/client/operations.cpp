@@ -213,6 +213,7 @@ StatusReply repeat_command(Cluster& cluster, const CommandRequest& command,
 }
 
 Step request_stop(Cluster& cluster) {
+  const bool is_watching = cluster.has_reader_session();
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   RunStatus status = cluster.query_running_cluster(0).status;
   track_outcome([&](bool& may_take_effect) {
@@ -231,7 +232,8 @@ Step request_stop(Cluster& cluster) {
       status = cluster.poll_commits(next_step, false, [](const CommitRecord&) { return true; }).status;
     }
   });
-  cluster.end_session();
+  // The callback of a watch may stop the run, and that watch still has steps to read.
+  if (!is_watching) cluster.end_session();
   throw_if_failed(status);
   return status.committed_step;
 }

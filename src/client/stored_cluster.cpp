@@ -9,6 +9,7 @@
 #include "consensus/directory_key.h"
 #include "consensus/disk_label.h"
 #include "consensus/prune_marks.h"
+#include "consensus/stored_settings.h"
 #include "platform/linux_disk.h"
 #include "storage/archive_owner.h"
 #include "storage/auditor.h"
@@ -344,6 +345,19 @@ void check_is_commit_of(Step step, const CommitRecord& commit) {
   if (commit.step == step) return;
   throw_error("step {} was not stored because of --commit-interval: the nearest committed steps are {} and {}", step,
               commit.previous_step, commit.step);
+}
+
+std::filesystem::path get_archive_directory(const Variables& variables) {
+  return get_setting(read_stored_settings({}, variables), kArchiveSetting);
+}
+
+std::optional<std::filesystem::path> find_run_archive(const Variables& variables, const RunIdentity& identity) {
+  std::filesystem::path directory = get_archive_directory(variables);
+  std::error_code error;
+  if (directory.empty() || !std::filesystem::exists(directory / kArchiveIdentityName, error)) return std::nullopt;
+  const RunKey key = create_run_key(identity, variables);
+  if (!describe_owner_difference(*open_directory_read_only(directory), key).empty()) return std::nullopt;
+  return directory;
 }
 
 std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories) {

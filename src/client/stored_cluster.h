@@ -66,6 +66,7 @@ class StoredCluster {
   /// Those with a manifest, including the pruned ones.
   [[nodiscard]] const std::vector<Step>& get_archived_steps() const { return archived_steps_; }
   [[nodiscard]] std::vector<Step> list_unpruned_archived_steps() const;
+  [[nodiscard]] bool is_saved_on_nodes(Step step) const;
   /// True if one of the directories is an archive, with or without steps.
   [[nodiscard]] bool has_archive() const;
   /// The kept steps that have no manifest in the archive, in ascending order.
@@ -80,7 +81,6 @@ class StoredCluster {
  private:
   void add_directory(const std::filesystem::path& directory);
   [[nodiscard]] OfflineReader& open_combined_reader();
-  [[nodiscard]] bool is_saved_on_nodes(Step step) const;
   [[nodiscard]] bool is_archived(Step step) const;
 
   std::vector<std::filesystem::path> directories_;
@@ -106,5 +106,10 @@ void check_is_commit_of(Step step, const CommitRecord& commit);
 
 /// Of the run in these data directories or archives, which need not exist.
 [[nodiscard]] std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories);
+/// The run's --archive. Empty if it has none.
+[[nodiscard]] std::filesystem::path get_archive_directory(const Variables& variables);
+/// The same, if this machine has that run's archive under the same path as the nodes.
+[[nodiscard]] std::optional<std::filesystem::path> find_run_archive(const Variables& variables,
+                                                                    const RunIdentity& identity);
 
 }  // namespace nudge
