@@ -52,12 +52,12 @@ std::vector<Member> restore_former_slots(std::vector<Member> joiners, std::map<S
 
 void Member::save(Encoder& encoder) const {
   const auto flags = static_cast<std::uint8_t>(static_cast<unsigned>(slow_resource) << 1U | (is_draining ? 1U : 0U));
-  encoder(id, disk, name, address, failure_domain, worker_count, flags);
+  encoder(id, disk, name, address, failure_domain, worker_count, admission_epoch, flags);
 }
 
 void Member::load(Decoder& decoder) {
   std::uint8_t flags = 0;
-  decoder(id, disk, name, address, failure_domain, worker_count, flags);
+  decoder(id, disk, name, address, failure_domain, worker_count, admission_epoch, flags);
   is_draining = (flags & 1U) != 0;
   slow_resource = static_cast<Resource>((flags & 6U) >> 1U);
 }

@@ -27,6 +27,7 @@ struct Member {
   bool is_draining = false;  ///< Gives its patches and copies away and takes no new ones.
   /// If set, the member is degraded: it gives its patches and roles away, and keeps its copies.
   Resource slow_resource = Resource::kNone;
+  Epoch admission_epoch;  ///< Every epoch from this one on has had the member.
 
   [[nodiscard]] bool is_degraded() const { return slow_resource != Resource::kNone; }
   /// Whether the member takes tiles, loans, new copies and roles.

@@ -106,6 +106,8 @@ void apply_command(ReplicatedState& state, const EndInvocation& command) {
 }
 void apply_command(ReplicatedState& state, const SetVariable& command) {
   set_or_erase(state.variables, command.key, command.value);
+  // The members release the steps before a checkpoint, as those before a commit.
+  if (command.key == kCheckpointVariable && !command.value.empty()) state.commit_epoch = state.epoch;
 }
 void apply_command(ReplicatedState& /*state*/, const DrainNode& /*command*/) {}
 void apply_command(ReplicatedState& /*state*/, const SetSlowResources& /*command*/) {}
@@ -134,6 +136,11 @@ bool ReplicatedState::apply_entry(const LogEntry& entry) {
 void ReplicatedState::attach_members(const Buffer& encoding) {
   members = intern_member_table(run_id, epoch_position,
                                 [&] { return MemberTable(View(epoch, base_step, decode<Roster>({encoding}))); });
+}
+
+bool ReplicatedState::has_evicted(NodeId id, Epoch admission_epoch) const {
+  const Member* member = find_member(id);
+  return has_epoch_in_generation() && (member == nullptr || member->admission_epoch != admission_epoch);
 }
 
 bool ReplicatedState::is_redundant(const Command& command) const {

@@ -15,6 +15,8 @@ namespace nudge {
 
 /// Copies of a commit, voters of a log, and members of a running epoch.
 inline constexpr std::size_t kMinNodeCount = 3;
+/// The newest checkpoint, as the CommitRecord that a commit of its step would be. It is void after the next commit.
+inline constexpr const char* kCheckpointVariable = "storage/checkpoint";
 
 /// The result of the entries up to `position`. Its size does not depend on the number of steps.
 struct ReplicatedState {
@@ -27,7 +29,7 @@ struct ReplicatedState {
   Epoch epoch;
   LogPosition epoch_position;  ///< Of the entry that began the epoch, or of the start of the generation.
   Epoch inherited_epoch;       ///< Nodes that saw this epoch last may join this generation's first without a restart.
-  Epoch commit_epoch;          ///< Of the last commit.
+  Epoch commit_epoch;          ///< Of the last commit or checkpoint.
   Step base_step;
   std::uint32_t member_count = 0;  ///< Of the last epoch, also if that was in an earlier generation.
   bool is_recovered = false;
@@ -66,6 +68,8 @@ struct ReplicatedState {
   [[nodiscard]] bool is_redundant(const Command& command) const;
   [[nodiscard]] const Member* find_member(NodeId id) const { return members ? members->find_member(id) : nullptr; }
   [[nodiscard]] bool has_epoch_in_generation() const { return members && members->get_view().get_size() > 0; }
+  /// True if an epoch since `admission_epoch` has lacked the node `id`, even if that is a member again.
+  [[nodiscard]] bool has_evicted(NodeId id, Epoch admission_epoch) const;
 };
 
 [[nodiscard]] BufferChain encode_state(const ReplicatedState& state, bool has_members);

@@ -29,10 +29,16 @@ bool is_abandoned(Joiners joiners) {
   return marked_generation >= committing_generation;
 }
 
-/// The last epoch that a running node has seen as a member. If nonzero, the invocation continues.
+/// The last epoch that a running node has seen as a member. If nonzero, the invocation continues. A node does not count
+/// if it has missed the invocation's end, or an epoch that has released steps.
 Epoch find_member_epoch(Joiners joiners) {
+  const std::optional<LatestLog> latest = find_latest_log(joiners);
   Epoch epoch;
-  for (const JoinRequest* joiner : joiners) epoch = std::max(epoch, joiner->member_epoch);
+  for (const JoinRequest* joiner : joiners) {
+    const bool is_stale = latest && (joiner->member_epoch < latest->log.commit_epoch ||
+                                     (latest->log.has_outcome && !joiner->has_seen_outcome));
+    if (!is_stale) epoch = std::max(epoch, joiner->member_epoch);
+  }
   return epoch;
 }
 
@@ -393,7 +399,7 @@ void Bootstrapper::finish_round(const Round& round) {
   }
   state.position = {round.generation, kBaseTerm, kBaseIndex};
   state.lineage.add_generation(round.generation, state.committed_step);
-  // The log may hold later epochs. If they committed nothing, the survivors can skip them.
+  // The log may hold later epochs. If they have no commit or checkpoint, the survivors can skip them.
   state.inherited_epoch = member_epoch >= state.commit_epoch ? member_epoch : Epoch{};
   state.epoch_position = state.position;
   state.epoch = std::max(state.epoch, round.epoch);

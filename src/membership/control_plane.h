@@ -106,6 +106,9 @@ class ControlObserver {
   virtual void on_commit(const CommitRecord& commit) = 0;
   /// The status, the settings, the variables or the damage count of the commit history changed.
   virtual void on_status_change() = 0;
+  /// An epoch after the last view has lacked this node, so the commits that follow may be the work of others. Repeated
+  /// until the restart, which waits for the status to show an outcome of the invocation.
+  virtual void on_eviction() {}
 
  protected:
   ~ControlObserver() = default;

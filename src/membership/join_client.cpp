@@ -87,9 +87,11 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                                  .address = options_.address,
                                  .failure_domain = options_.failure_domain,
                                  .worker_count = static_cast<std::uint32_t>(platform_.executor.get_worker_count()),
-                                 .is_draining = options_.is_draining},
+                                 .is_draining = options_.is_draining,
+                                 .admission_epoch = admission_epoch_},
                       .known_epoch = state_ ? state_->epoch : Epoch{},
                       .member_epoch = member_epoch_,
+                      .has_seen_outcome = state_ && state_->outcome != Outcome::kNone,
                       .promised_generation = std::max(label_.promised_generation, replica_.get_generation()),
                       .is_log_intact = replica_.is_log_intact(),
                       .is_log_copied = replica_.is_log_copied() || log_provenance_ == Provenance::kCopied};
@@ -107,7 +109,9 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                  .acknowledged_step = std::min(history_.get_last_step(), latest->committed_step),
                  .member_count = latest->member_count,
                  .is_abandoned = label_.abandoned_generation == latest->position.generation,
-                 .lineage = latest->lineage};
+                 .lineage = latest->lineage,
+                 .commit_epoch = latest->commit_epoch,
+                 .has_outcome = latest->outcome != Outcome::kNone};
   return request;
 }
 
@@ -136,7 +140,10 @@ void JoinClient::receive_prepare(NodeId source, Generation generation) {
 }
 
 void JoinClient::follow_state() {
-  if (!state_ || state_->find_member(messenger_.get_self()) == nullptr) return;
+  const Member* self = state_ ? state_->find_member(messenger_.get_self()) : nullptr;
+  if (!state_ || self == nullptr) return;
+  if (member_epoch_ == Epoch{}) admission_epoch_ = self->admission_epoch;
+  if (admission_epoch_ != self->admission_epoch) return;
   if (std::exchange(member_epoch_, state_->epoch) == Epoch{} && tree_.is_seed()) {
     if (const std::optional<SetVariable> command = create_seed_list_command(options_.join_addresses, *state_))
       requests_.submit_command("seed_list", *command);
@@ -163,8 +170,9 @@ void JoinClient::update_log_stamp() {
 
 std::optional<std::string> JoinClient::find_restart_cause() const {
   const bool has_soft_state = member_epoch_ != Epoch{};
-  if (has_soft_state && state_ && state_->has_epoch_in_generation() &&
-      state_->find_member(messenger_.get_self()) == nullptr) {
+  if (has_soft_state && state_ && state_->has_evicted(messenger_.get_self(), admission_epoch_)) {
+    if (state_->find_member(messenger_.get_self()) != nullptr)
+      return "an epoch that this node has missed did not have it as a member";
     return fmt::format("epoch {} does not have this node as a member", state_->epoch);
   }
   const RootAnnouncement& root = tree_.get_route().root;

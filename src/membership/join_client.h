@@ -48,6 +48,7 @@ class JoinClient {
   DiskLabel label_;
   bool is_label_saved_ = false;
   std::size_t label_write_count_ = 0;  ///< In progress.
+  Epoch admission_epoch_;              ///< The first of which this incarnation was a member.
   Epoch member_epoch_;                 ///< The last of which this incarnation was a member.
   Generation member_generation_;
   DirectoryStamp log_stamp_{platform_.disk, kLogStampName};

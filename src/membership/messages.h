@@ -153,7 +153,10 @@ struct LogSummary {
   std::uint32_t member_count = 0;
   bool is_abandoned = false;  ///< By `nudge recover`.
   Lineage lineage;
-  NUDGE_FIELDS(position, configuration, epoch, committed_step, acknowledged_step, member_count, is_abandoned, lineage)
+  Epoch commit_epoch;
+  bool has_outcome = false;
+  NUDGE_FIELDS(position, configuration, epoch, committed_step, acknowledged_step, member_count, is_abandoned, lineage,
+               commit_epoch, has_outcome)
 };
 
 struct JoinRequest {
@@ -163,6 +166,7 @@ struct JoinRequest {
   Epoch known_epoch;
   /// The last of which this incarnation was a member. If nonzero, it holds soft state.
   Epoch member_epoch;
+  bool has_seen_outcome = false;  ///< This incarnation knows that its invocation has ended.
   Generation promised_generation;
   std::optional<LogSummary> log;    ///< Sent only while there is no coordinator.
   bool is_log_intact = false;       ///< The disk has every entry and promise that it has synced under its id.
@@ -170,8 +174,8 @@ struct JoinRequest {
   bool is_log_overwritten = false;  ///< The same for Provenance::kOverwritten.
   bool has_commits = false;         ///< Also if only its commit history is readable.
   std::vector<PruneMark> prune_marks;
-  NUDGE_FIELDS(member, sources, prune_marks, run_id, known_epoch, member_epoch, promised_generation, log, is_log_intact,
-               is_log_copied, is_log_overwritten, has_commits)
+  NUDGE_FIELDS(member, sources, prune_marks, run_id, known_epoch, member_epoch, has_seen_outcome, promised_generation,
+               log, is_log_intact, is_log_copied, is_log_overwritten, has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.

@@ -10,12 +10,14 @@ constexpr std::size_t kMaxReadCommitCount = 1024;
 void ObserverFeed::deliver_updates(ControlObserver& observer) {
   if (!state_) return;
   const ReplicatedState& state = *state_;
+  if (view_ && state.has_evicted(self_, admission_epoch_)) observer.on_eviction();
   if (!has_delivered_view() && state.member_count >= kMinNodeCount && state.find_member(self_) != nullptr) {
     if (!view_ && delivered_step_ == Step{}) {
       delivered_step_ = state.base_step - std::min(state.base_step.value, kMaxReductionLag + 1);
     }
     if (!deliver_commits(observer, state.base_step)) return;
     settings_ = state.settings;
+    admission_epoch_ = state.find_member(self_)->admission_epoch;
     view_ = ViewPointer(state.members, &state.members->get_view());
     observer.on_view(view_);
   }

@@ -39,6 +39,7 @@ class ObserverFeed {
   const std::optional<ReplicatedState>& state_;
   RunSettings settings_;
   std::function<void()> on_commits_read_;
+  Epoch admission_epoch_;  ///< As of `view_`.
   ViewPointer view_;
   Step delivered_step_;
   std::vector<CommitRecord> fetched_commits_;

@@ -56,6 +56,7 @@ class Node::Components final : public ControlObserver {
         messenger(platform.clock, platform.network, platform.process),
         checkpoints(platform.process,
                     [this](const CommitRecord& checkpoint) {
+                      if (is_evicted) return;
                       storage->on_checkpoint(checkpoint);
                       release_steps(checkpoint);
                     }),
@@ -97,6 +98,7 @@ class Node::Components final : public ControlObserver {
   }
 
   void on_view(const ViewPointer& new_view) override {
+    if (is_evicted) return platform.process.restart();
     if (!view && adopt_settings &&
         adopt_settings(read_stored_settings(control->get_settings(), control->get_variables()))) {
       return platform.process.restart();
@@ -116,10 +118,15 @@ class Node::Components final : public ControlObserver {
     });
   }
 
+  void on_eviction() override { is_evicted = true; }
+
   void on_commit(const CommitRecord& commit) override {
     if (!checkpoints.apply_commit(commit.step)) return;
-    storage->on_commit(commit);
-    release_steps(commit);
+    // The engine and storage take a commit as proof that their own part of the step is stored.
+    if (!is_evicted) {
+      storage->on_commit(commit);
+      release_steps(commit);
+    }
     trace.on_commit(commit.step);
     for (NodeObserver* observer : observers) observer->on_commit(commit);
     if (view) std::ignore = checkpoints.apply_variables(control->get_variables());
@@ -172,6 +179,7 @@ class Node::Components final : public ControlObserver {
   DeadlockDetector deadlock_detector;
   ViewPointer view;
   std::vector<NodeObserver*> observers;
+  bool is_evicted = false;
 };
 
 Node::Node(const Platform& platform, const Application& application, const NodeOptions& options)

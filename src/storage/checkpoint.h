@@ -4,12 +4,10 @@
 #include <optional>
 
 #include "base/commit_record.h"
-#include "consensus/run_settings.h"
+#include "consensus/replicated_state.h"
 
 namespace nudge {
 
-/// The newest checkpoint, as the CommitRecord that a commit of its step would be. It is void after the next commit.
-inline constexpr const char* kCheckpointVariable = "storage/checkpoint";
 /// Spilling bounds the bytes in between, and uses no link. See journal/bounded-memory.md.
 inline constexpr std::uint64_t kDefaultMaxCheckpointInterval = 256;
 
