@@ -14,6 +14,7 @@ set -euo pipefail
 program=$1
 archive_directory=$2/archive
 secret_file=$2/secret
+control_directory=$2/job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 shift 2
 data_directory=${NUDGE_SCRATCH:-${TMPDIR:-/tmp}}/nudge-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 
@@ -30,12 +31,57 @@ if [[ -z ${SLURM_NTASKS:-} && -z ${SLURM_NTASKS_PER_NODE:-} ]]; then
   step_options=(--ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpus-per-task="${SLURM_CPUS_PER_TASK:-$min_cpu_count}")
 fi
 
-# The run survives the death of a node or a task, so Slurm must not end the others.
+# The epilog of each task. It tells this script that the run has ended, and requeues the job itself if the script's host
+# has failed, which Slurm ignores under --no-kill. Slurm kills an epilog after 5 s.
+report_end() {
+  local ended_file step
+  ended_file=$data_directory/$(printf n%02d "$SLURM_PROCID")/ended
+  ((SLURM_NODEID < 7 && SLURM_LOCALID == 0)) && [[ -s $ended_file ]] && touch "$control_directory/ended" || return 0
+  for _ in {1..30}; do
+    has_control_file acknowledged && return 0
+    sleep 0.1
+  done
+  # scancel ends the script too.
+  [[ $(squeue --noheader --format=%T --jobs "$SLURM_JOB_ID") == RUNNING ]] || return 0
+  step=$(<"$ended_file")
+  if ((step > first_step)); then scontrol requeue "$SLURM_JOB_ID"; else scancel "$SLURM_JOB_ID"; fi
+}
+
+# Listing the directory refreshes the cache of an NFS client.
+has_control_file() { [[ $(ls "$control_directory") == *"$1"* ]]; }
+
+# Ends the tasks that outlast the run, such as a frozen one. Nodes stay while a consumer reads.
+cancel_remaining_tasks() {
+  until has_control_file ended; do sleep 0.5; done
+  touch "$control_directory/acknowledged"
+  sleep 30
+  if [[ $("$program" status --archive "$archive_directory") == *$'\nconsumer '* ]]; then sleep 270; fi
+  echo "the run has ended; cancelling its remaining tasks" >&2
+  kill "$1"
+}
+
+mkdir -p "$control_directory"
+{
+  echo '#!/usr/bin/env bash'
+  declare -p PATH data_directory control_directory first_step
+  declare -f report_end has_control_file
+  echo report_end
+} >"$control_directory/epilog"
+chmod +x "$control_directory/epilog"
+
+# The run survives the death of a node or a task, so Slurm must not end the others. Without SLURM_PTY_PORT, srun
+# cancels all tasks when a host that has rebooted resets its I/O connection.
 if [[ $(srun --help) == *--oom-kill-step* ]]; then step_options+=(--oom-kill-step=0); fi
-exit_code=0
-srun --no-kill --kill-on-bad-exit=0 --wait=0 "${step_options[@]}" "$program" node "$@" \
+SLURM_PTY_PORT=0 srun --no-kill --kill-on-bad-exit=0 --wait=0 --task-epilog="$(realpath "$control_directory/epilog")" \
+  "${step_options[@]}" "$program" node "$@" \
   --default-scale "${SLURM_NTASKS:-$((SLURM_JOB_NUM_NODES * ${SLURM_NTASKS_PER_NODE:-1}))}" \
-  --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" || exit_code=$?
+  --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" &
+srun_pid=$!
+cancel_remaining_tasks "$srun_pid" &
+exit_code=0
+wait "$srun_pid" || exit_code=$?
+kill $! 2>/dev/null || true
+rm -rf "$control_directory"
 
 # srun returns the worst exit code of its tasks, so one killed task hides the outcome. A job that advanced the archive
 # is therefore requeued. If the run has finished or fails again, the next job ends without advancing it.

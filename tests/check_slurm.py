@@ -1,5 +1,6 @@
 """The job script under a real Slurm. `make test-packaging` runs this file."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -13,7 +14,7 @@ import pytest
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, ProcessGroup,
                              compute_reference, get_status, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
-from slurm_cluster import MAY_CREATE_CGROUPS, SlurmCluster
+from slurm_cluster import MAY_CREATE_CGROUPS, SlurmCluster, enable_reset_on_close
 
 
 def serve_slurm(processes: ProcessGroup, network: IsolatedNetwork | None = None,
@@ -133,6 +134,55 @@ def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:
     """Returns the process id of each task of the job's srun, by rank."""
     rows = [line.split() for line in slurm.run_command("scontrol", "listpids", job_id).splitlines()[1:]]
     return {int(rank): int(pid) for pid, _, step, _, rank in rows if step.isdigit() and rank.isdigit()}
+
+
+def get_job_id(slurm: SlurmCluster) -> str:
+    return slurm.run_command("squeue", "--noheader", "--format=%A")
+
+
+def check_stop_requeues_job(slurm: SlurmCluster, directory: Path, node_count: int) -> None:
+    """Waits until `node_count` nodes commit without the others, and stops them as the time limit would."""
+    job_id = get_job_id(slurm)
+    location = ["--data-dir", directory / "scratch" / f"nudge-{job_id}-0" / "n02"]
+
+    def get_node_status() -> dict:
+        return json.loads(slurm.run_command(NUDGE, "status", "--json", *location))
+
+    wait_until(lambda: len(get_node_status()["nodes"]) == node_count, f"{node_count} nodes remain")
+    step = get_node_status()["committed_step"]
+    wait_until(lambda: get_node_status()["committed_step"] > step + 20, "the other nodes commit further steps")
+    slurm.run_command("scancel", "--signal=USR1", job_id)
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+    assert get_status("--archive", directory / "archive")["committed_step"] == get_node_status()["committed_step"]
+
+
+def test_job_with_a_frozen_task_is_requeued(slurm: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(slurm, tmp_path, NUDGE, "--ntasks=5")
+    os.kill(list_task_pids(slurm, get_job_id(slurm))[4], signal.SIGSTOP)
+    check_stop_requeues_job(slurm, tmp_path, 4)
+
+
+def test_job_survives_a_host_that_resets_its_connections(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
+    for pid in four_hosts.list_host_pids(3):
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+            enable_reset_on_close(pid)
+            os.kill(pid, signal.SIGKILL)
+    four_hosts.run_command("scontrol", "update", "NodeName=h3", "State=DOWN", "Reason=reboot")
+    check_stop_requeues_job(four_hosts, tmp_path, 3)
+
+
+def test_job_is_requeued_without_the_host_of_its_script(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
+    pids = four_hosts.list_host_pids(0)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            four_hosts.network.hosts[0].run_ip_commands("link set eth0 down")
+    four_hosts.run_command("scontrol", "update", "NodeName=h0", "State=DOWN", "Reason=failure")
+    check_stop_requeues_job(four_hosts, tmp_path, 3)
 
 
 def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, processes: ProcessGroup,

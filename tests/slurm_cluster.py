@@ -1,7 +1,11 @@
 """A private Slurm with its own MUNGE key, on loopback or on the hosts of an isolated network."""
 
+import contextlib
+import ctypes
 import getpass
 import os
+import socket
+import struct
 import subprocess
 from pathlib import Path
 
@@ -39,6 +43,21 @@ MEMORY_LIMITED_TASKS = "TaskPlugin=task/cgroup\nTaskPluginParam=OOMKillStep\nSel
 # Of an installation with bin/ and sbin/.
 SLURM_PREFIX = Path(os.environ.get("NUDGE_SLURM_PREFIX", "/usr"))
 MAY_CREATE_CGROUPS = "NUDGE_SLURM_CGROUPS" in os.environ
+PIDFD_GETFD_SYSCALL = 438
+
+
+def enable_reset_on_close(pid: int) -> None:
+    """When `pid` is killed, its TCP peers then get a reset, as they do from a host that has rebooted."""
+    with open(os.pidfd_open(pid)) as process:
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            descriptor = ctypes.CDLL(None).syscall(PIDFD_GETFD_SYSCALL, process.fileno(), int(path.name), 0)
+            if descriptor < 0:
+                continue
+            if not Path(f"/proc/self/fd/{descriptor}").is_socket():
+                os.close(descriptor)
+                continue
+            with socket.socket(fileno=descriptor) as connection:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 class SlurmCluster:
@@ -46,6 +65,7 @@ class SlurmCluster:
                  limits_memory: bool = False) -> None:
         """`directory` has a short path, for the socket, and all users may traverse it, as munged requires."""
         controller_port, daemon_port = (processes.reserve_address().rpartition(":")[2] for _ in range(2))
+        self.network = network
         self.command_prefix = network.bridge.get_command_prefix() if network else []
         if network:
             prefixes = {f"h{index}": host.get_command_prefix() for index, host in enumerate(network.hosts)}
@@ -88,6 +108,17 @@ class SlurmCluster:
                                 text=True, timeout=TIMEOUT_S)
         assert result.returncode == 0, f"{argv} exited with {result.returncode}:\n{result.stderr}"
         return result.stdout.strip()
+
+    def list_host_pids(self, index: int) -> list[int]:
+        """The processes in the network namespace of host `index`, except the one that keeps it alive."""
+        assert self.network
+        holder_pid = self.network.hosts[index].holder.pid
+        pids = []
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if (path / "ns/net").samefile(f"/proc/{holder_pid}/ns/net") and int(path.name) != holder_pid:
+                    pids.append(int(path.name))
+        return pids
 
     def get_job_state(self, job_id: str) -> str:
         return self.run_command("squeue", "--noheader", "--states=all", "--format=%T", "--jobs", job_id)

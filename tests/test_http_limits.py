@@ -32,7 +32,8 @@ def test_large_requests_are_not_buffered(processes, data_directory, command):
     url, port = re.search(r"(http://127\.0\.0\.1:(\d+)\S*)", server.read_stderr()).groups()
     initial_bytes = read_peak_memory_bytes(server.process.pid)
     for prefix, block in ENDLESS_REQUESTS:
-        with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as connection, contextlib.suppress(ConnectionError):
+        with (socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as connection,
+              contextlib.suppress(ConnectionError)):
             connection.sendall(prefix)
             for _ in range(BLOCK_COUNT):
                 connection.sendall(block)

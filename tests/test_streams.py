@@ -77,11 +77,11 @@ def test_nodes_outlive_the_reader_of_their_stderr(processes, pipe, tmp_path):
 
 def test_signal_stops_a_run_whose_stdout_is_blocked(processes, pipe, data_directory):
     pipe_path, reader = pipe
-    run = processes.start_process(*build_shell_argv(f">{pipe_path}", NUDGE, "run", SMALL_WORKLOAD, "--nodes", 3, "--scale", 1,
-                                                    "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2, "--data-dir",
-                                                    data_directory))
+    run = processes.start_process(*build_shell_argv(
+        f">{pipe_path}", NUDGE, "run", SMALL_WORKLOAD, "--nodes", 3, "--scale", 1, "--steps", ENDLESS_STEP_COUNT,
+        "--keep-last", 2, "--data-dir", data_directory))
     run.wait_for_output((data_directory / "cluster.json").exists, "cluster.json exists")
-    wait_until(lambda: get_status("--data-dir", data_directory)["committed_step"] > 200, "the step lines exceed the pipe")
+    wait_until(lambda: get_status("--data-dir", data_directory)["committed_step"] > 200, "the pipe is full")
     run.process.terminate()
     node_directories = ["--data-dir", *data_directory.glob("n0?")]
     wait_until(lambda: get_status(*node_directories)["state"] == "finished", "the run has stopped")
@@ -120,7 +120,8 @@ def test_report_accepts_a_kernel_name_in_latin_1(command, tmp_path, data_directo
     workload = tmp_path / "input.toml"
     workload.write_text("has_latin_1_name = true\n")
     options = {"run": ["--nodes", 3, "--data-dir", data_directory], "simulate": ["--nodes", 3]}.get(command, [])
-    run_program(VERBOSE_PROGRAM, command, workload, *options, "--scale", 1, "--steps", 2, "--report", tmp_path / "report")
+    run_program(VERBOSE_PROGRAM, command, workload, *options, "--scale", 1, "--steps", 2, "--report",
+                tmp_path / "report")
     assert json.loads((tmp_path / "report").read_text())["steps_committed"] == 2
 
 
@@ -137,7 +138,8 @@ def test_python_client_decodes_a_new_run_with_its_own_layout(tmp_path):
     client = nudge.Client(directory, program=VERBOSE_PROGRAM)
     for length in (1, 4):
         (tmp_path / "input.toml").write_text(f"length = {length}\n")
-        run_program(VERBOSE_PROGRAM, "run", tmp_path / "input.toml", "--nodes", 3, "--steps", 1, "--data-dir", directory)
+        run_program(VERBOSE_PROGRAM, "run", tmp_path / "input.toml", "--nodes", 3, "--steps", 1, "--data-dir",
+                    directory)
         assert {patch.cell_size[0] for patch in client.read_mesh_patches(1)} == {length / 16}
         directory.rename(tmp_path / f"former-{length}")
 
@@ -146,8 +148,8 @@ def test_failed_thread_start_is_named(tmp_path):
     (tmp_path / "secret").touch(0o600)
     (tmp_path / "secret").write_text("the secret of the stream tests")
     result = subprocess.run(
-        ["prlimit", f"--stack={1 << 30}", f"--data={1 << 29}", NUDGE, "node", SMALL_WORKLOAD, "--nodes", "3", "--scale", "1",
-         "--listen", "127.0.0.1:0", "--join", "127.0.0.1:0", "--data-dir", tmp_path / "data", "--secret-file",
-         tmp_path / "secret"], capture_output=True, text=True, timeout=TIMEOUT_S)
+        ["prlimit", f"--stack={1 << 30}", f"--data={1 << 29}", NUDGE, "node", SMALL_WORKLOAD, "--nodes", "3",
+         "--scale", "1", "--listen", "127.0.0.1:0", "--join", "127.0.0.1:0", "--data-dir", tmp_path / "data",
+         "--secret-file", tmp_path / "secret"], capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 1
     assert "cannot start a thread" in result.stderr

@@ -23,6 +23,7 @@
 #include "consensus/replicated_state.h"
 #include "membership/join_list.h"
 #include "observability/timeline_file.h"
+#include "platform/blocking_call.h"
 #include "platform/exit_deadline.h"
 #include "platform/inherited_state.h"
 #include "platform/linux_disk.h"
@@ -272,6 +273,20 @@ void choose_batch_scale(NodeConfig& config, const Workload& workload, const Appl
   }
 }
 
+constexpr Duration kEndedFileTimeout = std::chrono::seconds(10);
+
+/// A failing disk changes no exit code here, since the other nodes write the file too.
+void write_ended_file(const NodeConfig& config, const RunStatus& status) {
+  try {
+    call_with_timeout(config.data_directory, kEndedFileTimeout,
+                      [path = config.data_directory / kEndedFileName, step = status.committed_step] {
+                        write_text_file(path, fmt::format("{}\n", step));
+                      });
+  } catch (const std::exception& error) {
+    print_to_stderr("{}{}\n", kWarningPrefix, error.what());
+  }
+}
+
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
   ignore_broken_pipes();
   ProcessState state;
@@ -316,6 +331,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   start.scale_claim = {workload.scale, start.is_scale_assumed ? ScaleSource::kDefault : ScaleSource::kOption};
 
   std::filesystem::remove(config.data_directory / kDrainedFileName);
+  std::filesystem::remove(config.data_directory / kEndedFileName);
   std::filesystem::remove(config.data_directory / kTimelineFileName);
   // Hashed once: a later incarnation still computes with what this process has loaded.
   NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
@@ -338,6 +354,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
     contribute_to_archive(config.run.archive_directory, config.data_directory);
   }
+  if (is_slurm_task() && state.end_status && state.is_archive_settled) write_ended_file(config, *state.end_status);
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
   // The control plane ends a node before the run ends only when it is drained.
   if (!state.end_status && outcome.exit_code == ExitCode::kFinished) {

@@ -14,6 +14,8 @@ namespace nudge {
 inline constexpr const char* kLogFileName = "node.log";
 /// Marks a directory whose copies are all on other nodes.
 inline constexpr const char* kDrainedFileName = "drained";
+/// Under Slurm, has the last step once the run has ended and the archive needs no more nodes. campaign.sbatch reads it.
+inline constexpr const char* kEndedFileName = "ended";
 inline constexpr const char* kCrashReportFileName = "crash-report";
 /// Of a node that `run` has started. It also has its stdout.
 inline constexpr const char* kStderrFileName = "stderr.log";
