@@ -27,7 +27,15 @@ EpochPlanner::EpochPlanner(const Platform& platform, Messenger& messenger, const
   }
 }
 
+bool EpochPlanner::is_disk_in_use(const Member& joiner) const {
+  return head_.has_epoch_in_generation() &&
+         std::ranges::any_of(head_.members->get_view().get_members(), [&](const Member& member) {
+           return member.disk == joiner.disk && member.address != joiner.address;
+         });
+}
+
 bool EpochPlanner::is_admissible(const JoinRequest& request) const {
+  if (is_disk_in_use(request.member)) return false;
   if (request.run_id != RunId{} && request.run_id != head_.run_id) return false;
   if (head_.find_member(request.member.id) != nullptr) return false;
   // A node's soft state is valid only if no epoch has run without the node.
@@ -48,6 +56,8 @@ bool EpochPlanner::needs_joiners() const {
 }
 
 void EpochPlanner::add_joiner(JoinRequest request) {
+  if (is_disk_in_use(request.member) && warned_joiner_ids_.insert(request.member.id).second)
+    platform_.process.log(LogLevel::kWarning, describe_copied_directory(request.member.name));
   if (!is_admissible(request)) return;
   const TimePoint now = platform_.clock.get_time();
   if (joiners_.get_size() == 0) first_join_time_ = now;
@@ -126,7 +136,7 @@ std::vector<Member> EpochPlanner::take_joiners() {
   return members;
 }
 
-/// Two processes can't share a disk or an address, so a joiner proves that the member with its disk or address is gone.
+/// A joiner replaces the member with its address, and at a restart of the log also the one with its disk.
 void EpochPlanner::evict_predecessors(const std::vector<Member>& added, EvictionDecision& decision) const {
   if (added.empty()) return;
   std::set<DiskId> disks;

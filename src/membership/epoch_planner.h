@@ -38,6 +38,8 @@ class EpochPlanner {
     Resource slow_resource = Resource::kNone;  ///< The next incarnation inherits it.
   };
 
+  /// By a member at another address. It may be alive, so the joiner waits until that member has been evicted.
+  [[nodiscard]] bool is_disk_in_use(const Member& joiner) const;
   [[nodiscard]] bool is_admissible(const JoinRequest& request) const;
   [[nodiscard]] bool needs_joiners() const;
   [[nodiscard]] std::optional<TimePoint> get_admission_time() const;
@@ -55,6 +57,7 @@ class EpochPlanner {
   JoinerTable& joiners_;
   SuspicionTable suspicions_;
   std::set<NodeId> draining_;
+  std::set<NodeId> warned_joiner_ids_;
   std::map<NodeId, Resource> slow_resources_;
   std::map<DiskId, Eviction> evictions_;
   std::optional<TimePoint> first_join_time_;

@@ -64,6 +64,24 @@ TEST(LifecycleTest, RefusesADiskOfAnotherRun) {
   EXPECT_EQ(cluster.get_latest_epoch(), Epoch{1});
 }
 
+TEST(LifecycleTest, FormerNodeOfAMovedDirectoryDoesNotEvictTheNewOne) {
+  ControlCluster cluster({.node_count = 5});
+  Simulator& simulator = cluster.get_simulator();
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.get_machine(4).pause();
+  simulator.add_machine().get_volume() = cluster.get_machine(4).get_volume();
+  cluster.start_node(5);
+  simulator.run_for(15s);
+  ASSERT_EQ(cluster.get_status(5).state, RunState::kRunning);
+  const Epoch epoch = cluster.get_latest_epoch();
+  cluster.get_machine(4).resume();
+  simulator.run_for(70s);
+  EXPECT_EQ(cluster.get_latest_epoch(), epoch);
+  EXPECT_EQ(cluster.get_status(5).state, RunState::kRunning);
+  EXPECT_NE(cluster.get_status(4).state, RunState::kRunning);
+}
+
 std::map<std::string, Buffer> read_all_files(Machine& machine) {
   std::map<std::string, Buffer> contents;
   for (const auto& [name, file] : machine.get_volume().files) contents[name] = file.read(0, file.get_size_bytes());
