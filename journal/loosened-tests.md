@@ -26,7 +26,7 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 | `RouteBatcherTest` | It also runs with an open reduction. | The former case is unchanged. |
 | `MovesFewerLargePatchesOverASlowerLink` | 60 steps became 120. | The comparison is as strict. With 60 steps neither link moves a patch, since moves are now estimated to cost more. |
 | `FullArchiveLosesNoStep` | The archive shrank from 300 to 10 kB. | Right: compressed steps are smaller, and the test asserts that none fits. |
-| `LinkThatDelaysHeartbeats...` | It waits for the usual adaptation time instead of 90 s, and then measures 600 steps instead of 40. | The window starts earlier, but its length dilutes a slow start. |
+| `LinkThatDelaysHeartbeats...` | It waits for the usual adaptation time instead of 90 s, and then measures 600 steps instead of 40. | The window starts earlier, but its length dilutes a slow start. The limit now applies to the first 40 steps too. |
 | `InconsistentOverridesFailTheRun` | Its tasks are now unequal, so that it starts with a lattice. A compact start reports no error. | Harmless: `get_tile_patches` finds the initial patches only under a lattice. Recovery clamps its range around the patch, so later it affects only the balance. |
 | `JumpingFlaresOfHeavyTasksGetALattice` | Its flare starts in step 3, without jitter. | Right: the run must start compact to test the change of layout. The limits are unchanged. |
 | `CostModelTest` | It expects the new order of tasks. | Still a strict order, of 9 tasks instead of 7. |

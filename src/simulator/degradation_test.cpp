@@ -164,7 +164,9 @@ TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNodeAfte
   const Duration exclusion_time = get_simulator().get_time();
   run_steps(20);
   EXPECT_LT(get_simulator().get_time() - exclusion_time, 20s);
-  const double degraded_rate = measure_steps_per_second(600);
+  // The long window alone would dilute a slow start.
+  const double initial_rate = measure_steps_per_second();
+  const double degraded_rate = std::min(initial_rate, measure_steps_per_second(600));
   EXPECT_EQ(get_simulator().get_machine(index).get_incarnation_count(), 2U);
   EXPECT_EQ(get_member(index).slow_resource, Resource::kLink);
   expect_rate_without_node(index, degraded_rate);
