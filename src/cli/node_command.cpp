@@ -34,7 +34,7 @@
 namespace nudge {
 namespace {
 
-/// A node that cannot map a peer's shared memory would reset their link until the coordinator evicted one of them.
+/// The shared memory of local links would use up the limit.
 bool has_address_space_limit() {
   rlimit limit{};
   return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;

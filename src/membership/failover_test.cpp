@@ -3,6 +3,7 @@
 
 #include "membership/messages.h"
 #include "membership/testing/control_cluster.h"
+#include "simulator/simulated_network.h"
 
 namespace nudge {
 namespace {
@@ -134,11 +135,24 @@ TEST_F(FailoverTest, PauseOutlastsAnElectionByTwoOfThreeNodes) {
   EXPECT_TRUE(cluster.wait_until_running(3));
 }
 
-TEST_F(FailoverTest, SecondLinkResetStartsAnEpochWithTheSameMembers) {
+TEST_F(FailoverTest, FlappingLinkCostsNoEpoch) {
   ControlCluster& cluster = start_cluster(5);
   const Epoch epoch = cluster.get_latest_epoch();
+  for (int round = 0; round < 200; ++round) {
+    cluster.get_machine(3).reset_links(cluster.get_machine(4));
+    cluster.get_simulator().run_for(100ms);
+  }
+  EXPECT_EQ(cluster.get_latest_epoch(), epoch);
+  EXPECT_TRUE(cluster.wait_until_running(5, 100ms));
+}
+
+TEST_F(FailoverTest, SecondLinkResetDuringOneMessageStartsAnEpochWithTheSameMembers) {
+  ControlCluster& cluster = start_cluster(5);
+  const Epoch epoch = cluster.get_latest_epoch();
+  const BufferChain payload(1024, Buffer::allocate(16 << 20));  // It takes 10 s.
+  cluster.get_machine(3).get_platform().network.send(cluster.get_node(4)->get_id(), Lane::kBulk, 0, payload);
   cluster.get_machine(3).reset_links(cluster.get_machine(4));
-  cluster.get_simulator().run_for(100ms);
+  cluster.get_simulator().run_for(2100ms);
   EXPECT_EQ(cluster.get_latest_epoch(), epoch);
   cluster.get_machine(3).reset_links(cluster.get_machine(4));
   cluster.get_simulator().run_for(100ms);
@@ -175,6 +189,29 @@ TEST_F(FailoverTest, BrokenLinkCostsNoEpoch) {
     }
     cluster.get_simulator().get_fabric().heal_partition();
     cluster.get_simulator().run_for(5s);
+    EXPECT_EQ(cluster.get_latest_epoch(), epoch);
+  }
+}
+
+TEST_F(FailoverTest, RejectedOrStalledLinkCostsNoEpoch) {
+  constexpr MachineIndex kNodeCount = 7;
+  for (std::uint64_t seed = 0; seed < 4 * (kNodeCount - 1); ++seed) {
+    SCOPED_TRACE(seed);
+    ControlCluster& cluster = start_cluster(kNodeCount, seed);
+    cluster.get_simulator().run_for(10s);
+    const MachineIndex source = seed % 4 < 2 ? cluster.find_coordinator() : seed % kNodeCount;
+    const MachineIndex destination = (source + 1 + seed / 4) % kNodeCount;
+    Fabric& fabric = cluster.get_simulator().get_fabric();
+    if (seed % 2 == 0) {
+      fabric.reject_link(source, destination);
+    } else {
+      fabric.get_port(source).network->stall_links(destination);
+      fabric.get_port(destination).network->stall_links(source);
+    }
+    cluster.get_node(source)->get_messenger().send(cluster.get_node(destination)->get_id(), Heartbeat{});
+    const Epoch epoch = cluster.get_latest_epoch();
+    cluster.get_simulator().run_for(30s);
+    EXPECT_TRUE(cluster.wait_until_running(kNodeCount, 1s));
     EXPECT_EQ(cluster.get_latest_epoch(), epoch);
   }
 }

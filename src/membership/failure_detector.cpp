@@ -88,8 +88,11 @@ void FailureDetector::find_silent_predecessors() {
       messenger_.send(id, Heartbeat{.needs_reply = true});
     }
     const Peer& peer = peers[id] = peers_.emplace(id, Peer{tick_time_}).first->second;
-    if (tick_time_ - peer.arrival_time > timeouts_.get_silence_timeout() + peer.extra_timeout + get_delay_margin())
-      silent_peers_.push_back(id);
+    const Duration overdue_time =
+        tick_time_ - peer.arrival_time - timeouts_.get_silence_timeout() - peer.extra_timeout - get_delay_margin();
+    // One tick before the report, so that a stalled link is rerouted before its far end is evicted.
+    if (overdue_time > -timeouts_.tick) network_.probe_link(id);
+    if (overdue_time > Duration::zero()) silent_peers_.push_back(id);
   }
   peers_ = std::move(peers);
 }

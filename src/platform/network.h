@@ -81,11 +81,15 @@ class Network {
   /// Opens the links to `peers`, which are sorted, and keeps them open while they are idle. Replaces the previous set.
   /// After a failure, only a send or another call opens a link again.
   virtual void set_persistent_peers(const std::vector<NodeId>& /*peers*/) {}
+  /// Tests the open link to a member from end to end, because an expected message is late.
+  virtual void probe_link(NodeId /*peer*/) {}
 
   /// Whether a message to `peer` would leave without waiting for a handshake.
   [[nodiscard]] virtual bool is_connected(NodeId peer) const = 0;
   /// When bytes, also of an incomplete message, last arrived on the link of send_to_address. Zero if unknown.
   [[nodiscard]] virtual TimePoint get_receive_time(const Address& /*address*/) const { return {}; }
+  /// Payload bytes that wait for the link to `peer`.
+  [[nodiscard]] virtual std::uint64_t get_queued_bytes(NodeId /*peer*/) const { return 0; }
   [[nodiscard]] virtual std::size_t get_peer_count() const = 0;
   [[nodiscard]] virtual LinkEstimate get_link_estimate() const = 0;
   /// Call on the event loop.

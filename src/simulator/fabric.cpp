@@ -53,9 +53,11 @@ void Fabric::deliver_packet(MachineIndex destination, Duration arrival_time, Pac
 }
 
 void Fabric::receive_packet(MachineIndex destination, Packet packet) {
-  if (SimulatedNetwork* network = ports_[destination].network) {
+  const bool is_failure = packet.kind == Packet::Kind::kReset || packet.kind == Packet::Kind::kTimeout;
+  SimulatedNetwork* network = ports_[destination].network;
+  if (network != nullptr && (is_failure || !rejected_.contains(std::minmax(packet.source_machine, destination)))) {
     network->receive_packet(std::move(packet));
-  } else if (packet.kind != Packet::Kind::kReset && packet.kind != Packet::Kind::kTimeout) {
+  } else if (!is_failure) {
     abort_link(destination, packet.source_machine, get_other_end(packet.link));
   }
 }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -82,6 +83,8 @@ class Fabric {
   void block_direction(MachineIndex source, MachineIndex destination) { blocked_.emplace(source, destination); }
   /// Blocks both directions between the machines of `side` and all others.
   void partition(const std::vector<MachineIndex>& side);
+  /// Resets every connection between the two machines, as a firewall's REJECT does. It is permanent.
+  void reject_link(MachineIndex first, MachineIndex second) { rejected_.insert(std::minmax(first, second)); }
   void heal_partition() { blocked_.clear(); }
   /// Blocks paths until remove_filter is called with the result. heal_partition does not affect it.
   [[nodiscard]] std::uint64_t add_filter(PathFilter filter);
@@ -108,6 +111,7 @@ class Fabric {
   std::vector<Port> ports_;
   absl::flat_hash_map<Address, MachineIndex> machines_by_address_;
   std::set<std::pair<MachineIndex, MachineIndex>> blocked_;
+  std::set<std::pair<MachineIndex, MachineIndex>> rejected_;
   std::map<std::uint64_t, PathFilter> filters_;
   std::uint64_t next_filter_id_ = 0;
 };

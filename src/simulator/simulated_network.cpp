@@ -83,6 +83,11 @@ bool SimulatedNetwork::is_connected(NodeId peer) const {
   return entry != links_by_peer_.end() && entry->second->is_open && !is_idle(*entry->second);
 }
 
+std::uint64_t SimulatedNetwork::get_queued_bytes(NodeId peer) const {
+  const auto entry = links_by_peer_.find(peer);
+  return entry == links_by_peer_.end() ? 0 : entry->second->queued_bytes;
+}
+
 std::size_t SimulatedNetwork::get_peer_count() const {
   return std::ranges::count_if(links_by_peer_, [this](const auto& entry) { return !is_idle(*entry.second); });
 }
@@ -135,6 +140,10 @@ void SimulatedNetwork::reset_links(MachineIndex machine) {
     fabric_.deliver_packet(machine_, timeline_.get_time(),
                            {.kind = Packet::Kind::kReset, .link = id, .source_machine = machine_});
   }
+}
+
+void SimulatedNetwork::stall_links(MachineIndex machine) {
+  for (auto& [id, link] : links_) link.is_input_stalled |= link.machine == machine && link.is_open;
 }
 
 void SimulatedNetwork::close_links(bool flushes) {
@@ -366,6 +375,7 @@ void SimulatedNetwork::receive_packet(Packet packet) {
   }
   bool must_queue = time > timeline_.get_time();
   if (Link* link = find_link(packet.link)) {
+    if (link->is_input_stalled) return;
     must_queue |= link->last_receive_time >= time;
     time = std::max(time, link->last_receive_time);
     if (must_queue) link->last_receive_time = time;

@@ -32,6 +32,7 @@ class SimulatedNetwork final : public Network {
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
+  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override;
   [[nodiscard]] LinkEstimate get_link_estimate() const override { return estimate_; }
   [[nodiscard]] LinkHealth check_link_health() override;
@@ -43,6 +44,9 @@ class SimulatedNetwork final : public Network {
   void receive_packet(Packet packet);
   /// Resets the links with `machine` at both ends. What is queued or in flight is lost.
   void reset_links(MachineIndex machine);
+  /// Nothing arrives any more on the open links with `machine`, and its kernel notices nothing, as behind a stuck
+  /// proxy.
+  void stall_links(MachineIndex machine);
   /// Ends all links. With `flushes`, the messages queued on open links are sent first.
   void close_links(bool flushes);
 
@@ -57,6 +61,7 @@ class SimulatedNetwork final : public Network {
     NodeId peer;      ///< Zero until a link to an address is accepted.
     Address address;  ///< Empty if the peer connected.
     bool is_open = false;
+    bool is_input_stalled = false;
     std::array<std::list<QueuedMessage>, kLaneCount> lanes;
     std::array<bool, kLaneCount> is_waiting_to_send{};  ///< Listed in `waiting_links_`.
     std::uint64_t queued_bytes = 0;

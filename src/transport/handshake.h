@@ -19,7 +19,10 @@ struct Hello {
   std::uint64_t magic = kWireMagic;
   std::uint64_t version = kWireVersion;
   NodeId node_id;
-  std::array<std::byte, 24> nonce{};
+  std::array<std::byte, 22> nonce{};
+  /// The connector expects no particular node, so whoever listens on the address may have forwarded the connection.
+  std::uint8_t is_by_address = 0;
+  std::uint8_t refuses_shared_memory = 0;
 };
 static_assert(sizeof(Hello) == 48);
 

@@ -5,8 +5,6 @@
 namespace nudge {
 namespace {
 
-/// Longer than a typical step, in which the peer sends something anyway.
-constexpr Duration kMaxAcknowledgementDelay = std::chrono::seconds(5);
 constexpr std::uint64_t kMaxUnacknowledgedBytes = std::uint64_t{1} << 20U;
 /// Past kMaxUnacknowledgedBytes. Long enough for a replica to confirm its write, which carries the acknowledgement.
 constexpr Duration kBulkAcknowledgementDelay = std::chrono::milliseconds(200);

@@ -11,6 +11,9 @@
 
 namespace nudge {
 
+/// Longer than a typical step, in which the peer sends something anyway.
+inline constexpr Duration kMaxAcknowledgementDelay = std::chrono::seconds(5);
+
 /// Precedes every payload. Each lane is numbered on its own.
 struct StreamHeader {
   std::uint64_t lane_index = 0;

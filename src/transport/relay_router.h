@@ -11,6 +11,9 @@
 
 namespace nudge {
 
+/// A hop drops another node's message while this much is queued for the next hop. The origin sends it again.
+inline constexpr std::uint64_t kMaxRelayQueueBytes = std::uint64_t{128} << 20U;
+
 struct RelayHeader {
   NodeId destination;
   std::vector<NodeId> path;  ///< The nodes that have sent it, from its origin on.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "transport/link_limits.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -13,6 +14,9 @@ constexpr MessageType kRelayType = MessageTraits{Protocol::kTransport, 1}.get_ty
 constexpr MessageType kAcknowledgementType = MessageTraits{Protocol::kTransport, 2}.get_type();
 constexpr MessageType kPathProbeType = MessageTraits{Protocol::kTransport, 3}.get_type();
 constexpr MessageType kPathReplyType = MessageTraits{Protocol::kTransport, 4}.get_type();
+constexpr MessageType kPathRefusalType = MessageTraits{Protocol::kTransport, 5}.get_type();
+constexpr MessageType kLinkProbeType = MessageTraits{Protocol::kTransport, 6}.get_type();
+constexpr MessageType kLinkReplyType = MessageTraits{Protocol::kTransport, 7}.get_type();
 
 /// A link that is still connecting at two checks in a row is relayed.
 constexpr Duration kPeerCheckInterval = 100ms;
@@ -28,10 +32,17 @@ constexpr std::size_t kMaxProbesPerCheck = 4;
 constexpr double kMinRelayBytesPerSecond = 10e6;
 /// A message's timeout doubles with each relayed copy, or the copies would congest a path that is slower than that.
 constexpr unsigned kMaxRelayBackoffCount = 10;
-/// A second reset within this time, as of a refused reconnect, is reported.
+/// After a second reset within this time, as of a refused reconnect, only another path can hide the failure.
 constexpr Duration kResetMemory = 2s;
 /// A link's timeout is reported if no other path has answered for this long.
 constexpr Duration kMaxHiddenSilence = 3s;
+/// These count checks, so that a pause of this process does not count against a link. A link is probed once an
+/// acknowledgement is overdue. Without a reply its control lane is relayed, and later the link is replaced.
+constexpr unsigned kOverdueAcknowledgementCheckCount = kMaxAcknowledgementDelay / kPeerCheckInterval + 5;
+constexpr unsigned kOverdueLinkReplyCheckCount = 5;
+constexpr unsigned kLinkProbeTimeoutCheckCount = LinkLimits{}.silence_timeout / kPeerCheckInterval;
+/// That timeout doubles with each replacement, so that a very slow link completes its transfers.
+constexpr unsigned kMaxLinkProbeBackoffCount = 4;
 /// For the stream of a node that is no longer a member, or not yet.
 constexpr Duration kStreamLifetime = 60s;
 
@@ -65,7 +76,7 @@ void ReroutingNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
   Peer& peer = get_peer(destination);
   ++sent_message_count_;
   PeerStream::RetainedMessage& retained = peer.stream.add_message(lane, {type, std::move(payload)});
-  if (!peer.relay_state) return send_directly(destination, peer, retained);
+  if (!peer.is_relayed(lane)) return send_directly(destination, peer, retained);
   if (peer.relay_state->has_path) relay_message(destination, peer, retained);
 }
 
@@ -81,6 +92,14 @@ void ReroutingNetwork::disconnect(NodeId peer) {
 void ReroutingNetwork::set_persistent_peers(const std::vector<NodeId>& peers) {
   for (const NodeId id : peers) get_peer(id);  // Their links can relay.
   links_.set_persistent_peers(peers);
+}
+
+void ReroutingNetwork::probe_link(NodeId id) {
+  if (!is_member(id) || !is_connected(id)) return;
+  Peer& peer = get_peer(id);
+  if (peer.link_probe_check_count) return;
+  peer.link_probe_check_count = 0;
+  send_signal(id, peer, kLinkProbeType, false);
 }
 
 bool ReroutingNetwork::is_connected(NodeId peer) const {
@@ -146,21 +165,77 @@ void ReroutingNetwork::use_relay_path(NodeId id, Peer& peer) {
   if (!peer.relay_state) return;
   *peer.relay_state = {.has_path = true, .probe_time = clock_.get_time(), .check_count = peer.relay_state->check_count};
   for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
-    if (retained.loss_time <= clock_.get_time()) relay_message(id, peer, retained);
+    if (peer.is_relayed(retained.lane) && retained.loss_time <= clock_.get_time()) relay_message(id, peer, retained);
   }
 }
 
 void ReroutingNetwork::drop_messages(Peer& peer) {
   peer.stream.drop_retained_messages();
   peer.relay_state.reset();
-  peer.is_connect_pending = false;
+  peer.forget_link();
 }
 
-bool ReroutingNetwork::record_reset(Peer& peer, TimePoint now) {
-  bool is_repeated = now - std::exchange(peer.reset_time, now).value_or(now - kResetMemory) < kResetMemory;
+void ReroutingNetwork::report_failure(NodeId id, const Address& address, LinkFailure failure,
+                                      const std::string& detail) {
+  if (const auto entry = peers_.find(id); entry != peers_.end()) drop_messages(entry->second);
+  handler_->on_link_failure(id, address, failure, detail);
+}
+
+bool ReroutingNetwork::has_recent_reset(const Peer& peer) const {
+  return peer.reset_time && clock_.get_time() - *peer.reset_time < kResetMemory;
+}
+
+bool ReroutingNetwork::hide_reset(NodeId id, Peer& peer, const Address& address, const std::string& detail) {
+  const TimePoint now = clock_.get_time();
+  const bool is_repeated = has_recent_reset(peer);
+  peer.reset_time = now;
+  bool has_interrupted_twice = false;
   for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
-    is_repeated |= std::exchange(retained.has_outlasted_reset, true);
-  return is_repeated;
+    has_interrupted_twice |= std::exchange(retained.has_outlasted_reset, true);
+  if (!is_repeated) {
+    if (has_interrupted_twice) return false;
+    send_signal(id, peer, kAcknowledgementType, false);
+    if (!peer.relay_state) use_direct_link(id, peer);
+    return true;
+  }
+  // Either the process is gone or a firewall rejects this link. Only the other members can tell which.
+  if (get_neighbors().empty()) return false;
+  if (!peer.relay_state) peer.relay_state = RelayState{};
+  if (peer.relay_state->has_path) return true;
+  std::optional<Refusal>& refusal = peer.relay_state->refusal;
+  const bool is_retry = refusal.has_value();
+  if (!is_retry) refusal = {now, address, detail};
+  if (now - refusal->time >= kMaxHiddenSilence) return false;
+  send_signal(id, peer, kPathProbeType, true, is_retry);
+  return true;
+}
+
+void ReroutingNetwork::send_refusal_if_reset(const RelayHeader& header) {
+  const auto entry = peers_.find(header.destination);
+  if (entry == peers_.end() || !has_recent_reset(entry->second) || links_.is_connected(header.destination) ||
+      (entry->second.relay_state && entry->second.relay_state->has_path)) {
+    return;
+  }
+  const NodeId origin = header.path.front();
+  BufferChain payload = prepend_header({}, encode(header.destination));
+  if (is_connected(origin)) {
+    links_.send(origin, Lane::kControl, kPathRefusalType, std::move(payload));
+  } else {
+    router_.forward_message({.destination = origin, .type = kPathRefusalType}, payload);
+  }
+}
+
+void ReroutingNetwork::receive_path_refusal(NodeId source, const BufferChain& payload) {
+  NodeId id;
+  try {
+    id = decode<NodeId>(payload);
+  } catch (const Error& error) {
+    return log_malformed_message(source, kPathRefusalType, error);
+  }
+  const auto entry = peers_.find(id);
+  if (entry == peers_.end() || !entry->second.relay_state) return;
+  if (const std::optional<Refusal> refusal = entry->second.relay_state->refusal)
+    report_failure(id, refusal->address, LinkFailure::kReset, refusal->detail);
 }
 
 void ReroutingNetwork::on_message(NodeId source, MessageType type, BufferChain payload) {
@@ -179,8 +254,10 @@ void ReroutingNetwork::receive_relayed_message(NodeId source, BufferChain payloa
     return log_malformed_message(source, kRelayType, error);
   }
   get_peer(source);  // It is a neighbor now, for the reply.
-  if (header.destination != process_.get_node_id()) return router_.forward_message(std::move(header), payload);
-  receive_message(header.path.front(), header.type, std::move(payload), true);
+  if (header.destination == process_.get_node_id())
+    return receive_message(header.path.front(), header.type, std::move(payload), true);
+  if (header.type == kPathProbeType) send_refusal_if_reset(header);
+  router_.forward_message(std::move(header), payload);
 }
 
 void ReroutingNetwork::receive_message(NodeId source, MessageType type, BufferChain payload, bool is_relayed) {
@@ -190,7 +267,9 @@ void ReroutingNetwork::receive_message(NodeId source, MessageType type, BufferCh
   } catch (const Error& error) {
     return log_malformed_message(source, type, error);
   }
-  const bool is_signal = type == kAcknowledgementType || type == kPathProbeType || type == kPathReplyType;
+  if (type == kPathRefusalType) return receive_path_refusal(source, payload);
+  const bool is_signal = type == kAcknowledgementType || type == kPathProbeType || type == kPathReplyType ||
+                         type == kLinkProbeType || type == kLinkReplyType;
   if (header.sequence == 0 && !is_signal) return handler_->on_message(source, type, std::move(payload));
 
   Peer& peer = get_peer(source);
@@ -198,7 +277,16 @@ void ReroutingNetwork::receive_message(NodeId source, MessageType type, BufferCh
   if (is_relayed && !peer.relay_state && !links_.is_connected(source) && is_member(source))
     peer.relay_state = {.has_path = true};
   if (is_relayed && (has_progress || type == kPathReplyType)) use_relay_path(source, peer);
-  if (type == kPathProbeType) send_signal(source, peer, kPathReplyType, true);
+  if (has_progress) peer.unacknowledged_check_count = 0;
+  if (type == kPathProbeType) {
+    send_signal(source, peer, kPathReplyType, true);
+    probe_link(source);
+  }
+  if (type == kLinkProbeType) send_signal(source, peer, kLinkReplyType, false);
+  if (type == kLinkReplyType) {
+    peer.link_probe_check_count.reset();
+    peer.unacknowledged_check_count = peer.link_probe_timeout_count = 0;
+  }
   if (is_signal) return;
   if (auto message = peer.stream.receive_message(header, {type, std::move(payload)}, clock_.get_time()))
     handler_->on_message(source, message->type, std::move(message->payload));
@@ -216,20 +304,17 @@ void ReroutingNetwork::on_link_failure(NodeId id, const Address& address, LinkFa
   if (id != NodeId{} && is_member(id) && failure != LinkFailure::kRefused) {
     Peer& peer = get_peer(id);
     const TimePoint now = clock_.get_time();
-    peer.is_connect_pending = false;
+    peer.forget_link();
     for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
       retained.is_on_direct_link = false;
     if (failure == LinkFailure::kTimeout) {
       if (!peer.relay_state) peer.relay_state = RelayState{};
       if (now - peer.relay_state->silence_start_time.value_or(now) < kMaxHiddenSilence) return;
-    } else if (!record_reset(peer, now)) {
-      send_signal(id, peer, kAcknowledgementType, false);
-      if (!peer.relay_state) use_direct_link(id, peer);
+    } else if (hide_reset(id, peer, address, detail)) {
       return;
     }
   }
-  if (const auto entry = peers_.find(id); entry != peers_.end()) drop_messages(entry->second);
-  handler_->on_link_failure(id, address, failure, detail);
+  report_failure(id, address, failure, detail);
 }
 
 void ReroutingNetwork::check_peers() {
@@ -240,6 +325,7 @@ void ReroutingNetwork::check_peers() {
   }
   for (auto& [id, peer] : peers_) {
     if (std::exchange(peer.is_used, false)) peer.use_time = now;
+    check_link_progress(id, peer);
     choose_path(id, peer, std::ranges::count(stalled_ids, id) > 0);
     if (peer.stream.is_acknowledgement_due(now))
       send_signal(id, peer, kAcknowledgementType, peer.relay_state.has_value());
@@ -252,11 +338,28 @@ void ReroutingNetwork::check_peers() {
   if (!peers_.empty()) check_timer_.start_unless_pending(kPeerCheckInterval);
 }
 
+/// The kernel sees no stall behind a proxy. A probe overtakes all transfers, so a link that is only slow answers it.
+void ReroutingNetwork::check_link_progress(NodeId id, Peer& peer) {
+  if (peer.stream.get_retained_messages().empty()) peer.unacknowledged_check_count = 0;
+  if (++peer.unacknowledged_check_count > kOverdueAcknowledgementCheckCount) probe_link(id);
+  if (!peer.link_probe_check_count || ++*peer.link_probe_check_count <= kLinkProbeTimeoutCheckCount
+                                                                            << peer.link_probe_timeout_count) {
+    return;
+  }
+  if (peer.link_probe_timeout_count < kMaxLinkProbeBackoffCount) ++peer.link_probe_timeout_count;
+  links_.disconnect(id);
+  on_link_failure(id, find_address(id).value_or(Address{}), LinkFailure::kTimeout, "no reply to a link probe");
+}
+
 void ReroutingNetwork::choose_path(NodeId id, Peer& peer, bool is_stalled) {
-  const bool is_needed = !peer.stream.get_retained_messages().empty();
+  const bool is_needed =
+      !peer.stream.get_retained_messages().empty() || (peer.relay_state && peer.relay_state->refusal);
   const bool is_connecting = (is_needed || peer.relay_state || peer.is_connect_pending) && !links_.is_connected(id);
   peer.is_connect_pending &= is_connecting;
   const bool was_connecting = std::exchange(peer.was_connecting, is_connecting);
+  peer.is_link_reply_overdue =
+      !is_stalled && !is_connecting && peer.link_probe_check_count > kOverdueLinkReplyCheckCount;
+  is_stalled |= peer.is_link_reply_overdue;
   if (!is_stalled && !is_connecting) {
     if (peer.relay_state) use_direct_link(id, peer);
     return;
@@ -276,7 +379,7 @@ void ReroutingNetwork::send_probes() {
   std::vector<std::pair<TimePoint, NodeId>> due_probes;
   for (auto& [id, peer] : peers_) {
     if (!peer.relay_state) continue;
-    if (peer.stream.get_retained_messages().empty()) {
+    if (peer.stream.get_retained_messages().empty() && !peer.is_link_reply_overdue) {
       peer.relay_state->silence_start_time.reset();
       continue;
     }

@@ -22,8 +22,10 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
+  void probe_link(NodeId id) override;
 
   [[nodiscard]] bool is_connected(NodeId peer) const override;
+  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override { return links_.get_queued_bytes(peer); }
   [[nodiscard]] std::size_t get_peer_count() const override { return links_.get_peer_count(); }
   [[nodiscard]] TimePoint get_receive_time(const Address& address) const override {
     return links_.get_receive_time(address);
@@ -32,6 +34,12 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   [[nodiscard]] LinkHealth check_link_health() override;
 
  private:
+  /// A repeated reset, which is reported unless another path answers.
+  struct Refusal {
+    TimePoint time;
+    Address address;
+    std::string detail;
+  };
   /// Exists while a peer's messages do not take the direct link.
   struct RelayState {
     bool has_path = false;  ///< False until a probe is answered, and while an answer is overdue.
@@ -39,6 +47,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
     unsigned unanswered_probe_count = 0;
     std::optional<TimePoint> silence_start_time;
     unsigned check_count = 0;
+    std::optional<Refusal> refusal;
   };
   struct Peer {
     PeerStream stream;
@@ -48,6 +57,20 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
     bool is_connect_pending = false;  ///< From a direct send until the link is seen open or fails.
     bool was_connecting = false;      ///< At the last check.
     std::optional<TimePoint> reset_time;
+    unsigned unacknowledged_check_count = 0;         ///< Since the last acknowledgement or link reply.
+    std::optional<unsigned> link_probe_check_count;  ///< Since the unanswered link probe.
+    unsigned link_probe_timeout_count = 0;
+    /// And nothing else is wrong. The link may only be slow, so copies of large messages must not add to its load.
+    bool is_link_reply_overdue = false;
+
+    [[nodiscard]] bool is_relayed(Lane lane) const {
+      return relay_state && (lane == Lane::kControl || !is_link_reply_overdue);
+    }
+    void forget_link() {
+      is_connect_pending = is_link_reply_overdue = false;
+      unacknowledged_check_count = 0;
+      link_probe_check_count.reset();
+    }
   };
 
   void on_message(NodeId source, MessageType type, BufferChain payload) override;
@@ -63,14 +86,20 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void use_direct_link(NodeId id, Peer& peer);
   void use_relay_path(NodeId id, Peer& peer);
   static void drop_messages(Peer& peer);
-  /// Returns true if the previous reset was recent, or preceded by a message that is still unacknowledged.
-  static bool record_reset(Peer& peer, TimePoint now);
+  void report_failure(NodeId id, const Address& address, LinkFailure failure, const std::string& detail);
+  [[nodiscard]] bool has_recent_reset(const Peer& peer) const;
+  /// Reconnects, or searches for another path. Returns false if the reset must be reported now.
+  [[nodiscard]] bool hide_reset(NodeId id, Peer& peer, const Address& address, const std::string& detail);
+  /// Tells the origin of a path probe that the destination has reset this node's link too.
+  void send_refusal_if_reset(const RelayHeader& header);
+  void receive_path_refusal(NodeId source, const BufferChain& payload);
 
   void receive_relayed_message(NodeId source, BufferChain payload);
   void receive_message(NodeId source, MessageType type, BufferChain payload, bool is_relayed);
   void log_malformed_message(NodeId source, MessageType type, const Error& error);
 
   void check_peers();
+  void check_link_progress(NodeId id, Peer& peer);
   void choose_path(NodeId id, Peer& peer, bool is_stalled);
   void send_probes();
 

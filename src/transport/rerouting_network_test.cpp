@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/testing/mutation.h"
+#include "simulator/simulated_network.h"
 #include "simulator/simulator.h"
 #include "transport/link_limits.h"
 #include "transport/messenger.h"
@@ -13,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+constexpr MessageType kTestRelayType = MessageTraits{Protocol::kTransport, 1}.get_type();
 
 struct NumberedMessage {
   static constexpr MessageTraits kTraits{Protocol::kRouting, 1};
@@ -71,6 +74,9 @@ class ReroutingTest : public testing::Test {
     simulator.run_for(1s);
   }
   CountingMember& get_member(std::size_t index) { return *machines[index]->get_program<CountingMember>(); }
+  SimulatedNetwork& get_links(std::size_t index) {
+    return *simulator.get_fabric().get_port(machines[index]->get_index()).network;
+  }
   void block_link(std::size_t first_index, std::size_t second_index) {
     simulator.get_fabric().block_direction(machines[first_index]->get_index(), machines[second_index]->get_index());
   }
@@ -143,6 +149,57 @@ TEST_F(ReroutingTest, ResendsAfterOneResetAndReportsAKilledMember) {
   EXPECT_THAT(get_member(0).failures, ElementsAre(LinkFailure::kReset));
 }
 
+TEST_F(ReroutingTest, HidesALinkThatAFirewallRejects) {
+  simulator.get_fabric().reject_link(machines[0]->get_index(), machines[1]->get_index());
+  for (int round = 0; round < 40; ++round) {
+    get_member(0).send_message(get_member(1), Lane::kBulk, 1 << 16);
+    get_member(1).send_message(get_member(0));
+    simulator.run_for(round % 10 == 0 ? 8s : 300ms);
+    ASSERT_TRUE(has_delivered(0, 1) && has_delivered(1, 0)) << round;
+  }
+  expect_no_failure();
+}
+
+TEST_F(ReroutingTest, ReplacesALinkThatStallsBehindAProxy) {
+  // The first link stalls in one direction, and the second in both.
+  const std::vector<std::pair<std::size_t, std::size_t>> directions{{0, 1}, {8, 9}, {9, 8}, {1, 0}};
+  for (const auto& [source, destination] : std::span(directions).first(3))
+    get_links(destination).stall_links(machines[source]->get_index());
+  const auto is_delivered = [&](const auto& direction) { return has_delivered(direction.first, direction.second); };
+  for (const Duration timeout : {Duration(15s), Duration(50ms)}) {
+    for (const auto& [source, destination] : directions)
+      get_member(source).send_message(get_member(destination), Lane::kHalo, 1 << 16);
+    EXPECT_TRUE(simulator.run_until([&] { return std::ranges::all_of(directions, is_delivered); }, timeout));
+    simulator.run_for(10s);
+  }
+  expect_no_failure();
+}
+
+TEST_F(ReroutingTest, ReleasesTheMessagesForAFrozenMember) {
+  machines[1]->pause();
+  const Buffer padding = Buffer::copy_from(std::vector<std::byte>(16 << 20));
+  get_member(0).messenger.send(get_member(1).get_id(), NumberedMessage{.padding = padding});
+  simulator.run_for(15s);
+  EXPECT_THAT(get_member(0).failures, ElementsAre(LinkFailure::kTimeout));
+  EXPECT_FALSE(padding.is_shared());
+}
+
+TEST_F(ReroutingTest, RelayDropsMessagesAtItsQueueLimit) {
+  machines[2]->pause();
+  SimulatedNetwork& origin = get_links(0);
+  const SimulatedNetwork& relay = get_links(1);
+  const NodeId destination = get_member(2).get_id();
+  const Buffer payload = Buffer::copy_from(std::vector<std::byte>(kMaxRelayQueueBytes / 8));
+  for (int index = 0; index < 24; ++index) {
+    BufferChain chain = encode(RelayHeader{destination, {get_member(0).get_id()}, 3, 9});
+    chain.push_back(payload);
+    origin.send(get_member(1).get_id(), Lane::kBulk, kTestRelayType, std::move(chain));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return origin.get_queued_bytes(get_member(1).get_id()) == 0; }, 60s));
+  EXPECT_GE(relay.get_queued_bytes(destination), kMaxRelayQueueBytes);
+  EXPECT_LE(relay.get_queued_bytes(destination), kMaxRelayQueueBytes + payload.size());
+}
+
 TEST_F(ReroutingTest, ReportsAMemberThatNoPathReaches) {
   simulator.get_fabric().partition({machines[1]->get_index()});
   get_member(0).send_message(get_member(1));
@@ -197,6 +254,12 @@ TEST_F(SlowReroutingTest, ResentCopiesDoNotCongestASlowPath) {
   expect_no_failure();
 }
 
+TEST_F(SlowReroutingTest, TransferThatOutlastsTheLinkProbeTimeoutIsNotInterrupted) {
+  get_member(0).send_message(get_member(1), Lane::kBulk, 80'000'000);
+  EXPECT_TRUE(simulator.run_until([&] { return has_delivered(0, 1); }, 42s));
+  expect_no_failure();
+}
+
 TEST_F(SlowReroutingTest, ReportsALinkWhoseResetsInterruptEveryTransfer) {
   get_member(0).send_message(get_member(1), Lane::kBulk, 10'000'000);
   simulator.run_for(1s);
@@ -233,18 +296,17 @@ TEST_F(ReroutingTest, SurvivesMalformedHeaders) {
   ScriptedLinks links;
   ReroutingNetwork network(platform.clock, platform.process, links);
   network.set_handler(links);
-  constexpr MessageType kRelayType = MessageTraits{Protocol::kTransport, 1}.get_type();
   BufferChain chain = encode(RelayHeader{platform.process.get_node_id(), {NodeId{5}, NodeId{6}}, 0, 9});
   chain.push_back(prepend_header({.sequence = 1, .first_retained_sequence = 1}, {}).front());
   const Buffer relayed = flatten_chain(chain);
   for (std::size_t size_bytes = 0; size_bytes < relayed.size(); ++size_bytes)
-    links.handler->on_message(NodeId{6}, kRelayType, {relayed.slice(0, size_bytes)});
+    links.handler->on_message(NodeId{6}, kTestRelayType, {relayed.slice(0, size_bytes)});
   EXPECT_EQ(links.delivered_count, 0U);
-  links.handler->on_message(NodeId{6}, kRelayType, {relayed});
+  links.handler->on_message(NodeId{6}, kTestRelayType, {relayed});
   EXPECT_EQ(links.delivered_count, 1U);
   std::mt19937_64 random(1);
   for (int round = 0; round < 5000; ++round)
-    links.handler->on_message(NodeId{6}, kRelayType, {mutate_bytes(relayed, random)});
+    links.handler->on_message(NodeId{6}, kTestRelayType, {mutate_bytes(relayed, random)});
 }
 
 }  // namespace

@@ -137,6 +137,8 @@ void TcpConnection::send_hello() {
   is_private_ = is_private_socket(socket_);
   is_private_ ? configure_unix_socket(socket_.native_handle()) : configure_tcp_socket(socket_.native_handle());
   own_hello_ = create_hello(context_.self);
+  own_hello_.is_by_address = is_connector_ && expected_peer_ == NodeId{} ? 1 : 0;
+  own_hello_.refuses_shared_memory = context_.refuses_shared_memory ? 1 : 0;
   asio::async_write(socket_, asio::buffer(&own_hello_, sizeof(Hello)), continue_with(&TcpConnection::receive_hello));
 }
 
@@ -202,6 +204,7 @@ void TcpConnection::receive_frames() {
   try {
     if (!read_socket()) return;
   } catch (const Error& error) {
+    context_.refuses_shared_memory |= is_private_;
     return fail_link(LinkFailure::kReset, fmt::format("invalid input: {}", error.what()));
   } catch (const std::bad_alloc&) {
     return fail_link(LinkFailure::kReset, "not enough memory for an incoming message");
@@ -279,7 +282,8 @@ void TcpConnection::write_socket() {
   std::size_t shared_bytes = 0;
   if (get_unsent_bytes() == 0) {
     if (!writer_.has_messages()) ++sent_close_frame_count_;
-    const std::size_t data_bytes = writer_.build_frame(*write_authenticator_, is_private_ ? &arena_ : nullptr);
+    const bool uses_arena = is_private_ && peer_hello_.refuses_shared_memory == 0;
+    const std::size_t data_bytes = writer_.build_frame(*write_authenticator_, uses_arena ? &arena_ : nullptr);
     framed_bytes_.store(get_framed_bytes() + data_bytes, std::memory_order_relaxed);
     shared_bytes = data_bytes - std::min(data_bytes, get_unsent_bytes());
   }

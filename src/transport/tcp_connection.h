@@ -27,6 +27,7 @@ struct ConnectionContext {
   LinkLimits limits;
   bool uses_unix_sockets = false;
   LinkEstimator estimator;
+  bool refuses_shared_memory = false;  ///< After a failure to read a local link, as when its arena can't be mapped.
   std::vector<std::byte> read_buffer = std::vector<std::byte>(std::size_t{64} << 10U);
   HostResolver resolver{io_context};
 };
@@ -58,6 +59,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
 
   [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
   [[nodiscard]] bool is_private() const { return is_private_; }
+  /// See Hello::is_by_address. Valid once the connection has opened.
+  [[nodiscard]] bool is_by_address() const { return (is_connector_ ? own_hello_ : peer_hello_).is_by_address != 0; }
   [[nodiscard]] bool is_closing() const { return state_ == State::kClosing; }
   [[nodiscard]] bool has_output() const { return writer_.has_messages() || get_unsent_bytes() > 0; }
   [[nodiscard]] bool has_urgent_messages() const { return writer_.has_urgent_messages(); }

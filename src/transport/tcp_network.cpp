@@ -14,6 +14,9 @@
 namespace nudge {
 namespace {
 
+/// A node has few addresses. But a forwarder can keep each connection open that it has ever passed on.
+constexpr std::ptrdiff_t kMaxSpareLinksPerPeer = 8;
+
 class LinkTable;
 
 /// Strangers must not take the file descriptors that the disk and the members' links need.
@@ -56,7 +59,8 @@ class Link final : public TcpConnection {
 using LinkPointer = std::shared_ptr<Link>;
 
 /// A peer has several links after simultaneous connects. Messages use the oldest until it has closed, which confirms
-/// their delivery, so they never overtake each other.
+/// their delivery, so they never overtake each other. A link that was opened by address may pass through a stranger, so
+/// it never replaces another link, and between members it carries only the messages for that address.
 class LinkTable final : public TcpNetwork {
  public:
   LinkTable(EventLoop& loop, const TcpNetworkOptions& options)
@@ -114,6 +118,7 @@ class LinkTable final : public TcpNetwork {
     LinkHealth health;
     const TimePoint now = loop_.get_time();
     for (const LinkPointer& link : links_) {
+      if (link->peer != NodeId{} && !is_front_link(*link)) continue;
       const Duration duration = link->measure_stall(now);
       if (duration > Duration::zero()) health.stalls.push_back({link->peer, duration});
     }
@@ -145,7 +150,9 @@ class LinkTable final : public TcpNetwork {
     if (link.address.empty()) remove_unauthenticated_link(link);
     if (link.is_removed || link.peer == peer) return;
     link.peer = peer;
-    if (peer != context_.self) links_by_peer_[peer].push_back(&link);
+    if (peer == context_.self) return;
+    if (!link.is_by_address() || !handler_->is_member(peer)) links_by_peer_[peer].push_back(&link);
+    if (link.is_by_address()) limit_spare_links(peer);
   }
 
   void handle_messages(Link& link, std::vector<WireMessage>& messages) {
@@ -174,9 +181,14 @@ class LinkTable final : public TcpNetwork {
   void handle_failure(Link& link, LinkFailure failure, const std::string& detail) {
     const std::lock_guard guard(loop_.get_lock());
     if (link.is_removed) return;
+    const bool is_spare = is_spare_link(link);
     remove_link(link);
     if (link.peer == NodeId{} && link.address.empty()) return remove_unauthenticated_link(link);
     if (loop_.is_stopped()) return;
+    if (is_spare) {
+      if (!link.address.empty()) handler_->on_link_failure({}, link.address, failure, detail);
+      return;
+    }
     Address address = link.address;
     if (const auto siblings = links_by_peer_.find(link.peer); siblings != links_by_peer_.end()) {
       for (const Link* sibling : siblings->second) address = address.empty() ? sibling->address : address;
@@ -210,6 +222,24 @@ class LinkTable final : public TcpNetwork {
     link.peer = peer;
     links_by_peer_[peer].push_back(&link);
     return &link;
+  }
+
+  [[nodiscard]] bool is_front_link(const Link& link) const {
+    const auto links = links_by_peer_.find(link.peer);
+    return links != links_by_peer_.end() && links->second.front() == &link;
+  }
+
+  /// A spare link was opened by address, and this node sends no message for its peer's id on it.
+  [[nodiscard]] bool is_spare_link(const Link& link) const {
+    return link.has_opened && link.is_by_address() && !is_front_link(link);
+  }
+
+  void limit_spare_links(NodeId peer) {
+    const auto is_accepted_spare = [&](const LinkPointer& link) {
+      return link->peer == peer && link->address.empty() && is_spare_link(*link);
+    };
+    if (std::ranges::count_if(links_, is_accepted_spare) > kMaxSpareLinksPerPeer)
+      remove_link(**std::ranges::find_if(links_, is_accepted_spare));
   }
 
   void open_link(NodeId peer) {
@@ -253,8 +283,7 @@ class LinkTable final : public TcpNetwork {
 
   /// A link on one host uses TCP if it was opened while the peer was starting, or to another of its names.
   [[nodiscard]] bool can_become_local(Link& link) const {
-    if (!context_.uses_unix_sockets || link.is_private() || link.has_tried_unix_socket || link.peer == context_.self ||
-        links_by_peer_.at(link.peer).front() != &link) {
+    if (!context_.uses_unix_sockets || link.is_private() || link.has_tried_unix_socket || !is_front_link(link)) {
       return false;
     }
     const std::optional<Address> address = handler_->find_address(link.peer);
@@ -266,11 +295,15 @@ class LinkTable final : public TcpNetwork {
   [[nodiscard]] bool should_close(Link& link, TimePoint now) const {
     if (listeners_.empty() || link.address.empty() || !link.is_open() || link.has_output()) return false;
     if (can_become_local(link)) return true;
-    if (now - link.get_activity_time() >= context_.limits.idle_timeout && !is_persistent(link.peer)) return true;
+    const bool is_idle = now - link.get_activity_time() >= context_.limits.idle_timeout;
+    if (is_idle && (!is_persistent(link.peer) || is_spare_link(link))) return true;
+    const auto links = links_by_peer_.find(link.peer);
+    if (links == links_by_peer_.end() || std::ranges::count(links->second, &link) == 0) return false;
     // With one connection for both directions, TCP acknowledgements travel with the data.
-    return link.peer < context_.self && std::ranges::any_of(links_by_peer_.at(link.peer), [](const Link* other) {
-             return other->address.empty() && other->is_open();
-           });
+    return std::ranges::any_of(links->second, [&](const Link* other) {
+      return other->address.empty() && other->is_open() &&
+             (other->is_by_address() == link.is_by_address() ? link.peer < context_.self : link.is_by_address());
+    });
   }
 
   // These methods are called on the loop, without the node lock.

@@ -27,8 +27,6 @@ class TcpNetwork : public Network {
  public:
   /// With the port that was bound.
   [[nodiscard]] virtual const Address& get_listen_address() const = 0;
-  /// Payload bytes for `peer` that are not in a frame yet.
-  [[nodiscard]] virtual std::uint64_t get_queued_bytes(NodeId peer) const = 0;
   /// After the loop has stopped: sends what is queued and closes the links, for at most `timeout`.
   virtual void shut_down(Duration timeout) = 0;
 };

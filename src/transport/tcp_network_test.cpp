@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <list>
 #include <numeric>
 #include <random>
 
@@ -46,6 +47,10 @@ struct EndpointPair {
       : first(first_options), second(second_options) {
     first.add_peer(second);
     second.add_peer(first);
+  }
+  void add_members() {
+    first.run_locked([&] { first.member_ids = {second.id}; });
+    second.run_locked([&] { second.member_ids = {first.id}; });
   }
   void expect_no_failures() {
     for (TestEndpoint* endpoint : {&first, &second}) {
@@ -175,6 +180,122 @@ TEST(TcpNetwork, LinkToAnotherNameOfALocalPeerIsReplacedByAUnixLink) {
     std::ifstream maps("/proc/self/maps");
     return std::string(std::istreambuf_iterator<char>(maps), {}).find("memfd:nudge-link") != std::string::npos;
   }));
+}
+
+TEST(TcpNetwork, UnixLinkReconnectsWithoutSharedMemoryAfterAFailedMapping) {
+  std::array options{create_options(1), create_options(2)};
+  for (TcpNetworkOptions& entry : options) entry.uses_unix_sockets = true;
+  EndpointPair pair(options[0], options[1]);
+  const auto has_arena = [] {
+    std::ifstream maps("/proc/self/maps");
+    return std::string(std::istreambuf_iterator<char>(maps), {}).find("memfd:nudge-link") != std::string::npos;
+  };
+  const Buffer payload = create_payload(8192);
+  pair.first.send(pair.second.id, Lane::kControl, 0);
+  ASSERT_TRUE(pair.second.wait_for_messages(1));
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_AS, &original_limit), 0);
+  // The receiver's loop blocks until the sender has mapped its own end of the arena.
+  pair.second.run_locked([&] {
+    pair.second.loop.post([&] {
+      pair.first.send(pair.second.id, Lane::kHalo, 1, payload);
+      EXPECT_TRUE(pair.first.wait_until(has_arena));
+      rlim_t page_count = 0;
+      std::ifstream("/proc/self/statm") >> page_count;
+      const rlimit low_limit{page_count * getpagesize() + kArenaBytes / 2, original_limit.rlim_max};
+      EXPECT_EQ(setrlimit(RLIMIT_AS, &low_limit), 0);
+    });
+  });
+  const bool has_failed = pair.second.wait_for_failure();
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &original_limit), 0);
+  ASSERT_TRUE(has_failed && pair.first.wait_for_failure());
+  ASSERT_TRUE(pair.first.wait_until([&] { return !has_arena(); }));
+  pair.first.send(pair.second.id, Lane::kHalo, 2, payload);
+  ASSERT_TRUE(pair.second.wait_for_messages(2));
+  EXPECT_FALSE(has_arena());
+}
+
+/// Passes connections to a TestEndpoint unchanged, without the secret.
+class Forwarder {
+ public:
+  explicit Forwarder(const TestEndpoint& target)
+      : bound_(open_tcp_acceptor(io_context_, "127.0.0.1:0")), target_(target.network->get_listen_address()) {}
+  [[nodiscard]] const Address& get_address() const { return bound_.address; }
+  /// Forwards the next connection until the connector's first frame has passed, and then leaves it open.
+  void forward_connection() {
+    StreamSocket& incoming = incoming_sockets.emplace_back(io_context_);
+    bound_.acceptor.accept(incoming);
+    tcp::socket& outgoing = outgoing_sockets.emplace_back(io_context_);
+    const auto [host, port] = split_address(target_);
+    outgoing.connect(*tcp::resolver(io_context_).resolve(host, port).begin());
+    for (const std::size_t size_bytes : {sizeof(Hello), sizeof(SecretProof)}) {
+      copy_bytes(incoming, outgoing, size_bytes);
+      copy_bytes(outgoing, incoming, size_bytes);
+    }
+    copy_bytes(incoming, outgoing, 52);  // A frame with one empty message.
+  }
+
+ private:
+  static void copy_bytes(auto& source, auto& destination, std::size_t size_bytes) {
+    std::vector<char> bytes(size_bytes);
+    asio::read(source, asio::buffer(bytes));
+    asio::write(destination, asio::buffer(bytes));
+  }
+
+  asio::io_context io_context_;
+  BoundAcceptor bound_;
+  Address target_;
+
+ public:
+  std::list<StreamSocket> incoming_sockets;
+  std::list<tcp::socket> outgoing_sockets;
+};
+
+TEST(TcpNetwork, ForwarderOnAnotherAddressDoesNotAffectTheLinkToAPeer) {
+  for (const auto& [are_members, is_link_open] : {std::pair{false, true}, {true, true}, {true, false}}) {
+    SCOPED_TRACE(fmt::format("are_members {}, is_link_open {}", are_members, is_link_open));
+    EndpointPair pair({.check_interval = 1ms});
+    if (are_members) pair.add_members();
+    std::size_t message_count = 0;
+    const auto send_to_first = [&] {
+      pair.second.send(pair.first.id, Lane::kControl, 0);
+      return pair.first.wait_for_messages(++message_count);
+    };
+    ASSERT_TRUE(!is_link_open || send_to_first());
+    Forwarder forwarder(pair.second);
+    pair.first.send_to_address(forwarder.get_address(), 0);
+    forwarder.forward_connection();
+    ASSERT_TRUE(pair.second.wait_for_messages(1));
+    std::this_thread::sleep_for(50ms);  // For several checks, which merge duplicate links.
+    ASSERT_TRUE(send_to_first());
+    forwarder.outgoing_sockets.clear();
+    forwarder.incoming_sockets.clear();
+    ASSERT_TRUE(pair.first.wait_for_failure());
+    ASSERT_TRUE(send_to_first());
+    pair.first.stop_loop();
+    pair.second.stop_loop();
+    ASSERT_EQ(pair.first.failures.size(), 1U);
+    EXPECT_EQ(pair.first.failures[0].peer, NodeId{});
+    EXPECT_EQ(pair.first.failures[0].address, forwarder.get_address());
+    EXPECT_TRUE(pair.second.failures.empty());
+  }
+}
+
+TEST(TcpNetwork, ForwarderKeepsABoundedNumberOfLinksOpen) {
+  EndpointPair pair;
+  pair.add_members();
+  Forwarder forwarder(pair.second);
+  const std::ptrdiff_t initial_descriptor_count = count_descriptors();
+  constexpr std::size_t kConnectionCount = 20;
+  for (std::size_t index = 0; index < kConnectionCount; ++index) {
+    pair.first.send_to_address(forwarder.get_address(), 0);
+    forwarder.forward_connection();
+    ASSERT_TRUE(pair.second.wait_for_messages(index + 1));
+    forwarder.incoming_sockets.clear();
+    ASSERT_TRUE(pair.first.wait_until([&] { return pair.first.failures.size() > index; }));
+  }
+  EXPECT_TRUE(pair.second.wait_until(
+      [&] { return count_descriptors() <= initial_descriptor_count + std::ssize(forwarder.outgoing_sockets) + 8; }));
 }
 
 TEST(TcpNetwork, UnixLinkNeedsTheSecret) {

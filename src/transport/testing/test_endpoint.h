@@ -3,6 +3,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -47,6 +48,7 @@ class TestEndpoint final : private NetworkHandler {
   const std::unique_ptr<TcpNetwork> network;
   // Guarded by the node lock.
   std::map<NodeId, Address> addresses;
+  std::set<NodeId> member_ids;
   std::vector<Message> messages;
   std::vector<Failure> failures;
   std::function<void(const Message&)> message_hook;
@@ -56,6 +58,7 @@ class TestEndpoint final : private NetworkHandler {
   void on_message(NodeId source, MessageType type, BufferChain payload) override;
   void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) override;
   [[nodiscard]] std::optional<Address> find_address(NodeId peer) const override;
+  [[nodiscard]] bool is_member(NodeId peer) const override { return member_ids.contains(peer); }
 
   std::thread thread_;
 };
