@@ -96,6 +96,24 @@ def test_finished_run_fails_on_damaged_archived_step(step, damage, data_director
     assert f"no intact copy of the kept step {step}." in run_steps(data_directory, 10, *options, expected_code=1)
 
 
+def test_copy_finishes_with_its_own_archive(data_directory, archive, tmp_path):
+    run_steps(tmp_path / "original", 10, "--archive", tmp_path / "former", "--keep-every", 4, "--keep-last", 1)
+    shutil.copytree(tmp_path / "original", data_directory)
+    assert "lacks the kept steps 4, 8," in run_steps(data_directory, 14, "--archive", archive)
+    (archive / "unconfirmed.txt").unlink()
+    run_steps(data_directory, 18)
+    run_steps(tmp_path / "next-job", 22, "--archive", archive)
+    remove_steps(archive, 12)
+    assert "no intact copy of the kept step 12." in run_steps(tmp_path / "next-job", 22, expected_code=1)
+
+
+def test_moved_archive_must_have_its_earlier_steps(data_directory, archive, tmp_path):
+    run_steps(data_directory, 10, "--archive", tmp_path / "former", "--keep-every", 4, "--keep-last", 1)
+    (tmp_path / "former").rename(archive)
+    remove_steps(archive, 4)
+    assert "no intact copy of the kept step 4." in run_steps(data_directory, 14, "--archive", archive, expected_code=1)
+
+
 def test_status_names_truncated_part_of_released_step(start_cluster, data_directory, archive):
     run_steps(data_directory, 10, "--archive", archive, "--keep-every", 4, "--keep-last", 1)
     for path in archive.glob("step-0000000004/*.segment"):

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "storage/archive_state.h"
 #include "storage/prune_files.h"
 
 namespace nudge {
@@ -17,6 +18,9 @@ void resolve_invocation_settings(SettingsRequest request, Step default_final_ste
   const SettingMap values = request.merge_values();
   if (has_assumed_steps && get_setting(values, kStepsSetting).empty()) state.settings.final_step = default_final_step;
   state.settings = apply_settings(state.settings, values);
+  const Step released_step = parse_retention_state(state.variables).archived;
+  if (released_step != Step{} && get_setting(values, kArchiveSetting) != get_setting(stored, kArchiveSetting))
+    state.variables[kFormerArchiveStepVariable] = std::to_string(released_step.value);
   write_stored_settings(values, state.variables);
   const std::vector<std::string> consumers =
       absl::StrSplit(get_setting(values, kConsumerSetting), ',', absl::SkipEmpty());

@@ -14,9 +14,9 @@ namespace {
 
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
-constexpr std::array kArchivedVariablePrefixes{kSettingVariablePrefix,   kPruneVariablePrefix,
-                                               kRetentionVariable,       kOriginVariable,
-                                               kInputFileVariablePrefix, "storage/commit_intervals"};
+constexpr std::array kArchivedVariablePrefixes{
+    kSettingVariablePrefix,   kPruneVariablePrefix,       kRetentionVariable,        kOriginVariable,
+    kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 

@@ -6,6 +6,10 @@
 
 namespace nudge {
 
+/// In the identity file of a directory that was empty when the run already had an archive. Only an operator confirms
+/// it.
+inline constexpr const char* kReplacementVariable = "is_replacement";
+
 /// The content of kArchiveIdentityName for the run with `identity` and the control variables `variables`.
 [[nodiscard]] ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables);
 /// Of a step's manifest or of the identity file. Nothing for an identity file of an earlier version, without the

@@ -7,6 +7,8 @@
 namespace nudge {
 
 inline constexpr const char* kArchiveVariable = "storage/archive";
+/// The last step that had been released when --archive last changed, in decimal.
+inline constexpr const char* kFormerArchiveStepVariable = "storage/former_archive_step";
 
 struct ArchiveState {
   /// The steps that the archive must hold: those that --keep-every selected, and those at which an invocation ended.

@@ -3,13 +3,6 @@
 #include "storage/archive_owner.h"
 
 namespace nudge {
-namespace {
-
-/// In the identity file of a directory that was empty when the run already had an archive. Only an operator confirms
-/// it.
-constexpr const char* kReplacementVariable = "is_replacement";
-
-}  // namespace
 
 std::string describe_unconfirmed_archive() {
   return fmt::format(
