@@ -80,13 +80,15 @@ def restore_backup(backup: Path, directory: Path, method: str) -> None:
     for path in backup.iterdir():
         target = directory / path.name
         is_unchanged = target.exists() and target.read_bytes() == path.read_bytes()
-        is_selected = {"all_files": True, "changed_files": not is_unchanged,
+        is_selected = {"all_files": True, "with_times": True, "changed_files": not is_unchanged,
                        "log_files": path.name == "control.log" or path.name.startswith("commits-")}[method]
         if is_selected:
             shutil.copyfile(path, target)
+        if method == "with_times":
+            os.utime(target, ns=(path.stat().st_atime_ns, path.stat().st_mtime_ns))
 
 
-RESTORE_METHODS = ["new_directory", "all_files", "changed_files", "log_files"]
+RESTORE_METHODS = ["new_directory", "all_files", "with_times", "changed_files", "log_files"]
 
 
 @pytest.mark.parametrize("method", RESTORE_METHODS)
@@ -101,7 +103,7 @@ def test_run_does_not_recover_from_a_backup(start_cluster: Callable[..., LocalCl
     expect_lost_quorum(start_cluster(3))
 
 
-@pytest.mark.parametrize("method", RESTORE_METHODS[:3])
+@pytest.mark.parametrize("method", RESTORE_METHODS[:-1])
 def test_recovery_mark_in_a_backup_is_ignored(start_cluster: Callable[..., LocalCluster], data_directory: Path,
                                               tmp_path: Path, method: str) -> None:
     run_to_step(data_directory, 5)
@@ -127,6 +129,15 @@ def test_run_recovers_from_two_lost_directories(data_directory: Path, tmp_path: 
     for name in "n01", "n02":
         shutil.rmtree(directory / name)
     run_to_step(directory, 10)
+
+
+def test_hard_linked_snapshot_leaves_the_log_an_original(data_directory: Path, tmp_path: Path) -> None:
+    run_to_step(data_directory, 5)
+    assert (data_directory / "n00" / "control.stamp").exists()
+    shutil.copytree(data_directory, tmp_path / "snapshot", copy_function=os.link)
+    for name in "n01", "n02":
+        shutil.rmtree(data_directory / name)
+    run_to_step(data_directory, 10)
 
 
 @pytest.mark.parametrize("prefix", ["added", "n0"])

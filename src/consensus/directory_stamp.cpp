@@ -14,7 +14,7 @@ DirectoryStamp::DirectoryStamp(Disk& disk, std::string name) : disk_(disk), name
   const std::optional<Contents> current = read_current_contents(stored.anchor_index, {});
   if (directory->inode != stored.directory_inode) {
     provenance_ = Provenance::kCopied;
-  } else if (!current || current->anchor_change_time_ns != stored.anchor_change_time_ns) {
+  } else if (!current || current->anchor_version != stored.anchor_version) {
     provenance_ = Provenance::kOverwritten;
   }
   contents_ = stored;
@@ -34,7 +34,7 @@ std::optional<DirectoryStamp::Contents> DirectoryStamp::read_current_contents(st
   const std::optional<FileMetadata> anchor = disk_.read_metadata(format_anchor_name(index));
   const std::optional<FileMetadata> directory = disk_.read_metadata(".");
   if (!anchor || !directory) return std::nullopt;
-  return Contents{index, anchor->change_time_ns, directory->inode, position};
+  return Contents{index, anchor->version, directory->inode, position};
 }
 
 void DirectoryStamp::write_stamp(const LogPosition& position, Disk::WriteCallback callback) {

@@ -1,7 +1,7 @@
 // Reveals a directory that was restored in place, or copied on a file system without birth times.
 //
-// A stamp holds the change time of an anchor file that is written once. No program can restore a change time. Each
-// stamp has a new anchor, so a restore that skips unchanged files still writes the anchor of the backup.
+// A stamp holds the FileMetadata::version of an anchor file that is written once. Each stamp has a new anchor, so the
+// restore of an earlier one has to write its anchor again, which cannot restore that version.
 #pragma once
 
 #include <cstdint>
@@ -21,7 +21,7 @@ inline constexpr const char* kRecoveryStampName = "recover.stamp";
 /// Whether a file may come from a backup.
 enum class Provenance : std::uint8_t {
   kOriginal,
-  kOverwritten,  ///< In its own directory. A change of the anchor's owner, mode or link count has the same effect.
+  kOverwritten,  ///< In its own directory.
   kCopied,
 };
 
@@ -40,10 +40,10 @@ class DirectoryStamp {
  private:
   struct Contents {
     std::uint8_t anchor_index = 0;  ///< 0 and 1 in turn, so that a crash leaves the former stamp valid.
-    std::int64_t anchor_change_time_ns = 0;
+    std::uint64_t anchor_version = 0;
     std::uint64_t directory_inode = 0;
     LogPosition position;
-    NUDGE_FIELDS(anchor_index, anchor_change_time_ns, directory_inode, position)
+    NUDGE_FIELDS(anchor_index, anchor_version, directory_inode, position)
   };
 
   [[nodiscard]] std::string format_anchor_name(std::uint8_t index) const;

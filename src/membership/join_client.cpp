@@ -6,6 +6,12 @@
 #include "membership/joiner_table.h"
 
 namespace nudge {
+namespace {
+
+/// A backup that is younger than the stamp is not recognized if a restore in place keeps its modification times.
+constexpr int kStampTickCount = 20;
+
+}  // namespace
 
 JoinClient::JoinClient(const Platform& platform, Messenger& messenger, const ControlOptions& options,
                        const ControlTree& tree, RequestQueue& requests, LogReplica& replica,
@@ -149,7 +155,7 @@ void JoinClient::follow_state() {
       requests_.submit_command("seed_list", *command);
   }
   member_generation_ = state_->position.generation;
-  if (member_configuration_ != state_->configuration) {
+  if (member_configuration_ != state_->configuration || state_->outcome != Outcome::kNone) {
     member_configuration_ = state_->configuration;
     unstamped_position_ = state_->position;
   }
@@ -159,13 +165,28 @@ void JoinClient::follow_state() {
 }
 
 void JoinClient::update_log_stamp() {
+  const TimePoint now = platform_.clock.get_time();
+  if (state_ && !unstamped_position_ && stamped_position_ && now >= next_stamp_time_) {
+    const LogPosition position = std::min(state_->position, replica_.get_synced_position());
+    if (position > *stamped_position_) unstamped_position_ = position;
+  }
   if (!unstamped_position_ || is_stamping_ || replica_.get_synced_position() < *unstamped_position_) return;
   log_provenance_ = Provenance::kOriginal;
   is_stamping_ = true;
+  next_stamp_time_ = now + kStampTickCount * options_.timeouts.tick;
   log_stamp_.write_stamp(*unstamped_position_, [this, position = *unstamped_position_](std::error_code error) {
     is_stamping_ = false;
+    if (!error) stamped_position_ = position;
     if (!error && unstamped_position_ == position) unstamped_position_.reset();
+    if (const std::function<void()> callback = std::exchange(on_stamped_, {}))
+      error ? callback() : flush_log_stamp(callback);
   });
+}
+
+void JoinClient::flush_log_stamp(std::function<void()> callback) {
+  update_log_stamp();
+  if (!is_stamping_) return callback();
+  on_stamped_ = std::move(callback);
 }
 
 std::optional<std::string> JoinClient::find_restart_cause() const {

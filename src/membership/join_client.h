@@ -23,8 +23,11 @@ class JoinClient {
   void request_admission(bool is_urgent);
   /// Notes whether the state has this node as a member.
   void follow_state();
-  /// Call on every tick. Stamps the directory once a member's log has synced a new configuration.
+  /// Call on every tick. Stamps the directory once a member's log has synced other voters or an outcome, and
+  /// periodically while it grows.
   void update_log_stamp();
+  /// Writes the stamp that is due, if any. `callback` may run inside the call.
+  void flush_log_stamp(std::function<void()> callback);
   /// Why this incarnation can't take part in the coordinator's log, if so.
   [[nodiscard]] std::optional<std::string> find_restart_cause() const;
 
@@ -55,7 +58,10 @@ class JoinClient {
   DirectoryStamp recovery_stamp_{platform_.disk, kRecoveryStampName};
   Provenance log_provenance_ = Provenance::kOriginal;  ///< By `log_stamp_`.
   Configuration member_configuration_;
-  std::optional<LogPosition> unstamped_position_;  ///< Of the state that brought `member_configuration_`.
+  std::optional<LogPosition> unstamped_position_;  ///< For the next stamp.
+  std::optional<LogPosition> stamped_position_;    ///< By this incarnation.
+  TimePoint next_stamp_time_;
+  std::function<void()> on_stamped_;
   bool is_stamping_ = false;
   TimePoint next_request_time_;
   std::optional<TimePoint> installation_time_;

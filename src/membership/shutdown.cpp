@@ -3,7 +3,7 @@
 namespace nudge {
 
 Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const ControlPlane& control,
-                   const JoinClient& join_client, const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
+                   JoinClient& join_client, const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
                    const std::optional<ReplicatedState>& state, std::function<void()> on_saved)
     : platform_(platform),
       timeouts_(timeouts),
@@ -37,7 +37,9 @@ void Shutdown::follow_state() {
   enter_phase(Phase::kSaving, timeouts_.sync);
   replica_.save_state(*state_, [this] {
     history_.flush_commits([this] {
-      if (phase_ == Phase::kSaving) phase_timer_.start(Duration::zero());
+      join_client_.flush_log_stamp([this] {
+        if (phase_ == Phase::kSaving) phase_timer_.start(Duration::zero());
+      });
     });
   });
 }

@@ -14,8 +14,8 @@ class Shutdown {
  public:
   /// `state` is the acknowledged one. `on_saved` must call update_phase and notify the observer. The references must
   /// stay valid.
-  Shutdown(const Platform& platform, const Timeouts& timeouts, const ControlPlane& control,
-           const JoinClient& join_client, const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
+  Shutdown(const Platform& platform, const Timeouts& timeouts, const ControlPlane& control, JoinClient& join_client,
+           const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
            const std::optional<ReplicatedState>& state, std::function<void()> on_saved);
 
   void set_exit_hooks(ExitHooks hooks) { hooks_ = std::move(hooks); }
@@ -55,7 +55,7 @@ class Shutdown {
   Platform platform_;
   const Timeouts& timeouts_;
   const ControlPlane& control_;
-  const JoinClient& join_client_;
+  JoinClient& join_client_;
   const ObserverFeed& feed_;
   LogReplica& replica_;
   CommitHistory& history_;

@@ -40,7 +40,8 @@ struct FileInfo {
 
 struct FileMetadata {
   std::uint64_t inode = 0;
-  std::int64_t change_time_ns = 0;
+  /// Differs once the file was created again or written. Without birth times, also after a change of its attributes.
+  std::uint64_t version = 0;
 };
 
 struct FileSystemInfo {

@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/hash.h"
+
 namespace nudge {
 namespace {
 
@@ -39,7 +41,11 @@ bool is_copied_file(const std::filesystem::path& path) {
 std::optional<FileMetadata> read_file_metadata(const std::filesystem::path& path) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) return std::nullopt;
-  return FileMetadata{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+  const auto to_nanoseconds = [](const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; };
+  const std::int64_t creation_time_ns =
+      read_birth_time_ns(AT_FDCWD, path.c_str()).value_or(to_nanoseconds(status.st_ctim));
+  return FileMetadata{status.st_ino,
+                      mix_bits(creation_time_ns) ^ static_cast<std::uint64_t>(to_nanoseconds(status.st_mtim))};
 }
 
 }  // namespace nudge
