@@ -44,8 +44,16 @@ std::vector<std::string> prune_stopped_directory(const std::filesystem::path& di
                                                  const RetentionState& retention) {
   const std::unique_ptr<Disk> disk = open_directory_read_only(directory);
   std::vector<SegmentIndex> segments;
+  std::vector<std::string> remaining_files;
   for (const FileInfo& file : disk->list_files()) {
-    std::optional<SegmentIndex> segment = is_segment_name(file.name) ? scan_segment(*disk, file) : std::nullopt;
+    if (!is_segment_name(file.name)) continue;
+    // The unreadable part may hold saved steps.
+    bool has_read_error = false;
+    std::optional<SegmentIndex> segment = scan_segment(*disk, file, [&] { has_read_error = true; });
+    if (has_read_error) {
+      remaining_files.push_back(directory / file.name);
+      continue;
+    }
     if (segment && count_pruned_bytes(*segment, retention) > 0) segments.push_back(std::move(*segment));
   }
   // Deletions come first, since a compaction needs free space.
@@ -58,7 +66,6 @@ std::vector<std::string> prune_stopped_directory(const std::filesystem::path& di
     print_to_stderr("{} segments in {} keep their size: the run's build could not read them after a compaction\n",
                     version_1_count, directory.string());
   }
-  std::vector<std::string> remaining_files;
   for (const SegmentIndex& segment : segments) {
     const std::filesystem::path output_path = directory / format_segment_name(compute_compacted_id(segment, retention));
     const bool is_new_output = !std::filesystem::exists(output_path);
@@ -130,7 +137,8 @@ void StoppedRun::prune_segments(const RetentionState& retention) const {
   }
   if (remaining_files.empty()) return;
   throw_error(
-      "{} segments such as {} still take their space, because they are corrupt or the disk is full. A running cluster "
+      "{} segments such as {} still take their space, because they are corrupt or unreadable, or the disk is full. A "
+      "running cluster "
       "repairs and compacts them",
       remaining_files.size(), remaining_files.front());
 }

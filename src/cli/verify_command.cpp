@@ -58,7 +58,10 @@ std::string describe_repair(const std::set<Step>& damaged_steps, const std::set<
         .append_step(step);
   std::string text;
   if (!repairable_steps.is_empty())
-    text = fmt::format(". A running cluster repairs {} from the intact copies", repairable_steps.format_steps());
+    text = fmt::format(
+        ". A running cluster repairs {} from the intact copies within a scrubbing pass. If the run has finished, its "
+        "command does so at once",
+        repairable_steps.format_steps());
   if (!archive_only_steps.is_empty()) text += ". Only the archive has " + archive_only_steps.format_steps();
   if (lost_steps.is_empty()) return text;
   return text + fmt::format(

@@ -63,6 +63,7 @@ void Auditor::DiskSurvey::merge_result(const DiskSurvey& other) {
   std::ranges::copy(other.incomplete_histories, std::back_inserter(incomplete_histories));
   disk_problems.insert(other.disk_problems.begin(), other.disk_problems.end());
   suspect_bytes += other.suspect_bytes;
+  has_uncovered_step |= other.has_uncovered_step;
 }
 
 void Auditor::Findings::merge_result(const Findings& other) {
@@ -219,27 +220,35 @@ SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& sco
 
 void Auditor::send_inventories(const Scope& scope, std::function<void(DiskSurvey)> on_completion) {
   on_round_();
+  const bool is_available = store_.get_disk_problem().empty();
   std::map<NodeId, Inventory> inventories;
   for (const auto& [id, segment] : store_.get_segments()) {
     inventories[find_home(*context_.view, id)].copies.push_back(describe_copy(segment, scope));
     for (const BatchLocation& batch : segment.get_batches()) {
       if (batch.step > scope.last_step &&
-          !covers_extent(segment.get_intact_extents(), {batch.offset, batch.get_end_offset()})) {
+          (!is_available || !covers_extent(segment.get_intact_extents(), {batch.offset, batch.get_end_offset()}))) {
         uncovered_corrupt_step_ = std::min(uncovered_corrupt_step_.value_or(batch.step), batch.step);
       }
     }
   }
   on_commit();
   for (const auto& [home, inventory] : inventories) context_.messenger.send(home, inventory);
-  join_inventory_reply_ = create_join(
-      inventories.size(), [this, on_completion = std::move(on_completion)] { on_completion(survey_disk()); });
+  join_inventory_reply_ = create_join(inventories.size(), [this, scope, on_completion = std::move(on_completion)] {
+    on_completion(survey_disk(scope));
+  });
 }
 
-Auditor::DiskSurvey Auditor::survey_disk() const {
+Auditor::DiskSurvey Auditor::survey_disk(const Scope& scope) const {
   DiskSurvey survey;
   if (!store_.is_writable()) survey.unwritable_ids = {context_.messenger.get_self()};
   if (std::string problem = store_.get_disk_problem(); !problem.empty()) {
     survey.disk_problems.emplace(context_.tree.rank, std::move(problem));
+    const auto is_uncovered = [&](const BatchLocation& batch) {
+      return batch.step > scope.last_step && batch.step <= context_.control.get_settings().final_step;
+    };
+    survey.has_uncovered_step = std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
+      return !entry.first.is_checkpoint() && std::ranges::any_of(entry.second.get_batches(), is_uncovered);
+    });
   } else {
     survey.suspect_bytes = scrubber_.count_suspect_bytes();
   }
@@ -335,8 +344,9 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
       findings.incomplete_segment_count == 0 && history_progress.empty() && survey.suspect_bytes == 0;
   const std::string check_progress =
       survey.suspect_bytes == 0 ? "" : fmt::format(", {} bytes to check", survey.suspect_bytes);
+  const char* idle_progress = survey.has_uncovered_step ? kCountingProgress : "";
   publish_progress(is_repaired
-                       ? ""
+                       ? idle_progress
                        : fmt::format("{} segments left, {} bytes to copy{}{}", findings.incomplete_segment_count,
                                      findings.missing_bytes, check_progress, history_progress));
   if (is_repaired && has_draining_member()) {
@@ -346,7 +356,9 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
   // A failure domain without a writable disk is polled until it has one.
   const bool lacks_domains = findings.min_failure_domains < available_domain_count_ ||
                              unaudited_steps_.lower_bound(available_domain_count_) != unaudited_steps_.begin();
-  if (is_repaired && is_counted && !has_lost_steps_ && !lacks_domains && !is_round_requested_) return;
+  if (is_repaired && is_counted && !survey.has_uncovered_step && !has_lost_steps_ && !lacks_domains &&
+      !is_round_requested_)
+    return;
   round_timer_.start(round_interval_);
   round_interval_ = std::min(round_interval_ * 3 / 2, kMaxRoundInterval);
 }

@@ -32,7 +32,8 @@ class Auditor {
   /// On any member, after one of its copies has ceased to count. With `is_count_valid`, the last round's
   /// result is still a lower bound.
   void request_audit(bool is_count_valid = false);
-  /// Requests another round once a step with a corrupt batch here, which the last round did not cover, has committed.
+  /// Requests another round once a step with a corrupt or unavailable batch here, which the last round did not cover,
+  /// has committed.
   void on_commit();
   /// Requests a round if this node has found a damaged commit file.
   void on_status_change();
@@ -55,8 +56,10 @@ class Auditor {
     std::vector<IncompleteHistory> incomplete_histories;
     std::map<Rank, std::string> disk_problems;  ///< See ReplicaStore::get_disk_problem.
     std::uint64_t suspect_bytes = 0;            ///< See Scrubber::count_suspect_bytes.
+    /// A disk with a problem has batches of steps that the round does not cover, and that may still commit.
+    bool has_uncovered_step = false;
     void merge_result(const DiskSurvey& other);
-    NUDGE_FIELDS(unwritable_ids, file_systems, incomplete_histories, disk_problems, suspect_bytes)
+    NUDGE_FIELDS(unwritable_ids, file_systems, incomplete_histories, disk_problems, suspect_bytes, has_uncovered_step)
   };
   struct Findings {
     std::uint32_t min_copies = kReplicaCount;
@@ -72,7 +75,7 @@ class Auditor {
   void start_round();
   [[nodiscard]] SegmentCopy describe_copy(const SegmentIndex& segment, const Scope& scope) const;
   void send_inventories(const Scope& scope, std::function<void(DiskSurvey)> on_completion);
-  [[nodiscard]] DiskSurvey survey_disk() const;
+  [[nodiscard]] DiskSurvey survey_disk(const Scope& scope) const;
   [[nodiscard]] Findings order_repairs(const std::vector<NodeId>& unwritable_ids);
   void publish_progress(const std::string& progress);
   void finish_round(const Scope& scope, const DiskSurvey& survey, Findings findings);

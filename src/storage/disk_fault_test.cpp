@@ -113,6 +113,39 @@ TEST(DiskFault, ListingWaitsForTheEndOfADescriptorShortage) {
   EXPECT_EQ(count_listed_records(cluster, 1, {1}), kDiskFaultLayout.patch_count);
 }
 
+TEST(DiskFault, PausedNodeRestartsWhenRecordsOfItsListingBecomeReadable) {
+  for (const RunState state : {RunState::kRunning, RunState::kPaused}) {
+    StorageCluster cluster(3, kDiskFaultLayout);
+    ASSERT_TRUE(cluster.commit_steps(1));
+    cluster.update_log([&](SharedLog& log) { log.state = state; });
+    fail_reads(get_volume(cluster, 1), std::errc::io_error);
+    ASSERT_EQ(count_listed_records(cluster, 1, {1}), 0);
+    cluster.get_simulator().run_for(20s);
+    get_volume(cluster, 1).intercept_read = nullptr;
+    cluster.get_simulator().run_for(10s);
+    EXPECT_EQ(cluster.get_machine(1).get_incarnation_count(), state == RunState::kRunning ? 1U : 2U);
+  }
+}
+
+TEST(DiskFault, StepThatCommitsAfterItsDiskHasStalledIsRepairedBeforeTheExit) {
+  StorageCluster cluster(4, {.patch_count = 2});
+  cluster.update_log([](SharedLog& log) { log.settings.final_step = {2}; });
+  ASSERT_TRUE(cluster.commit_steps(1));
+  const auto write_patch = [&](std::size_t index) {
+    cluster.get_storage(index).write_record(cluster.create_record({2}, index));
+    cluster.get_storage(index).finish_step({2}, {}, std::vector<ReductionResult>{});
+  };
+  write_patch(0);
+  ASSERT_FALSE(cluster.wait_for_commit({2}, 2s));
+  get_volume(cluster, 0).is_hung = true;
+  // The scrubber's next read shows the stall.
+  cluster.get_simulator().run_for(60s);
+  write_patch(1);
+  ASSERT_TRUE(cluster.wait_for_commit({2}));
+  ASSERT_TRUE(cluster.finish_run());
+  EXPECT_EQ(count_copies_on(cluster, {1, 2, 3}), 3);
+}
+
 TEST(DiskFault, RetriesDuringAPauseUseNoFurtherSpace) {
   for (const std::size_t node_count : {3, 4}) {
     StorageCluster cluster(node_count, kDiskFaultLayout);

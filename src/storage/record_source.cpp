@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kListingTimeout = std::chrono::seconds(15);
 /// A record that has not been read after this long is also requested from the other members.
 constexpr Duration kHedgeDelay = std::chrono::seconds(5);
+constexpr Duration kRelistingInterval = std::chrono::seconds(5);
 
 std::vector<RecordSummary> select_summaries(const std::vector<ListedRecord>& records, const PatchRange& range) {
   std::vector<RecordSummary> summaries;
@@ -24,7 +25,6 @@ std::vector<RecordSummary> select_summaries(const std::vector<ListedRecord>& rec
 
 void RecordSource::list_records(Step step, const RecordFilter& filter,
                                 std::function<void(std::vector<RecordSummary>)> callback) {
-  listed_step_ = step;
   const ListingCallback on_local_listing = add_listing_timeout(
       step, "the disk", [=, this, callback = std::move(callback)](std::vector<RecordSummary> local) {
         const RetentionState& state = context_.retention.get_logged_state();
@@ -49,25 +49,35 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
   const bool has_records = std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
     return is_listed(entry.first.writer) && select_step_batches(entry.second, step, {});
   });
+  last_listing_ = {step, is_listed};
   if (!has_records) {
     context_.platform.clock.start_timer({}, [on_local_listing] { on_local_listing({}); });
     return;
   }
-  open_local_catalog(step, [on_local_listing, is_listed](const CatalogPointer& catalog) {
-    on_local_listing(select_summaries(catalog->list_records(is_listed), kAllPatches));
+  open_local_catalog(step, [=, this](const CatalogPointer& catalog) {
+    const std::vector<ListedRecord> records = catalog->list_records(is_listed);
+    if (last_listing_ && last_listing_->step == step) last_listing_->record_count = records.size();
+    if (catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
+    on_local_listing(select_summaries(records, kAllPatches));
   });
 }
 
 void RecordSource::on_restored_step(Step step) {
-  if (step == listed_step_) restart_timer_.start(kHedgeDelay);
+  if (last_listing_ && last_listing_->step == step) relisting_timer_.start(kRelistingInterval);
 }
 
-void RecordSource::restart_if_unrecovered() {
-  if (context_.control.get_status().state != RunState::kPaused || listed_step_ != context_.durable_step) return;
-  // These may be the only copies, and only the census of a new epoch can count them.
-  context_.log(LogLevel::kWarning, "restarting: records of step {} became readable after the census",
-               context_.durable_step);
-  context_.platform.process.restart();
+void RecordSource::repeat_listing() {
+  if (!last_listing_ || last_listing_->step != context_.durable_step) return;
+  const auto compare_listings = [this, listing = *last_listing_](const CatalogPointer& catalog) {
+    const bool has_more_records = catalog->list_records(listing.is_listed).size() > listing.record_count;
+    if (has_more_records && context_.control.get_status().state == RunState::kPaused) {
+      // These may be the only copies, and only the census of a new epoch can count them.
+      context_.log(LogLevel::kWarning, "restarting: records of step {} became readable after the census", listing.step);
+      return context_.platform.process.restart();
+    }
+    if (has_more_records || catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
+  };
+  store_.open_catalog(last_listing_->step, context_.bind_to_epoch(compare_listings));
 }
 
 RecordSource::ListingCallback RecordSource::add_listing_timeout(Step step, const char* source_name,

@@ -15,12 +15,12 @@ class RecordSource {
         server_(server),
         peer_reader_(context),
         archive_timer_(context.platform.clock, [this] { report_archive_wait(true); }),
-        restart_timer_(context.platform.clock, [this] { restart_if_unrecovered(); }) {}
+        relisting_timer_(context.platform.clock, [this] { repeat_listing(); }) {}
 
   void on_view() {
     is_pausing_run_ = false;
-    listed_step_.reset();
-    restart_timer_.cancel();
+    last_listing_.reset();
+    relisting_timer_.cancel();
     peer_reader_.on_view();
   }
   void on_commit() { archive_catalog_ = {}; }
@@ -30,6 +30,12 @@ class RecordSource {
   void read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
 
  private:
+  struct LocalListing {
+    Step step;
+    std::function<bool(NodeId)> is_listed;
+    std::size_t record_count = 0;
+  };
+
   void open_local_catalog(Step step, std::function<void(CatalogPointer)> callback);
   using ListingCallback = std::function<void(std::vector<RecordSummary>)>;
 
@@ -41,7 +47,8 @@ class RecordSource {
   /// Pauses the run, with the reason, while the archive does not answer. After an error, reads through other members.
   void read_archive(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
                     Disk::ReadCallback callback);
-  void restart_if_unrecovered();
+  /// After a read error. Restarts the node if it now finds more records, and the run is paused without them.
+  void repeat_listing();
   void report_archive_wait(bool is_waiting);
 
   StorageContext& context_;
@@ -51,9 +58,9 @@ class RecordSource {
   std::pair<Step, CatalogPointer> archive_catalog_;  ///< Of the last listing.
   std::size_t archive_read_count_ = 0;               ///< Unfinished ones.
   bool is_pausing_run_ = false;
-  std::optional<Step> listed_step_;  ///< For the census of this epoch.
+  std::optional<LocalListing> last_listing_;  ///< For the census of this epoch.
   Timer archive_timer_;
-  Timer restart_timer_;
+  Timer relisting_timer_;
 };
 
 }  // namespace nudge
