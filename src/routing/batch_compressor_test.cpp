@@ -85,19 +85,25 @@ TEST(BatchCompressorTest, CompressedHalosAndMovesGiveTheReferenceResultAfterAFai
   options.cluster.node.policy = "shuffle";
   options.cluster.node.control.settings = {.final_step = Step{8}, .keep_last = 2};
   const ExpectedRun expected = compute_expected_run(simulation, Step{8}, 1);
-  SimulationRun run(simulation, options);
-  run.add_checkers(expected);
-  run.start();
-  SimulatedCluster& cluster = run.get_cluster();
-  cluster.get_simulator().run_until([&] { return cluster.get_acknowledged_step() >= Step{1}; },
-                                    std::chrono::minutes(1));
-  cluster.get_simulator().get_machine(3).kill();
-  run.run_until_finished();
-  std::uint64_t sent_bytes = 0;
-  for (const MachineTraffic& traffic : cluster.list_traffic())
-    sent_bytes += traffic[static_cast<std::size_t>(Protocol::kRouting)].sent_bytes;
-  const RunTotals totals = run.collect_totals();
-  EXPECT_LT(2 * sent_bytes, totals.work.remote_halo_bytes + totals.usage.counters.migrated_bytes);
+  // The totals omit the halos that a recovery replays or discards, and their share varies widely between runs.
+  double sent_bytes = 0;
+  double uncompressed_bytes = 0;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    options.cluster.simulator.seed = seed;
+    SimulationRun run(simulation, options);
+    run.add_checkers(expected);
+    run.start();
+    SimulatedCluster& cluster = run.get_cluster();
+    cluster.get_simulator().run_until([&] { return cluster.get_acknowledged_step() >= Step{1}; },
+                                      std::chrono::minutes(1));
+    cluster.get_simulator().get_machine(3).kill();
+    run.run_until_finished();
+    for (const MachineTraffic& traffic : cluster.list_traffic())
+      sent_bytes += static_cast<double>(traffic[static_cast<std::size_t>(Protocol::kRouting)].sent_bytes);
+    const RunTotals totals = run.collect_totals();
+    uncompressed_bytes += totals.work.remote_halo_bytes + totals.usage.counters.migrated_bytes;
+  }
+  EXPECT_LT(2.5 * sent_bytes, uncompressed_bytes);
 }
 
 }  // namespace
