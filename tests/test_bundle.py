@@ -109,6 +109,13 @@ def test_launch_starts_and_resumes_a_cluster(launcher: Launcher, processes: Proc
     assert watch.read_lines()[:resumed_step_count] == compute_reference(SMALL_WORKLOAD, 4, resumed_step_count)
 
 
+def test_launch_reports_a_refusal_at_the_founding(launcher: Launcher, processes: ProcessGroup) -> None:
+    result = launcher.launch_nodes([processes.reserve_address() for _ in range(3)], "--archive",
+                                   launcher.host_file / "archive")
+    assert result.returncode == 1 and "Started 0 of 3" in result.stderr
+    assert "cannot write to the directory" in result.stderr
+
+
 @pytest.mark.parametrize("host_lines, expected_error", [
     (["127.0.0.1:1", "-v"], "line 2: '-v' is not HOST or HOST:PORT"),
     (["127.0.0.1 slots=4"], "line 1: '127.0.0.1 slots=4' is not HOST or HOST:PORT"),
