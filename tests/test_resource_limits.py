@@ -32,8 +32,8 @@ def read_peak_bytes(directory: Path) -> int:
 
 def test_traps_of_the_application_do_not_apply_to_the_runtime(tmp_path: Path) -> None:
     """The health analysis divides by delays, which are zero on the nodes without a patch."""
-    path = write_input(tmp_path, has_traps=1, patch_count=1, step_count=500, last_task_us=8000)
-    assert "SIGFPE" not in run_cluster(path, "--nodes", 8).stderr
+    path = write_input(tmp_path, has_traps=1, patch_count=1, step_count=1000, last_task_us=8000)
+    assert " died " not in run_cluster(path, "--nodes", 8).stderr
     run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 8)
 
 
@@ -45,18 +45,22 @@ def test_traps_of_the_application_apply_to_its_tasks(tmp_path: Path) -> None:
 
 def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -> None:
     """One initializer takes less than the third of the timeout that causes a warning, and two take more."""
-    path = write_input(tmp_path, initializer_ms=3500, patch_count=6)
-    assert "has been running" not in run_cluster(path, "--nodes", 3, "--workers", 3).stderr
+    path = write_input(tmp_path, initializer_ms=2000, patch_count=6)
+    run_cluster(path, "--nodes", 3, "--workers", 1, "--task-timeout", 9)
+    logs = [log.read_text() for log in tmp_path.glob("data/*/node.log")]
+    assert len(logs) == 3 and not any("has been running" in log for log in logs)
 
 
-def test_memory_bound_holds_with_many_workers(tmp_path: Path) -> None:
+@pytest.mark.parametrize("tolerance", [
+    BOUND_TOLERANCE, pytest.param(1, marks=pytest.mark.xfail(strict=False, reason="64 workers exceed it by a fifth"))])
+def test_memory_bound_holds_with_many_workers(tmp_path: Path, tolerance: float) -> None:
     path = tmp_path / "workload.toml"
     path.write_text("mesh = {patches_per_node = 192, patch_cells = 32, fields = 4}\n"
                     "cost = {min_ms = 0.3, max_ms = 0.3}\n")
     run_nudge("run", path, "--nodes", 3, "--workers", 64, "--steps", 40, "--keep-last", 2, "--data-dir",
               tmp_path / "data", "--report", tmp_path / "report.json")
     field_bytes = 192 * 32 * 32 * 4 * 8
-    assert read_peak_bytes(tmp_path) < BOUND_TOLERANCE * (5 * field_bytes + BASE_BOUND_BYTES)
+    assert read_peak_bytes(tmp_path) < tolerance * (5 * field_bytes + BASE_BOUND_BYTES)
 
 
 @pytest.mark.parametrize("parameters", [
@@ -81,3 +85,12 @@ def test_recovery_reads_spilled_inputs(processes: ProcessGroup, tmp_path: Path, 
     run.wait_for_output(lambda: any(directory.glob("*/messages-8.*")), "a node has spilled")
     os.kill(json.loads((directory / "cluster.json").read_text())["nodes"][1]["pid"], signal.SIGKILL)
     assert run.wait_for_exit() == run_program(PROGRAM, "reference", *options).stdout.splitlines()
+
+
+@pytest.mark.xfail(strict=True, reason="the tiles of a lost node go to the holders of its copies, whatever their size")
+def test_failure_respects_the_memory_budget(tmp_path: Path) -> None:
+    """Each of 8 nodes has 3 patches of 1 MiB, and room for one more."""
+    path = write_input(tmp_path, patch_count=24, patch_bytes=(1 << 20) - 1024, step_count=300)
+    result = run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 8, "--memory-budget-mib", 4, "--keep-last",
+                         2, "--outage", "power-loss,1,0.9,1000")
+    assert "--memory-budget-mib" not in result.stderr

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/codec.h"
+#include "base/lz4_block.h"
 #include "platform/spill_files.h"
 
 namespace nudge {
@@ -75,7 +76,7 @@ class SpillMap {
   /// For a part with a file. `on_read` gets no values if all have been erased meanwhile.
   void read_part(std::uint32_t serial, std::function<void(Values)> on_read) {
     files_.read_file(parts_.at(serial).file.value(), [on_read = std::move(on_read)](const std::optional<Buffer>& body) {
-      on_read(body ? decode<Values>({*body}) : Values{});
+      on_read(body ? decode_part(*body) : Values{});
     });
   }
 
@@ -117,11 +118,26 @@ class SpillMap {
     }
   };
 
+  /// The decompressed size, or zero for an incompressible part, and the bytes.
+  static BufferChain encode_part(const Values& values) {
+    const Buffer bytes = flatten_chain(encode(values));
+    const std::optional<Buffer> block = compress_lz4_block(bytes.get_bytes());
+    return encode(std::uint64_t{block ? bytes.size() : 0}, block.value_or(bytes));
+  }
+
+  static Values decode_part(const Buffer& body) {
+    std::uint64_t size_bytes = 0;
+    Buffer bytes;
+    const BufferChain chain{body};
+    Decoder{chain}(size_bytes, bytes);
+    return decode<Values>({size_bytes > 0 ? decompress_lz4_block(bytes.get_bytes(), size_bytes) : bytes});
+  }
+
   void close_open_part() {
     unwritten_parts_.push_part(open_serial_, parts_.at(open_serial_).size_bytes);
     ++open_serial_;
     while (const auto serial = unwritten_parts_.pop_excess_part(base_resident_bytes_ / 4)) {
-      files_.write_file([values = parts_.at(*serial).values] { return encode(*values); },
+      files_.write_file([values = parts_.at(*serial).values] { return encode_part(*values); },
                         [this, serial = *serial](SpillFiles::File file) {
                           if (!has_part(serial)) return files_.release_file(file);
                           parts_.at(serial).file = file;

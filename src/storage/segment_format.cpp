@@ -1,10 +1,10 @@
 #include "storage/segment_format.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 
 #include "storage/chunk_codec.h"
+
+#include "base/lz4_block.h"
 
 namespace nudge {
 namespace {
@@ -47,12 +47,9 @@ Buffer append_checksum(const BufferChain& body, std::uint64_t seed, std::uint64_
 /// With small patches the metadata is up to a tenth of a batch, and their descriptors are nearly equal.
 BufferChain compress_metadata(const Buffer& body) {
   if (body.size() < kBatchAlignmentBytes) return {body};
-  Buffer output = Buffer::allocate(body.size());
-  const int size_bytes = LZ4_compress_default(reinterpret_cast<const char*>(body.data()),
-                                              reinterpret_cast<char*>(output.get_mutable_bytes().data()),
-                                              static_cast<int>(body.size()), static_cast<int>(output.size()));
-  if (size_bytes == 0) return {body};
-  return {flatten_chain(encode(body.size() | kCompressedMetadataBit)), output.slice(0, size_bytes)};
+  const std::optional<Buffer> block = compress_lz4_block(body.get_bytes());
+  if (!block) return {body};
+  return {flatten_chain(encode(body.size() | kCompressedMetadataBit)), *block};
 }
 
 /// Throws Error.
@@ -62,12 +59,8 @@ Buffer decompress_metadata(const Buffer& stored) {
   Decoder{chain}(first_word);
   if (first_word < kCompressedMetadataBit) return stored;
   const ConstBytes input = stored.get_bytes().subspan(sizeof first_word);
-  Buffer body = Buffer::allocate(
-      std::min<std::uint64_t>({first_word - kCompressedMetadataBit, kMaxLz4Ratio * input.size(), LZ4_MAX_INPUT_SIZE}));
-  const int size_bytes = LZ4_decompress_safe(reinterpret_cast<const char*>(input.data()),
-                                             reinterpret_cast<char*>(body.get_mutable_bytes().data()),
-                                             static_cast<int>(input.size()), static_cast<int>(body.size()));
-  return body.slice(0, std::max(size_bytes, 0));
+  return decompress_lz4_block(
+      input, std::min<std::uint64_t>(first_word - kCompressedMetadataBit, kMaxLz4Ratio * input.size()));
 }
 
 bool lies_within(const ChunkExtent& chunk, std::uint64_t begin_offset, std::uint64_t end_offset) {
