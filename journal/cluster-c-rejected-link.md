@@ -12,5 +12,8 @@ starts to reject several members at the same moment can still be taken for dead.
 `FlappingLinkCostsNoEpoch`. A stall of 20 s on a flapping link, also seen once, was not reproduced. The
 [link probe](cluster-5-stalled-proxy.md) now bounds any stall of an open link.
 
+On 7 real processes, `nft` rejected three of the coordinator's links in turn: by ICMP, by TCP reset, and flapping. No run
+had a new epoch.
+
 **Replaced test.** `SecondLinkResetStartsAnEpochWithTheSameMembers` required the epoch that the promise excludes. Its
 successor has the same assertions and deadlines, for two resets that lose a message.
