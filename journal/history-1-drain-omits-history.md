@@ -9,5 +9,7 @@ counted them.
 **Fix.** Each member reports the commit ranges that it lacks in the audit (`HistoryHealth`). The root publishes the
 repaired epoch only once 3 members that stay have every commit. Voter promotion and `stop` do not wait for it. A range
 that no member has is reported as lost after 20 s, so a drain does not hang on it.
+Clients then fail with that report instead of waiting, and `run` continues behind the range.
 
-**Test.** `HistoryRedundancyTest.DrainWaitsForTheCopyOfTheHistory`.
+**Test.** `HistoryRedundancyTest.DrainWaitsForTheCopyOfTheHistory` and
+`test_commits_that_no_node_has_are_reported_as_lost`.

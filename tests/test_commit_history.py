@@ -103,6 +103,24 @@ def test_final_repair_copies_the_history_to_a_replaced_directory(finished_run: S
 def test_commits_that_no_node_has_are_reported_as_lost(finished_run: SpectrumRun, processes: ProcessGroup) -> None:
     for node_index in range(3):
         finished_run.list_commit_files(node_index)[1].unlink()
-    processes.start_process(SPECTRUM, *finished_run.arguments, "--steps", ENDLESS_STEP_COUNT).wait_for_lines(1)
+    launcher = processes.start_process(SPECTRUM, *finished_run.arguments, "--steps", ENDLESS_STEP_COUNT)
+    launcher.wait_for_lines(FINAL_STEP)
     wait_until(lambda: finished_run.get_status()["min_copies"] == 0, "min_copies is 0")
     assert "no member has an intact commit record of steps 17 to 32" in "\n".join(finished_run.get_status()["warnings"])
+    result = finished_run.run_command("watch", "--from", "1", expected_code=1)
+    assert len(result.stdout.splitlines()) == 16
+    assert "no member has an intact commit record of steps 17 to 32" in result.stderr
+
+
+@pytest.mark.parametrize("damage", ["truncated", "missing"])
+def test_offline_counts_include_the_last_commit_files(finished_run: SpectrumRun, damage: str) -> None:
+    """No successor shows where the history of these directories must end."""
+    for node_index in (0, 1):
+        first_path, *later_paths = finished_run.list_commit_files(node_index)
+        DAMAGE_FUNCTIONS[damage](first_path)
+        for path in later_paths:
+            path.unlink()
+    assert "step 10: 1 copies on nodes, expected 3" in finished_run.run_command("verify", expected_code=1).stdout
+    assert finished_run.get_status()["min_copies"] == 1
+    finished_run.run_until_step(FINAL_STEP)
+    finished_run.run_command("verify")

@@ -60,7 +60,15 @@ std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& 
   Cluster cluster({.addresses = nodes_.list_addresses(), .secret_file = secret_file});
   const std::jthread signal_forwarder(forward_stop_signals, std::ref(nodes_));
   while (!is_abort_requested()) {
-    const PollResult poll = cluster.poll_commits(next_step_, display_.is_update_due(), print_commit_);
+    PollResult poll;
+    try {
+      poll = cluster.poll_commits(next_step_, display_.is_update_due(), print_commit_);
+    } catch (const LostCommitsError& error) {
+      // The run needs no old commit.
+      display_.show_message(fmt::format("{}{}", kWarningPrefix, error.what()));
+      next_step_ = error.range.last_step + 1;
+      continue;
+    }
     if (!poll.is_last) display_.show_status(poll.status);
     if (poll.totals) display_.show_progress(next_step_ - 1, final_step_, *poll.totals);
     if (poll.is_last) return poll.status;

@@ -6,6 +6,7 @@
 #include "health/health_monitor.h"
 #include "node/incident_log.h"
 #include "storage/archive_state.h"
+#include "storage/history_audit.h"
 
 namespace nudge {
 namespace {
@@ -272,6 +273,8 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
     if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
     if (view_) reply.epoch = view_->get_epoch();
+    if (reply.commits.empty())
+      reply.lost_range = find_lost_commits(node_.get_control().get_variables(), reply.epoch, request.first_step);
     send_tagged_reply(node_, client, std::move(reply));
   };
   if (request.first_step > node_.get_control().get_status().committed_step) return send_reply({});

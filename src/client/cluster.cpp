@@ -294,6 +294,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   has_had_contact_ = true;
   session_address_ = address;
   refresh_members(address, reply->epoch);
+  if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
 
   PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};
   for (const CommitRecord& commit : reply->commits) {

@@ -10,8 +10,16 @@
 #include "client/connection.h"
 #include "client/stored_cluster.h"
 #include "nudge/client.h"
+#include "storage/history_audit.h"
 
 namespace nudge {
+
+/// The cluster has found that none of its members has the commits of `range`.
+struct LostCommitsError : Error {
+  explicit LostCommitsError(const CommitRange& lost_range)
+      : Error(describe_lost_commits(lost_range)), range(lost_range) {}
+  CommitRange range;
+};
 
 inline constexpr std::uint64_t kAllMembers = std::numeric_limits<std::uint64_t>::max();
 

@@ -91,6 +91,7 @@ std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t 
     if (!reply) continue;
     if (address != session_address_) connection_->end_session(address);
     if (!reply->commits.empty()) return std::move(reply->commits);
+    if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
   }
   throw_error("step {} is committed, but none of the {} known nodes has sent its commit record", first_step,
               addresses_.size());

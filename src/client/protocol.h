@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/history_health.h"
 #include "consensus/command.h"
 #include "engine/trace_recorder.h"
 #include "membership/control_plane.h"
@@ -74,8 +75,9 @@ struct CommitsReply {
   bool is_last = false;  ///< The run has ended, no commit follows these, and the totals are final.
   std::optional<RunTotals> totals;
   Epoch epoch;
+  std::optional<CommitRange> lost_range;  ///< Set if no member has the first commit requested.
   RunTag run;
-  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, run)
+  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, lost_range, run)
 };
 
 /// Answered when there is a commit from `first_step` on, the status changes, or kMaxPollTime has passed.

@@ -187,13 +187,25 @@ void StoredCluster::read_step(const CommitRecord& commit, const std::function<vo
   open_combined_reader().read_step(commit, consume_record, selection);
 }
 
+std::uint32_t StoredCluster::count_commit_copies(Step step, std::uint32_t max_count) {
+  if (!commit_counter_) commit_counter_.emplace(node_disks_);
+  return commit_counter_->count_copies(step, max_count);
+}
+
 StoredCopyCount StoredCluster::count_copies() {
   const Step last_step = get_run().committed_step;
   if (last_step == parse_retention_state(get_run().variables).origin_step) return {};
   Step first_step{1};
   while (first_step < last_step && !is_saved_on_nodes(first_step)) first_step = first_step + 1;
   StoredCopyCount count{kReplicaCount};
+  std::uint32_t commit_copy_count = kReplicaCount;
+  Step least_copied_step;
+  const bool has_steps_on_nodes = is_saved_on_nodes(first_step);
   const auto count_step = [&](const CommitRecord& commit) {
+    if (has_steps_on_nodes && commit.step <= node_step_) {
+      const std::uint32_t copy_count = count_commit_copies(commit.step, commit_copy_count);
+      if (std::exchange(commit_copy_count, copy_count) != copy_count) least_copied_step = commit.step;
+    }
     const bool is_on_nodes = is_saved_on_nodes(commit.step);
     if (!is_on_nodes && commit.step != last_step) return true;
     OfflineReader& reader = is_on_nodes || archive_ == nullptr ? open_reader(node_reader_, node_disks_)
@@ -213,6 +225,11 @@ StoredCopyCount StoredCluster::count_copies() {
   } catch (const Error& error) {
     return {std::nullopt, {fmt::format("the copies cannot be counted: {}", error.what())}};
   }
+  if (commit_copy_count < count.min_copies) {
+    return {commit_copy_count,
+            {fmt::format("the commit record of step {} is in {} of the given directories. A resume restores 3 copies",
+                         least_copied_step, commit_copy_count)}};
+  }
   // The listings do not show the corrupt chunks that the nodes had found.
   if (count.min_copies == kReplicaCount && is_repair_unfinished(get_run().variables)) {
     return {std::nullopt,
@@ -223,7 +240,10 @@ StoredCopyCount StoredCluster::count_copies() {
 
 std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit) {
   if (!is_saved_on_nodes(commit.step)) return std::nullopt;
-  return open_reader(node_reader_, node_disks_).verify_step(commit);
+  StepVerification result = open_reader(node_reader_, node_disks_).verify_step(commit);
+  result.min_copies = count_commit_copies(commit.step, result.min_copies);
+  if (result.min_copies == 0 && result.loss.empty()) result.loss = "only the archive has its commit record";
+  return result;
 }
 
 std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRecord& commit) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "consensus/stored_commit_index.h"
 #include "consensus/stored_run.h"
 #include "storage/archive_state.h"
 #include "storage/offline_reader.h"
@@ -82,6 +83,8 @@ class StoredCluster {
   void add_directory(const std::filesystem::path& directory);
   [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_archived(Step step) const;
+  /// On the nodes' disks, at most `max_count`.
+  [[nodiscard]] std::uint32_t count_commit_copies(Step step, std::uint32_t max_count);
 
   std::vector<std::filesystem::path> directories_;
   std::vector<std::unique_ptr<Disk>> disks_;
@@ -96,6 +99,7 @@ class StoredCluster {
   std::optional<StoredRun> run_;
   std::optional<Retention> retention_;  ///< Absent if no node's disk holds the run.
   RetentionState archive_retention_;
+  std::optional<StoredCommitCounter> commit_counter_;
   std::optional<OfflineReader> node_reader_;
   std::optional<OfflineReader> archive_reader_;
   std::optional<OfflineReader> combined_reader_;

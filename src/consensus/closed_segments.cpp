@@ -137,6 +137,8 @@ void ClosedSegments::write_segment(Step base_step, const std::vector<CommitRecor
       std::erase_if(ranges, [&](const CommitRange& range) { return range.previous_step >= base_step; });
       set_missing_ranges(previous_base_step, std::move(ranges));
       base_steps_.insert(std::ranges::upper_bound(base_steps_, base_step), base_step);
+      // Damaged bytes are replaced only in a file that lacks no commit, as the predecessor may be now.
+      check_segment(previous_base_step, [](bool /*is_checked*/) {});
     }
     set_missing_ranges(base_step, find_missing_ranges(commits, {base_step, *last_step}));
     callback(true);

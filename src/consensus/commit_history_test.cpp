@@ -137,6 +137,14 @@ TEST_F(CommitHistoryTest, MissingFilesAreFoundAndRestored) {
   repair_files();
 }
 
+TEST_F(CommitHistoryTest, FileHeaderIsRestoredWithTheMissingSuccessor) {
+  get_file(4).corrupt_byte(20);
+  machine_.get_volume().files.erase(format_history_file_name({8}));
+  reopen_history();
+  check_files();
+  repair_files();
+}
+
 TEST_F(CommitHistoryTest, FileHeaderAndOpenFileAreRestoredWithoutAPeer) {
   get_file(8).corrupt_byte(20);
   get_file(16).corrupt_byte(1000);

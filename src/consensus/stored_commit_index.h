@@ -25,4 +25,21 @@ class StoredCommitIndex {
   std::vector<Step> loaded_steps_;  ///< Ascending.
 };
 
+/// Directories with one disk id are one copy. A directory whose files can't be read is none.
+class StoredCommitCounter {
+ public:
+  explicit StoredCommitCounter(const std::vector<Disk*>& disks);
+
+  /// The disks that have the commit of `step`, at most `max_count`. Ascending calls read each file once.
+  [[nodiscard]] std::uint32_t count_copies(Step step, std::uint32_t max_count);
+
+ private:
+  struct Directory {
+    std::optional<DiskId> disk_id;
+    StoredCommitIndex index;
+  };
+
+  std::vector<Directory> directories_;
+};
+
 }  // namespace nudge

@@ -317,8 +317,9 @@ bool Auditor::detect_lost_commits(const std::vector<CommitRange>& absent_ranges)
   const bool was_loss_logged =
       std::exchange(has_lost_commits_, !absent_ranges.empty() && now - absence_start_time_ >= kAbsentCommitTimeout);
   if (has_lost_commits_ || context_.control.get_variables().contains(kLostCommitsVariable)) {
-    context_.control.set_variable(kLostCommitsVariable, has_lost_commits_ ? format_commit_ranges(absent_ranges) : "",
-                                  context_.view->get_epoch());
+    context_.control.set_variable(
+        kLostCommitsVariable, has_lost_commits_ ? format_lost_commits(context_.view->get_epoch(), absent_ranges) : "",
+        context_.view->get_epoch());
   }
   if (!has_lost_commits_) return false;
   const std::string loss = describe_lost_commits(absent_ranges.front());

@@ -84,17 +84,19 @@ HistoryCopies count_history_copies(const View& view, const std::vector<Incomplet
   return copies;
 }
 
-std::string format_commit_ranges(const std::vector<CommitRange>& ranges) {
-  std::string text;
-  for (const CommitRange& range : ranges) text += fmt::format("{} {} ", range.previous_step, range.last_step);
+std::string format_lost_commits(Epoch epoch, const std::vector<CommitRange>& ranges) {
+  std::string text = fmt::format("{}", epoch);
+  for (const CommitRange& range : ranges) text += fmt::format(" {} {}", range.previous_step, range.last_step);
   return text;
 }
 
-std::optional<CommitRange> find_lost_commits(const std::map<std::string, std::string>& variables, Step step) {
+std::optional<CommitRange> find_lost_commits(const std::map<std::string, std::string>& variables, Epoch epoch,
+                                             Step step) {
   const auto found = variables.find(kLostCommitsVariable);
   if (found == variables.end()) return std::nullopt;
   std::istringstream stream(found->second);
   stream.imbue(std::locale::classic());
+  if (Epoch loss_epoch; !(stream >> loss_epoch.value) || loss_epoch != epoch) return std::nullopt;
   for (CommitRange range; stream >> range.previous_step.value >> range.last_step.value;) {
     if (range.contains(step)) return range;
   }

@@ -12,7 +12,7 @@
 
 namespace nudge {
 
-/// The commits that no member has, as format_commit_ranges gives them.
+/// The commits that no member has, as format_lost_commits gives them.
 inline constexpr const char* kLostCommitsVariable = "storage/lost_commits";
 
 struct IncompleteHistory {
@@ -37,10 +37,10 @@ struct HistoryCopies {
                                                  const std::vector<IncompleteHistory>& incomplete_histories,
                                                  const std::vector<NodeId>& unwritable_ids);
 
-[[nodiscard]] std::string format_commit_ranges(const std::vector<CommitRange>& ranges);
-/// The range of kLostCommitsVariable that contains `step`.
+[[nodiscard]] std::string format_lost_commits(Epoch epoch, const std::vector<CommitRange>& ranges);
+/// The range of kLostCommitsVariable that contains `step`, if it was found in `epoch`. A new member may have it.
 [[nodiscard]] std::optional<CommitRange> find_lost_commits(const std::map<std::string, std::string>& variables,
-                                                           Step step);
+                                                           Epoch epoch, Step step);
 [[nodiscard]] std::string describe_lost_commits(const CommitRange& range);
 
 }  // namespace nudge
