@@ -279,8 +279,13 @@ TEST(FoundingTest, AddedSeedsWithTheirOwnListReturnEmpty) {
 
 TEST(FoundingTest, AnotherRunIsFoundedOnTheAddressOfAReplacedSeed) {
   ControlCluster cluster({.node_count = 9, .seed_count = 3, .has_single_history = false});
-  replace_seeds_with_unlisted_nodes(cluster);
   ControlOptions& options = cluster.get_node_options();
+  options.expected_node_count = 3;
+  cluster.start_nodes({0, 1, 2, 3, 4});
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.get_machine(0).kill();
+  cluster.get_machine(0).get_volume().files.clear();
+  ASSERT_TRUE(cluster.wait_until_running(4));
   options.run_identity = {{"build", "other"}};
   options.join_addresses.resize(1);
   for (const MachineIndex index : {7, 8}) options.join_addresses.push_back(cluster.get_machine(index).get_address());
