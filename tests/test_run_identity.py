@@ -95,6 +95,29 @@ def test_archive_records_named_files_but_not_later_outputs(start_node, tmp_path)
 
 
 @pytest.mark.usefixtures("start_node")
+def test_runs_that_differ_in_a_named_file_are_kept_apart(tmp_path):
+    command = ["--chdir", tmp_path / "host0", f"LD_LIBRARY_PATH={tmp_path / 'host0'}", PROGRAM]
+
+    def run_command(*arguments, expected_code=0):
+        return run_program(shutil.which("env"), *command, *arguments, expected_code=expected_code).stderr
+
+    for name in ("first", "second"):
+        append_byte(tmp_path / "host0/grid.dat")
+        run_command("run", "--nodes", 3, "--steps", 4, "--keep-every", 1, "--data-dir", name, "--archive",
+                    f"{name}-archive")
+    cause = "the file of input.grid is"
+    assert cause in run_command("prune", "--data-dir", "second", "--archive", "first-archive", "--keep-every", 4,
+                                expected_code=1)
+    run_command("verify", "--archive", "first-archive")
+
+    directory = tmp_path / "host0/second/n01"
+    shutil.rmtree(directory)
+    (tmp_path / "host0/first/n01").rename(directory)
+    os.truncate(directory / "control.log", 0)
+    assert cause in run_command("watch", "--data-dir", "second", expected_code=1)
+
+
+@pytest.mark.usefixtures("start_node")
 def test_run_and_export_of_step_0_refuse_a_changed_named_file(tmp_path):
     command = ["--chdir", tmp_path / "host0", f"LD_LIBRARY_PATH={tmp_path / 'host0'}", PROGRAM]
     run_command = [*command, "run", "--nodes", 3, "--data-dir", "data", "--steps"]

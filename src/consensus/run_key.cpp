@@ -12,6 +12,12 @@ std::string describe_key_origin(const RunKey& key) {
                                    : fmt::format("step {} with digest {}", key.origin_step, key.origin_digest);
 }
 
+RunIdentity merge_file_hashes(const RunKey& key) {
+  RunIdentity identity = key.identity;
+  for (const auto& [name, hash] : key.input_file_hashes) identity["the file of " + name] = hash;
+  return identity;
+}
+
 }  // namespace
 
 bool RunTag::conflicts_with(const RunTag& other) const {
@@ -23,11 +29,16 @@ RunKeyHash hash_run_key(const RunKey& key) { return {hash_bytes(flatten_chain(en
 
 RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables) {
   const RunOrigin origin = find_run_origin(variables).value_or(RunOrigin{});
-  return {identity, origin.step, origin.digest};
+  RunKey key{identity, origin.step, origin.digest};
+  const std::string prefix = kInputFileVariablePrefix;
+  for (auto entry = variables.upper_bound(prefix); entry != variables.end() && entry->first.starts_with(prefix);
+       ++entry)
+    key.input_file_hashes[entry->first.substr(prefix.size())] = entry->second;
+  return key;
 }
 
 std::string describe_key_difference(const RunKey& run, const RunKey& local) {
-  std::string difference = describe_identity_difference(run.identity, local.identity);
+  std::string difference = describe_identity_difference(merge_file_hashes(run), merge_file_hashes(local));
   if (run.origin_step == local.origin_step && run.origin_digest == local.origin_digest) return difference;
   return fmt::format("{}{}the origin (--from) is {} in the run and {} on this node", difference,
                      difference.empty() ? "" : "; ", describe_key_origin(run), describe_key_origin(local));

@@ -10,9 +10,11 @@ struct RunKey {
   RunIdentity identity;
   Step origin_step;           ///< Zero without --from.
   std::string origin_digest;  ///< Empty without --from.
+  /// Of the files that string parameters named at the founding, by parameter.
+  std::map<std::string, std::string> input_file_hashes;
 
   friend bool operator==(const RunKey&, const RunKey&) = default;
-  NUDGE_FIELDS(identity, origin_step, origin_digest)
+  NUDGE_FIELDS(identity, origin_step, origin_digest, input_file_hashes)
 };
 
 using RunKeyHash = Identifier<struct RunKeyHashTag>;
@@ -30,9 +32,9 @@ struct RunTag {
 
 /// Nonzero.
 [[nodiscard]] RunKeyHash hash_run_key(const RunKey& key);
-/// Takes the origin from the control variables. Throws Error if it is malformed.
+/// Takes the origin and the file hashes from the control variables. Throws Error if the origin is malformed.
 [[nodiscard]] RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables);
-/// As describe_identity_difference, and also names the origins if they differ. Empty if the keys are equal.
+/// As describe_identity_difference, and also names differing files and origins. Empty if the keys are equal.
 [[nodiscard]] std::string describe_key_difference(const RunKey& run, const RunKey& local);
 
 }  // namespace nudge

@@ -66,8 +66,9 @@ std::string describe_foreign_archive(const std::string& difference) {
 
 ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables) {
   ArchiveManifest manifest{.run_identity = identity, .variables = {{kRecordsOriginVariable, "true"}}};
-  if (const auto origin = variables.find(kOriginVariable); origin != variables.end())
-    manifest.variables.insert(*origin);
+  for (const auto& [name, value] : variables) {
+    if (name == kOriginVariable || name.starts_with(kInputFileVariablePrefix)) manifest.variables[name] = value;
+  }
   return manifest;
 }
 
