@@ -5,3 +5,6 @@
 - **Cause:** The root of the control tree contacts the voters directly, nothing is relayed before the first epoch, and no other node took over.
 - **Fix:** After a round has failed on its links, the root lowers its rank if the others have a quorum without it. Two voters that every quorum needs must still have a link: that would take relaying for Raft before the first epoch.
 - **Test:** `BrokenLinkTest.AnotherNodeStartsTheLogIfTheFirstSeedReachesOnlyOne`. `ResumeThatNeedsTheLinkPausesAndNamesIt` shows the remaining limit.
+
+**A bug of the fix.** The constructor read `handover_count_` before its initialization, so a random node could rank last.
+`ReplayTest.SeedReplaysARunWithFaults` failed, and Valgrind named the read. The member now precedes `route_`.

@@ -126,6 +126,7 @@ class ControlTree {
   JoinList join_list_;
   HistoryGuard guard_;
   RootAnnouncement announcement_;
+  std::uint32_t handover_count_ = 0;  ///< The initializer of `route_` reads it.
   Route route_;
   TimePoint coordinator_loss_time_;
   std::optional<Parent> parent_;
@@ -135,7 +136,6 @@ class ControlTree {
   std::uint64_t conflict_tick_count_ = 0;  ///< Consecutive ticks with a settings conflict.
   std::optional<std::string> refusal_;     ///< As the root has announced it. It outlasts the root's exit.
   std::uint64_t refusal_tick_count_ = 0;
-  std::uint32_t handover_count_ = 0;
   std::uint64_t redirect_count_ = 0;
   std::map<Address, TimePoint> seed_retry_times_;  ///< Of unanswered probes.
   Timer seed_timer_;
