@@ -9,8 +9,10 @@ are divided by it, and the solution is multiplied. That is exact, and skipped fo
 travels in the stage parameter: a new work block would have renumbered stored blocks.
 
 **The same mistake elsewhere.** `combine_in_series` multiplied two conductances and added 1e-150 to their sum, so a b of
-1e-170 cut lines at the sides of patches. It now divides first if the product underflows. The smoother keeps its 1e-150,
-which affects only convergence.
+1e-170 cut lines at the sides of patches. It now divides first if the product underflows.
+Multigrid did not converge for a b of 1e-170 or 1e160 (a lead, reproduced for tiny b by
+`MultigridIsIndependentOfTheScaleOfTheCoefficients`): the smoother added 1e-150 to its diagonal, and the same product
+overflowed. The term is now the smallest normal number, and an overflow is handled like an underflow.
 
 **Cost.** Two more passes over the source per solve. Not timed.
 

@@ -15,4 +15,5 @@ exactly 0, so it fades out instead.
 at the wall.
 
 **Test.** `LimitedProlongation.IsAccurateForAHalfSineBetweenWalls` and `AmplifiesNoRoundingErrorAtAWall`. Seen to fail
-when linked with the library of 48feb99.
+when linked with the library of 48feb99. `IsAccurateForAHalfSineInPatchesOfFourCells` shows the open part, as an expected
+failure.

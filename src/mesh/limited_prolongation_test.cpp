@@ -1,5 +1,6 @@
 // The bounds and the accuracy of Prolongation::kLimited with volume weights, small patches, walls and twist-shifts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -71,6 +72,13 @@ TEST(LimitedProlongation, IsAccurateForAHalfSineBetweenWalls) {
     // The error is that of the crest, where the limiter removes the slope.
     EXPECT_LT(std::ranges::max(refine_profile(create_wall_mesh(16), get_sine)[1]), 0.007) << offset;
   }
+}
+
+// Expected failure: see journal/mesh-a-limited-prolongation-at-walls.md.
+TEST(LimitedProlongation, IsAccurateForAHalfSineInPatchesOfFourCells) {
+  const auto get_sine = [](const Point& point) { return std::sin(std::numbers::pi * point[1]); };
+  const double max_error = std::ranges::max(refine_profile(create_wall_mesh(4), get_sine)[1]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_error, 0.007), "max_error");
 }
 
 TEST(LimitedProlongation, AmplifiesNoRoundingErrorAtAWall) {

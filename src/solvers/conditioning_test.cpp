@@ -126,6 +126,44 @@ TEST(Conditioning, LinesWithTinyCoefficientsStayCoupled) {
               testing::Pointwise(testing::DoubleNear(1e-12), solve_scaled_problem(1, 0, 1, {0})));
 }
 
+TEST(Conditioning, MultigridIsIndependentOfTheScaleOfTheCoefficients) {
+  const std::vector<double> expected = solve_scaled_problem(1, 1, 1);
+  for (const double scale : {1e-280, 1e-170, 1e160, 1e280}) {
+    ASSERT_THAT(solve_scaled_problem(scale, 1, scale), testing::Pointwise(testing::DoubleNear(1e-8), expected))
+        << scale;
+  }
+}
+
+TEST(Conditioning, StrongAnisotropyAlongAClosedAxisConvergesOnARefinedMesh) {
+  // The solution is constant along the strong axis, so it depends on the weak terms alone.
+  const auto get_wave = [](const Point& point) { return std::sin(kTwoPi * point[0]); };
+  for (const Boundary boundary : {Boundary::kPeriodic, Boundary::kWall}) {
+    for (const auto& [a, anisotropy] : {std::pair{1.0, 1e6}, {1.0, 1e8}, {0.0, 1e6}}) {
+      SCOPED_TRACE(fmt::format("a {}, anisotropy {:g}", a, anisotropy));
+      TestMesh mesh(
+          2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2, .boundaries = {Boundary::kPeriodic, boundary}});
+      const Field solution = mesh.add_field(get_zero);
+      const Operand source(mesh.add_field(get_wave), 0, a + kTwoPi * kTwoPi);
+      mesh.simulation.add_elliptic_solve(
+          "solve", {.solution = solution, .source = source, .a = a, .b = {1.0, anisotropy}, .max_cycle_count = 60});
+      ASSERT_EQ(mesh.get_error_message(), "");
+      EXPECT_LT(mesh.measure_max_error(solution, get_wave), 0.02);
+    }
+  }
+}
+
+TEST(Conditioning, StallAfterALossOfOrthogonalityEnds) {
+  TestMesh mesh(2, {.root_patches = {2, 4}, .patch_cells = 12, .max_level = 3, .boundaries = kAllWalls});
+  const Field solution =
+      mesh.add_field(get_zero, {.wall = [](const WallGhost& ghost) { return ghost.mirror_value / 2; }});
+  const Field source = mesh.add_field(get_noise);
+  const Field b =
+      mesh.add_field([](const Point& point) { return std::pow(1e4, std::sin(kTwoPi * point[1])); }, {.face_axis = 1});
+  mesh.simulation.add_elliptic_solve("solve",
+                                     {.solution = solution, .source = source, .b = {1.0, b}, .max_cycle_count = 40});
+  EXPECT_EQ(mesh.get_error_message(), "");
+}
+
 TEST(Conditioning, AxisSumOfASteepProfileStaysWithinItsRange) {
   for (int position = 0; position < 128; ++position) {
     for (const bool is_ramp : {false, true}) {

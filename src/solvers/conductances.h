@@ -2,17 +2,19 @@
 //   mass u + sum over its faces of conductance (u - u_neighbor) = source.
 #pragma once
 
+#include <cmath>
+
 #include "solvers/collective_operation.h"
 
 namespace nudge::mesh {
 
 /// Added to a conductance that may be zero before dividing by it.
-inline constexpr double kNegligibleConductance = 1e-150;
+inline constexpr double kNegligibleConductance = std::numeric_limits<double>::min();
 
 [[nodiscard]] inline double combine_in_series(double first, double second) {
   const double sum = first + second;
   const double product = first * second;
-  if (product >= std::numeric_limits<double>::min()) return product / sum;
+  if (std::isnormal(product)) return product / sum;
   return sum == 0 ? 0 : first * (second / sum);
 }
 

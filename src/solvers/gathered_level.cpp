@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "solvers/algebraic_multigrid.h"
+#include "solvers/gmres.h"
 
 namespace nudge::mesh {
 namespace {
@@ -36,9 +37,17 @@ void pack_level_record(const PatchStage& stage, const Conductances& level,
   record.append_array(interface_weights);
 }
 
+struct GatheredLevel::Equations {
+  std::span<const GatheredLink> links;
+  std::span<const double> masses;
+  std::span<const Coupling> inner_couplings;  ///< One per face within a patch.
+  std::span<const double> interface_conductances;
+};
+
 void GatheredLevel::pack_system(std::span<GatheredRecord> records, ArrayPacker& system) const {
   const std::vector<GatheredLink> links = match_links(records, grid_.axes);
   std::vector<double> masses;
+  std::vector<Coupling> inner_couplings;
   std::vector<Coupling> couplings;
   std::vector<double> conductances;
   std::vector<double> weights;
@@ -48,7 +57,8 @@ void GatheredLevel::pack_system(std::span<GatheredRecord> records, ArrayPacker& 
     const auto first_row = static_cast<int>(masses.size());
     append_values(masses, arrays.read_array());
     for (const auto& [row, column, conductance] : arrays.read_array<Coupling>()) {
-      couplings.push_back({first_row + row, first_row + column, conductance});
+      inner_couplings.push_back({first_row + row, first_row + column, conductance});
+      couplings.push_back(inner_couplings.back());
       couplings.push_back({first_row + column, first_row + row, conductance});
     }
     append_values(conductances, arrays.read_array());
@@ -67,15 +77,51 @@ void GatheredLevel::pack_system(std::span<GatheredRecord> records, ArrayPacker& 
     for_each_adjacent_row(links[entry.reverse_index], [&](int row, int face) { couplings[start + face].column = row; });
   }
   system.append_array(links);
+  system.append_array(masses);
+  system.append_array(inner_couplings);
+  system.append_array(conductances);
   system.append_array(weights);
   pack_algebraic_hierarchy(masses, couplings, system);
 }
 
-std::vector<double> GatheredLevel::solve_system(ArrayUnpacker system, std::span<const double> sources) const {
+std::vector<double> GatheredLevel::apply_operator(const Equations& equations, std::span<const double> values) const {
+  std::vector<double> image(values.size());
+  std::ranges::transform(equations.masses, values, image.begin(), std::multiplies{});
+  for (const auto& [row, column, conductance] : equations.inner_couplings) {
+    const double flux = conductance * (values[row] - values[column]);
+    image[row] += flux;
+    image[column] -= flux;
+  }
+  const auto compute_trace = [&](const GatheredLink& entry) {
+    const PatchInterface interface = get_interface(entry);
+    std::vector<double> trace(interface.count_faces());
+    interface.compute_trace(view_dense(&values[entry.record_index * grid_.count_cells()], grid_.extents), trace);
+    return trace;
+  };
+  auto conductance = equations.interface_conductances.begin();
+  for (const GatheredLink& entry : equations.links) {
+    const std::vector<double> trace = compute_trace(entry);
+    const std::vector<double> neighbor_trace = compute_trace(equations.links[entry.reverse_index]);
+    get_interface(entry).for_each_face(
+        view_dense(&image[entry.record_index * grid_.count_cells()], grid_.extents), 0,
+        [&](double& sum, int face) { sum += *conductance++ * (trace[face] - neighbor_trace[face]); });
+  }
+  return image;
+}
+
+std::vector<double> GatheredLevel::solve_system(ArrayUnpacker system, std::span<const double> sources,
+                                                bool uses_gmres) const {
   const auto links = system.read_array<GatheredLink>();
+  const Equations equations{links, system.read_array(), system.read_array<Coupling>(), system.read_array()};
   std::span<const double> weights = system.read_array();
-  std::vector<double> solution(sources.size());
-  for (int cycle = 0; cycle < kAlgebraicCycleCount; ++cycle) run_algebraic_cycle(system, sources, solution);
+  const auto run_cycles = [&](std::span<const double> residual) {
+    std::vector<double> values(residual.size());
+    for (int cycle = 0; cycle < kAlgebraicCycleCount; ++cycle) run_algebraic_cycle(system, residual, values);
+    return values;
+  };
+  const auto compute_image = [&](std::span<const double> values) { return apply_operator(equations, values); };
+  const std::vector<double> solution =
+      uses_gmres ? solve_with_gmres(compute_image, run_cycles, sources) : run_cycles(sources);
 
   const std::size_t patch_count = sources.size() / grid_.count_cells();
   const std::size_t padded_count = grid_.count_padded_cells();

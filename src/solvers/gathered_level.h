@@ -19,10 +19,15 @@ class GatheredLevel {
 
   /// Removes the arrays of pack_level_record from the front of each record.
   void pack_system(std::span<GatheredRecord> records, ArrayPacker& system) const;
-  /// Returns an approximate solution, with each patch's ghost cells.
-  [[nodiscard]] std::vector<double> solve_system(ArrayUnpacker system, std::span<const double> sources) const;
+  /// Returns an approximate solution, with each patch's ghost cells. The algebraic cycle omits the interpolation along
+  /// coarse-fine interfaces. With `uses_gmres` it preconditions an iteration on the equations that include it.
+  [[nodiscard]] std::vector<double> solve_system(ArrayUnpacker system, std::span<const double> sources,
+                                                 bool uses_gmres) const;
 
  private:
+  struct Equations;
+
+  [[nodiscard]] std::vector<double> apply_operator(const Equations& equations, std::span<const double> values) const;
   [[nodiscard]] PatchInterface get_interface(const GatheredLink& entry) const {
     return {grid_, refined_axes_, entry.link};
   }

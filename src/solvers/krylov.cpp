@@ -71,6 +71,9 @@ std::span<const double> KrylovUpdate::apply_values(std::span<const double> value
 KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
                                         std::span<const double> products) {
   std::shift_left(recent_norms_.begin(), recent_norms_.end(), 1);
+  const int window_offset = (cycle - first_cycle_) % kStallWindowCycleCount;
+  // In a stall the stored images lose their orthogonality, and the residual's part along them would remain.
+  if (phase_ >= Phase::kGmres && window_offset == 1) products = products.first(kFirstProjection);
   KrylovUpdate update = cycle == first_cycle_ ? plan_guess(problem.tolerance, products) : plan_direction(products);
   const bool is_finite = std::isfinite(recent_norms_.back());
   if (is_finite && recent_norms_.back() <= target_norm_) {
@@ -84,12 +87,22 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticPro
         name, cycle, initial_norm_ / reference_norm_,
         fmt::join(std::span(recent_norms_).last(std::clamp<std::size_t>(cycle, 1, recent_norms_.size())), ", "),
         problem.tolerance));
-  } else if (can_start_again_ == 1 && cycle % kStallWindowCycleCount == 0) {
-    if (cycle > 0 && recent_norms_.back() > kStallReduction * window_start_norm_)
-      update.step.action = KrylovAction::kSurvey;
+  } else if (window_offset == 0) {
+    if (cycle > first_cycle_ && recent_norms_.back() > kStallReduction * window_start_norm_) handle_stall(update.step);
     window_start_norm_ = recent_norms_.back();
   }
   return update;
+}
+
+void KrylovControl::handle_stall(KrylovStep& step) {
+  if (phase_ == Phase::kBeforeRestart) {
+    step.action = KrylovAction::kSurvey;
+  } else if (phase_ == Phase::kBeforeGmres) {
+    phase_ = Phase::kGmres;
+    step.action = KrylovAction::kCycleOnResidual;
+  } else {
+    phase_ = Phase::kAfterGmres;
+  }
 }
 
 KrylovUpdate KrylovControl::plan_guess(double tolerance, std::span<const double> products) {

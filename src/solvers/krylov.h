@@ -58,20 +58,31 @@ void add_multiple(double factor, std::span<const double> values, double* target)
 class KrylovControl {
  public:
   KrylovControl(double source_norm, int first_cycle, bool can_start_again)
-      : reference_norm_(source_norm), first_cycle_(first_cycle), can_start_again_(can_start_again ? 1 : 0) {}
+      : reference_norm_(source_norm),
+        first_cycle_(first_cycle),
+        phase_(can_start_again ? Phase::kBeforeRestart : Phase::kBeforeGmres) {}
 
   /// In first_cycle the residual is the right-hand side, and the direction is the initial guess. The result refers to
   /// `products`. Throws Error if the iteration has failed.
   [[nodiscard]] KrylovUpdate plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
                                          std::span<const double> products);
 
+  /// Whether the next cycle solves the gathered level with GMRES.
+  [[nodiscard]] bool uses_gmres() const { return phase_ == Phase::kGmres; }
+
  private:
+  /// Each stall leads to the next phase. After a stall of GMRES, which is expensive, the problem probably has no
+  /// solution.
+  // NOLINTNEXTLINE(performance-enum-size): KrylovControl must have no padding.
+  enum class Phase : std::uint32_t { kBeforeRestart, kBeforeGmres, kGmres, kAfterGmres };
+
+  void handle_stall(KrylovStep& step);
   [[nodiscard]] KrylovUpdate plan_guess(double tolerance, std::span<const double> products);
   [[nodiscard]] KrylovUpdate plan_direction(std::span<const double> products);
 
   double reference_norm_;
   int first_cycle_;
-  int can_start_again_;
+  Phase phase_;
   double target_norm_ = 0;
   double window_start_norm_ = 0;
   double initial_norm_ = 0;

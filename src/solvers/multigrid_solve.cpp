@@ -37,6 +37,31 @@ void store_control(TaskContext& task, BlockId block, const KrylovControl& contro
   store_bytes(task, block, packer.get_bytes());
 }
 
+/// Lowers the sum of each plane of `values` by its element of `sums`, which may be empty.
+void subtract_plane_sums(const PatchGrid& grid, std::span<const double> sums, const MutableArray& values) {
+  subtract_from_planes(grid, sums, static_cast<double>(sums.size()) / static_cast<double>(grid.count_cells()), values);
+}
+
+/// Rounding errors of large fluxes give the residual of a singular plane a nonzero sum, which no direction can reduce.
+/// Removes it from the gathered `residual`, and returns each plane's share per patch.
+std::vector<double> remove_residual_sums(const PatchGrid& grid, std::span<const double> mean_weights,
+                                         std::span<double> residual) {
+  const std::size_t patch_count = residual.size() / grid.count_cells();
+  const auto view_patch = [&](std::size_t index) {
+    return view_dense(&residual[index * grid.count_cells()], grid.extents);
+  };
+  std::vector<double> shares(mean_weights.size());
+  if (shares.empty()) return shares;
+  for (std::size_t index = 0; index < patch_count; ++index) {
+    add_multiple(1 / static_cast<double>(patch_count), sum_planes(grid, view_patch(index)), shares.data());
+  }
+  for (std::size_t plane = 0; plane < shares.size(); ++plane) {
+    if (mean_weights[plane] == 0) shares[plane] = 0;
+  }
+  for (std::size_t index = 0; index < patch_count; ++index) subtract_plane_sums(grid, shares, view_patch(index));
+  return shares;
+}
+
 }  // namespace
 
 /// The parameter of each stage.
@@ -389,17 +414,21 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   stored_images.resize(update.count_slots() * image.size());
   const std::span<const double> new_image =
       update.apply_values(image, stored_images, 0, image.size(), -1, residual.data());
+  std::vector<double> residual_sums;
+  if (control.uses_gmres()) residual_sums = remove_residual_sums(gathered_grid, mean_weights, residual);
   store_control(task, control_block_, control, mean_weights, stored_images);
 
   std::vector<double> corrections;
   if (update.step.action != KrylovAction::kFinish) {
     corrections = gathered_level.solve_system(ArrayUnpacker(task.read_block(system_block_)),
-                                              update.step.action == KrylovAction::kCycleOnImage ? new_image : residual);
+                                              update.step.action == KrylovAction::kCycleOnImage ? new_image : residual,
+                                              control.uses_gmres());
   }
   ArrayPacker reply;
   reply.append_value(update.step);
   reply.append_array(update.projections);
   reply.append_array(direction_means);
+  reply.append_array(residual_sums);
   get_tree(stage, kCycleRoundTrip).send_replies(task, records, reply, corrections);
 }
 
@@ -418,6 +447,7 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   const std::span<double> history = resize_values(task, history_block_, update.count_slots() * stride);
   const std::span<double> solution = resize_values(task, solution_block_, image.size());
   const std::span<const double> new_image = update.apply_values(image, history, 0, stride, -1, residual.data());
+  subtract_plane_sums(grid, reply.read_array(), view_dense(residual.data(), grid.extents));
   std::size_t offset = 0;
   for_each_row(grid.extents, [&](const Index& row) {
     update.apply_values(std::span(&direction[row], grid.extents[0]), history, image.size() + offset, stride, 1,
