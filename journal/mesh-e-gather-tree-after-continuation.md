@@ -9,4 +9,8 @@ dropped that block.
 **Fix.** The configuration names each such block by its axes, tree count and `regrid_interval`. The conversion keeps those
 whose names match. Data of 48feb99 has no such entry, so its trees are still found anew.
 
-**Test.** `Conditioning.ContinuationKeepsTheGatherTreeOfASkippedSolve` fails without the fix.
+**Failed.** The first name lacked the number of setup steps, whose regrids the block's stamp does not count. A model tester of this
+fix turned `refine_initial_state` on, and the stale tree deadlocked the first solve.
+
+**Test.** `Conditioning.ContinuationKeepsTheGatherTreeOfASkippedSolve` fails without the fix, and
+`ContinuationWithSetupStepsFindsNewGatherTrees` with its first form.

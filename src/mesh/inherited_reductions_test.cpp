@@ -1,5 +1,6 @@
 // A lagged timestep stays valid when a continued run regrids on another schedule.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "mesh/testing/profiles.h"
 #include "reference/reference.h"
@@ -11,7 +12,8 @@ struct RunSegment {
   std::uint64_t final_step;
   int regrid_interval;  ///< 0 for a program without a criterion.
   ReductionOptions options;
-  bool awaits_first = false;  ///< A control awaits the lagged result before the kernel contributes to it.
+  bool awaits_first = false;       ///< A control awaits the lagged result before the kernel contributes to it.
+  bool records_allowances = true;  ///< False for the configuration that 48feb99 stores.
 };
 
 /// Each regrid refines all patches. Scalar 0 is the lagged smallest cell size over the current one.
@@ -65,6 +67,8 @@ std::vector<double> list_courant_numbers(const std::vector<RunSegment>& segments
         {.final_step = {segment.final_step}, .needs_records = [](Step) { return true; }, .on_step = save_step},
         std::move(start));
     configuration = simulation.get_configuration();
+    if (!segment.records_allowances)
+      std::erase_if(configuration, [](const auto& entry) { return entry.first.ends_with(".regrid_allowance"); });
   }
   return courant_numbers;
 }
@@ -95,6 +99,13 @@ TEST(InheritedReductions, AreScaledIfTheSourceHadNoLagOrExponent) {
        {ReductionOptions{}, {.cell_size_exponent = 1}, {.lag = 1, .cell_size_exponent = 0}}) {
     EXPECT_EQ(list_courant_numbers({{4, 4, former}, {9, 4, options}}), std::vector(5, 1.0));
   }
+}
+
+/// An expected failure: the source does not record that it had no lag.
+TEST(InheritedReductions, AreScaledAfterAnOlderSourceWithoutALag) {
+  const std::vector<double> courant_numbers =
+      list_courant_numbers({{4, 4, {}, false, false}, {5, 4, {.lag = 1, .cell_size_exponent = 1}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(courant_numbers.at(0), 1), "courant_numbers");
 }
 
 TEST(InheritedReductions, NeedAnExponentIfTheyCannotBeRefreshed) {

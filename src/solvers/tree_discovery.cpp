@@ -41,9 +41,9 @@ void TreeDiscovery::compile(Program& program) {
                                               std::min(extents[*axis], kMaxSliceCount));
   }
   if (!can_have_levels(program)) return;
-  program.cache_blocks[fmt::format("{} gather trees along {} with regrid_interval {}", max_tree_count_,
-                                   axes_.to_string(), program.topology.get_options().regrid_interval)] =
-      neighbors_block_;
+  program.cache_blocks[fmt::format("{} gather trees along {} with regrid_interval {} after {} setup steps",
+                                   max_tree_count_, axes_.to_string(), program.topology.get_options().regrid_interval,
+                                   program.count_setup_steps())] = neighbors_block_;
 }
 
 void TreeDiscovery::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
