@@ -52,10 +52,36 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
     progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
     if (progress.committed.is_late) stalled_until_[server.id] = now + timeouts_.penalty;
   }
+  restart_time_ =
+      needs_restarted_voters(head) ? restart_time_.value_or(now + timeouts_.penalty) : std::optional<TimePoint>();
+  if (restart_time_ && now >= *restart_time_) {
+    // Voters that answer but can't sync keep this leader in office, and only a new generation counts the restarted
+    // ones.
+    platform_.process.log(LogLevel::kWarning,
+                          "restarting: too few voters can sync, so the log needs the disks of the restarted ones");
+    return platform_.process.restart();
+  }
   needs_review_ = true;
   const NodeId self = platform_.process.get_node_id();
   const Member* member = head.find_member(self);
   if (progress_[self].committed.is_late || (member != nullptr && !member->is_active())) hand_over_leadership(head);
+}
+
+bool VoterManager::needs_restarted_voters(const ReplicatedState& head) const {
+  const Configuration& configuration = get_core().get_configuration();
+  const auto is_syncing = [this](const Server& server) {
+    return server.is_voter && !progress_.at(server.id).appended.is_late;
+  };
+  const std::size_t syncing_count = std::ranges::count_if(configuration, is_syncing);
+  if (2 * syncing_count > count_voters(configuration) || !head.has_epoch_in_generation()) return false;
+  const std::size_t restarted_count = std::ranges::count_if(configuration, [&](const Server& server) {
+    const auto is_successor = [&](const Member& member) {
+      return member.disk == server.disk && member.id != server.id;
+    };
+    return server.is_voter && !is_syncing(server) &&
+           std::ranges::any_of(head.members->get_view().get_members(), is_successor);
+  });
+  return 2 * (syncing_count + restarted_count) > count_voters(configuration);
 }
 
 void VoterManager::hand_over_leadership(const ReplicatedState& head) {

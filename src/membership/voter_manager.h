@@ -42,6 +42,8 @@ class VoterManager {
     SyncDeadline appended;   ///< Also expires if the majority cannot sync, so that nothing is committed.
   };
 
+  /// True if a minority of the voters syncs, and would be a majority with the disks of those that have restarted.
+  [[nodiscard]] bool needs_restarted_voters(const ReplicatedState& head) const;
   void hand_over_leadership(const ReplicatedState& head);
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
@@ -50,6 +52,7 @@ class VoterManager {
   LogReplica& replica_;
   std::map<NodeId, Progress> progress_;
   std::map<NodeId, TimePoint> stalled_until_;
+  std::optional<TimePoint> restart_time_;  ///< Set while needs_restarted_voters holds.
   bool needs_review_ = true;
 };
 

@@ -127,6 +127,20 @@ TEST(SpilledMessages, SurvivorRestartsOnlyIfItsFilesAreLost) {
   }
 }
 
+TEST(SpilledMessages, ShortReadErrorsRestartNoNode) {
+  SimulationOptions options = DistantCommitRun::create_options(3);
+  options.cluster.node.resident_traffic_bytes = 4096;
+  options.cluster.node.max_checkpoint_interval = 40;
+  DistantCommitRun run(options);
+  ASSERT_TRUE(run.wait_for_computed_step({30}));
+  Volume& volume = run.get_simulator().get_machine(0).get_volume();
+  volume.intercept_read = [](const std::string&, std::uint64_t) {
+    return std::make_error_code(std::errc::too_many_files_open);
+  };
+  run.get_simulator().schedule(3s, [&] { volume.intercept_read = nullptr; });
+  EXPECT_TRUE(run.finish_without_last_machine());
+}
+
 TEST(SpilledMessages, HungDiskDoesNotStallTheRecoveryFromAnotherFailure) {
   SimulationOptions options = DistantCommitRun::create_options(3);
   options.cluster.node.resident_traffic_bytes = 4096;

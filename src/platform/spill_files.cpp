@@ -74,13 +74,24 @@ void SpillFiles::finish_write() {
   if (unfinished_write_count_ + 1 == kMaxUnfinishedSpillCount) end_congestion();
 }
 
-void SpillFiles::read_file(File file, std::function<void(const std::optional<Buffer>&)> on_read) {
-  const std::string name = format_spill_name(file.index);
+void SpillFiles::read_file(File file, const std::function<void(const std::optional<Buffer>&)>& on_read) {
   ++unfinished_read_count_;
   read_timer_.start_unless_pending(kSpillReadPollInterval);
+  start_read(file, on_read, 0);
+}
+
+void SpillFiles::start_read(File file, const std::function<void(const std::optional<Buffer>&)>& on_read,
+                            int error_count) {
+  const std::string name = format_spill_name(file.index);
   platform_.disk.read(
-      name, 0, std::numeric_limits<std::int64_t>::max(),
-      [this, file, name, on_read = std::move(on_read)](std::error_code error, const Buffer& bytes) {
+      name, 0, std::numeric_limits<std::int64_t>::max(), [=, this](std::error_code error, const Buffer& bytes) {
+        // A restart costs this node's work and its place among the voters, so errors that may end are awaited first.
+        if (error && classify_disk_error(error) != DiskErrorKind::kMissingFile &&
+            error_count * kSpillReadPollInterval < kDiskStallTimeout) {
+          platform_.clock.start_timer(kSpillReadPollInterval,
+                                      [=, this] { start_read(file, on_read, error_count + 1); });
+          return;
+        }
         --unfinished_read_count_;
         if (serials_[file.index] != file.serial) return on_read(std::nullopt);
         if (const std::optional<Buffer> body = decode_spill_file({bytes}, file.serial)) return on_read(body);

@@ -22,7 +22,7 @@ class SpillFiles {
   /// `encode_body` may run on another thread. After a failure, which is logged, `on_written` is not called.
   void write_file(std::function<BufferChain()> encode_body, std::function<void(File)> on_written);
   /// `on_read` gets nothing if `file` has been released meanwhile.
-  void read_file(File file, std::function<void(const std::optional<Buffer>& body)> on_read);
+  void read_file(File file, const std::function<void(const std::optional<Buffer>& body)>& on_read);
   void release_file(File file);
 
   /// True while the disk is behind, but makes progress. Nothing more should then be produced or accepted.
@@ -35,6 +35,7 @@ class SpillFiles {
   [[nodiscard]] std::optional<File> acquire_file();
   void finish_write();
   void end_congestion();
+  void start_read(File file, const std::function<void(const std::optional<Buffer>&)>& on_read, int error_count);
   /// A stalled disk counts as a failed read.
   void check_unfinished_reads();
   void restart_after_failed_read(const std::string& cause);

@@ -252,6 +252,19 @@ TEST(DiskFault, HungDiskDoesNotBlockTheArchive) {
   EXPECT_EQ(cluster.export_from_disks({&cluster.get_archive()}, {2}), cluster.get_expected_export({2}));
 }
 
+TEST(DiskFault, DiscardedSegmentOnAHungDiskNeedsNoCopies) {
+  StorageCluster cluster(4, {.patch_count = 1, .rewritten_bytes = 8 * kBatchTargetBytes});
+  // The writer's own disk hangs after the first batches of its only record.
+  Volume& volume = get_volume(cluster, 0);
+  volume.intercept_write = [&](const std::string&, std::uint64_t, const BufferChain&) {
+    volume.is_hung = true;
+    return std::error_code();
+  };
+  ASSERT_TRUE(cluster.commit_steps(1));
+  cluster.get_simulator().run_for(30s);
+  EXPECT_TRUE(cluster.wait_for_min_copies(3));
+}
+
 TEST(DiskFault, ThreeHungReplicasOfOneSegmentAreReplaced) {
   StorageCluster cluster(6, {.patch_count = 6});
   ASSERT_TRUE(cluster.commit_steps(1));

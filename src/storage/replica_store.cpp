@@ -322,12 +322,10 @@ void ReplicaStore::remove_unindexed_file(const SegmentId& id) {
 }
 
 void ReplicaStore::discard_segment(const SegmentId& id) {
-  if (has_unfinished_append(id)) {
-    discarded_segments_.insert(id);
-  } else if (segments_.erase(id) != 0) {
-    catalogs_.clear();
-    remove_file(id);
-  }
+  // Also while an append hangs, because the audit must not wait for a copy of it.
+  segments_.erase(id);
+  catalogs_.clear();
+  has_unfinished_append(id) ? void(discarded_segments_.insert(id)) : remove_file(id);
 }
 
 void ReplicaStore::remove_file(const SegmentId& id) {

@@ -1,0 +1,55 @@
+// A voter restarts while two of the five have disks that have just failed.
+#include <gmock/gmock.h>
+
+#include "graph/testing/ring_application.h"
+#include "simulator/simulated_cluster.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BrokenVoterDiskTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.start_nodes();
+    simulator_.run_for(20s);
+    ASSERT_TRUE(wait_for_commits());
+    std::vector<Machine*> followers = cluster_.list_running_machines();
+    std::erase_if(followers, [](const Machine* machine) {
+      return SimulatedCluster::find_node(*machine)->get_control().get_status().coordinator == machine->get_name();
+    });
+    broken_machines_ = {followers.at(0), followers.at(1)};
+    for (Machine* machine : broken_machines_) machine->get_volume().is_failing = true;
+    followers.at(2)->restart();
+    simulator_.run_for(5s);
+  }
+
+  static ClusterOptions create_options() {
+    ClusterOptions options;
+    options.node_count = 5;
+    options.link_delay = 10ms;
+    options.node.control.settings = {.final_step = Step{1'000'000}, .keep_last = 2};
+    return options;
+  }
+
+  bool wait_for_commits() {
+    const Step step = cluster_.get_acknowledged_step();
+    return simulator_.run_until([&] { return cluster_.get_acknowledged_step() > step + 10; }, 120s);
+  }
+
+  RingApplication application_{{.pair_count = 3}};
+  SimulatedCluster cluster_{application_, create_options()};
+  Simulator& simulator_ = cluster_.get_simulator();
+  std::vector<Machine*> broken_machines_;
+};
+
+TEST_F(BrokenVoterDiskTest, RunContinuesOnTheThreeWorkingDisks) { EXPECT_TRUE(wait_for_commits()); }
+
+TEST_F(BrokenVoterDiskTest, RunContinuesOnceTheNodesWithTheFailedDisksAreStopped) {
+  for (Machine* machine : broken_machines_) machine->kill();
+  EXPECT_TRUE(wait_for_commits());
+}
+
+}  // namespace
+}  // namespace nudge
