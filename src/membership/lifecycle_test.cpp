@@ -306,6 +306,30 @@ TEST(LifecycleTest, CompletesTheHistoryAfterAnInterruptedImport) {
   EXPECT_EQ(read_history(cluster, 2), kBaseStep + 3000);
 }
 
+TEST(LifecycleTest, AnyMemberThatCanReadTheArchiveCompletesTheHistory) {
+  constexpr Step kBaseStep{100};
+  for (MachineIndex reader_index = 0; reader_index < 3; ++reader_index) {
+    SCOPED_TRACE(reader_index);
+    ControlCluster cluster({.node_count = 3, .final_step = kBaseStep + 3000});
+    bool is_mount_repaired = false;
+    for (MachineIndex index = 0; index < 3; ++index) {
+      const auto read_commits = [&, index](Step first_step) {
+        if (first_step < Step{90} && !(is_mount_repaired && index == reader_index))
+          throw Error("the archive does not answer");
+        return std::vector<CommitRecord>{{first_step, first_step - 1}};
+      };
+      cluster.get_node_options().open_archive = [=] {
+        return ArchivedRun{{{"build", "test"}}, kBaseStep, {}, read_commits};
+      };
+      cluster.start_node(index);
+    }
+    ASSERT_TRUE(cluster.wait_until_running(3));
+    is_mount_repaired = true;
+    cluster.get_simulator().run_for(90s);
+    EXPECT_EQ(read_history(cluster, (reader_index + 1) % 3), kBaseStep + 3000);
+  }
+}
+
 TEST(LifecycleTest, LogStaysSmallAndHistoryIsCopiedAndRepaired) {
   constexpr Step kFinalStep{30'000};
   ControlCluster cluster({.node_count = 3, .step_interval = 500us, .final_step = kFinalStep});
