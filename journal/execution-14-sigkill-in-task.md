@@ -12,4 +12,4 @@ lost member as incidents. One task on two lost nodes fails the run.
 **Limits.** Three deaths can take all copies of a patch, because its holders run it again. The run then pauses with a warning that names the task, and the
 disks are intact. Only tasks are announced, not the other callbacks. A correct run fails if four nodes are lost within about 8 steps, the last two during one task.
 
-**Test.** `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes`.
+**Test.** `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes`. `test_callback_that_causes_sigkill_is_named` is expected to fail.

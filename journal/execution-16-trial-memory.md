@@ -4,11 +4,15 @@
 
 **Cause.** Every node initialized a random patch and its neighbors, whatever their size.
 
-**Fix.** There is no trial with fewer than two patches per node. An initializer of the trial that requests over half of the
-budget is ended by an exception from `resize_block`, before the allocation.
+**Fix.** There is no trial with fewer than two patches per node, or with a budget below 128 MiB. It ends once it has initialized a patch of
+over half of the budget.
 
-**Rejected.** A fixed limit of 16 MiB. It would throw through the initializers of correct programs under default options,
-and C or Fortran code may then keep a lock.
+**Failed attempt.** The first fix ended such an initializer by an exception from `resize_block`, before the allocation. A model tester of that fix
+found that a `noexcept` initializer then aborted a correct run, and that one with a pthread mutex hung it.
 
-**Tests.** `TrialTest.IsOmittedIfANodeWouldHoldMoreThanItsShare`, and `test_payload_counts_for_the_heap_of_its_node_alone`, which
-checks `tiles` again, with a budget.
+**Cost.** A run with a budget below 128 MiB starts compact, until a survey chooses a lattice.
+
+**Limit.** A size is unknown until the initializer returns. So with a larger budget, a node can briefly hold one patch of any size that it does not own.
+
+**Tests.** `TrialTest.IsOmittedIfANodeWouldHoldMoreThanItsShare`, `test_trial_does_not_throw_through_the_initializer`, and
+`test_payload_counts_for_the_heap_of_its_node_alone`, which checks `tiles` again, with a budget.

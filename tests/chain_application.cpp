@@ -2,6 +2,10 @@
 // next one in every round. The input file has lines `NAME VALUE`, with the names in ChainApplication.
 #include <nudge/main.h>
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
 #include <algorithm>
 #include <cfenv>
 #include <chrono>
@@ -20,6 +24,9 @@ class ChainApplication final : public Application {
     std::ifstream file(options.workload_path);
     for (std::string name; file >> name;) file >> parameters_.at(name);
     if (get_parameter("has_traps") != 0) feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+#ifdef __x86_64__
+    if (get_parameter("has_sse_traps") != 0) _mm_setcsr(_mm_getcsr() & ~unsigned{_MM_MASK_INVALID | _MM_MASK_DIV_ZERO});
+#endif
   }
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return {}; }
@@ -30,7 +37,8 @@ class ChainApplication final : public Application {
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override { return get_parameter("patch_count"); }
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override { return {index}; }
 
-  void initialize_patch(PatchEditor& patch) const override {
+  // NOLINTNEXTLINE(bugprone-exception-escape): the process must abort if a valid resize_block throws.
+  void initialize_patch(PatchEditor& patch) const noexcept override {
     std::this_thread::sleep_for(std::chrono::milliseconds(get_parameter("initializer_ms")));
     const bool is_large = patch.get_id().value < get_parameter("large_patch_count");
     patch.resize_block(0, get_parameter(is_large ? "large_patch_bytes" : "patch_bytes"), Lifetime::kPersistent);
@@ -92,7 +100,8 @@ class ChainApplication final : public Application {
   std::map<std::string, std::uint64_t> parameters_{
       {"step_count", 3},        {"round_count", 1},       {"patch_count", 6},   {"patch_bytes", 8},
       {"large_patch_count", 0}, {"large_patch_bytes", 0}, {"message_bytes", 8}, {"reduced_value_count", 0},
-      {"initializer_ms", 0},    {"last_task_us", 0},      {"has_traps", 0},     {"zero_division_step", 0}};
+      {"initializer_ms", 0},    {"last_task_us", 0},      {"has_traps", 0},     {"zero_division_step", 0},
+      {"has_sse_traps", 0}};
 };
 
 }  // namespace

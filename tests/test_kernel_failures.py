@@ -210,6 +210,14 @@ def test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes(start_fai
     assert 3 <= len(set(re.findall(r"(n\d+) was killed", run.read_stderr()))) <= 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tasks are announced to other nodes before they run")
+def test_callback_that_causes_sigkill_is_named(start_failing: Starter, data_directory: Path) -> None:
+    run = start_failing("sigkill", APPLICATION, "run", "--nodes", 4, "--data-dir", data_directory,
+                        callback="finish_stage")
+    run.wait_for_output(lambda: re.search("paused at|error: ", run.read_stderr()) is not None, "the run halts")
+    assert "finish_stage" in run.read_stderr()
+
+
 def test_progress_rate_does_not_rise_at_a_stop_during_a_hung_task(start_failing: Starter, data_directory: Path) -> None:
     run = start_failing("hang", APPLICATION, "run", "--nodes", 3, "--task-timeout", 600, "--data-dir", data_directory)
 

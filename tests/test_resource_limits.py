@@ -2,6 +2,7 @@
 
 import json
 import os
+import platform
 import signal
 import subprocess
 from pathlib import Path
@@ -13,6 +14,8 @@ from cluster_harness import BINARY_DIRECTORY, ProcessGroup, run_nudge, run_progr
 PROGRAM = "chain_application"
 BASE_BOUND_BYTES = 100 << 20
 BOUND_TOLERANCE = 1.5  # docs/storage.md gives the bound as approximate.
+TRAP_PARAMETERS = ["has_traps", pytest.param("has_sse_traps", marks=pytest.mark.skipif(
+    platform.machine() != "x86_64", reason="only x86-64 has MXCSR"))]
 
 
 def write_input(directory: Path, **parameters: int) -> Path:
@@ -30,17 +33,27 @@ def read_peak_bytes(directory: Path) -> int:
     return int(json.loads((directory / "report.json").read_text())["peak_rss_bytes_max"])
 
 
-def test_traps_of_the_application_do_not_apply_to_the_runtime(tmp_path: Path) -> None:
+@pytest.mark.parametrize("trap_parameter", TRAP_PARAMETERS)
+def test_traps_of_the_application_do_not_apply_to_the_runtime(tmp_path: Path, trap_parameter: str) -> None:
     """The health analysis divides by delays, which are zero on the nodes without a patch."""
-    path = write_input(tmp_path, has_traps=1, patch_count=1, step_count=1000, last_task_us=8000)
+    path = write_input(tmp_path, patch_count=1, step_count=1000, last_task_us=8000, **{trap_parameter: 1})
     assert " died " not in run_cluster(path, "--nodes", 8).stderr
     run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 8)
 
 
-def test_traps_of_the_application_apply_to_its_tasks(tmp_path: Path) -> None:
-    path = write_input(tmp_path, has_traps=1, zero_division_step=2)
+@pytest.mark.parametrize("trap_parameter", TRAP_PARAMETERS)
+def test_traps_of_the_application_apply_to_its_tasks(tmp_path: Path, trap_parameter: str) -> None:
+    path = write_input(tmp_path, zero_division_step=2, **{trap_parameter: 1})
     error = run_cluster(path, "--nodes", 3, expected_code=1).stderr.splitlines()[-1]
     assert "task update" in error and "step 2" in error and "SIGFPE" in error
+
+
+@pytest.mark.parametrize("budget_mib", [16, 128])
+def test_trial_does_not_throw_through_the_initializer(tmp_path: Path, budget_mib: int) -> None:
+    """The initializer is noexcept, and two patches exceed half of the budget."""
+    path = write_input(tmp_path, large_patch_count=2, large_patch_bytes=(budget_mib // 2 + 1) << 20)
+    result = run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 3, "--memory-budget-mib", budget_mib)
+    assert result.stdout == run_program(PROGRAM, "reference", path, "--scale", 1).stdout
 
 
 def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -> None:

@@ -25,6 +25,8 @@ constexpr std::size_t kMaxTrialPatchCount = 16;
 constexpr std::uint32_t kMaxSkippedStageCount = 4;
 /// The timed patch, and either a neighbor or a copy.
 constexpr std::uint64_t kTrialResidentPatchCount = 2;
+/// The size of a patch is unknown until its initializer has returned, so there is no trial without room for this size.
+constexpr std::uint64_t kAssumedPatchBytes = std::uint64_t{64} << 20;
 
 thread_local bool is_in_trial = false;
 
@@ -62,13 +64,15 @@ Duration run_ready_tasks(const Application& application, PatchExecution& executi
   return cpu_time / std::max(compute_task_count, 1);
 }
 
-/// Returns the initial patch `index` in its first stage that sends, or nothing if it computes or waits before, or
-/// exceeds `max_patch_bytes`.
+/// Returns the initial patch `index` in its first stage that sends, or nothing if it computes or waits before.
+/// Throws Error, which ends the trial, if the patch exceeds `max_patch_bytes`.
 std::optional<PatchExecution> begin_first_stage(const Application& application, std::uint64_t index,
                                                 std::uint64_t max_patch_bytes) {
-  std::optional<PatchState> state = PatchState::create_initial_within(application, index, max_patch_bytes);
-  if (!state) return std::nullopt;
-  PatchExecution execution(std::move(*state));
+  PatchExecution execution(PatchState::create_initial(application, index));
+  const std::uint64_t size_bytes = execution.get_state().get_size_bytes();
+  if (size_bytes > max_patch_bytes)
+    throw_error("patch {} has {} bytes, over the trial's limit of {}", execution.get_state().get_id(), size_bytes,
+                max_patch_bytes);
   execution.begin_step(Step{1});
   do {
     execution.begin_stage(application);
@@ -158,8 +162,8 @@ Trial::Trial(const Platform& platform, const Application& application, std::uint
 void Trial::start_trial(std::size_t node_count, ResultCallback on_result) {
   on_result_ = std::move(on_result);
   // A node would hold more than its share of the patches, and so few give a lattice no advantage.
-  if (application_.get_initial_patch_count() < kTrialResidentPatchCount * node_count)
-    return timeout_timer_.start(Duration::zero());
+  const bool has_few_patches = application_.get_initial_patch_count() < kTrialResidentPatchCount * node_count;
+  if (has_few_patches || max_patch_bytes_ < kAssumedPatchBytes) return timeout_timer_.start(Duration::zero());
   timeout_timer_.start(node_count < kLargeTrialNodeCount ? 2 * kTrialTimeout : kTrialTimeout);
   time_next_patch();
 }
@@ -178,7 +182,7 @@ void Trial::time_next_patch() {
     try {
       *sample = time_patch(application, index, max_patch_bytes);
     } catch (const std::exception&) {
-      sample->reset();  // Step 1 reports the same error.
+      sample->reset();  // Step 1 reports an error of the application again.
     }
     is_in_trial = false;
   };

@@ -38,7 +38,7 @@ class Trial {
   using JobSubmitter = std::function<void(std::function<void()>, std::function<void()>)>;
   using ResultCallback = std::function<void(const TrialResult&)>;
 
-  /// The private copies stay within `memory_budget_bytes`.
+  /// The trial ends at the first patch of over half of `memory_budget_bytes`, and is omitted if that budget is small.
   Trial(const Platform& platform, const Application& application, std::uint64_t memory_budget_bytes,
         JobSubmitter submit_job);
 

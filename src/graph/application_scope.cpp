@@ -1,5 +1,9 @@
 #include "graph/application_scope.h"
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
@@ -24,6 +28,11 @@ namespace {
 int openmp_thread_count = 1;
 /// A mask of FE_ constants.
 std::atomic<int> application_traps = 0;
+#ifdef __x86_64__
+/// A mask of _MM_MASK_ constants. An application can enable traps in MXCSR alone, and fedisableexcept reports only
+/// those of the x87 unit.
+std::atomic<unsigned> application_sse_traps = 0;
+#endif
 
 bool is_variable_set(const char* name) {
   const char* value = std::getenv(name);
@@ -49,14 +58,25 @@ void limit_library_threads() {
   limit_threads(flexiblas_set_num_threads, "OPENBLAS_NUM_THREADS", "BLIS_NUM_THREADS", "MKL_NUM_THREADS");
 }
 
-void suspend_application_traps() { application_traps = std::max(fedisableexcept(FE_ALL_EXCEPT), 0); }
+void suspend_application_traps() {
+#ifdef __x86_64__
+  application_sse_traps = ~_mm_getcsr() & _MM_MASK_MASK;
+  _mm_setcsr(_mm_getcsr() | _MM_MASK_MASK);
+#endif
+  application_traps = std::max(fedisableexcept(FE_ALL_EXCEPT), 0);
+}
 
 void resume_application_traps() {
   const int traps = application_traps.load(std::memory_order_relaxed);
-  if (traps == 0) return;
-  // On x87, a flag that the runtime has raised would trap at the next instruction.
-  if (std::fetestexcept(traps) != 0) std::feclearexcept(traps);
-  feenableexcept(traps);
+  if (traps != 0) {
+    // On x87, a flag that the runtime has raised would trap at the next instruction.
+    if (std::fetestexcept(traps) != 0) std::feclearexcept(traps);
+    feenableexcept(traps);
+  }
+#ifdef __x86_64__
+  const unsigned sse_traps = application_sse_traps.load(std::memory_order_relaxed);
+  if (traps != 0 || sse_traps != 0) _mm_setcsr((_mm_getcsr() | _MM_MASK_MASK) & ~sse_traps);
+#endif
 }
 
 ApplicationScope::ApplicationScope() {

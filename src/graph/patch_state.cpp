@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <limits>
 
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
@@ -64,12 +63,6 @@ PatchState::PatchState(const PatchRecord& record)
 }
 
 PatchState PatchState::create_initial(const Application& application, std::uint64_t index) {
-  return create_initial_within(application, index, std::numeric_limits<std::uint64_t>::max()).value();
-}
-
-std::optional<PatchState> PatchState::create_initial_within(const Application& application, std::uint64_t index,
-                                                            std::uint64_t max_size_bytes) {
-  SizeLimit limit{max_size_bytes};
   PatchState state(application.get_initial_patch_id(index),
                    compute_initial_token(index, application.get_initial_patch_count()));
   try {
@@ -80,18 +73,10 @@ std::optional<PatchState> PatchState::create_initial_within(const Application& a
     const ApplicationCall call{"initialize_patch", state};
     const CallScope call_scope(call);
     const ApplicationScope scope;
-    state.size_limit_ = &limit;
-    try {
-      application.initialize_patch(state);
-    } catch (...) {
-      // The CallScope would report the exception as a fault of the application.
-      if (!limit.is_exceeded) throw;
-    }
+    application.initialize_patch(state);
   } catch (...) {
     rethrow_application_error(fmt::format("the initialization of patch {}", state.id_));
   }
-  if (limit.is_exceeded) return std::nullopt;
-  state.size_limit_ = nullptr;
   state.discard_step_blocks();
   return state;
 }
@@ -119,10 +104,6 @@ MutableBytes PatchState::write_block(BlockId block, ByteRange range) {
 MutableBytes PatchState::resize_block(BlockId block_id, std::uint64_t size_bytes, Lifetime lifetime) {
   reserve_block(block_id);
   Block& block = blocks_[block_id];
-  if (size_limit_ != nullptr && get_size_bytes() - block.data.size() + size_bytes > size_limit_->max_size_bytes) {
-    size_limit_->is_exceeded = true;
-    throw_error("patch {} exceeds the limit of {} bytes", id_, size_limit_->max_size_bytes);
-  }
   if (size_bytes != block.data.size() || block.data.is_shared()) {
     Buffer resized = Buffer::allocate(size_bytes);
     const MutableBytes bytes = resized.get_mutable_bytes();

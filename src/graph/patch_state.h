@@ -25,10 +25,6 @@ class PatchState final : public PatchEditor {
 
   /// Runs the application's initializer for the initial patch `index`.
   [[nodiscard]] static PatchState create_initial(const Application& application, std::uint64_t index);
-  /// As create_initial, but ends the initializer and returns nothing if it requests more than `max_size_bytes`.
-  [[nodiscard]] static std::optional<PatchState> create_initial_within(const Application& application,
-                                                                       std::uint64_t index,
-                                                                       std::uint64_t max_size_bytes);
 
   [[nodiscard]] PatchId get_id() const override { return id_; }
   void set_descriptor(ConstBytes descriptor) override;
@@ -94,11 +90,6 @@ class PatchState final : public PatchEditor {
     NUDGE_FIELDS(data, lifetime, chunks)
   };
 
-  struct SizeLimit {
-    std::uint64_t max_size_bytes = 0;
-    bool is_exceeded = false;
-  };
-
   void add_blocks_through(BlockId block);
   static void append_chunks(Block& block, std::vector<Chunk>& chunks);
 
@@ -106,7 +97,6 @@ class PatchState final : public PatchEditor {
   Token token_;
   Buffer descriptor_;
   SmallVector<Block, 8> blocks_;
-  SizeLimit* size_limit_ = nullptr;  ///< Null except during the initializer.
 };
 
 /// Throws Error if there is none.
