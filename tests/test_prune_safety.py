@@ -5,7 +5,7 @@ import tarfile
 
 import pytest
 
-from cluster_harness import get_status, run_nudge
+from cluster_harness import SMALL_WORKLOAD, export_reference, export_step, get_status, run_nudge, wait_until
 from test_settings import list_verified_steps, run_to_step
 from test_stored_formats import STORED_RUN_DIRECTORY
 
@@ -71,12 +71,39 @@ def test_pruned_run_stays_pruned_after_a_copy(data_directory, tmp_path):
     assert list_verified_steps("--data-dir", tmp_path / "copy") == [10, 11, 12]
 
 
-def test_rule_of_one_stopped_directory_reaches_all_nodes(data_directory, tmp_path):
-    run_to_step(data_directory, 10)
-    run_nudge("prune", "--data-dir", data_directory / "n02", "--keep-last", 1)
-    run_to_step(data_directory, 12)
-    assert "prune command" in run_nudge("export", "--data-dir", data_directory / "n00", "--step", 9, "--output",
-                                        tmp_path / "step", expected_code=1).stderr
+def read_batch_steps(node_directory):
+    """Returns the step of each batch header in the segments of `node_directory`. See docs/storage.md."""
+    steps = set()
+    for path in node_directory.glob("*.segment"):
+        content = path.read_bytes()
+        steps.update(int.from_bytes(content[offset + 56:offset + 64], "little")
+                     for offset in range(0, len(content), 4096) if content.startswith(b"NSEG", offset))
+    return steps
+
+
+def test_rule_of_one_stopped_directory_reaches_all_nodes(start_cluster, data_directory, tmp_path):
+    location = ["--data-dir", data_directory]
+    node_directories = [data_directory / name for name in ("n00", "n01", "n02")]
+    kept_steps = [20, 40, 45]
+    run_to_step(data_directory, 45)
+    run_nudge("prune", "--data-dir", node_directories[2], "--keep-last", 1, "--keep-every", 20)
+    for directory in node_directories[:2]:
+        assert read_batch_steps(directory) == set(range(1, 46))
+    former_segments = [path for directory in node_directories[:2] for path in directory.glob("*.segment")]
+
+    cluster = start_cluster(3)
+    wait_until(lambda: not any(path.exists() for path in former_segments), "n00 and n01 have compacted their segments")
+    cluster.wait_for_status(state="running", min_copies=3)
+    cluster.stop_run()
+    for directory in node_directories:
+        assert sorted(step for step in read_batch_steps(directory) if step <= 45) == kept_steps
+        assert "prune command" in run_nudge("export", "--data-dir", directory, "--step", 21, "--output",
+                                            tmp_path / "step", expected_code=1).stderr
+    verified_lines = run_nudge("verify", *location).stdout.splitlines()
+    assert verified_lines[:len(kept_steps)] == [f"step {step}: 3 copies on nodes" for step in kept_steps]
+    for step in kept_steps:
+        assert (export_step(step, tmp_path / "step", *location)
+                == export_reference(SMALL_WORKLOAD, 3, step, tmp_path / "reference"))
 
 
 def test_archive_without_a_stored_rule_needs_both_options(tmp_path):
