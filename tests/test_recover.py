@@ -72,7 +72,16 @@ def expect_lost_quorum(cluster: LocalCluster) -> None:
     wait_until(has_decided, "the run pauses")
 
 
+def create_backup(directory: Path, backup: Path, method: str) -> None:
+    shutil.copytree(directory, backup, copy_function=os.link if method == "hard_links" else shutil.copy2)
+
+
 def restore_backup(backup: Path, directory: Path, method: str) -> None:
+    if method == "hard_links":
+        for path in directory.iterdir():
+            path.unlink()
+        shutil.copytree(backup, directory, copy_function=os.link, dirs_exist_ok=True)
+        return
     if method == "new_directory":
         shutil.rmtree(directory)
         shutil.copytree(backup, directory)
@@ -88,14 +97,14 @@ def restore_backup(backup: Path, directory: Path, method: str) -> None:
             os.utime(target, ns=(path.stat().st_atime_ns, path.stat().st_mtime_ns))
 
 
-RESTORE_METHODS = ["new_directory", "all_files", "with_times", "changed_files", "log_files"]
+RESTORE_METHODS = ["new_directory", "all_files", "with_times", "changed_files", "hard_links", "log_files"]
 
 
 @pytest.mark.parametrize("method", RESTORE_METHODS)
 def test_run_does_not_recover_from_a_backup(start_cluster: Callable[..., LocalCluster], data_directory: Path,
                                             tmp_path: Path, method: str) -> None:
     run_to_step(data_directory, 5)
-    shutil.copytree(data_directory / "n00", tmp_path / "backup")
+    create_backup(data_directory / "n00", tmp_path / "backup", method)
     run_to_step(data_directory, 10)
     for name in "n01", "n02":
         shutil.rmtree(data_directory / name)
@@ -108,7 +117,7 @@ def test_recovery_mark_in_a_backup_is_ignored(start_cluster: Callable[..., Local
                                               tmp_path: Path, method: str) -> None:
     run_to_step(data_directory, 5)
     run_recover(data_directory / "n00")
-    shutil.copytree(data_directory / "n00", tmp_path / "backup")
+    create_backup(data_directory / "n00", tmp_path / "backup", method)
     run_to_step(data_directory, 10)
     for name in "n01", "n02":
         shutil.rmtree(data_directory / name)

@@ -2,6 +2,7 @@
 
 #include "consensus/log_file.h"
 #include "consensus/record_file.h"
+#include "platform/file_origin.h"
 
 namespace nudge {
 
@@ -26,7 +27,7 @@ Provenance DirectoryStamp::get_provenance(const LogPosition& position) const {
 }
 
 std::string DirectoryStamp::format_anchor_name(std::uint8_t index) const {
-  return fmt::format("{}-anchor-{}", name_, index);
+  return fmt::format("{}{}{}", name_, kAnchorInfix, index);
 }
 
 std::optional<DirectoryStamp::Contents> DirectoryStamp::read_current_contents(std::uint8_t index,

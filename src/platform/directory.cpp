@@ -26,6 +26,14 @@ void sync_path(const std::filesystem::path& path) {
   check_system_call(::fsync(FileHandle(path, O_RDONLY).get_descriptor()));
 }
 
+/// See kAnchorInfix. Has no effect on another file, or a missing one.
+void invalidate_anchor(const std::filesystem::path& path) {
+  if (path.filename().string().find(kAnchorInfix) == std::string::npos || !std::filesystem::exists(path)) return;
+  // The current time may equal the stored one on a file system with a resolution of seconds.
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) + std::chrono::seconds(2));
+  if (has_other_hard_link(path)) sync_path(path);
+}
+
 void create_subdirectory(const std::filesystem::path& path, FileAccess access) {
   if (::mkdir(path.c_str(), access == FileAccess::kShared ? 0777 : 0700) != 0 && errno != EEXIST) check_system_call(-1);
   sync_path(path.parent_path());
@@ -188,6 +196,7 @@ void DirectoryWriter::sync_file(const std::string& name) {
 void DirectoryWriter::replace_file(const std::string& name, const BufferChain& data) {
   files_.erase(name);
   const std::filesystem::path path = directory_ / name;
+  invalidate_anchor(path);
   // Unique, because several nodes may replace one file of the archive.
   const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
   const std::filesystem::path temporary_path = directory_ / temporary_name;
@@ -207,6 +216,7 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
 void DirectoryWriter::remove_file(const std::string& name) {
   files_.erase(name);
   written_names_.erase(name);
+  invalidate_anchor(directory_ / name);
   if (std::filesystem::remove(directory_ / name)) sync_path((directory_ / name).parent_path());
 }
 

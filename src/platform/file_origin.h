@@ -8,6 +8,10 @@
 
 namespace nudge {
 
+/// In the name of an anchor file. Disk::remove and Disk::replace change the FileMetadata::version of such a file first,
+/// so that its hard links in snapshots do not keep that version.
+inline constexpr const char* kAnchorInfix = "-anchor-";
+
 /// Has no effect on a file system without birth times or user attributes.
 void mark_file_as_original(int descriptor);
 
