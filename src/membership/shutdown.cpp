@@ -16,7 +16,9 @@ Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const Con
       on_saved_(std::move(on_saved)),
       phase_time_(platform.clock.get_time()),
       log_available_time_(phase_time_),
-      phase_timer_(platform.clock, [this] { handle_phase_timeout(); }) {}
+      phase_timer_(platform.clock, [this] { handle_phase_timeout(); }),
+      drain_exit_timer_(platform.clock,
+                        [this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); }) {}
 
 void Shutdown::enter_phase(Phase phase, std::optional<Duration> timeout) {
   phase_ = phase;
@@ -101,7 +103,11 @@ void Shutdown::leave_if_due() {
     platform_.process.restart();
   } else if (phase_ == Phase::kRunning && is_drained()) {
     has_left_ = true;
-    history_.flush_commits([this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); });
+    // The other members have the commits, so a hung disk need not be awaited.
+    drain_exit_timer_.start(timeouts_.sync);
+    history_.flush_commits([this] {
+      if (drain_exit_timer_.is_pending()) drain_exit_timer_.start(Duration::zero());
+    });
   }
 }
 

@@ -69,6 +69,7 @@ class Shutdown {
   TimePoint log_available_time_;  ///< The last tick at which the log was available, or the start.
   std::optional<TimePoint> exit_request_time_;
   Timer phase_timer_;
+  Timer drain_exit_timer_;
 };
 
 }  // namespace nudge

@@ -1,4 +1,4 @@
-// A voter restarts while two of the five have disks that have just failed.
+// Membership changes while voters have disks that have just failed or hang.
 #include <gmock/gmock.h>
 
 #include "graph/testing/ring_application.h"
@@ -9,6 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// A voter restarts while two of the five have failed disks.
 class BrokenVoterDiskTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -49,6 +50,23 @@ TEST_F(BrokenVoterDiskTest, RunContinuesOnTheThreeWorkingDisks) { EXPECT_TRUE(wa
 TEST_F(BrokenVoterDiskTest, RunContinuesOnceTheNodesWithTheFailedDisksAreStopped) {
   for (Machine* machine : broken_machines_) machine->kill();
   EXPECT_TRUE(wait_for_commits());
+}
+
+TEST(HungVoterDisk, DrainedNodeExits) {
+  const RingApplication application({.pair_count = 3});
+  ClusterOptions options;
+  options.node_count = 5;
+  options.link_delay = 10ms;
+  options.node.control.settings = {.final_step = Step{1'000'000}, .keep_last = 2};
+  SimulatedCluster cluster(application, options);
+  Simulator& simulator = cluster.get_simulator();
+  cluster.start_nodes();
+  simulator.run_for(20s);
+  Machine& machine = simulator.get_machine(3);
+  machine.get_volume().is_hung = true;
+  ControlPlane& control = SimulatedCluster::find_node(machine)->get_control();
+  control.request_drain(control.get_disk_id());
+  EXPECT_TRUE(simulator.run_until([&] { return machine.get_exit_status().has_value(); }, 90s));
 }
 
 }  // namespace

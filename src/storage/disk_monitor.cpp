@@ -28,7 +28,8 @@ std::string DiskMonitor::get_problem() const {
 
 void DiskMonitor::poll_disk() {
   poll_timer_.start(kDiskPollInterval);
-  set_state(platform_.disk.is_stalled(), failure_);
+  const bool is_stalled = platform_.disk.is_stalled();
+  set_state(std::exchange(was_stalled_at_last_poll_, is_stalled) && is_stalled, failure_);
   if (failure_ || shortage_start_time_) start_probe();
 }
 

@@ -20,7 +20,7 @@ class DiskMonitor {
   /// `on_change` is called when get_problem has changed.
   DiskMonitor(const Platform& platform, std::function<void()> on_change);
 
-  /// See Disk::is_stalled.
+  /// True if Disk::is_stalled held at the last two polls. After a freeze of the process, it holds at one.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   /// Empty unless the disk is stalled or has failed.
   [[nodiscard]] std::string get_problem() const;
@@ -46,6 +46,7 @@ class DiskMonitor {
 
   const Platform& platform_;
   std::function<void()> on_change_;
+  bool was_stalled_at_last_poll_ = false;
   bool is_stalled_ = false;
   std::error_code failure_;
   std::optional<TimePoint> shortage_start_time_;  ///< Set while the probes fail with DiskErrorKind::kResourceShortage.
