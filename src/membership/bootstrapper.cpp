@@ -42,6 +42,12 @@ Epoch find_member_epoch(Joiners joiners) {
   return epoch;
 }
 
+/// True if a node has been started anew, and no survivor continues the former invocation.
+bool is_new_invocation(Joiners joiners) {
+  return find_member_epoch(joiners) == Epoch{} &&
+         std::ranges::any_of(joiners, [](const JoinRequest* joiner) { return joiner->member_epoch == Epoch{}; });
+}
+
 std::vector<Member> list_members(Joiners joiners) {
   std::vector<Member> members;
   for (const JoinRequest* joiner : joiners) members.push_back(joiner->member);
@@ -104,6 +110,14 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   }
   update_growth_time(joiners);
   if (joiners.size() < kMinNodeCount) return announce_pause(describe_shortage(joiners, former));
+  const JoinRequest* self = joiners_.find_joiner(messenger_.get_self());
+  const bool has_been_member = !former.empty() || (self != nullptr && self->member_epoch != Epoch{});
+  if (has_been_member && is_new_invocation(joiners)) {
+    // The root's options become those of the invocation.
+    needs_handover_ = true;
+    return announce_formation(
+        fmt::format("{} belongs to an earlier invocation, and waits for a new node to start the log", options_.name));
+  }
   const std::vector<const JoinRequest*> candidates = select_candidates(joiners);
   const std::optional<LatestLog> latest = find_latest_log(candidates);
   Delay delay = latest ? check_restart(joiners, candidates, *latest) : check_founding(joiners, is_founder);

@@ -27,7 +27,8 @@ class Bootstrapper {
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
   void handle_run_notice(const Address& voter_address);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
-  /// True once after a round has failed on this node's links, if the other joiners can start the log without it.
+  /// True once if another joiner should be the root: a round has failed on this node's links and the others can start
+  /// the log without it, or this node belongs to an earlier invocation.
   [[nodiscard]] bool take_handover_request() { return std::exchange(needs_handover_, false); }
   /// This node is no longer a root without a coordinator.
   void cancel_round();

@@ -3,6 +3,7 @@
 
 #include "graph/testing/ring_application.h"
 #include "membership/messages.h"
+#include "membership/testing/control_cluster.h"
 #include "simulator/simulated_cluster.h"
 
 namespace nudge {
@@ -120,6 +121,29 @@ TEST_F(StaleIncarnationTest, NodeThatMissedAStopDoesNotEndAResume) {
   ASSERT_TRUE(get_simulator().run_until([&] { return get_control(0).get_status().state == RunState::kFinished; }, 60s));
   resume_beside_stale_node();
   EXPECT_TRUE(wait_for_step(get_cluster().get_acknowledged_step() + 5)) << get_cluster().describe_nodes();
+}
+
+TEST(StaleIncarnation, NodesThatMissedAStopDoNotSupplyTheSettingsOfAResume) {
+  // The random node ids decide which node is the root at first.
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    ControlCluster cluster({.node_count = 5, .seed = seed, .seed_count = 2});
+    cluster.get_node_options().settings.keep_last = 2;
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(5));
+    for (const MachineIndex index : {0, 1}) cluster.get_machine(index).pause();
+    cluster.get_simulator().run_for(20s);
+    cluster.get_node(2)->get_control().request_stop("a client requested a stop");
+    cluster.get_simulator().run_for(2s);
+    ASSERT_EQ(cluster.get_status(2).state, RunState::kFinished);
+    for (const MachineIndex index : {2, 3, 4}) cluster.get_machine(index).kill();
+    for (const MachineIndex index : {0, 1}) cluster.get_machine(index).resume();
+    cluster.get_simulator().run_for(5s);
+    cluster.get_node_options().settings.keep_last = 0;
+    cluster.start_nodes({2, 3, 4});
+    ASSERT_TRUE(cluster.wait_until_running(5));
+    EXPECT_EQ(cluster.get_node(2)->get_control().get_settings().keep_last, 0U);
+  }
 }
 
 TEST_F(StaleIncarnationTest, EvictedNodeSurvivesTheCommitsOfAFinishedRun) {
