@@ -68,7 +68,10 @@ def test_failing_task_stops_the_run(failure: str, node_count: int, start_failing
     assert ("buffered message" in run.read_stderr()) == (failure == "exit")
     reports = [path.read_text() for path in data_directory.glob("*/crash-report")]
     assert sum("threw an exception" not in report for report in reports) <= (0 if failure == "exception" else 3)
-    assert run_program(APPLICATION, "watch", "--archive", archive).stdout.splitlines()[-1] == expected_lines[2]
+    watch = run_program(APPLICATION, "watch", "--archive", archive, expected_code=1)
+    assert watch.stdout.splitlines()[-1] == expected_lines[2] and CAUSES[failure] in watch.stderr
+    status = get_status("--archive", archive)
+    assert (status["state"], status["committed_step"], status["final_step"]) == ("failed", 3, len(expected_lines))
 
     assert CAUSES[failure] in read_error(replay_task(start_failing, run, failure))
     replay_task(start_failing, run, "none").wait_for_exit()

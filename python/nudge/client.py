@@ -7,6 +7,7 @@ import re
 import shutil
 import subprocess
 import tempfile
+import warnings
 import weakref
 from collections.abc import Generator, Iterator, Sequence
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ from nudge.series import Series, parse_series
 PathArgument = str | os.PathLike[str]
 EXIT_CODE_LINE = re.compile(r"^exit code: (\d+)$", re.MULTILINE)
 ERROR_PREFIX = re.compile(r"^error: ", re.MULTILINE)
+WARNING_LINE = re.compile(r"^warning: (.*)$", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -171,7 +173,10 @@ def _format_repeated_option(name: str, values: Sequence[str]) -> list[str]:
 
 
 def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO[bytes]) -> None:
-    """Waits for the subcommand `name`, and raises NudgeError unless it is known to have succeeded."""
+    """Waits for the subcommand `name`, and raises NudgeError unless it is known to have succeeded.
+
+    The warnings of a successful subcommand become RuntimeWarnings.
+    """
     try:
         os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
         exit_code = process.wait()
@@ -186,3 +191,5 @@ def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO
         outcome = "was terminated" if exit_code is None else f"exited with code {exit_code}"
         message = ERROR_PREFIX.split(EXIT_CODE_LINE.sub("", errors), maxsplit=1)[-1].strip()
         raise NudgeError(f"{name} {outcome}: {message}") from None
+    for message in WARNING_LINE.findall(errors):
+        warnings.warn(f"{name}: {message}", RuntimeWarning, stacklevel=2)

@@ -67,11 +67,11 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 }
 
 std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
-                                            const std::filesystem::path& data_directory) {
+                                            const std::filesystem::path& data_directory, const RunStatus& status) {
   if (archive_directory.empty()) return std::nullopt;
   try {
     probe_archive_directory(archive_directory);
-    archive_remaining_steps(data_directory, archive_directory);
+    archive_remaining_steps(data_directory, archive_directory, status);
     return std::nullopt;
   } catch (const Error& error) {
     return describe_incomplete_archive(archive_directory, error);

@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "membership/control_plane.h"
+
 namespace nudge {
 
 // Each function ignores an empty `archive_directory`.
@@ -19,7 +21,8 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 
 /// For `run`, whose nodes cannot archive without a quorum. Returns the error, if the archive still lacks a kept step.
 [[nodiscard]] std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
-                                                          const std::filesystem::path& data_directory);
+                                                          const std::filesystem::path& data_directory,
+                                                          const RunStatus& status);
 
 /// For a `run` that has finished. Throws Error if the archive lacks a kept step, or if the last step is corrupt there.
 void check_archive_is_complete(const std::filesystem::path& archive_directory,

@@ -22,7 +22,6 @@
 #include "consensus/disk_label.h"
 #include "consensus/replicated_state.h"
 #include "membership/join_list.h"
-#include "observability/timeline_file.h"
 #include "platform/blocking_call.h"
 #include "platform/exit_deadline.h"
 #include "platform/inherited_state.h"
@@ -332,7 +331,6 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
 
   std::filesystem::remove(config.data_directory / kDrainedFileName);
   std::filesystem::remove(config.data_directory / kEndedFileName);
-  std::filesystem::remove(config.data_directory / kTimelineFileName);
   // Hashed once: a later incarnation still computes with what this process has loaded.
   NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
   start.sources.has_matching_archive = survey.archived_identity == identity.run;

@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/slurm.h"
+#include "consensus/resume_point.h"
 #include "observability/timeline_file.h"
 #include "platform/blocking_call.h"
 
@@ -139,10 +140,18 @@ void NodeSupervisor::exit_without_log() {
                                        status.committed_step));
 }
 
+bool NodeSupervisor::has_invocation_committed() const {
+  const std::optional<ResumePoint> point = find_resume_point(node_.get_control().get_variables());
+  return point && node_.get_control().get_status().committed_step > point->committed_step;
+}
+
 void NodeSupervisor::write_report() {
   if (config_.run.workload.report_path.empty()) return;
   RunTotals totals = telemetry_.get_totals();
-  if (totals.step_count < state_.end_totals.step_count) totals = state_.end_totals;
+  if (totals.first_epoch == Epoch{} || totals.step_count < state_.end_totals.step_count) totals = state_.end_totals;
+  if (totals.first_epoch == Epoch{} || (totals.step_count == 0 && has_invocation_committed())) {
+    return print_to_stderr("{}: no report was written, as this node joined after the end of the run\n", config_.name);
+  }
   state_.end_totals = totals;
   totals.startup_time += setup_time_;
   try {
@@ -156,8 +165,15 @@ void NodeSupervisor::write_report() {
 
 void NodeSupervisor::write_timeline() const {
   if (!final_step_) return;
+  const bool has_steps = telemetry_.get_totals().step_count > 0;
   try {
     const std::filesystem::path path = config_.data_directory / kTimelineFileName;
+    if (!has_steps && has_invocation_committed()) {
+      // This node has joined after the end, so its file is of an earlier invocation.
+      return call_with_timeout(path, kOutputFileTimeout, [path] { std::filesystem::remove(path); });
+    }
+    // An invocation that starts at the final step keeps the timeline of the one that has computed it.
+    if (!has_steps && end_status_.value().committed_step >= *final_step_) return;
     call_with_timeout(path, kOutputFileTimeout,
                       [path, content = encode_timeline_file({telemetry_.get_timeline(), telemetry_.get_totals()})] {
                         OutputFile file(path);

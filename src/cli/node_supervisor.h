@@ -31,6 +31,7 @@ class NodeSupervisor final : public NodeObserver {
   /// Nothing without --wall-time.
   [[nodiscard]] std::optional<TimePoint> find_exit_deadline() const;
   [[nodiscard]] TimePoint compute_archive_deadline() const;
+  [[nodiscard]] bool has_invocation_committed() const;
   void write_report();
   void write_timeline() const;
   void exit_process(ExitCause cause);

@@ -4,9 +4,11 @@
 #include <thread>
 
 #include "client/endpoint_file.h"
+#include "client/protocol.h"
 #include "client/stored_cluster.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
+#include "storage/archive_outcome.h"
 #include "storage/archive_owner.h"
 #include "storage/archive_parts.h"
 #include "storage/record_compressor.h"
@@ -96,6 +98,23 @@ class OfflineArchiver {
     if (first_error) throw Error(*first_error);
   }
 
+  /// Records `status` as the outcome, if it is an end at the archive's newest step. A failure is only a warning.
+  void write_outcome(const RunStatus& status) {
+    if (!stored_.has_run() || !has_ended(status.state)) return;
+    const StoredRun& run = stored_.get_run();
+    const std::vector<Step> steps = list_archived_steps(*archive_);
+    if (steps.empty() || steps.back() != run.committed_step) return;
+    const ArchiveOutcome outcome{run.committed_step, run.settings.final_step, status.state == RunState::kFailed,
+                                 status.reason};
+    if (read_archive_outcome(*archive_, run.identity, steps.back()) == outcome) return;
+    const std::error_code error = capture_error(
+        [&] { writer_.replace_file(kArchiveOutcomeName, encode_archive_outcome(run.identity, outcome)); });
+    if (error)
+      print_to_stderr("warning: cannot write {}: {}\n", (directory_ / kArchiveOutcomeName).string(), error.message());
+  }
+
+  [[nodiscard]] RunStatus get_stored_status() const { return stored_.has_run() ? stored_.get_status() : RunStatus{}; }
+
   void combine_contributions() {
     if (contribution_counts_.empty()) return;
     do {
@@ -183,7 +202,8 @@ class OfflineArchiver {
     StepSet kept_steps = kept_steps_;
     kept_steps.erase_after(step);
     ArchiveManifest manifest{.run_identity = stored_.get_run().identity,
-                             .variables = select_archived_variables(stored_.get_run().variables, kept_steps)};
+                             .variables = select_archived_variables(stored_.get_run().variables, kept_steps,
+                                                                    stored_.get_run().settings.final_step)};
     Step previous_step = step;
     while (manifest.commits.empty() && previous_step != Step{}) {
       previous_step = kept_steps.find_floor(previous_step - 1);
@@ -319,8 +339,10 @@ class OfflineArchiver {
 }  // namespace
 
 void archive_remaining_steps(const std::filesystem::path& data_directory,
-                             const std::filesystem::path& archive_directory) {
-  OfflineArchiver(data_directory, archive_directory).write_missing_steps(false);
+                             const std::filesystem::path& archive_directory, const RunStatus& status) {
+  OfflineArchiver archiver(data_directory, archive_directory);
+  archiver.write_missing_steps(false);
+  archiver.write_outcome(status);
 }
 
 StepSet contribute_remaining_steps(const std::filesystem::path& data_directory,
@@ -330,6 +352,7 @@ StepSet contribute_remaining_steps(const std::filesystem::path& data_directory,
   if (const std::error_code error = capture_error([&] { archiver.combine_contributions(); })) {
     throw_error("cannot combine the nodes' parts: {}", error.message());
   }
+  archiver.write_outcome(archiver.get_stored_status());
   return archiver.get_published_steps();
 }
 

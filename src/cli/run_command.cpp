@@ -58,6 +58,10 @@ void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
   }
   try {
     DashboardSnapshot snapshot = SnapshotCollector(location).collect_snapshot();
+    if (snapshot.timelines.empty() && std::filesystem::is_regular_file(options.dashboard_path) &&
+        status.committed_step >= snapshot.cluster.final_step) {
+      throw_error("the nodes have no timeline of the finished run, so {} is kept", options.dashboard_path.string());
+    }
     snapshot.cluster.status = status;
     write_text_file(options.dashboard_path, format_dashboard_page(build_dashboard_data(snapshot)));
   } catch (const Error& error) {
@@ -112,7 +116,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
   const std::optional<std::string> archive_failure =
-      is_abort_requested() ? std::nullopt : complete_archive(options.run.archive_directory, options.directory);
+      is_abort_requested() ? std::nullopt : complete_archive(options.run.archive_directory, options.directory, status);
   if (code == ExitCode::kFailed) {
     print_node_crash_report(options.directory, status.reason);
     throw Error(format_outcome(status, workload.final_step));

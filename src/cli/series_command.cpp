@@ -15,6 +15,8 @@
 namespace nudge {
 namespace {
 
+constexpr int kMaxSeriesNameCount = 1 << 16;
+
 struct SeriesOptions {
   ClusterLocation location;
   std::vector<std::string> names;
@@ -33,7 +35,11 @@ struct SeriesColumns {
 
 void bind_options(CLI::App& command, SeriesOptions& options) {
   add_cluster_options(command, options.location);
-  command.add_option("--name", options.names, "Only these scalars and reductions, in this order");
+  // With allow_extra_args, CLI11 takes a value in brackets for a list.
+  command.add_option("--name", options.names, "Only these scalars and reductions, in this order")
+      ->expected(1, kMaxSeriesNameCount)
+      ->allow_extra_args(false)
+      ->take_all();
   command.add_option("--from", options.first_step, "The first step")->check(require_integer(1));
   command.add_option("--to", options.last_step, "The last step; by default the last committed one")
       ->check(require_integer(1));

@@ -112,6 +112,14 @@ StepRange begin_trace(TraceSession& session, const TraceOptions& options, Step f
   }
 }
 
+void warn_about_added_members(Cluster& cluster, const std::vector<Member>& traced_members) {
+  const StatusReply status = cluster.query_nodes(kAllMembers).value_or(StatusReply{});
+  for (const Member& member : status.members) {
+    if (std::ranges::count(traced_members, member.disk, &Member::disk) > 0) continue;
+    print_to_stderr("warning: {} is missing: it joined after the trace had started\n", member.name);
+  }
+}
+
 ExitCode execute_trace(const TraceOptions& options, const ApplicationFactory& /*create_application*/) {
   check_output_path(options.output_path);
   raise_descriptor_limit();
@@ -143,6 +151,7 @@ ExitCode execute_trace(const TraceOptions& options, const ApplicationFactory& /*
       print_to_stderr("warning: {} is missing: it failed, or another client started a trace\n", members[index].name);
     }
   }
+  if (options.node_names.empty()) warn_about_added_members(cluster, members);
   if (traces.empty()) throw_error("no node returned its trace of steps {} to {}", steps.first, steps.last);
   write_trace_file(options.output_path, status.members, traces);
   return ExitCode::kFinished;

@@ -28,6 +28,11 @@ constexpr std::size_t kMaxQueryWidth = 256;
 constexpr Duration kCopyCountTimeout = 3s;
 constexpr Duration kSessionRenewalInterval = 500ms;
 
+/// True if the run had not ended when `stored` was written, and can commit without these directories.
+bool may_run_elsewhere(const StoredCluster& stored) {
+  return stored.lacks_voter_majority() && !has_ended(stored.get_status().state);
+}
+
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
 bool is_current(const StatusReply& reply) {
@@ -81,11 +86,20 @@ bool Cluster::are_directories_current() {
   return !location_.directories.empty() && (is_stopped() || !open_directories().lacks_voter_majority());
 }
 
+void Cluster::check_end_is_current(const StoredCluster& stored) {
+  const std::string staleness = stored.describe_staleness();
+  if (staleness.empty()) return;
+  if (may_run_elsewhere(stored)) throw Error(staleness);
+  print_to_stderr("warning: {}\n", staleness);
+}
+
 void Cluster::refresh_addresses() {
   DirectoryUse use{true, {location_.addresses, location_.secret_file}};
   if (location_.addresses.empty()) use = find_endpoints(location_.directories);
-  is_in_use_ = use.is_in_use;
-  if (location_.addresses.empty() && !is_in_use_) addresses_ = {};
+  // The members that a local node has made known outlive it.
+  is_in_use_ =
+      use.is_in_use || (!addresses_.empty() && member_epoch_ != Epoch{} && may_run_elsewhere(open_directories()));
+  if (!is_in_use_) addresses_ = {};
   for (const Address& address : use.endpoints.addresses) addresses_.add_address(address);
   pin_.set_configured_addresses(use.endpoints.addresses);
   if (!connection_ && !addresses_.empty()) {
@@ -256,7 +270,7 @@ StatusReply Cluster::get_status() {
   StoredCluster stored = open_directories();
   if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, "the nodes are starting"}};
   StatusReply reply{.status = stored.get_status(),
-                    .final_step = stored.get_run().settings.final_step,
+                    .final_step = stored.get_final_step(),
                     .consumers = list_consumers(stored.get_run().variables),
                     .identity = stored.get_run().identity,
                     .settings = read_stored_settings(stored.get_run().settings, stored.get_run().variables)};
@@ -326,6 +340,8 @@ PollResult Cluster::poll_directories(Step& next_step, const CommitConsumer& cons
     return is_reading = consume_commit(commit);
   });
   const RunStatus status = stored.get_status();
+  // After a contact, the caller waits for the nodes instead.
+  if (is_reading && !has_had_contact_) check_end_is_current(stored);
   return {status, false, !is_reading || (has_ended(status.state) && status.committed_step >= final_step)};
 }
 

@@ -81,7 +81,7 @@ class Cluster {
     return connection_->call_all(addresses, request, timeout, [](const auto&) { return false; });
   }
 
-  /// True if no process uses the directories.
+  /// True if no process uses the directories, and this client knows no other node that may continue the run.
   [[nodiscard]] bool is_stopped();
   [[nodiscard]] bool has_had_contact() const { return has_had_contact_; }
   [[nodiscard]] std::string describe_unreachability();
@@ -93,6 +93,9 @@ class Cluster {
   [[nodiscard]] StoredCluster open_directories();
   /// True if the directories may answer in place of the nodes: none is in use, or no commit can have bypassed them.
   [[nodiscard]] bool are_directories_current();
+  /// Call it after reading `stored` to its end. Throws Error if other nodes may be running without these directories,
+  /// and prints a warning if the run may be further for another reason.
+  static void check_end_is_current(const StoredCluster& stored);
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
   /// Asks the node at `address` for its members, unless those of its `epoch` are known.

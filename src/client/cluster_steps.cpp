@@ -195,7 +195,10 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
   } catch (const Error&) {
     if (!are_directories_current()) throw;
   }
-  open_directories().read_commits(first_step, consume_commit);
+  const StoredCluster stored = open_directories();
+  bool is_reading = true;
+  stored.read_commits(first_step, [&](const CommitRecord& commit) { return is_reading = consume_commit(commit); });
+  if (is_reading) check_end_is_current(stored);
 }
 
 std::vector<SavedStep> Cluster::list_saved_steps() {
@@ -210,6 +213,7 @@ std::vector<SavedStep> Cluster::list_saved_steps() {
     if (!are_directories_current()) throw;
   }
   const StoredCluster stored = open_directories();
+  check_end_is_current(stored);
   const StoredRun& run = stored.get_run();
   return merge_saved_steps(
       list_steps_on_nodes(

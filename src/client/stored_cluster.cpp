@@ -88,7 +88,26 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   add_prune_variables(*archive_, run_->variables);
   add_unknown_consumers(read_consumer_positions(*archive_, run_->identity, archived_step), run_->variables);
   // A later invocation may have continued from the archive in other data directories.
+  if (archived_step > node_step_) archive_end_ = read_archive_end(identity, variables);
   run_->committed_step = std::max(run_->committed_step, archived_step);
+}
+
+StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& identity,
+                                                          const Variables& variables) const {
+  const Step step = archived_steps_.back();
+  if (const std::optional<ArchiveOutcome> outcome = read_archive_outcome(*archive_, identity, step)) {
+    return {{outcome->is_failed ? RunState::kFailed : RunState::kFinished, outcome->reason, step}, outcome->final_step};
+  }
+  const std::optional<Step> final_step = find_archived_final_step(variables);
+  if (!final_step) {
+    return {{RunState::kFinished, "this archive of an earlier version records neither the outcome nor the final step",
+             step},
+            step};
+  }
+  if (step >= *final_step) return {{RunState::kFinished, "", step}, *final_step};
+  return {
+      {RunState::kPaused, "the archive records no end of the run, which may be running or may have been killed", step},
+      *final_step};
 }
 
 void StoredCluster::add_directory(const std::filesystem::path& directory) {
@@ -111,12 +130,25 @@ const StoredRun& StoredCluster::get_run() const {
 
 RunStatus StoredCluster::get_status() const {
   const StoredRun& run = get_run();
+  if (archive_end_) return archive_end_->status;
   if (run.is_failed) return {RunState::kFailed, run.reason, run.committed_step};
   if (run.is_finished || run.committed_step >= run.settings.final_step) {
-    return {RunState::kFinished, retention_ ? run.reason : "this is an archive", run.committed_step};
+    return {RunState::kFinished, run.reason, run.committed_step};
   }
+  if (lacks_voter_majority()) return {RunState::kPaused, describe_staleness(), run.committed_step};
   return {RunState::kPaused, "no node is running or answers. The run continues when its nodes are started again.",
           run.committed_step};
+}
+
+std::string StoredCluster::describe_staleness() const {
+  const Step step = get_run().committed_step;
+  if (step >= get_final_step()) return "";
+  if (archive_end_) return has_ended(archive_end_->status.state) ? "" : archive_end_->status.reason;
+  if (!lacks_voter_majority()) return "";
+  return fmt::format(
+      "the given directories end at step {} and may be stale, as they lack a majority of the run's voters. The run may "
+      "have continued on other nodes: use --connect, or add their directories",
+      step);
 }
 
 void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_commit) const {

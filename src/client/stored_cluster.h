@@ -10,6 +10,7 @@
 
 #include "consensus/stored_commit_index.h"
 #include "consensus/stored_run.h"
+#include "storage/archive_outcome.h"
 #include "storage/archive_state.h"
 #include "storage/offline_reader.h"
 #include "storage/retention.h"
@@ -39,6 +40,12 @@ class StoredCluster {
   /// From the most current directory. Throws Error unless has_run.
   [[nodiscard]] const StoredRun& get_run() const;
   [[nodiscard]] RunStatus get_status() const;
+  /// Of the last invocation, which the archive describes if it is ahead of the data directories.
+  [[nodiscard]] Step get_final_step() const {
+    return archive_end_ ? archive_end_->final_step : get_run().settings.final_step;
+  }
+  /// Empty, or why the run may have later commits than these directories.
+  [[nodiscard]] std::string describe_staleness() const;
 
   /// Passes the commits from `first_step` on. Throws Error if no directory has one of them.
   void read_commits(Step first_step, const CommitConsumer& consume_commit) const;
@@ -80,6 +87,12 @@ class StoredCluster {
   [[nodiscard]] std::vector<std::string> list_corrupt_control_files() const;
 
  private:
+  struct ArchiveEnd {
+    RunStatus status;
+    Step final_step;
+  };
+
+  [[nodiscard]] ArchiveEnd read_archive_end(const RunIdentity& identity, const Variables& variables) const;
   void add_directory(const std::filesystem::path& directory);
   [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_archived(Step step) const;
@@ -97,7 +110,8 @@ class StoredCluster {
   ArchiveState logged_archive_state_;  ///< From the nodes' disks.
   StepSet manifest_kept_steps_;        ///< From the archive's newest intact manifest.
   std::optional<StoredRun> run_;
-  std::optional<Retention> retention_;  ///< Absent if no node's disk holds the run.
+  std::optional<ArchiveEnd> archive_end_;  ///< Absent unless the archive is ahead of the nodes' disks.
+  std::optional<Retention> retention_;     ///< Absent if no node's disk holds the run.
   RetentionState archive_retention_;
   std::optional<StoredCommitCounter> commit_counter_;
   std::optional<OfflineReader> node_reader_;

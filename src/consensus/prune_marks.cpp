@@ -4,11 +4,17 @@
 #include <sstream>
 
 #include "consensus/log_file.h"
+#include "consensus/resume_point.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::uint64_t kMaxPruneMarkBytes = 8192;
+
+/// True if `prune` has written `mark` in its present directory since `generation` began.
+bool is_mark_current(const PruneMark& mark, Generation generation) {
+  return !mark.is_relocated && (mark.run_id == RunId{} || mark.generation >= generation);
+}
 
 PruneMark read_prune_mark(Disk& disk, const std::string& name, const PruneRule& rule) {
   std::string text;
@@ -50,13 +56,18 @@ std::vector<PruneRule> select_binding_rules(const std::vector<std::vector<PruneM
   std::map<PruneRule, std::size_t> directory_counts;
   for (const std::vector<PruneMark>& marks : marks_by_directory) {
     for (const PruneMark& mark : marks) {
-      const bool names_run = mark.run_id != RunId{};
-      if (names_run && mark.run_id != run_id) continue;
-      const bool is_current = !mark.is_relocated && (!names_run || mark.generation >= generation);
+      if (mark.run_id != RunId{} && mark.run_id != run_id) continue;
+      const bool is_current = is_mark_current(mark, generation);
       if (++directory_counts[mark.rule] == marks_by_directory.size() || is_current) rules.insert(mark.rule);
     }
   }
   return {rules.begin(), rules.end()};
+}
+
+bool can_adopt_mark(const PruneMark& mark, RunId run_id, const Variables& variables) {
+  const std::optional<ResumePoint> point = find_resume_point(variables);
+  return point && (mark.run_id == RunId{} || mark.run_id == run_id) && is_mark_current(mark, point->generation) &&
+         is_prune_rule_safe(mark.rule, variables, point->committed_step);
 }
 
 }  // namespace nudge

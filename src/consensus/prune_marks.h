@@ -28,6 +28,10 @@ struct PruneMark {
 [[nodiscard]] std::vector<PruneRule> select_binding_rules(const std::vector<std::vector<PruneMark>>& marks_by_directory,
                                                           RunId run_id, Generation generation);
 
+/// True if the running invocation would have adopted `mark`, had its node taken part in the restart of the log, and
+/// the consumers in `variables` still allow that.
+[[nodiscard]] bool can_adopt_mark(const PruneMark& mark, RunId run_id, const Variables& variables);
+
 /// Adds the safe ones of these rules to the variables of `run`, which is a ReplicatedState or a StoredRun.
 template <typename Run>
 void apply_prune_marks(const std::vector<std::vector<PruneMark>>& marks_by_directory, Run& run) {

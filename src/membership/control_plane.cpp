@@ -96,6 +96,9 @@ class ReplicatedControlPlane final : public ControlPlane {
     } else if (state_->is_recovered) {
       status.state = RunState::kRunning;
     }
+    if (status.state == RunState::kRecovering && status.reason.empty()) {
+      status.reason = "restoring the patches after a start or a membership change";
+    }
     if (status.state == RunState::kPaused && status.committed_step > Step{} && !tree_.get_route().has_coordinator()) {
       status.reason += " The step is the last that this node knows: the run may be further, or may have ended.";
     }

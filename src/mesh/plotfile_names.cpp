@@ -18,6 +18,8 @@ constexpr std::array kUnicodeSpaces{"\u0085", "\u00a0", "\u1680", "\u2000", "\u2
                                     "\u2004", "\u2005", "\u2006", "\u2007", "\u2008", "\u2009", "\u200a",
                                     "\u2028", "\u2029", "\u202f", "\u205f", "\u3000"};
 constexpr std::string_view kVtkVectorPrefix = "amrexvec_";
+/// VTK takes the array with this name for its own flags of hidden cells.
+constexpr std::string_view kVtkGhostArrayName = "vtkGhostType";
 constexpr std::array kVtkAxisSuffixes{"_x", "_y", "_z"};
 
 struct PlotVariable {
@@ -59,7 +61,10 @@ std::vector<PlotVariable> list_variables(std::span<const FieldSpec> fields) {
       names.insert(variables.back().name);
     }
   }
-  for (PlotVariable& variable : variables) variable.name = escape_incomplete_vector(variable.name, names);
+  for (PlotVariable& variable : variables) {
+    variable.name = escape_incomplete_vector(variable.name, names);
+    if (variable.name == kVtkGhostArrayName) variable.name += '_';
+  }
   return variables;
 }
 

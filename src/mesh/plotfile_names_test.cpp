@@ -24,6 +24,10 @@ TEST(PlotfileNames, AreSingleWordsOfValidUtf8) {
   EXPECT_THAT(list_variable_names(fields), ElementsAre("ion_density", "a_b", "\u03c1", "T_", "Gr\ufffdsse"));
 }
 
+TEST(PlotfileNames, GhostArrayNameOfVtkIsEscaped) {
+  EXPECT_THAT(list_variable_names(create_named_fields({"vtkGhostType"})), ElementsAre("vtkGhostType_"));
+}
+
 TEST(PlotfileNames, AmbiguousOnesAreRefused) {
   expect_names_refused(create_named_fields({"u", ""}), "index 1 has an empty name");
   expect_names_refused(create_named_fields({"a b", "a_b"}), "'a b' and 'a_b' both give the plotfile variable 'a_b'");

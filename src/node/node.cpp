@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "balancing/balancer.h"
+#include "consensus/resume_point.h"
 #include "health/health_monitor.h"
 #include "lending/loan_scheduler.h"
 #include "node/checkpoint_tracker.h"
@@ -34,6 +35,7 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
     resolve_invocation_settings(request, default_final_step, former_settings, state);
     if (!state.variables.contains(kInputFileVariablePrefix)) state.variables.insert(files.begin(), files.end());
     checkpoints.begin_invocation(former_settings, state);
+    record_resume_point({state.position.generation, state.committed_step}, state.variables);
   };
   if (archive == nullptr) return options;
   options.open_archive = [archive] {

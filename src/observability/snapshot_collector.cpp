@@ -10,13 +10,23 @@ using namespace std::chrono_literals;
 constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kSilentNodeLifetime = 1h;
 
+/// Removes the files that earlier invocations than the one with `status` have left, as on nodes that it lacked.
+void remove_earlier_invocations(const RunStatus& status, std::vector<SavedTimeline>& timelines) {
+  // Killed nodes leave no file.
+  if (!has_ended(status.state)) return timelines.clear();
+  Epoch first_epoch;
+  for (const SavedTimeline& saved : timelines) first_epoch = std::max(first_epoch, saved.totals.first_epoch);
+  std::erase_if(timelines, [&](const SavedTimeline& saved) { return saved.totals.first_epoch != first_epoch; });
+}
+
 }  // namespace
 
 DashboardSnapshot SnapshotCollector::collect_snapshot() {
   if (cluster_.is_stopped()) {
     const StoredRun run = StoredCluster(directories_).get_run();
     const std::pair position(run.position, run.committed_step);
-    if (!stopped_snapshot_ || stopped_position_ != position) stopped_snapshot_ = read_stopped_snapshot();
+    if (!stopped_snapshot_ || stopped_position_ != position)
+      stopped_snapshot_ = read_stopped_snapshot(cluster_.get_status());
     stopped_position_ = position;
     live_snapshot_.reset();
     timelines_.clear();
@@ -28,11 +38,16 @@ DashboardSnapshot SnapshotCollector::collect_snapshot() {
                              .end_date = std::chrono::system_clock::now()};
   // The count is from before the pause, and includes the copies of unreachable nodes.
   if (snapshot.cluster.status.state == RunState::kPaused) snapshot.cluster.min_copies.reset();
-  if (snapshot.cluster.members.empty()) return add_last_live_data(snapshot.cluster);
+  if (snapshot.cluster.members.empty()) return read_stopped_snapshot(snapshot.cluster);
   if (live_snapshot_ && live_snapshot_->cluster.totals.first_epoch != snapshot.cluster.totals.first_epoch)
     timelines_.clear();
   snapshot.silent_names = update_timelines(snapshot.cluster.members);
   snapshot.timelines = list_timelines();
+  if (has_ended(snapshot.cluster.status.state) && !snapshot.silent_names.empty()) {
+    // The nodes are exiting, and each has written its file first.
+    DashboardSnapshot stopped = read_stopped_snapshot(snapshot.cluster);
+    if (stopped.timelines.size() + snapshot.silent_names.size() > snapshot.cluster.members.size()) return stopped;
+  }
   return live_snapshot_.emplace(std::move(snapshot));
 }
 
@@ -64,16 +79,17 @@ std::vector<std::string> SnapshotCollector::update_timelines(const std::vector<M
   return silent_names;
 }
 
-DashboardSnapshot SnapshotCollector::read_stopped_snapshot() {
-  DashboardSnapshot snapshot{.cluster = cluster_.get_status()};
+DashboardSnapshot SnapshotCollector::read_stopped_snapshot(StatusReply status) const {
+  DashboardSnapshot snapshot{.cluster = std::move(status)};
   RunTotals& totals = snapshot.cluster.totals;
-  for (SavedTimeline& saved : read_timeline_files(directories_)) {
+  std::vector<SavedTimeline> files = read_timeline_files(directories_);
+  remove_earlier_invocations(snapshot.cluster.status, files);
+  for (SavedTimeline& saved : files) {
     snapshot.timelines.push_back(std::move(saved.timeline));
     if (snapshot.end_date && saved.totals.step_count <= totals.step_count) continue;
     totals = std::move(saved.totals);
     snapshot.end_date = saved.write_time;
   }
-  // Killed nodes leave no file.
   return snapshot.timelines.empty() ? add_last_live_data(snapshot.cluster) : snapshot;
 }
 

@@ -23,7 +23,8 @@ class SnapshotCollector {
   std::vector<std::string> update_timelines(const std::vector<Member>& members);
   /// For a `status` that no member has sent.
   [[nodiscard]] DashboardSnapshot add_last_live_data(StatusReply status) const;
-  [[nodiscard]] DashboardSnapshot read_stopped_snapshot();
+  /// From the timeline files of the invocation that has `status`, or else from the last live data.
+  [[nodiscard]] DashboardSnapshot read_stopped_snapshot(StatusReply status) const;
   [[nodiscard]] std::vector<NodeTimeline> list_timelines() const;
 
   std::vector<std::filesystem::path> directories_;

@@ -7,6 +7,7 @@
 #include "consensus/run_origin.h"
 #include "consensus/stored_settings.h"
 
+#include "storage/archive_outcome.h"
 #include "storage/prune_files.h"
 
 namespace nudge {
@@ -85,8 +86,9 @@ ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file
   }
 }
 
-Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps) {
-  Variables selected{{kArchiveVariable, format_archive_state({kept_steps})}};
+Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps, Step final_step) {
+  Variables selected{{kArchiveVariable, format_archive_state({kept_steps})},
+                     {kFinalStepVariable, std::to_string(final_step.value)}};
   std::ranges::copy_if(variables, std::inserter(selected, selected.end()), [](const auto& entry) {
     return std::ranges::any_of(kArchivedVariablePrefixes,
                                [&](const char* prefix) { return entry.first.starts_with(prefix); });

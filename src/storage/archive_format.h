@@ -48,7 +48,8 @@ inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 [[nodiscard]] ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file);
 
 /// The variables that outlive the nodes' disks. `kept_steps` are those up to the manifest's step.
-[[nodiscard]] Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps);
+[[nodiscard]] Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps,
+                                                  Step final_step);
 /// The commits of `previous` that the next manifest repeats: those after the kept step before it, so that one damaged
 /// manifest loses no commit, and those whose reductions a resume needs.
 [[nodiscard]] std::vector<CommitRecord> select_repeated_commits(const ArchiveManifest& previous,

@@ -151,7 +151,8 @@ void ArchiveSteps::check_existing_manifest(const std::function<void()>& callback
     if (error && error != std::errc::no_such_file_or_directory) {
       return fail_write({fmt::format("cannot read {}: {}", name, error.message())});
     }
-    manifest_.variables = select_archived_variables(context_.control.get_variables(), kept_steps_);
+    manifest_.variables = select_archived_variables(context_.control.get_variables(), kept_steps_,
+                                                    context_.control.get_settings().final_step);
     const std::string conflict = error ? "" : describe_replacement_conflict(file, manifest_);
     conflict.empty() ? callback() : fail_write({describe_foreign_archive(conflict), ArchiveError::Kind::kForeignRun});
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/archive_outcome.h"
 #include "storage/join.h"
 
 namespace nudge {
@@ -295,11 +296,27 @@ void Archiver::complete_archive() {
   validate_directory([this] {
     consumers_.sync_positions([this](const std::string& error) {
       if (!error.empty()) return fail_job({error});
-      state_.completed_epoch = context_.view->get_epoch();
-      clear_error();
-      finish_job();
+      write_outcome([this] {
+        state_.completed_epoch = context_.view->get_epoch();
+        clear_error();
+        finish_job();
+      });
     });
   });
+}
+
+void Archiver::write_outcome(const std::function<void()>& callback) {
+  const RunStatus status = context_.control.get_status();
+  const ArchiveOutcome outcome{context_.committed_step, context_.control.get_settings().final_step,
+                               status.state == RunState::kFailed, status.reason};
+  // No step depends on the file, so an archive that is full or read-only is complete without it.
+  mounts_.replace_file(kArchiveOutcomeName, encode_archive_outcome(context_.control.get_run_identity(), outcome),
+                       [this, callback](std::error_code error) {
+                         if (error)
+                           context_.log(LogLevel::kWarning, "cannot write {}: {}", kArchiveOutcomeName,
+                                        error.message());
+                         callback();
+                       });
 }
 
 void Archiver::inspect_step(Step step, Depth depth, const ArchiveSteps::DefectCallback& callback) {

@@ -60,6 +60,7 @@ class Archiver {
   void release_step(Step step);
   void audit_steps();
   void complete_archive();
+  void write_outcome(const std::function<void()>& callback);
 
   [[nodiscard]] Step select_unchecked_step() const;
   void note_end_of_run();

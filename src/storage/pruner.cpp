@@ -15,6 +15,8 @@ constexpr Duration kMaxPassInterval = std::chrono::minutes(5);
 constexpr Duration kSalvageDelay = std::chrono::minutes(1);
 /// Two ticks of the control plane. A node that is not a voter writes a changed state on the next one.
 constexpr Duration kStateSaveDelay = std::chrono::seconds(1);
+/// The coordinator ignores a rule until the census of the epoch is complete.
+constexpr Duration kMarkRetryInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -25,11 +27,20 @@ Pruner::Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::Corrup
       on_failure_(std::move(on_failure)),
       on_replacement_(std::move(on_replacement)),
       marks_(read_prune_marks(context.platform.disk)),
-      pass_timer_(context.platform.clock, [this] { begin_pass(); }) {}
+      pass_timer_(context.platform.clock, [this] { begin_pass(); }),
+      mark_timer_(context.platform.clock, [this] { on_view(); }) {}
 
 void Pruner::on_view() {
   for (const PruneMark& mark : std::exchange(marks_, {})) {
-    if (context_.control.get_variables().contains(format_prune_variable(mark.rule).first)) continue;
+    const Variables& variables = context_.control.get_variables();
+    const std::string key = format_prune_variable(mark.rule).first;
+    if (variables.contains(key)) continue;
+    if (can_adopt_mark(mark, context_.control.get_run_tag().run_id, variables)) {
+      context_.control.forward_command({.kind = ClientCommand::Kind::kPrune, .name = key});
+      marks_.push_back(mark);
+      mark_timer_.start(kMarkRetryInterval);
+      continue;
+    }
     const std::string name = format_prune_file_name(mark.rule);
     context_.log(LogLevel::kWarning, "discarding {}: this directory was pruned, but the run was not", name);
     context_.platform.disk.remove(name, [](std::error_code) {});

@@ -18,7 +18,7 @@ class Pruner {
   Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::CorruptionHandler on_failure,
          std::function<void()> on_replacement);
 
-  /// Deletes the marks whose rules the log has not adopted.
+  /// Submits the rules of the marks that a late join has kept from the log, and deletes the marks that do not apply.
   void on_view();
   /// Sets the context's retention from the log, and starts compacting if there is a new rule.
   void update_retention();
@@ -36,7 +36,7 @@ class Pruner {
   ReplicaStore& store_;
   StepCatalog::CorruptionHandler on_failure_;
   std::function<void()> on_replacement_;
-  std::vector<PruneMark> marks_;                       ///< Until the first view.
+  std::vector<PruneMark> marks_;                       ///< Until the log has their rules, or they are deleted.
   std::optional<RetentionState> scheduled_retention_;  ///< The last one for which the deletion limit will rise.
   std::size_t rule_count_ = 0;
   std::vector<SegmentId> pending_segments_;  ///< Of the current pass over the store.
@@ -45,6 +45,7 @@ class Pruner {
   bool has_replaced_segment_ = false;  ///< In the current pass.
   Duration pass_interval_{};
   Timer pass_timer_;
+  Timer mark_timer_;
 };
 
 }  // namespace nudge

@@ -12,14 +12,16 @@ void MemberHistory::add_time(Duration time, bool is_paused) {
   if (is_paused) paused_worker_time_s += added_time_s;
 }
 
-void MemberHistory::add_view(const View* previous_view, const View& view) {
+void MemberHistory::add_view(const View* previous_view, const View& view, std::optional<Duration> loss_time) {
   if (previous_view != nullptr) {
     for (const Member& member : previous_view->get_members()) {
       const std::optional<Rank> rank = view.find_rank(member.id);
       if (member.is_draining || (rank && !view.get_members()[*rank].is_draining)) continue;
-      events.push_back({elapsed_time, rank ? MemberEvent::Kind::kDrained : MemberEvent::Kind::kLost, member.name});
+      events.push_back({rank ? elapsed_time : loss_time.value_or(elapsed_time),
+                        rank ? MemberEvent::Kind::kDrained : MemberEvent::Kind::kLost, member.name});
       if (!rank) ++missing_count;
     }
+    std::ranges::stable_sort(events, {}, &MemberEvent::time);
   }
   node_count = worker_count = 0;
   for (const Member& member : view.get_members()) {

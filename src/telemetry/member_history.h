@@ -1,6 +1,7 @@
 // When the nodes of an invocation joined and left, and how much worker time they offered.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,8 +31,9 @@ struct MemberHistory {
   std::vector<MemberEvent> events;  ///< The newest, oldest first.
 
   void add_time(Duration time, bool is_paused);
-  /// `previous_view` is null for this node's first view.
-  void add_view(const View* previous_view, const View& view);
+  /// `previous_view` is null for this node's first view. `loss_time` is the elapsed_time at which the nodes that `view`
+  /// lacks were lost, if that was earlier than now.
+  void add_view(const View* previous_view, const View& view, std::optional<Duration> loss_time = std::nullopt);
   /// Of the nodes in missing_count, as far as `events` has them.
   [[nodiscard]] std::vector<std::string> list_missing_names() const;
   NUDGE_FIELDS(elapsed_time, node_count, worker_count, missing_count, worker_time_s, paused_worker_time_s, events)

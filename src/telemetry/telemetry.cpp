@@ -94,7 +94,7 @@ void Telemetry::on_view(const ViewPointer& view) {
   const TimePoint now = sources_.platform.clock.get_time();
   advance_members();
   const ViewPointer previous_view = std::exchange(view_, view);
-  members_.add_view(previous_view.get(), *view);
+  members_.add_view(previous_view.get(), *view, std::exchange(outage_time_, std::nullopt));
   earlier_totals_.members = members_;
   position_ = find_tree_position(*view, sources_.messenger.get_self());
   unfinished_children_ = {position_.children.begin(), position_.children.end()};
@@ -134,6 +134,8 @@ void Telemetry::on_status_change() {
   const RunState state = sources_.get_status().state;
   advance_members();
   is_paused_ = state == RunState::kPaused;
+  if (state == RunState::kRunning) outage_time_.reset();
+  if (is_paused_ && !outage_time_ && !sources_.is_log_available()) outage_time_ = members_.elapsed_time;
   if (has_run_ended_ || (state != RunState::kFinished && state != RunState::kFailed)) return;
   has_run_ended_ = true;
   final_timer_.start(view_ ? kFinalTimeout : Duration::zero());
@@ -172,6 +174,10 @@ void Telemetry::sample_usage() {
   if (interval > TimelineRecorder::kMaxInterval) {
     unsent_usage_.counters.idle_times = {};
     unsent_usage_.sampled_worker_time = unsent_usage_.process_cpu_time;
+    // Its own totals outlast the freeze only if it is not evicted, which means that the other nodes were frozen too.
+    advance_members();
+    const double frozen_time_s = to_seconds(interval - kSampleInterval) * static_cast<double>(members_.worker_count);
+    if (!is_paused_) members_.worker_time_s = std::max(0.0, members_.worker_time_s - frozen_time_s);
   }
   sampled_counters_ = counters;
   sampled_cpu_time_ = cpu_time;
@@ -246,7 +252,8 @@ std::vector<NodeId> Telemetry::list_tree_neighbors() const {
 
 Telemetry::Telemetry(const Platform& platform, Node& node)
     : Telemetry({platform, node.get_messenger(), [&node]() -> const NodeCounters& { return node.get_counters(); },
-                 [&node] { return node.get_control().get_status(); }}) {
+                 [&node] { return node.get_control().get_status(); },
+                 [&node] { return node.get_control().is_log_available(); }}) {
   node.add_observer(*this);
 }
 

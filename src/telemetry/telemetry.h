@@ -20,6 +20,7 @@ struct TelemetrySources {
   Messenger& messenger;
   std::function<const NodeCounters&()> get_counters;
   std::function<RunStatus()> get_status;
+  std::function<bool()> is_log_available = [] { return true; };
 };
 
 /// Every node totals the commits itself. Every 1 to 3 s it sends its new resource use up the tree, and the root sends
@@ -77,6 +78,9 @@ class Telemetry final : public NodeObserver {
   MemberHistory members_;
   TimePoint members_time_;  ///< Where members_ ends.
   bool is_paused_ = false;
+  /// The members_.elapsed_time at which the run paused for lack of nodes. No view reports their loss until it
+  /// continues.
+  std::optional<Duration> outage_time_;
 
   NodeCounters sampled_counters_;
   Duration sampled_cpu_time_{};

@@ -134,6 +134,18 @@ TEST_F(TelemetryTest, DeathAtTheEndDoesNotBlockTheReport) {
   }
 }
 
+TEST_F(TelemetryTest, FreezeOfAllNodesCountsAsAbsence) {
+  commit_steps(1);
+  for_each_node([](TelemetryNode&, Machine& machine) { machine.pause(); });
+  simulator_.run_for(10s);
+  for (MachineIndex index = 0; index < kNodeCount; ++index) simulator_.get_machine(index).resume();
+  commit_steps(1);
+  for_each_node([](TelemetryNode& node, Machine&) {
+    const MemberHistory members = node.telemetry.get_totals().members;
+    EXPECT_NEAR(to_seconds(members.elapsed_time) - members.worker_time_s / members.worker_count, 10, 1.1);
+  });
+}
+
 TEST(ReportTest, RemoteHaloFractionCoversTheLastTenthInBoundedMemory) {
   RunTotals totals;
   for (int step = 1; step <= 20000; ++step) totals.add_commit(1, 0, {0, {}, 100, step > 18000 ? 20U : 90U});

@@ -68,6 +68,7 @@ function renderSummary() {
   const {report, node_count: nodeCount, expected_node_count: expectedCount} = data;
   const hasCommits = report.steps_committed > 0;
   const rate = hasCommits ? formatCount(report.steps_per_hour) : "–";
+  const formatMeasured = count => expectedCount > 0 ? formatCount(count) : "–";
   const ageSeconds = data.copies_verified_within_s;
   const verification = ageSeconds === null ? "unverified" : `verified within ${Math.ceil(ageSeconds / 60)} min`;
   const entries = [
@@ -76,10 +77,10 @@ function renderSummary() {
     data.state === "paused" ? [`Steps per hour (mean ${rate})`, "0"] : ["Steps per hour, mean", rate],
     describeEnd(),
     ["Lost time", hasCommits ? formatPercent(report.lost_fraction) : "–"],
-    [`Steals: patches moved (${formatCount(report.migrated_bytes / 1e6)} MB)`, formatCount(report.migrations)],
-    ["Steals: tasks lent", formatCount(report.tasks_lent)],
+    [`Steals: patches moved (${formatMeasured(report.migrated_bytes / 1e6)} MB)`, formatMeasured(report.migrations)],
+    ["Steals: tasks lent", formatMeasured(report.tasks_lent)],
     [`Fewest copies of a step, ${verification}`, data.min_copies ?? "unknown"],
-    ["Nodes", formatCount(nodeCount) + (nodeCount < expectedCount ? ` of ${formatCount(expectedCount)}` : "")],
+    ["Nodes", formatMeasured(nodeCount) + (nodeCount < expectedCount ? ` of ${formatCount(expectedCount)}` : "")],
   ];
   getElement("summary").replaceChildren(
       ...entries.map(([label, value]) => createElement("div", createElement("dt", label), createElement("dd", value))));

@@ -1,0 +1,12 @@
+# A dead node's directory passed for the whole run
+
+**Found by** a model tester of clients. With the directory of one killed node, `watch`, `series` and `list-steps` exited
+with 0 at step 52 while the run was past step 100.
+
+**Cause.** Any unlocked directory counted as a stopped cluster.
+
+**Fix.** If the directories lack a majority of the voters and record no end, reading to their end is an error, and
+`status` says that they may be stale. After a recorded stop or failure it is a warning, as the run may have been resumed
+without them.
+
+**Test.** `test_directory_of_a_dead_node_is_not_taken_for_the_run`.
