@@ -75,7 +75,10 @@ def read_batch_steps(node_directory):
     """Returns the step of each batch header in the segments of `node_directory`. See docs/storage.md."""
     steps = set()
     for path in node_directory.glob("*.segment"):
-        content = path.read_bytes()
+        try:
+            content = path.read_bytes()
+        except FileNotFoundError:  # A running node has deleted it.
+            continue
         steps.update(int.from_bytes(content[offset + 56:offset + 64], "little")
                      for offset in range(0, len(content), 4096) if content.startswith(b"NSEG", offset))
     return steps
@@ -84,19 +87,20 @@ def read_batch_steps(node_directory):
 def test_rule_of_one_stopped_directory_reaches_all_nodes(start_cluster, data_directory, tmp_path):
     location = ["--data-dir", data_directory]
     node_directories = [data_directory / name for name in ("n00", "n01", "n02")]
+    former_steps = set(range(1, 46))
     kept_steps = [20, 40, 45]
     run_to_step(data_directory, 45)
     run_nudge("prune", "--data-dir", node_directories[2], "--keep-last", 1, "--keep-every", 20)
     for directory in node_directories[:2]:
-        assert read_batch_steps(directory) == set(range(1, 46))
-    former_segments = [path for directory in node_directories[:2] for path in directory.glob("*.segment")]
+        assert read_batch_steps(directory) == former_steps
 
     cluster = start_cluster(3)
-    wait_until(lambda: not any(path.exists() for path in former_segments), "n00 and n01 have compacted their segments")
+    # Repair may copy a former segment back until its last holder has compacted it.
+    wait_until(lambda: all(read_batch_steps(directory) & former_steps == set(kept_steps)
+                           for directory in node_directories), "all disks have only the kept steps up to 45")
     cluster.wait_for_status(state="running", min_copies=3)
     cluster.stop_run()
     for directory in node_directories:
-        assert sorted(step for step in read_batch_steps(directory) if step <= 45) == kept_steps
         assert "prune command" in run_nudge("export", "--data-dir", directory, "--step", 21, "--output",
                                             tmp_path / "step", expected_code=1).stderr
     verified_lines = run_nudge("verify", *location).stdout.splitlines()
