@@ -212,10 +212,11 @@ bool ReroutingNetwork::hide_reset(NodeId id, Peer& peer, const Address& address,
 
 void ReroutingNetwork::send_refusal_if_reset(const RelayHeader& header) {
   const auto entry = peers_.find(header.destination);
-  if (entry == peers_.end() || !has_recent_reset(entry->second) || links_.is_connected(header.destination) ||
-      (entry->second.relay_state && entry->second.relay_state->has_path)) {
-    return;
-  }
+  const bool is_reset = entry != peers_.end() && has_recent_reset(entry->second) &&
+                        !links_.is_connected(header.destination) &&
+                        !(entry->second.relay_state && entry->second.relay_state->has_path);
+  // Resets are recorded only for members, and nothing is relayed to other nodes.
+  if (!is_reset && is_member(header.destination)) return;
   const NodeId origin = header.path.front();
   BufferChain payload = prepend_header({}, encode(header.destination));
   if (is_connected(origin)) {
