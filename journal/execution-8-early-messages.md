@@ -15,3 +15,7 @@ them. `SendWindow` stops a sender whose link, or whose recipient's disk, is behi
 **Cost.** A comparison per message, two small messages per 2 MiB on a link, and two copies of each message in the backlog. Its key stays in memory.
 
 **Tests.** `test_memory_bound_holds_without_a_commit` and `test_recovery_reads_spilled_inputs`.
+
+**Cost found later.** A model tester of this fix ran a one-way pipeline with slow receivers, thousands of patches per node and a large
+`--commit-interval`. It took 2 to 6 times the CPU time of 48feb99 under `--policy none`, and 1.2 to 1.4 times under `tiles`, with correct
+digests. Parts are read in another order than they are filled, and each load visits all live patches. That is unchanged.
