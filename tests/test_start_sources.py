@@ -1,5 +1,6 @@
 """A start uses what all its nodes know of the archive, the origin and the scale, in any order of arrival."""
 
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -193,15 +194,26 @@ def test_surviving_node_does_not_let_directories_behind_the_archive_resume(proce
     assert sorted(archive.glob("*.manifest")) == expected_names
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running cluster does not notice a later archived step")
+def suspend_between_archive_writes(job, archive):
+    """Resumes the nodes and returns False if a step has parts but no manifest, whose write may be under way."""
+    for node in job.nodes:
+        node.process.send_signal(signal.SIGSTOP)
+    for node in job.nodes:
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    if all(path.with_suffix(".manifest").exists() for path in archive.glob("step-*") if path.is_dir()):
+        return True
+    for node in job.nodes:
+        node.process.send_signal(signal.SIGCONT)
+    return False
+
+
 def test_suspended_cluster_adds_no_step_to_an_archive_that_is_ahead(processes, tmp_path):
     archive = tmp_path / "archive"
     job = Job(processes, tmp_path / "first", 3)
     for index in range(3):
         job.start_node(index, "--archive", archive, "--keep-every", 2, "--steps", 1_000_000)
     wait_until(lambda: list(archive.glob("*.manifest")), "a step is archived")
-    for node in job.nodes:
-        node.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: suspend_between_archive_writes(job, archive), "the nodes are suspended between two writes")
     final_step = get_status("--archive", archive)["committed_step"] + 300
     run_steps(tmp_path / "second", final_step, "--archive", archive, "--commit-interval", 7, "--keep-every", 70)
     expected_paths = set(archive.glob("*.manifest"))
@@ -210,6 +222,8 @@ def test_suspended_cluster_adds_no_step_to_an_archive_that_is_ahead(processes, t
     wait_until(lambda: set(archive.glob("*.manifest")) != expected_paths
                or all(node.process.poll() is not None for node in job.nodes), "the nodes archive a step or exit")
     assert set(archive.glob("*.manifest")) == expected_paths
+    job.wait_for_refusal("another job has continued the run")
+    run_steps(tmp_path / "third", final_step + 7, "--archive", archive)
 
 
 def resume_with_stale_first_directory(processes, directory, backup):

@@ -4,6 +4,8 @@
 
 #include <cerrno>
 
+#include "base/check.h"
+
 namespace nudge {
 
 std::string describe_disk_stall() {
@@ -29,6 +31,16 @@ DiskErrorKind classify_disk_error(std::error_code error) {
     default:
       return DiskErrorKind::kDevice;
   }
+}
+
+void Disk::read_entry_names(const ReadCallback& callback) {
+  std::string names;
+  try {
+    for (const FileInfo& file : list_files()) names += file.name + '\0';
+  } catch (const Error&) {
+    return callback(std::make_error_code(std::errc::io_error), {});
+  }
+  callback({}, Buffer::copy_from(std::as_bytes(std::span(names))));
 }
 
 void Disk::write_verified(const std::string& name, std::uint64_t offset, BufferChain data, WriteVerifier verifier,

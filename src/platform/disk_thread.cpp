@@ -30,6 +30,14 @@ void run_verifier(DiskOperation& operation, bool is_written) {
   if (!verifier.is_intact(operation.data)) operation.error = std::make_error_code(std::errc::illegal_byte_sequence);
 }
 
+/// See Disk::read_entry_names. Throws std::system_error.
+Buffer list_entry_names(const std::filesystem::path& directory) {
+  std::string names;
+  for (const auto& entry : std::filesystem::directory_iterator(directory))
+    names += entry.path().filename().string() + '\0';
+  return Buffer::copy_from(std::as_bytes(std::span(names)));
+}
+
 }  // namespace
 
 std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std::filesystem::path& directory,
@@ -159,6 +167,9 @@ void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& 
       return writer_.write_scratch_file(operation.name, operation.create_data());
     case Kind::kRecycle:
       return writer_.recycle_file(operation.name);
+    case Kind::kReadEntryNames:
+      operation.result = list_entry_names(directory_);
+      return;
   }
 }
 

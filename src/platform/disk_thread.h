@@ -13,7 +13,7 @@
 namespace nudge {
 
 struct DiskOperation {
-  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove, kRecycle, kWriteScratch };
+  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove, kRecycle, kWriteScratch, kReadEntryNames };
 
   Kind kind;
   std::string name;

@@ -120,11 +120,15 @@ ArchiveManifest read_manifest(Disk& archive, Step step) {
   return decode_manifest(name, archive.read_blocking(name, 0, kMaxManifestBytes));
 }
 
+std::optional<Step> parse_manifest_name(const std::string& name) {
+  const std::optional<Step> step = parse_step_directory_name(name.substr(0, name.find('.')));
+  return step && name == format_manifest_name(*step) ? step : std::nullopt;
+}
+
 std::vector<Step> list_archived_steps(Disk& archive) {
   std::vector<Step> steps;
   for (const FileInfo& file : archive.list_files()) {
-    const std::optional<Step> step = parse_step_directory_name(file.name.substr(0, file.name.find('.')));
-    if (step && file.name == format_manifest_name(*step)) steps.push_back(*step);
+    if (const std::optional<Step> step = parse_manifest_name(file.name)) steps.push_back(*step);
   }
   std::ranges::sort(steps);
   return steps;

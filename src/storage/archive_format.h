@@ -40,6 +40,7 @@ inline constexpr const char* kArchiveIdentityName = "run.identity";
 inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 
 [[nodiscard]] std::string format_manifest_name(Step step);
+[[nodiscard]] std::optional<Step> parse_manifest_name(const std::string& name);
 [[nodiscard]] std::string format_step_directory_name(Step step);
 [[nodiscard]] std::optional<Step> parse_step_directory_name(const std::string& name);
 [[nodiscard]] std::string format_part_name(Step step, const SegmentId& segment);

@@ -1,5 +1,6 @@
 #include "storage/archive_mounts.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -15,7 +16,7 @@ constexpr std::size_t kMaxNamedMountCount = 4;
 
 struct ArchiveMounts::FileRequest {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kArchiveFileRequest, Lane::kBulk);
-  enum class Kind : std::uint8_t { kRead, kReplace, kRemove, kReadOwner };
+  enum class Kind : std::uint8_t { kRead, kReplace, kRemove, kReadOwner, kReadEntryNames };
 
   Kind kind = Kind::kRead;
   std::string name;
@@ -108,6 +109,16 @@ void ArchiveMounts::read_owner_manifest(Disk::ReadCallback callback) {
   send_file_request({FileRequest::Kind::kReadOwner}, std::move(callback));
 }
 
+void ArchiveMounts::find_newest_step(const std::function<void(std::error_code, Step)>& callback) {
+  send_file_request({FileRequest::Kind::kReadEntryNames}, [callback](std::error_code error, const Buffer& names) {
+    const std::string text(reinterpret_cast<const char*>(names.get_bytes().data()), names.size());
+    Step newest_step;
+    for (const auto name : absl::StrSplit(text, '\0'))
+      newest_step = std::max(newest_step, parse_manifest_name(std::string(name)).value_or(Step{}));
+    callback(error, newest_step);
+  });
+}
+
 std::string ArchiveMounts::describe_run_difference(const ArchiveManifest& manifest) const {
   const ControlPlane& control = context_.control;
   return describe_owner_difference(manifest, create_run_key(control.get_run_identity(), control.get_variables()));
@@ -139,6 +150,8 @@ void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request
       return context_.archive->replace(request.name, {request.data}, send_reply);
     case FileRequest::Kind::kRemove:
       return context_.archive->remove(request.name, send_reply);
+    case FileRequest::Kind::kReadEntryNames:
+      return context_.archive->read_entry_names(send_reply);
     case FileRequest::Kind::kReadOwner:
       try {
         const std::optional<ArchiveManifest> owner = find_owner_manifest(*context_.archive);

@@ -37,6 +37,8 @@ class ArchiveMounts {
   /// Passes the encoded result of find_owner_manifest, or no bytes. Blocks the delegate, so it is only for a directory
   /// without a usable identity file.
   void read_owner_manifest(Disk::ReadCallback callback);
+  /// Passes the newest step that has a manifest, or zero.
+  void find_newest_step(const std::function<void(std::error_code, Step)>& callback);
   void remove_file(
       const std::string& name, const Disk::WriteCallback& callback = [](std::error_code) {});
 

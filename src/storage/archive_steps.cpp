@@ -206,8 +206,21 @@ void ArchiveSteps::check_distinct_records(bool includes_all_copies) {
 }
 
 void ArchiveSteps::publish_manifest() {
-  // Another cluster may have published the step while the parts were written.
-  check_existing_manifest([this] { write_manifest(); });
+  mounts_.find_newest_step([this](std::error_code error, Step newest_step) {
+    if (error) return fail_write({"cannot list the directory: " + error.message()});
+    if (newest_step > context_.committed_step) return report_later_step(newest_step);
+    // Another cluster may have published the step while the parts were written.
+    check_existing_manifest([this] { write_manifest(); });
+  });
+}
+
+void ArchiveSteps::report_later_step(Step archived_step) {
+  const ArchiveError error{fmt::format("this cluster has committed step {}, but the --archive directory has step {}: "
+                                       "another job has continued the run. Resume with a new --data-dir",
+                                       context_.committed_step, archived_step),
+                           ArchiveError::Kind::kForeignRun};
+  // The root of a later epoch may have archived that step. In that case the members do not answer this wave.
+  mounts_.run_request({ArchiveRequest::Kind::kProbeMount}, [this, error](const ArchiveResult&) { fail_write(error); });
 }
 
 void ArchiveSteps::write_manifest() {

@@ -21,7 +21,7 @@ class ArchiveSteps {
 
   void inspect_step(Step step, Depth depth, const DefectCallback& callback);
   /// Replaces whatever the archive has of `step`, which is one of `kept_steps`. Fails with kForeignRun instead if
-  /// that is an intact manifest with another run key or digest.
+  /// that is an intact manifest with another run key or digest, or if the archive has a step after the committed one.
   void write_step(Step step, StepSet kept_steps, std::function<void()> callback);
   /// As ControlPlane::read_commits, but passes at least one commit.
   void read_commits(Step first_step, std::size_t max_count,
@@ -47,6 +47,7 @@ class ArchiveSteps {
   void publish_manifest();
   void write_manifest();
 
+  void report_later_step(Step archived_step);
   void delete_parts();
   void fail_write(const ArchiveError& error);
 

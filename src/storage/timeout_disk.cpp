@@ -7,6 +7,11 @@ std::error_code get_timeout_error() { return std::make_error_code(std::errc::tim
 
 }  // namespace
 
+void TimeoutDisk::read_entry_names(const ReadCallback& callback) {
+  if (expired_count_ > 0) return reject_operation([callback](std::error_code error) { callback(error, {}); });
+  disk_.read_entry_names(track_operation(callback));
+}
+
 void TimeoutDisk::read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) {
   if (expired_count_ > 0) return reject_operation([callback](std::error_code error) { callback(error, {}); });
   disk_.read(name, offset, size, track_operation(std::move(callback)));

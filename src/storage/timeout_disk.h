@@ -19,6 +19,7 @@ class TimeoutDisk final : public Disk {
   [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return disk_.read_blocking(name, offset, size);
   }
+  void read_entry_names(const ReadCallback& callback) override;
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
