@@ -8,4 +8,5 @@ passed.
 **Fix.** Every client connection raises it. The number of links is still not bounded, so the hard limit must exceed the
 node count. The error now starts with the nodes that did not answer.
 
-**Test.** `test_library_raises_its_descriptor_limit`.
+**Test.** `test_library_raises_its_descriptor_limit`. The hard limit is an expected failure:
+`test_library_reads_from_more_nodes_than_its_hard_descriptor_limit`.

@@ -6,7 +6,8 @@
 
 **Fix.** A second reset sends a path probe. If the peer answers, its messages are relayed. A hop that the same peer has
 reset too, and that has no path, says so. That reports a killed process one round trip later than before. A peer that
-starts to reject several members at the same moment can still be taken for dead.
+starts to reject several members at the same moment can still be taken for dead, which
+`FailoverTest.NodeThatRejectsSeveralMembersAtOnceCostsNoEpoch` shows as an expected failure.
 
 **Test.** `ReroutingTest.HidesALinkThatAFirewallRejects`, `FailoverTest.RejectedOrStalledLinkCostsNoEpoch` and
 `FlappingLinkCostsNoEpoch`. A stall of 20 s on a flapping link, also seen once, was not reproduced. The

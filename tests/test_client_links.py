@@ -283,6 +283,19 @@ def test_watch_reads_all_steps_after_its_callback_stops_the_run(start_cluster: S
     assert result.stdout.splitlines() == cluster.run.wait_for_exit(EXIT_RESUMABLE)
 
 
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a read connects to all members at once")
+def test_library_reads_from_more_nodes_than_its_hard_descriptor_limit(start_cluster: StartCluster) -> None:
+    node_count = 32
+    cluster = start_cluster(node_count)
+    cluster.run.wait_for_lines(1)
+    argv = ["prlimit", f"--nofile={node_count // 2}", BINARY_DIRECTORY / "repeated_reader", cluster.nodes[0]["address"],
+            cluster.directory / "secret"]
+    result = subprocess.run(argv, input="1\n", text=True, capture_output=True, timeout=TIMEOUT_S, check=False)
+    if "did not answer" in result.stderr:
+        raise ConnectionError(result.stderr)
+    assert result.returncode == 0 and int(result.stdout) > 0, result.stderr
+
+
 def test_library_raises_its_descriptor_limit(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3)
     cluster.run.wait_for_lines(1)

@@ -1,5 +1,6 @@
 // Failures of a running cluster. Times are virtual, so the limits on them are deterministic.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "membership/messages.h"
 #include "membership/testing/control_cluster.h"
@@ -214,6 +215,22 @@ TEST_F(FailoverTest, RejectedOrStalledLinkCostsNoEpoch) {
     EXPECT_TRUE(cluster.wait_until_running(kNodeCount, 1s));
     EXPECT_EQ(cluster.get_latest_epoch(), epoch);
   }
+}
+
+// Expected failure: a relay that the same peer has reset too reports it as dead, although other paths exist.
+TEST_F(FailoverTest, NodeThatRejectsSeveralMembersAtOnceCostsNoEpoch) {
+  constexpr MachineIndex kNodeCount = 7;
+  std::size_t new_epoch_count = 0;
+  for (MachineIndex node = 0; node < kNodeCount; ++node) {
+    ControlCluster& cluster = start_cluster(kNodeCount, node);
+    cluster.get_simulator().run_for(10s);
+    for (const MachineIndex offset : {1, 2, 3})
+      cluster.get_simulator().get_fabric().reject_link(node, (node + offset) % kNodeCount);
+    const Epoch epoch = cluster.get_latest_epoch();
+    cluster.get_simulator().run_for(30s);
+    new_epoch_count += cluster.get_latest_epoch().value - epoch.value;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_epoch_count, 0U), "new_epoch_count");
 }
 
 TEST_F(FailoverTest, SlowFirstContactAtTheStartOfALargeClusterEvictsNobody) {

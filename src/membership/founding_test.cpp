@@ -1,5 +1,6 @@
 // A new run is founded when the nodes can tell that none exists, and never beside an existing one.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <set>
@@ -255,6 +256,36 @@ TEST(FoundingTest, EmptySeedsJoinAVoterIfTheCoordinatorCannotReachThem) {
   for (const MachineIndex index : {0, 1, 2}) cluster.break_link(coordinator, index);
   cluster.start_nodes({0, 1, 2});
   EXPECT_TRUE(cluster.wait_until_running(6));
+}
+
+/// The replaced seeds start empty, `start_delay` after their machines have become reachable again.
+std::size_t count_second_runs_after_outages(Duration start_delay) {
+  std::size_t second_run_count = 0;
+  for (const Duration outage_duration : {4s, 6s, 8s, 10s}) {
+    ControlCluster cluster({.node_count = 7, .seed_count = 3, .has_single_history = false});
+    replace_seeds_with_unlisted_nodes(cluster);
+    Fabric& fabric = cluster.get_simulator().get_fabric();
+    fabric.partition({0, 1, 2});
+    cluster.get_simulator().run_for(outage_duration);
+    fabric.heal_partition();
+    cluster.get_simulator().run_for(start_delay);
+    cluster.start_nodes({0, 1, 2});
+    bool has_second_run = false;
+    for (int check_index = 0; check_index < 200 && !has_second_run; ++check_index) {
+      cluster.get_simulator().run_for(50ms);
+      has_second_run = cluster.get_node(0) != nullptr && cluster.get_status(0).state == RunState::kRunning &&
+                       cluster.get_node(0)->get_view()->get_members().size() == 3;
+    }
+    second_run_count += has_second_run ? 1 : 0;
+  }
+  return second_run_count;
+}
+
+TEST(FoundingTest, EmptySeedsThatWereUnreachableUntilTheirStartJoinTheRun) {
+  EXPECT_EQ(count_second_runs_after_outages(20s), 0U);
+  // Expected failure: the voters' connects are in SYN backoff for longer than the founders listen.
+  const std::size_t second_run_count = count_second_runs_after_outages(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_run_count, 0U), "second_run_count");
 }
 
 TEST(FoundingTest, AddedSeedsWithTheirOwnListReturnEmpty) {
