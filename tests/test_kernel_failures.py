@@ -117,7 +117,7 @@ def test_reference_fails_if_a_callback_exits(callback: str, start_failing: Start
     reference = start_failing("exit", APPLICATION, "reference", callback=callback)
     reference.wait_for_exit(1)
     lines = reference.read_stderr().splitlines()
-    assert "buffered message" in lines
+    assert "buffered message" in lines and "buffered message" not in reference.read_lines()
     lines.remove("buffered message")
     assert re.match(rf"error: ({callback}|the application) .*called exit\(0\)", lines[-1])
 
