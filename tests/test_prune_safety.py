@@ -1,6 +1,7 @@
 """`prune` deletes only what was asked for, of the given run, and nothing that a consumer or a resume needs."""
 
 import shutil
+import struct
 import tarfile
 
 import pytest
@@ -79,8 +80,12 @@ def read_batch_steps(node_directory):
             content = path.read_bytes()
         except FileNotFoundError:  # A running node has deleted it.
             continue
-        steps.update(int.from_bytes(content[offset + 56:offset + 64], "little")
-                     for offset in range(0, len(content), 4096) if content.startswith(b"NSEG", offset))
+        writer, sequence = path.stem.split("-")
+        for offset in range(0, len(content), 4096):
+            magic, *segment_id, step = struct.unpack_from("<4s4x2Q32xQ", content[offset:offset + 64].ljust(64))
+            # A reused file may end in batches of its former segment.
+            if magic == b"NSEG" and segment_id == [int(writer, 16), int(sequence)]:
+                steps.add(step)
     return steps
 
 
