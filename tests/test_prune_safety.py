@@ -1,8 +1,10 @@
 """`prune` deletes only what was asked for, of the given run, and nothing that a consumer or a resume needs."""
 
 import shutil
+import signal
 import struct
 import tarfile
+import time
 
 import pytest
 
@@ -89,7 +91,8 @@ def read_batch_steps(node_directory):
     return steps
 
 
-def test_rule_of_one_stopped_directory_reaches_all_nodes(start_cluster, data_directory, tmp_path):
+@pytest.mark.parametrize("pause_s", [0, 0.8, 1.2, 1.6, 2])
+def test_rule_of_one_stopped_directory_reaches_all_nodes(pause_s, start_cluster, data_directory, tmp_path):
     location = ["--data-dir", data_directory]
     node_directories = [data_directory / name for name in ("n00", "n01", "n02")]
     former_steps = set(range(1, 46))
@@ -100,7 +103,12 @@ def test_rule_of_one_stopped_directory_reaches_all_nodes(start_cluster, data_dir
         assert read_batch_steps(directory) == former_steps
 
     cluster = start_cluster(3)
-    # Repair may copy a former segment back until its last holder has compacted it.
+    if pause_s:  # Shifts the compaction passes of n01, so that repair could restore what the others have deleted.
+        cluster.run.wait_for_more_lines(1)
+        cluster.wait_for_status(state="running")
+        cluster.signal_node(1, signal.SIGSTOP)
+        time.sleep(pause_s)
+        cluster.signal_node(1, signal.SIGCONT)
     wait_until(lambda: all(read_batch_steps(directory) & former_steps == set(kept_steps)
                            for directory in node_directories), "all disks have only the kept steps up to 45")
     cluster.wait_for_status(state="running", min_copies=3)

@@ -57,6 +57,17 @@ void Pruner::update_retention() {
   if (!is_in_pass_) pass_timer_.start(pass_interval_);
 }
 
+bool Pruner::request_compaction(const SegmentId& id) {
+  const SegmentIndex* segment = store_.find_segment(id);
+  if (rule_count_ == 0 || segment == nullptr || first_failure_times_.contains(id) ||
+      !store_.is_fully_indexed(*segment) || !needs_compaction(*segment) || !can_compact(*segment)) {
+    return false;
+  }
+  pass_interval_ = kMinPassInterval;
+  if (!is_in_pass_) pass_timer_.start(Duration::zero());
+  return true;
+}
+
 /// Without the voters' logs, `recover` continues from the step that the other nodes have on their disks. It is behind
 /// the dropped steps until they have saved the state that drops them.
 void Pruner::update_deletion_limit() {

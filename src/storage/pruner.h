@@ -22,6 +22,9 @@ class Pruner {
   void on_view();
   /// Sets the context's retention from the log, and starts compacting if there is a new rule.
   void update_retention();
+  /// Starts a pass unless one is running, and returns true, if the segment `id` can be compacted now and has not failed
+  /// to. Repair must not copy it then: holders whose passes alternate would restore it for each other without end.
+  [[nodiscard]] bool request_compaction(const SegmentId& id);
 
  private:
   void update_deletion_limit();

@@ -28,8 +28,12 @@ Duration choose_repair_pause(RepairPriority priority, std::uint64_t size_bytes, 
 
 }  // namespace
 
-SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store)
-    : context_(context), store_(store), window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
+SegmentCopier::SegmentCopier(StorageContext& context, ReplicaStore& store,
+                             std::function<bool(const SegmentId&)> request_compaction)
+    : context_(context),
+      store_(store),
+      request_compaction_(std::move(request_compaction)),
+      window_timer_(context.platform.clock, [this] { copy_next_window(); }) {
   context.messenger.subscribe<CopySegment>([this](NodeId, CopySegment order) { add_order(std::move(order)); });
   context.messenger.subscribe<RepairReply>([this](NodeId, RepairReply reply) { finish_batch(reply.is_stored); });
 }
@@ -42,6 +46,7 @@ void SegmentCopier::on_view() {
 
 void SegmentCopier::add_order(CopySegment order) {
   if (current_order_ && current_order_->segment == order.segment && current_order_->target == order.target) return;
+  if (request_compaction_(order.segment)) return;
   const std::tuple key(order.priority, order.last_step, order.segment, order.target);
   queued_orders_[key] = std::move(order);
   if (unfinished_batch_count_ == 0) window_timer_.start_unless_pending({});

@@ -1,6 +1,7 @@
 // Executes repair orders at a bounded rate: by priority, and then newest steps first.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "storage/repair_plan.h"
@@ -11,7 +12,8 @@ namespace nudge {
 /// Sends only verified batches. An order that fails is dropped: the next audit round issues another.
 class SegmentCopier {
  public:
-  SegmentCopier(StorageContext& context, ReplicaStore& store);
+  /// An order is dropped if `request_compaction` returns true for its segment. The next audit round covers the result.
+  SegmentCopier(StorageContext& context, ReplicaStore& store, std::function<bool(const SegmentId&)> request_compaction);
 
   void on_view();
   /// Before an audit round, which may give them to other members.
@@ -26,6 +28,7 @@ class SegmentCopier {
 
   StorageContext& context_;
   ReplicaStore& store_;
+  std::function<bool(const SegmentId&)> request_compaction_;
   std::map<std::tuple<RepairPriority, Step, SegmentId, NodeId>, CopySegment> queued_orders_;
   std::optional<CopySegment> current_order_;
   std::uint64_t next_offset_ = 0;

@@ -218,7 +218,7 @@ class NodeStorage final : public Storage {
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
   CommitReporter reporter_{
       context_, [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
-  SegmentCopier copier_{context_, store_};
+  SegmentCopier copier_{context_, store_, [this](const SegmentId& id) { return pruner_.request_compaction(id); }};
   Scrubber scrubber_{context_.platform.clock, store_};
   Auditor auditor_{context_, store_, scrubber_, [this] { copier_.discard_queued_orders(); }};
   PlacementRotator rotator_{context_, store_};
