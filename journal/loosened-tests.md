@@ -34,3 +34,13 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 | `ShardTest`, `LargePatchEndsABatchOfShortJobs` | Deleted with their code. | `EngineCoreTest` replaces the first. The second is restored there, since short visits have the same limit. |
 
 `RandomProgram` compares random nestings of loops, retries and subcycles with the same programs made to exchange every halo. 1,500 seeds agreed.
+
+## Restored checks
+
+| test | what restores it |
+|---|---|
+| The manufactured solution of `edge` | `ConvergesWithWallValuesThatVaryToroidally` is the former case, without shear. Its orders are 1.93 to 2.01. |
+| `StealStormTest` | The planted fault `steal_requests_flood_one_node` shows that it can fail. |
+| `InconsistentOverridesFailTheRun` | It runs with a compact start too. |
+| The damaged manifest test | `test_history_of_one_job_survives_corrupt_old_manifests` runs one job again. |
+| The fault campaign | With `--disk-faults`, disks hang or fail for good, also before the first commit. |

@@ -43,57 +43,67 @@ double compute_derivative(const GridFunction& function, Point point, int axis) {
   return (upper - function(point)) / (2 * kDelta);
 }
 
-// A steady manufactured solution in the unit cube, on closed field lines with a sheared twist-shift.
+// A steady manufactured solution in the unit cube, on closed field lines with a twist-shift.
 
 constexpr double kTwist = 0.3;
 constexpr double kShear = 0.8;
 
 double get_length(const Point& point) { return 2 + 0.3 * std::cos(kPi * point[0]) * std::sin(2 * kPi * point[1]); }
 double get_curvature(const Point& point) { return std::cos(2 * kPi * point[1]); }
+template <bool HasShear>
 double get_phase(const Point& point) {
-  return 2 * kPi * (point[2] + (kTwist + kShear * (point[0] - 1)) * (point[1] - 0.5));
+  return 2 * kPi * (point[2] + (kTwist + HasShear * kShear * (point[0] - 1)) * (point[1] - 0.5));
 }
-/// The phase depends on x, so a wave's amplitude must vanish at the walls to give the symmetries that they impose.
+/// With shear the phase depends on x, so a wave's amplitude must vanish at the walls to give the symmetries that they
+/// impose.
 double get_amplitude(const Point& point) { return std::pow(std::sin(kPi * point[0]), 5); }
+template <bool HasShear>
 double get_potential(const Point& point) {
-  return 0.05 * get_amplitude(point) * std::sin(get_phase(point)) + 0.02 * std::sin(2 * kPi * point[0]);
+  const double amplitude = HasShear ? get_amplitude(point) : std::sin(kPi * point[0]);
+  return 0.05 * amplitude * std::sin(get_phase<HasShear>(point)) + 0.02 * std::sin(2 * kPi * point[0]);
 }
 
 /// The contravariant component along `axis` of the gradient, which the shear tilts.
+template <bool HasShear>
 double compute_gradient(const GridFunction& function, int axis, const Point& point) {
   if (axis == 1) return compute_derivative(function, point, 1);
-  const double tilt = kShear * (point[1] - 0.5), along_z = compute_derivative(function, point, 2);
+  const double tilt = HasShear * kShear * (point[1] - 0.5), along_z = compute_derivative(function, point, 2);
   const double radial = compute_derivative(function, point, 0) - tilt * along_z;
   return axis == 0 ? radial : along_z - tilt * radial;
 }
 
+template <bool HasShear>
 double get_exact_value(int component, const Point& point) {
   if (component != kVorticity) {
-    return 1 + 0.1 * std::cos(kPi * point[0]) + 0.3 * get_amplitude(point) * std::cos(get_phase(point) + component);
+    const double wave = 0.3 * std::cos(get_phase<HasShear>(point) + component), profile = std::cos(kPi * point[0]);
+    return HasShear ? 1 + 0.1 * profile + get_amplitude(point) * wave : 1 + profile * wave;
   }
-  return compute_derivative(std::bind_front(compute_gradient, get_potential, 0), point, 0) +
-         compute_derivative(std::bind_front(compute_gradient, get_potential, 2), point, 2);
+  return compute_derivative(std::bind_front(compute_gradient<HasShear>, get_potential<HasShear>, 0), point, 0) +
+         compute_derivative(std::bind_front(compute_gradient<HasShear>, get_potential<HasShear>, 2), point, 2);
 }
 
+template <bool HasShear>
 double get_exact_flux(const Settings& settings, int component, int axis, const Point& point) {
-  const double n = get_exact_value(kDensity, point), t = get_exact_value(kTemperature, point),
+  const double n = get_exact_value<HasShear>(kDensity, point), t = get_exact_value<HasShear>(kTemperature, point),
                length = get_length(point);
-  const double gradient = compute_gradient(std::bind_front(get_exact_value, component), axis, point);
+  const double gradient =
+      compute_gradient<HasShear>(std::bind_front(get_exact_value<HasShear>, component), axis, point);
   if (axis == 1) {
-    const double v = get_exact_value(kVelocity, point), j = get_exact_value(kCurrent, point);
+    const double v = get_exact_value<HasShear>(kVelocity, point), j = get_exact_value<HasShear>(kCurrent, point);
     return Plasma{n * v - j, -j, v * v / 2 + n * t,
                   t * v - settings.conductivity * std::pow(t, 2.5) * gradient / length,
-                  (get_potential(point) - n * t) / settings.electron_mass}[component];
+                  (get_potential<HasShear>(point) - n * t) / settings.electron_mass}[component];
   }
-  const auto get_stream_function = [](const Point& near) { return get_length(near) * get_potential(near); };
+  const auto get_stream_function = [](const Point& near) { return get_length(near) * get_potential<HasShear>(near); };
   const double drift = (axis - 1) * compute_derivative(get_stream_function, point, 2 - axis);
-  return drift * get_exact_value(component, point) - settings.diffusivity * length * gradient +
+  return drift * get_exact_value<HasShear>(component, point) - settings.diffusivity * length * gradient +
          (axis == 2 && component == kVorticity ? length * get_curvature(point) * n * t : 0);
 }
 
 /// Returns the L1 errors at a fixed time. The split conduction is of first order, so dt follows the squared cell size.
+template <bool HasShear>
 Plasma measure_manufactured_errors(int resolution) {
-  Settings settings{.grid = {1, 1, 0, get_length, get_curvature, kTwist, kShear},
+  Settings settings{.grid = {1, 1, 0, get_length, get_curvature, kTwist, HasShear * kShear},
                     .period = 1,
                     .root_patches = {2, 2, 1},
                     .patch_shape = {6 * resolution, 6 * resolution, 16 * resolution},
@@ -103,7 +113,7 @@ Plasma measure_manufactured_errors(int resolution) {
                     .max_dt = 0.005 / (resolution * resolution)};
   settings.initial_state = [](const Point& point) {
     Plasma plasma{};
-    for (int index = 0; index < kComponentCount; ++index) plasma[index] = get_exact_value(index, point);
+    for (int index = 0; index < kComponentCount; ++index) plasma[index] = get_exact_value<HasShear>(index, point);
     return plasma;
   };
   std::map<Point, Plasma> sources;
@@ -111,12 +121,12 @@ Plasma measure_manufactured_errors(int resolution) {
     const auto [entry, is_new] = sources.try_emplace(point);
     Plasma& source = entry->second;
     if (!is_new) return source;
-    source[kCurrent] = settings.collision_rate * get_exact_value(kCurrent, point);
+    source[kCurrent] = settings.collision_rate * get_exact_value<HasShear>(kCurrent, point);
     for (int index = 0; index < kComponentCount; ++index) {
       for (const int axis : {0, 1, 2}) {
-        source[index] +=
-            compute_derivative(std::bind_front(get_exact_flux, std::cref(settings), index, axis), point, axis) /
-            get_length(point);
+        source[index] += compute_derivative(std::bind_front(get_exact_flux<HasShear>, std::cref(settings), index, axis),
+                                            point, axis) /
+                         get_length(point);
       }
     }
     return source;
@@ -127,20 +137,25 @@ Plasma measure_manufactured_errors(int resolution) {
   for_each_state(simulation, run_simulation(simulation, step_count).back(),
                  [&](const Point& point, double volume, const Plasma& plasma) {
                    for (int index = 0; index < kComponentCount; ++index) {
-                     errors[index] += volume * std::abs(plasma[index] - get_exact_value(index, point));
+                     errors[index] += volume * std::abs(plasma[index] - get_exact_value<HasShear>(index, point));
                    }
                  });
   return errors;
 }
 
-TEST(Edge, ConvergesToAManufacturedSolution) {
-  const Plasma coarse = measure_manufactured_errors(1), fine = measure_manufactured_errors(2);
+template <bool HasShear>
+void expect_second_order() {
+  const Plasma coarse = measure_manufactured_errors<HasShear>(1), fine = measure_manufactured_errors<HasShear>(2);
   for (int component = 0; component < kComponentCount; ++component) {
     const double order = std::log2(coarse[component] / fine[component]);
     std::cout << "component " << component << ": order " << order << "\n";
     EXPECT_GT(order, 1.8);
   }
 }
+
+TEST(Edge, ConvergesToAManufacturedSolution) { expect_second_order<true>(); }
+
+TEST(Edge, ConvergesWithWallValuesThatVaryToroidally) { expect_second_order<false>(); }
 
 TEST(Edge, HasTheHasegawaWakataniGrowthRate) {
   for (const double adiabaticity : {0.25, 1.0}) {
@@ -191,8 +206,8 @@ TEST(Edge, HasTheHasegawaWakataniGrowthRate) {
 
 TEST(Edge, BalancesParticlesOnAnAdaptiveSingleNull) {
   const auto get_initial_state = [](const Point& point) {
-    return Plasma{1 + 0.5 * point[1] * point[1] * (1 - point[0]) * std::sin(get_phase(point)),
-                  get_exact_value(kVorticity, point), 0, 1, 0};
+    return Plasma{1 + 0.5 * point[1] * point[1] * (1 - point[0]) * std::sin(get_phase<true>(point)),
+                  get_exact_value<true>(kVorticity, point), 0, 1, 0};
   };
   const std::vector<StepSnapshot> steps =
       run_simulation(create_simulation({.grid = {1, 0.5, 0.125, get_length, get_curvature, kTwist, kShear},
