@@ -9,4 +9,7 @@ with 0 at step 52 while the run was past step 100.
 `status` says that they may be stale. After a recorded stop or failure it is a warning, as the run may have been resumed
 without them.
 
-**Test.** `test_directory_of_a_dead_node_is_not_taken_for_the_run`.
+**A regression of that fix**, found by the random campaign test: after a killed `run` of 3 nodes had lost 2 disks, `watch` and
+`list-steps` on its directory exited with 1. That directory is the whole cluster, so up to 2 absent voters now count as lost.
+
+**Tests.** `test_directory_of_a_dead_node_is_not_taken_for_the_run` and `test_killed_run_is_readable_without_two_disks`.

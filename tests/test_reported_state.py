@@ -13,8 +13,9 @@ from typing import Any
 import pytest
 
 import nudge
-from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, BackgroundProcess, ProcessGroup,
-                             compute_reference, get_status, run_nudge, run_program, wait_until)
+from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster,
+                             ProcessGroup, compute_reference, get_status, is_process_alive, run_nudge, run_program,
+                             wait_until)
 from test_settings import run_to_step
 
 
@@ -104,6 +105,20 @@ def test_nodes_record_a_stop_in_the_archive(processes: ProcessGroup, data_direct
     assert (status["state"], status["final_step"]) == ("finished", ENDLESS_STEP_COUNT)
     (tmp_path / "archive" / "run.outcome").write_bytes(b"damaged")
     assert get_status("--archive", tmp_path / "archive")["state"] == "paused"
+
+
+@pytest.mark.parametrize("node_count", [3, 4])
+def test_killed_run_is_readable_without_two_disks(node_count, processes, data_directory):
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, node_count, "--steps", ENDLESS_STEP_COUNT)
+    cluster.run.wait_for_lines(3)
+    cluster.run.process.kill()
+    lines = cluster.run.wait_for_exit(-signal.SIGKILL)
+    wait_until(lambda: not any(is_process_alive(node["pid"]) for node in cluster.nodes), "the nodes are dead")
+    for node in cluster.nodes[:2]:
+        shutil.rmtree(node["data_dir"])
+
+    assert run_nudge("watch", "--data-dir", data_directory).stdout.splitlines()[:len(lines)] == lines
+    assert len(run_nudge("list-steps", "--data-dir", data_directory).stdout.splitlines()) >= len(lines)
 
 
 def test_directory_of_a_dead_node_is_not_taken_for_the_run(processes: ProcessGroup, data_directory: Path) -> None:
