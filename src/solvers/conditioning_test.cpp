@@ -1,5 +1,6 @@
 // Singular, stiff, badly scaled and steep problems give a right answer or an error.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -149,6 +150,34 @@ TEST(Conditioning, StrongAnisotropyAlongAClosedAxisConvergesOnARefinedMesh) {
       ASSERT_EQ(mesh.get_error_message(), "");
       EXPECT_LT(mesh.measure_max_error(solution, get_wave), 0.02);
     }
+  }
+}
+
+// Expected failure: see journal/mesh-h-rounding-at-interfaces.md.
+TEST(Conditioning, ExtremeAnisotropyKeepsTheAccuracyOnARefinedMesh) {
+  const auto solve_problem = [](double anisotropy) {
+    TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2});
+    const Field solution = mesh.add_field(get_zero);
+    const Field source = mesh.add_field([](const Point& point) { return 40 * std::sin(kTwoPi * point[0]); });
+    mesh.simulation.add_elliptic_solve("solve",
+                                       {.solution = solution, .source = source, .a = 1.0, .b = {1.0, anisotropy}});
+    mesh.run_steps();
+    return collect_values(mesh, solution);
+  };
+  const std::vector<double> expected = solve_problem(1e8), values = solve_problem(1e12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(values, testing::Pointwise(testing::DoubleNear(1e-5), expected)), "values");
+}
+
+TEST(Conditioning, InsulatorOnARefinedMeshConverges) {
+  for (int position = 0; position < 16; ++position) {
+    TestMesh mesh(2, {.root_patches = {2, 4}, .patch_cells = 16, .max_level = 1});
+    const Field solution = mesh.add_field(get_zero);
+    const Field source = mesh.add_field(get_noise);
+    const Field b = mesh.add_field([=](const Point& point) {
+      return std::hypot(point[0] - 0.55, point[1] - 0.45) < 0.1 + 0.02 * position ? 0 : 1e3;
+    });
+    mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = source, .a = 1.0, .b = {b, b}});
+    ASSERT_EQ(mesh.get_error_message(), "") << position;
   }
 }
 

@@ -71,7 +71,11 @@ std::vector<double> compute_ghost_ratios(const Conductances& fine, const Conduct
       const int parent = (p >> shifts[tangential[0]]) + (q >> shifts[tangential[1]]) * side.extents[0];
       ratios[start + parent] += fine_side(p, q);
     });
-    side.for_each_element([&](int p, int q, int cell) { ratios[start + cell] = side(p, q) / ratios[start + cell]; });
+    // At the edge of a region with b = 0, a coarse face can conduct although none of its children does.
+    constexpr double kMaxRatio = 1e100;
+    side.for_each_element([&](int p, int q, int cell) {
+      ratios[start + cell] = side(p, q) / std::max(ratios[start + cell], side(p, q) / kMaxRatio);
+    });
   });
   return ratios;
 }
