@@ -1,8 +1,9 @@
-# Seeds that were unreachable until their start found a second run
+# Seeds that were unreachable until their start founded a second run
 
-- **Found by:** a model developer, in the simulator, while fixing [identity-9](identity-9-replaced-seeds.md).
-- **Verdict:** Reproduced in the simulator, and open. It was not tried on real processes.
-- **Symptom:** All seeds have been replaced. Their machines drop packets for 4 to 10 s, and the seeds start empty at the moment when that ends. They found a second run while the voters of the first run. They join it if they start 20 s later.
-- **Cause:** The announcements wait on a link whose connect is pending for up to 20 s, with SYN retransmissions at growing intervals. The founders listen for 0.7 s.
-- **Fix:** None. A longer listening time would delay every first start by about 8 s. A new connect for each announcement needs a change of the transport, which must still admit slow first contacts.
-- **Test:** `FoundingTest.EmptySeedsThatWereUnreachableUntilTheirStartJoinTheRun`, as an expected failure.
+- **Found by:** a model developer, in the simulator, while fixing [identity-9](identity-9-replaced-seeds.md). It was then reproduced on 6 real processes.
+- **Symptom:** All seeds had been replaced. Their machines dropped packets for some seconds, and the seeds started empty when that ended. They founded a second run beside the voters of the first.
+- **Cause:** The voters' notices waited on a link whose retransmissions were up to 8 s apart, and the founders listened for 0.7 s. That time also began with the process, so a seed that started before its network did not listen at all.
+- **Fix:** While the link is stalled, `announce_to_address` sends a copy of each notice and announcement on a new connection, which replaces the previous one. The first link stays, so a slow first contact still completes. The founders listen from the arrival of their quorum, and for 2 s, because ARP requests are 1 s apart.
+- **Cost:** A first start without `--new-run` takes up to 2 s longer. `run` and resumes are unaffected. A voter opens 2 connections a second to a silent first seed.
+- **Rejected:** Only listening longer would add 10 s to a first start, and depend on the kernel's backoff.
+- **Test:** `FoundingTest.EmptySeedsThatWereUnreachableUntilTheirStartJoinTheRun`, `EmptySeedsThatStartBeforeTheirNetworkJoinTheRun`, and `test_replaced_seeds_that_were_unreachable_until_their_start_join_the_run` on real processes.

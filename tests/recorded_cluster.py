@@ -39,7 +39,7 @@ class RecordedCluster:
     """`nudge node` processes on separate test hosts. `close` writes the history to history.json."""
 
     def __init__(self, processes: ProcessGroup, workload: Path, node_count: int, *options: object,
-                 scale: int | None = None, commit_interval: int = 1) -> None:
+                 scale: int | None = None, commit_interval: int = 1, seed_count: int | None = None) -> None:
         self.processes = processes
         self.workload = workload
         self.scale = scale or node_count
@@ -47,6 +47,7 @@ class RecordedCluster:
                         commit_interval, *options]
         self.directory = processes.output_directory
         self.indexes = list(range(node_count))
+        self.seed_indexes = self.indexes[:seed_count]
         self.history = History(commit_interval)
         self.secret_file = self.directory / "secret"
         self.secret_file.touch(0o600)
@@ -74,9 +75,9 @@ class RecordedCluster:
         for index in indexes:
             self.nodes[index] = self.processes.start_process(
                 *self.network.hosts[index].get_command_prefix(), NUDGE, "node", self.workload, "--name", f"n{index}",
-                "--listen", self.get_addresses([index]), "--join", self.get_addresses(self.indexes), "--data-dir",
+                "--listen", self.get_addresses([index]), "--join", self.get_addresses(self.seed_indexes), "--data-dir",
                 self.get_data_directory(index), "--secret-file", self.secret_file, "--failure-domain", index,
-                "--nodes", len(self.indexes), *self.options)
+                "--nodes", len(self.seed_indexes), *self.options)
 
     def signal_nodes(self, indexes: list[int], signal_number: int) -> None:
         for index in indexes:

@@ -1,12 +1,17 @@
-"""`node --new-run` lets a majority of `--nodes` found a run while the other nodes are missing."""
+"""When nodes with empty disks found a run, and when they must not."""
 
+import contextlib
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster_harness import SMALL_WORKLOAD, BackgroundProcess, ProcessGroup, compute_reference
+from recorded_cluster import RecordedCluster
 
 STARTED_NODE_COUNT = 3
+# By then, the next SYN retransmission of a pending connect is at least 3 s away.
+OUTAGE_DURATION_S = 12
 
 
 def start_partial_cluster(processes: ProcessGroup, directory: Path, node_count: int,
@@ -43,3 +48,21 @@ def test_founding_without_quorum_pauses(processes: ProcessGroup, tmp_path: Path,
     watch.wait_for_stderr(f"{STARTED_NODE_COUNT} of {node_count} nodes are reachable")
     assert expected_remedy in watch.read_stderr()
     assert watch.read_lines() == []
+
+
+def test_replaced_seeds_that_were_unreachable_until_their_start_join_the_run(processes: ProcessGroup) -> None:
+    seeds, others = [0, 1, 2], [3, 4, 5]
+    with contextlib.closing(RecordedCluster(processes, SMALL_WORKLOAD, 6, "--keep-last", 2, scale=1,
+                                            seed_count=len(seeds))) as cluster:
+        cluster.start_cluster()
+        cluster.wait_for_status(others, state="running", node_count=6)
+        for index in seeds:
+            result = cluster.run_client(others, "drain", f"n{index}")
+            assert result.returncode == 0, result.stderr
+            cluster.nodes.pop(index).wait_for_exit()
+        cluster.wipe_disks(seeds)
+        cluster.network.partition(seeds, others)
+        time.sleep(OUTAGE_DURATION_S)
+        cluster.network.heal()
+        cluster.start_nodes(seeds)
+        cluster.wait_for_status(others, state="running", node_count=6)

@@ -177,6 +177,7 @@ bool Bootstrapper::can_others_start_log(Joiners joiners) const {
 }
 
 void Bootstrapper::update_growth_time(Joiners joiners) {
+  if (!has_quorum_) quorum_time_ = platform_.clock.get_time();
   if (!has_quorum_ || joiners.size() > max_joiner_count_) {
     max_joiner_count_ = joiners.size();
     growth_time_ = joiners_.get_growth_time();
@@ -294,11 +295,16 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
                                       std::max(expected_count, joiners.size() + missing_count),
                                       describe_missing_founders(joiners.size())));
   }
-  // Two failures can empty all seeds of a short list. The survivors need this long to notice, and to contact a seed.
+  if (options_.is_new_run) return std::nullopt;
+  // Only the arrival of the quorum shows that this machine is reachable.
+  const Duration listening_time = platform_.clock.get_time() - quorum_time_;
   const Timeouts& timeouts = options_.timeouts;
-  const Duration notice_time = timeouts.get_parent_timeout() + timeouts.get_election_grace_period() + timeouts.tick;
-  if (seed_count < kMinNodeCount && !options_.is_new_run && platform_.clock.get_time() < founding_time_ + notice_time)
+  // Two failures can empty all seeds of a short list. The survivors need this long to notice, and to contact a seed.
+  const Duration contact_time =
+      timeouts.get_parent_timeout() + timeouts.get_election_grace_period() + 12 * timeouts.tick / 5;
+  if (seed_count < kMinNodeCount && listening_time < contact_time)
     return announce_formation("listening for an existing run, because --join has fewer than 3 addresses");
+  if (listening_time < timeouts.get_notice_timeout()) return announce_formation("listening for an existing run");
   return std::nullopt;
 }
 

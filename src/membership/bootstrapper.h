@@ -92,6 +92,7 @@ class Bootstrapper {
   TimePoint growth_time_;
   std::size_t max_joiner_count_ = 0;
   bool has_quorum_ = false;
+  TimePoint quorum_time_;  ///< Since when `has_quorum_` holds.
   bool needs_handover_ = false;
   std::optional<std::string> refusal_;  ///< Why the invocation cannot start.
   std::set<Address> refusing_addresses_;

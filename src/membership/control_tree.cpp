@@ -164,6 +164,7 @@ void ControlTree::send_to_seed(const std::optional<Address>& seed, Advertisement
   if (!seed || now < seed_retry_times_[*seed]) return;
   seed_retry_times_[*seed] = now + 3 * get_joiner_margin();
   advertisement.seed_address = *seed;
+  if (route_.has_coordinator()) return messenger_.announce_to_address(*seed, advertisement);
   messenger_.send_to_address(*seed, advertisement);
 }
 

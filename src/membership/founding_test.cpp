@@ -1,6 +1,5 @@
 // A new run is founded when the nodes can tell that none exists, and never beside an existing one.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <set>
@@ -258,34 +257,38 @@ TEST(FoundingTest, EmptySeedsJoinAVoterIfTheCoordinatorCannotReachThem) {
   EXPECT_TRUE(cluster.wait_until_running(6));
 }
 
-/// The replaced seeds start empty, `start_delay` after their machines have become reachable again.
-std::size_t count_second_runs_after_outages(Duration start_delay) {
-  std::size_t second_run_count = 0;
-  for (const Duration outage_duration : {4s, 6s, 8s, 10s}) {
-    ControlCluster cluster({.node_count = 7, .seed_count = 3, .has_single_history = false});
-    replace_seeds_with_unlisted_nodes(cluster);
-    Fabric& fabric = cluster.get_simulator().get_fabric();
-    fabric.partition({0, 1, 2});
-    cluster.get_simulator().run_for(outage_duration);
-    fabric.heal_partition();
-    cluster.get_simulator().run_for(start_delay);
-    cluster.start_nodes({0, 1, 2});
-    bool has_second_run = false;
-    for (int check_index = 0; check_index < 200 && !has_second_run; ++check_index) {
-      cluster.get_simulator().run_for(50ms);
-      has_second_run = cluster.get_node(0) != nullptr && cluster.get_status(0).state == RunState::kRunning &&
-                       cluster.get_node(0)->get_view()->get_members().size() == 3;
+/// The cluster's own checks fail if a second run has an epoch.
+TEST(FoundingTest, EmptySeedsThatWereUnreachableUntilTheirStartJoinTheRun) {
+  for (const Duration start_delay : {0s, 20s}) {
+    for (Duration outage_duration = 2s; outage_duration <= 24s; outage_duration += 2s) {
+      SCOPED_TRACE(fmt::format("outage {} s, start delay {} s", to_seconds(outage_duration), to_seconds(start_delay)));
+      ControlCluster cluster({.node_count = 7, .seed_count = 3});
+      replace_seeds_with_unlisted_nodes(cluster);
+      Simulator& simulator = cluster.get_simulator();
+      simulator.get_fabric().partition({0, 1, 2});
+      simulator.run_for(outage_duration);
+      simulator.get_fabric().heal_partition();
+      simulator.run_for(start_delay);
+      cluster.start_nodes({0, 1, 2});
+      ASSERT_TRUE(cluster.wait_until_running(6, 10s));
     }
-    second_run_count += has_second_run ? 1 : 0;
   }
-  return second_run_count;
 }
 
-TEST(FoundingTest, EmptySeedsThatWereUnreachableUntilTheirStartJoinTheRun) {
-  EXPECT_EQ(count_second_runs_after_outages(20s), 0U);
-  // Expected failure: the voters' connects are in SYN backoff for longer than the founders listen.
-  const std::size_t second_run_count = count_second_runs_after_outages(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_run_count, 0U), "second_run_count");
+TEST(FoundingTest, EmptySeedsThatStartBeforeTheirNetworkJoinTheRun) {
+  for (Duration outage_duration = 2s; outage_duration <= 8s; outage_duration += 100ms) {
+    SCOPED_TRACE(to_seconds(outage_duration));
+    ControlCluster cluster({.node_count = 7, .step_interval = 200ms, .seed_count = 3});
+    replace_seeds_with_unlisted_nodes(cluster);
+    Simulator& simulator = cluster.get_simulator();
+    for (const MachineIndex seed_index : {0, 1, 2}) {
+      for (MachineIndex index = seed_index + 1; index < 7; ++index) cluster.break_link(seed_index, index);
+    }
+    cluster.start_nodes({0, 1, 2});
+    simulator.run_for(outage_duration);
+    simulator.get_fabric().heal_partition();
+    ASSERT_TRUE(cluster.wait_until_running(6, 20s));
+  }
 }
 
 TEST(FoundingTest, AddedSeedsWithTheirOwnListReturnEmpty) {

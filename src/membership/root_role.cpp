@@ -82,7 +82,7 @@ void RootRole::send_run_notice() {
   if (state_->epoch == Epoch{} || find_server(state_->configuration, messenger_.get_self()) == nullptr) return;
   for (const SeedList& seeds : collect_seed_lists(state_, options_.join_addresses)) {
     if (!tree_.is_own_address(seeds.front()))
-      messenger_.send_to_address(seeds.front(), RunNotice{options_.address, options_.run_identity, seeds});
+      messenger_.announce_to_address(seeds.front(), RunNotice{options_.address, options_.run_identity, seeds});
   }
 }
 

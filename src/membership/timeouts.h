@@ -40,6 +40,9 @@ struct Timeouts {
   [[nodiscard]] Duration get_report_timeout() const { return 3 * tick; }
   /// A child renews its subscription on every second tick, and drops its parent after a second unanswered one.
   [[nodiscard]] Duration get_parent_timeout() const { return 7 * tick / 2; }
+  /// For a voter's notice to reach a machine that has just become reachable: a tick, the kernel's interval of 1 s
+  /// between ARP requests, and a handshake.
+  [[nodiscard]] Duration get_notice_timeout() const { return 7 * tick / 2; }
   /// The tree forgets a silent child, or that a parent was unreachable, after this long.
   [[nodiscard]] Duration get_tree_expiry_time() const { return 8 * tick; }
   /// Without a coordinator for this long, the run counts as paused and the members report to the tree's root.

@@ -76,6 +76,12 @@ class Network {
   virtual void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) = 0;
   /// Sends to whichever incarnation listens on `address`, which may be this node. For discovery and clients.
   virtual void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) = 0;
+  /// The same for a periodic message that must arrive as soon as `address` is reachable, and may arrive twice or out of
+  /// order. A stalled link retransmits at growing intervals, so each call then also sends a copy on a new connection.
+  /// Call on the event loop.
+  virtual void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
+    send_to_address(address, lane, type, std::move(payload));
+  }
   /// Closes the link to an evicted peer and drops what is queued, without on_link_failure.
   virtual void disconnect(NodeId peer) = 0;
   /// Opens the links to `peers`, which are sorted, and keeps them open while they are idle. Replaces the previous set.

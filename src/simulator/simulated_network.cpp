@@ -51,10 +51,36 @@ void SimulatedNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
 }
 
 void SimulatedNetwork::send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
+  send_on_address_link(links_by_address_, address, lane, type, std::move(payload));
+}
+
+void SimulatedNetwork::announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
+  if (find_stalled_link(links_by_address_, address) != nullptr) {
+    if (const Link* former = find_stalled_link(retry_links_, address)) {
+      retry_links_.erase(address);
+      if (former->peer == NodeId{}) erase_link(former->id);
+    }
+    send_on_address_link(retry_links_, address, lane, type, payload);
+  }
+  send_to_address(address, lane, type, std::move(payload));
+}
+
+/// A connect that is only slow does not count: the transport abandons its retries before the peer sees them.
+SimulatedNetwork::Link* SimulatedNetwork::find_stalled_link(const LinksByAddress& links, const Address& address) const {
+  const auto entry = links.find(address);
+  if (entry == links.end() || entry->second->lost_packets.empty()) return nullptr;
+  const Duration now = timeline_.get_time();
+  return now - entry->second->stall_time.value_or(now) >= kMinLinkStall ? entry->second : nullptr;
+}
+
+void SimulatedNetwork::send_on_address_link(LinksByAddress& links, const Address& address, Lane lane, MessageType type,
+                                            BufferChain payload) {
   if (cpu_.is_halted()) return;
-  const auto entry = links_by_address_.find(address);
-  Link* link = entry != links_by_address_.end() ? entry->second : open_link({}, address);
-  if (link != nullptr) enqueue_message(*link, lane, type, std::move(payload));
+  const auto entry = links.find(address);
+  Link* link = entry != links.end() ? entry->second : open_link({}, address);
+  if (link == nullptr) return;
+  links[address] = link;
+  enqueue_message(*link, lane, type, std::move(payload));
 }
 
 void SimulatedNetwork::disconnect(NodeId peer) {
@@ -172,11 +198,7 @@ SimulatedNetwork::Link* SimulatedNetwork::open_link(NodeId peer, const Address& 
   }
   const LinkId id{random_.draw_bits()};
   Link& link = links_[id] = {id, *machine, peer, address};
-  if (peer == NodeId{}) {
-    links_by_address_[address] = &link;
-  } else {
-    links_by_peer_[peer] = &link;
-  }
+  if (peer != NodeId{}) links_by_peer_[peer] = &link;
   connect_link(link);
   return &link;
 }
@@ -212,10 +234,10 @@ void SimulatedNetwork::accept_link(const Packet& packet) {
 void SimulatedNetwork::erase_link(LinkId id) {
   const auto removed = links_.extract(id);
   const Link& link = removed.mapped();
-  if (const auto entry = links_by_address_.find(link.address);
-      entry != links_by_address_.end() && entry->second == &link) {
-    links_by_address_.erase(entry);
-  }
+  for (LinksByAddress* links : {&links_by_address_, &retry_links_}) {
+      if (const auto entry = links->find(link.address); entry != links->end() && entry->second == &link)
+        links->erase(entry);
+    }
   if (const auto entry = links_by_peer_.find(link.peer); entry != links_by_peer_.end() && entry->second == &link) {
     links_by_peer_.erase(entry);
     for (auto& [other_id, other] : links_) {

@@ -29,6 +29,7 @@ class SimulatedNetwork final : public Network {
   void set_handler(NetworkHandler& handler) override { handler_ = &handler; }
   void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override;
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
+  void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
@@ -78,7 +79,12 @@ class SimulatedNetwork final : public Network {
     std::bitset<kMaxProtocolCount> used_protocols;
   };
 
+  using LinksByAddress = absl::flat_hash_map<Address, Link*>;
+
   [[nodiscard]] Link* find_link(LinkId id);
+  [[nodiscard]] Link* find_stalled_link(const LinksByAddress& links, const Address& address) const;
+  void send_on_address_link(LinksByAddress& links, const Address& address, Lane lane, MessageType type,
+                            BufferChain payload);
   /// Returns null, and reports a failure later, if no machine has `address`.
   Link* open_link(NodeId peer, const Address& address);
   void connect_link(Link& link);
@@ -118,7 +124,8 @@ class SimulatedNetwork final : public Network {
   NetworkHandler* handler_ = nullptr;
   std::map<LinkId, Link> links_;
   absl::flat_hash_map<NodeId, Link*> links_by_peer_;
-  absl::flat_hash_map<Address, Link*> links_by_address_;
+  LinksByAddress links_by_address_;
+  LinksByAddress retry_links_;  ///< The additional ones of announce_to_address.
   std::array<std::deque<LinkId>, kLaneCount> waiting_links_;
   bool is_send_scheduled_ = false;
   Duration egress_busy_until_{};

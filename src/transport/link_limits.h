@@ -7,6 +7,10 @@
 
 namespace nudge {
 
+/// After a stall of this duration, other paths or connections are tried. It outlasts a delayed acknowledgement, and one
+/// retransmission by the kernel.
+inline constexpr Duration kMinLinkStall = std::chrono::milliseconds(250);
+
 struct LinkLimits {
   /// From the first packet to the end of the handshake. First contact can take seconds on a large network.
   Duration handshake_timeout = std::chrono::seconds(20);

@@ -115,9 +115,13 @@ class Messenger final : private NetworkHandler {
   }
   template <typename Message>
   void send_to_address(const Address& address, const Message& message) {
-    static_assert(Message::kTraits.scope == MessageScope::kAlways);
-    network_.send_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(),
-                             encode(MessageTimes{}, epoch_, message));
+    network_.send_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(), encode_for_address(message));
+  }
+  /// See Network::announce_to_address.
+  template <typename Message>
+  void announce_to_address(const Address& address, const Message& message) {
+    network_.announce_to_address(address, Message::kTraits.lane, Message::kTraits.get_type(),
+                                 encode_for_address(message));
   }
 
   /// Opens the links to `peers` and keeps them open. Replaces the set of `protocol`. This node and duplicates are
@@ -159,6 +163,12 @@ class Messenger final : private NetworkHandler {
     TimePoint deadline = TimePoint::max();
     TimerId timer_id;
   };
+
+  template <typename Message>
+  [[nodiscard]] BufferChain encode_for_address(const Message& message) const {
+    static_assert(Message::kTraits.scope == MessageScope::kAlways);
+    return encode(MessageTimes{}, epoch_, message);
+  }
 
   void on_message(NodeId source, MessageType type, BufferChain payload) override;
   void on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) override;

@@ -22,8 +22,6 @@ constexpr MessageType kLinkReplyType = MessageTraits{Protocol::kTransport, 7}.ge
 constexpr Duration kPeerCheckInterval = 100ms;
 /// A relay is logged once it has been in use at this many checks.
 constexpr unsigned kLoggedRelayCheckCount = 10;
-/// Outlasts a delayed acknowledgement, and one retransmission by the kernel.
-constexpr Duration kMinRelayStall = 250ms;
 /// Doubles with each unanswered probe, kMaxProbeBackoffCount times.
 constexpr Duration kRelayTimeout = 300ms;
 constexpr unsigned kMaxProbeBackoffCount = 2;
@@ -82,6 +80,10 @@ void ReroutingNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
 
 void ReroutingNetwork::send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
   links_.send_to_address(address, lane, type, prepend_header({}, payload));
+}
+
+void ReroutingNetwork::announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
+  links_.announce_to_address(address, lane, type, prepend_header({}, payload));
 }
 
 void ReroutingNetwork::disconnect(NodeId peer) {
@@ -322,7 +324,7 @@ void ReroutingNetwork::check_peers() {
   const TimePoint now = clock_.get_time();
   std::vector<NodeId> stalled_ids;
   for (const LinkStall& stall : links_.check_link_health().stalls) {
-    if (stall.duration >= kMinRelayStall) stalled_ids.push_back(stall.peer);
+    if (stall.duration >= kMinLinkStall) stalled_ids.push_back(stall.peer);
   }
   for (auto& [id, peer] : peers_) {
     if (std::exchange(peer.is_used, false)) peer.use_time = now;

@@ -20,6 +20,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void set_handler(NetworkHandler& handler) override;
   void send(NodeId destination, Lane lane, MessageType type, BufferChain payload) override;
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
+  void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
   void probe_link(NodeId id) override;

@@ -57,6 +57,7 @@ class Link final : public TcpConnection {
 };
 
 using LinkPointer = std::shared_ptr<Link>;
+using LinksByAddress = absl::flat_hash_map<Address, Link*>;
 
 /// A peer has several links after simultaneous connects. Messages use the oldest until it has closed, which confirms
 /// their delivery, so they never overtake each other. A link that was opened by address may pass through a stranger, so
@@ -85,9 +86,19 @@ class LinkTable final : public TcpNetwork {
   }
 
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override {
-    Link*& link = links_by_address_[address];
-    if (link == nullptr) link = &add_outgoing_link(address);
-    enqueue_message(*link, {{lane, type, std::move(payload)}, true});
+    enqueue_message(get_address_link(links_by_address_, address), {{lane, type, std::move(payload)}, true});
+  }
+
+  void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override {
+    // The first link stays, because a first contact may take longer than the interval between the calls.
+    if (find_stalled_link(links_by_address_, address) != nullptr) {
+      if (Link* former = find_stalled_link(retry_links_, address)) {
+        retry_links_.erase(address);
+        if (!former->has_opened) remove_link(*former);
+      }
+      enqueue_message(get_address_link(retry_links_, address), {{lane, type, payload}, true});
+    }
+    send_to_address(address, lane, type, std::move(payload));
   }
 
   void disconnect(NodeId peer) override {
@@ -213,6 +224,19 @@ class LinkTable final : public TcpNetwork {
     return link;
   }
 
+  /// Opens one if needed.
+  Link& get_address_link(LinksByAddress& links, const Address& address) {
+    Link*& link = links[address];
+    if (link == nullptr) link = &add_outgoing_link(address);
+    return *link;
+  }
+
+  [[nodiscard]] Link* find_stalled_link(const LinksByAddress& links, const Address& address) const {
+    const auto entry = links.find(address);
+    const bool is_stalled = entry != links.end() && entry->second->measure_stall(loop_.get_time()) >= kMinLinkStall;
+    return is_stalled ? entry->second : nullptr;
+  }
+
   /// Opens one if needed. Null if the peer has no address.
   Link* get_peer_link(NodeId peer) {
     if (const auto links = links_by_peer_.find(peer); links != links_by_peer_.end()) return links->second.front();
@@ -269,9 +293,9 @@ class LinkTable final : public TcpNetwork {
     link.is_removed = true;
     schedule_link(link);
     links_.erase(link.position);
-    if (const auto entry = links_by_address_.find(link.address);
-        entry != links_by_address_.end() && entry->second == &link) {
-      links_by_address_.erase(entry);
+    for (LinksByAddress* links : {&links_by_address_, &retry_links_}) {
+      if (const auto entry = links->find(link.address); entry != links->end() && entry->second == &link)
+        links->erase(entry);
     }
     if (const auto entry = links_by_peer_.find(link.peer); entry != links_by_peer_.end()) {
       std::erase(entry->second, &link);
@@ -414,7 +438,8 @@ class LinkTable final : public TcpNetwork {
   NetworkHandler* handler_ = nullptr;
   std::list<LinkPointer> links_;
   absl::flat_hash_map<NodeId, std::vector<Link*>> links_by_peer_;  ///< Oldest first.
-  absl::flat_hash_map<Address, Link*> links_by_address_;
+  LinksByAddress links_by_address_;
+  LinksByAddress retry_links_;  ///< The additional ones of announce_to_address.
   std::deque<Link*> unauthenticated_links_;  ///< Oldest first.
   std::size_t max_unauthenticated_count_ = 0;
   std::vector<LinkPointer> scheduled_links_;
