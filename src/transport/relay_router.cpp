@@ -28,16 +28,17 @@ RelayRouter::RelayRouter(Clock& clock, Process& process, Network& links, Message
       relay_type_(relay_type),
       get_neighbors_(std::move(get_neighbors)) {}
 
-void RelayRouter::forward_message(RelayHeader header, const BufferChain& payload) {
+bool RelayRouter::forward_message(RelayHeader header, const BufferChain& payload) {
   header.path.push_back(process_.get_node_id());
   const std::optional<NodeId> next_hop = choose_next_hop(header);
-  if (!next_hop) return;
+  if (!next_hop) return false;
   // The origin retains the payload anyway. The control lane has a reserve, so that probes pass a full queue.
   const std::uint64_t max_queued_bytes = (header.lane_index == 0 ? 2 : 1) * kMaxRelayQueueBytes;
-  if (header.path.size() > 1 && links_.get_queued_bytes(*next_hop) >= max_queued_bytes) return;
+  if (header.path.size() > 1 && links_.get_queued_bytes(*next_hop) >= max_queued_bytes) return true;
   BufferChain chain = encode(header);
   chain.insert(chain.end(), payload.begin(), payload.end());
   links_.send(*next_hop, static_cast<Lane>(header.lane_index), relay_type_, std::move(chain));
+  return true;
 }
 
 void RelayRouter::record_arrival(const RelayHeader& header) {

@@ -19,8 +19,9 @@ struct RelayHeader {
   std::vector<NodeId> path;  ///< The nodes that have sent it, from its origin on.
   std::uint8_t lane_index = 0;
   MessageType type = 0;
-  bool is_retry = false;  ///< Varies the path.
-  NUDGE_FIELDS(destination, path, lane_index, type, is_retry)
+  bool is_retry = false;        ///< Varies the path.
+  bool has_seen_reset = false;  ///< Of a path probe: the destination has reset the link of one of the hops.
+  NUDGE_FIELDS(destination, path, lane_index, type, is_retry, has_seen_reset)
 };
 
 /// A hop goes to the destination, or back along the path of the destination's last message, or else to the neighbor
@@ -33,8 +34,8 @@ class RelayRouter {
 
   RelayRouter(Clock& clock, Process& process, Network& links, MessageType relay_type, NeighborSource get_neighbors);
 
-  /// Sends the message one hop further. `header.path` does not have this node yet.
-  void forward_message(RelayHeader header, const BufferChain& payload);
+  /// Sends the message one hop further. `header.path` does not have this node yet. False if the path ends here.
+  bool forward_message(RelayHeader header, const BufferChain& payload);
   /// For every relayed message that arrives. Throws Error if `header` is invalid.
   void record_arrival(const RelayHeader& header);
   void expire_routes();

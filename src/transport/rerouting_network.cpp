@@ -32,6 +32,8 @@ constexpr double kMinRelayBytesPerSecond = 10e6;
 constexpr unsigned kMaxRelayBackoffCount = 10;
 /// After a second reset within this time, as of a refused reconnect, only another path can hide the failure.
 constexpr Duration kResetMemory = 2s;
+/// Such a reset is reported after this many searches for a path, because one search visits only a few members.
+constexpr unsigned kMaxFailedSearchCount = 4;
 /// A link's timeout is reported if no other path has answered for this long.
 constexpr Duration kMaxHiddenSilence = 3s;
 /// These count checks, so that a pause of this process does not count against a link. A link is probed once an
@@ -151,7 +153,10 @@ void ReroutingNetwork::relay_message(NodeId id, Peer& peer, PeerStream::Retained
 
 void ReroutingNetwork::send_signal(NodeId id, Peer& peer, MessageType type, bool is_relayed, bool is_retry) {
   BufferChain payload = peer.stream.encode_message(nullptr);
-  if (is_relayed) return router_.forward_message({.destination = id, .type = type, .is_retry = is_retry}, payload);
+  if (is_relayed) {
+    router_.forward_message({.destination = id, .type = type, .is_retry = is_retry}, payload);
+    return;
+  }
   peer.is_connect_pending = true;
   links_.send(id, Lane::kControl, type, std::move(payload));
 }
@@ -212,13 +217,14 @@ bool ReroutingNetwork::hide_reset(NodeId id, Peer& peer, const Address& address,
   return true;
 }
 
-void ReroutingNetwork::send_refusal_if_reset(const RelayHeader& header) {
+void ReroutingNetwork::forward_path_probe(RelayHeader header, const BufferChain& probe_payload) {
   const auto entry = peers_.find(header.destination);
-  const bool is_reset = entry != peers_.end() && has_recent_reset(entry->second) &&
-                        !links_.is_connected(header.destination) &&
-                        !(entry->second.relay_state && entry->second.relay_state->has_path);
+  header.has_seen_reset |= entry != peers_.end() && has_recent_reset(entry->second) &&
+                           !links_.is_connected(header.destination) &&
+                           !(entry->second.relay_state && entry->second.relay_state->has_path);
+  const bool has_next_hop = router_.forward_message(header, probe_payload);
   // Resets are recorded only for members, and nothing is relayed to other nodes.
-  if (!is_reset && is_member(header.destination)) return;
+  if ((has_next_hop || !header.has_seen_reset) && is_member(header.destination)) return;
   const NodeId origin = header.path.front();
   BufferChain payload = prepend_header({}, encode(header.destination));
   if (is_connected(origin)) {
@@ -237,8 +243,12 @@ void ReroutingNetwork::receive_path_refusal(NodeId source, const BufferChain& pa
   }
   const auto entry = peers_.find(id);
   if (entry == peers_.end() || !entry->second.relay_state) return;
-  if (const std::optional<Refusal> refusal = entry->second.relay_state->refusal)
-    report_failure(id, refusal->address, LinkFailure::kReset, refusal->detail);
+  std::optional<Refusal>& refusal = entry->second.relay_state->refusal;
+  if (!refusal) return;
+  if (++refusal->failed_search_count < kMaxFailedSearchCount)
+    return send_signal(id, entry->second, kPathProbeType, true, true);
+  const Refusal reported_refusal = std::move(*refusal);
+  report_failure(id, reported_refusal.address, LinkFailure::kReset, reported_refusal.detail);
 }
 
 void ReroutingNetwork::on_message(NodeId source, MessageType type, BufferChain payload) {
@@ -259,7 +269,7 @@ void ReroutingNetwork::receive_relayed_message(NodeId source, BufferChain payloa
   get_peer(source);  // It is a neighbor now, for the reply.
   if (header.destination == process_.get_node_id())
     return receive_message(header.path.front(), header.type, std::move(payload), true);
-  if (header.type == kPathProbeType) send_refusal_if_reset(header);
+  if (header.type == kPathProbeType) return forward_path_probe(std::move(header), payload);
   router_.forward_message(std::move(header), payload);
 }
 

@@ -40,6 +40,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
     TimePoint time;
     Address address;
     std::string detail;
+    unsigned failed_search_count = 0;
   };
   /// Exists while a peer's messages do not take the direct link.
   struct RelayState {
@@ -91,8 +92,8 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   [[nodiscard]] bool has_recent_reset(const Peer& peer) const;
   /// Reconnects, or searches for another path. Returns false if the reset must be reported now.
   [[nodiscard]] bool hide_reset(NodeId id, Peer& peer, const Address& address, const std::string& detail);
-  /// Tells the origin of a path probe that the destination has reset this node's link too.
-  void send_refusal_if_reset(const RelayHeader& header);
+  /// Sends a refusal to the origin if the search ends here, and the destination has reset a link of a hop too.
+  void forward_path_probe(RelayHeader header, const BufferChain& probe_payload);
   void receive_path_refusal(NodeId source, const BufferChain& payload);
 
   void receive_relayed_message(NodeId source, BufferChain payload);
