@@ -18,6 +18,22 @@ std::string describe_shortage_remedy(const ReplicatedState& head, const std::str
   return has_quorum ? kShortageRemedy : describe_quorum_remedy(absent_voters, coordinator_name);
 }
 
+/// An evicted voter holds up the log only until the remaining servers have synced its removal or replacement.
+std::string describe_stalled_voters(const ReplicatedState& head, const std::vector<Server>& stalled_voters) {
+  const auto is_evicted = [&](const Server& server) { return head.find_member(server.id) == nullptr; };
+  std::vector<Server> slow_servers = stalled_voters;
+  if (std::erase_if(slow_servers, is_evicted) > 0) {
+    std::ranges::copy_if(head.configuration, std::back_inserter(slow_servers),
+                         [&](const Server& server) { return !server.is_voter && !is_evicted(server); });
+  }
+  if (slow_servers.empty()) return fmt::format("replacing the evicted voters {}.", format_server_names(stalled_voters));
+  return fmt::format(
+      "the log can't be synced on {}, whose disks are full, failing or slow, and a commit needs {} nodes with a "
+      "writable disk. The run continues when those disks work again or, if they are a minority of the voters, "
+      "another node joins.",
+      format_server_names(slow_servers), kMinNodeCount);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, LogReplica& replica,
@@ -72,7 +88,7 @@ void Coordinator::handle_command(Command command) {
 
 void Coordinator::handle_client_command(const ClientCommand& command) {
   // An entry that cannot be acknowledged now would take effect after the client's timeout.
-  if (head_.member_count < kMinNodeCount || !voters_.get_stalled_voter_names().empty()) return;
+  if (head_.member_count < kMinNodeCount || !voters_.list_stalled_voters().empty()) return;
   for (Command& expanded : expand_client_command(head_, command)) handle_command(std::move(expanded));
 }
 
@@ -143,9 +159,9 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
   RootAnnouncement announcement{head_.position.generation, term_,        head_.run_id,
                                 head_.inherited_epoch,     options.name, RootState::kReady};
   announcement.lineage = head_.lineage;
-  const std::vector<std::string> stalled_names = voters_.get_stalled_voter_names();
+  const std::vector<Server> stalled_voters = voters_.list_stalled_voters();
   if (!head_.has_epoch_in_generation()) {
-    const bool has_lost_nodes = !stalled_names.empty() || term_ > kFirstElectedTerm;
+    const bool has_lost_nodes = !stalled_voters.empty() || term_ > kFirstElectedTerm;
     announcement.state =
         has_lost_nodes && joiners_.get_size() < kMinNodeCount ? RootState::kPaused : RootState::kForming;
     announcement.reason = describe_formation(joiners_.get_size(), head_.member_count);
@@ -154,13 +170,9 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
     announcement.reason = fmt::format(
         "{} {}", describe_node_shortage(head_.members->get_view().get_members(), former, options.expected_node_count),
         describe_shortage_remedy(head_, options.name));
-  } else if (!stalled_names.empty()) {
+  } else if (!stalled_voters.empty()) {
     announcement.state = RootState::kPaused;
-    announcement.reason = fmt::format(
-        "the log can't be synced on {}, whose disks are full, failing or slow, and a commit needs {} nodes with a "
-        "writable disk. The run continues when those disks work again or, if they are a minority of the voters, "
-        "another node joins.",
-        format_names(stalled_names), kMinNodeCount);
+    announcement.reason = describe_stalled_voters(head_, stalled_voters);
   }
   if (announcement.state == RootState::kPaused && head_.has_epoch_in_generation() &&
       head_.member_count <= kTargetVoterCount) {

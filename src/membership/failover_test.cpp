@@ -1,6 +1,5 @@
 // Failures of a running cluster. Times are virtual, so the limits on them are deterministic.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "membership/messages.h"
 #include "membership/testing/control_cluster.h"
@@ -32,6 +31,15 @@ class FailoverTest : public testing::Test {
     (cluster.get_machine((coordinator + 1 + seed) % 24).*fail)();
     EXPECT_TRUE(cluster.wait_until_running(22));
     return cluster.get_simulator().get_time() - failure_time;
+  }
+
+  void kill_coordinator_and_another_node(MachineIndex survivor_index) {
+    const MachineIndex coordinator = cluster_->find_coordinator(survivor_index);
+    ASSERT_NE(coordinator, survivor_index);
+    cluster_->get_machine(coordinator).kill();
+    MachineIndex index = 0;
+    while (index == survivor_index || !cluster_->get_machine(index).is_running()) ++index;
+    cluster_->get_machine(index).kill();
   }
 
   std::unique_ptr<ControlCluster> cluster_;
@@ -217,20 +225,19 @@ TEST_F(FailoverTest, RejectedOrStalledLinkCostsNoEpoch) {
   }
 }
 
-// Expected failure: a relay that the same peer has reset too reports it as dead, although other paths exist.
 TEST_F(FailoverTest, NodeThatRejectsSeveralMembersAtOnceCostsNoEpoch) {
   constexpr MachineIndex kNodeCount = 7;
-  std::size_t new_epoch_count = 0;
-  for (MachineIndex node = 0; node < kNodeCount; ++node) {
-    ControlCluster& cluster = start_cluster(kNodeCount, node);
-    cluster.get_simulator().run_for(10s);
-    for (const MachineIndex offset : {1, 2, 3})
-      cluster.get_simulator().get_fabric().reject_link(node, (node + offset) % kNodeCount);
-    const Epoch epoch = cluster.get_latest_epoch();
-    cluster.get_simulator().run_for(30s);
-    new_epoch_count += cluster.get_latest_epoch().value - epoch.value;
+  for (const MachineIndex rejected_count : {2, 3, 4, 5}) {
+    for (MachineIndex node = 0; node < kNodeCount; ++node) {
+      ControlCluster& cluster = start_cluster(kNodeCount, node);
+      cluster.get_simulator().run_for(10s);
+      for (MachineIndex offset = 1; offset <= rejected_count; ++offset)
+        cluster.get_simulator().get_fabric().reject_link(node, (node + offset) % kNodeCount);
+      const Epoch epoch = cluster.get_latest_epoch();
+      cluster.get_simulator().run_for(30s);
+      EXPECT_EQ(cluster.get_latest_epoch(), epoch) << "node " << node << " rejects " << rejected_count;
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_epoch_count, 0U), "new_epoch_count");
 }
 
 TEST_F(FailoverTest, SlowFirstContactAtTheStartOfALargeClusterEvictsNobody) {
@@ -361,6 +368,51 @@ TEST_F(FailoverTest, VoterWithAFailingDiskIsReplaced) {
     cluster.get_simulator().run_for(10s);
     EXPECT_GT(cluster.get_acknowledged_step(), step);
   }
+}
+
+/// A sync then takes longer than Timeouts::sync.
+void slow_down_disk(Machine& machine) { machine.get_volume().slowdown = 4.0s / HardwareProfile{}.sync_latency; }
+
+TEST_F(FailoverTest, FiveNodesWithAVerySlowDiskSurviveTwoLosses) {
+  for (MachineIndex slow_index = 0; slow_index < 5; ++slow_index) {
+    SCOPED_TRACE(slow_index);
+    ControlCluster& cluster = start_cluster(5);
+    slow_down_disk(cluster.get_machine(slow_index));
+    cluster.get_simulator().run_for(20s + slow_index * 10s);
+    kill_coordinator_and_another_node(slow_index);
+    EXPECT_TRUE(cluster.wait_until_running(3, 120s));
+  }
+}
+
+TEST_F(FailoverTest, NodeWithAVerySlowDiskBecomesTheFifthVoter) {
+  ControlCluster& cluster = start_cluster(6);
+  const MachineIndex slow_index = cluster.list_machines(false).front();
+  slow_down_disk(cluster.get_machine(slow_index));
+  cluster.get_machine((slow_index + 1) % 6).kill();
+  cluster.get_simulator().run_for(60s);
+  kill_coordinator_and_another_node(slow_index);
+  EXPECT_TRUE(cluster.wait_until_running(3, 120s));
+}
+
+TEST_F(FailoverTest, FiveNodesContinueWithoutAFailingDisk) {
+  for (MachineIndex index = 0; index < 5; ++index) {
+    ControlCluster& cluster = start_cluster(5);
+    cluster.get_machine(index).get_volume().is_failing = true;
+    cluster.get_simulator().run_for(1s);
+    EXPECT_TRUE(cluster.wait_until_running(5, 25s)) << index;
+  }
+}
+
+TEST_F(FailoverTest, PauseNamesTheDiskOfTheReplacementOfADeadVoter) {
+  ControlCluster& cluster = start_cluster(4);
+  const MachineIndex coordinator = cluster.find_coordinator();
+  const MachineIndex failing_index = (coordinator + 1) % 4;
+  cluster.get_machine(failing_index).get_volume().is_failing = true;
+  cluster.get_simulator().run_for(10s);
+  cluster.get_machine((coordinator + 2) % 4).kill();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_THAT(cluster.get_status(coordinator).reason,
+              HasSubstr(fmt::format("can't be synced on n{:02}, whose", failing_index)));
 }
 
 TEST_F(FailoverTest, ThreeNodesPauseWhileOneDiskFails) {

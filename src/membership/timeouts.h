@@ -47,6 +47,8 @@ struct Timeouts {
   [[nodiscard]] Duration get_tree_expiry_time() const { return 8 * tick; }
   /// Without a coordinator for this long, the run counts as paused and the members report to the tree's root.
   [[nodiscard]] Duration get_election_grace_period() const { return 2 * election; }
+  /// Added to `sync` for one of 5 voters that has no replacement, because the other 4 tolerate only one loss.
+  [[nodiscard]] Duration get_irreplaceable_voter_margin() const { return 4 * sync; }
   /// For a new generation to elect its coordinator, and for its nodes to find that.
   [[nodiscard]] Duration get_installation_timeout() const { return 3 * election; }
 

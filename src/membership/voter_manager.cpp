@@ -32,7 +32,9 @@ LogIndex VoterManager::find_acknowledged_index() const {
   if (!core.can_change_configuration() || count_voters(core.get_configuration()) < kMinNodeCount) return 0;
   LogIndex index = core.get_commit_index();
   for (const Server& server : core.get_configuration()) {
-    if (server.is_voter) index = std::min(index, core.get_match_index(server.id));
+    const auto progress = progress_.find(server.id);
+    if (server.is_voter || (progress != progress_.end() && progress->second.is_awaited))
+      index = std::min(index, core.get_match_index(server.id));
   }
   // Only an entry of this term shows that all voters have stored the generation and this leader's configuration.
   return core.find_term(index) == core.get_term() ? index : 0;
@@ -50,7 +52,10 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
     const Duration timeout = server.is_voter ? timeouts_.sync : timeouts_.sync + timeouts_.first_contact;
     progress.committed.update_target(match_index, core.get_commit_index(), now, timeout);
     progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
-    if (progress.committed.is_late) stalled_until_[server.id] = now + timeouts_.penalty;
+    progress.is_within_margin = progress.committed.is_late && is_irreplaceable(server.id, head) &&
+                                now <= progress.committed.deadline + timeouts_.get_irreplaceable_voter_margin();
+    if (progress.committed.is_late && !progress.is_within_margin) stalled_until_[server.id] = now + timeouts_.penalty;
+    progress.is_awaited = match_index >= core.get_configuration_index() && !stalled_until_.contains(server.id);
   }
   restart_time_ =
       needs_restarted_voters(head) ? restart_time_.value_or(now + timeouts_.penalty) : std::optional<TimePoint>();
@@ -84,13 +89,22 @@ bool VoterManager::needs_restarted_voters(const ReplicatedState& head) const {
   return 2 * (syncing_count + restarted_count) > count_voters(configuration);
 }
 
+bool VoterManager::is_irreplaceable(NodeId id, const ReplicatedState& head) const {
+  const auto can_vote = [this](const Member& member) {
+    return !member.is_draining && !stalled_until_.contains(member.id);
+  };
+  const Member* member = head.find_member(id);
+  return member != nullptr && can_vote(*member) &&
+         std::ranges::count_if(head.members->get_view().get_members(), can_vote) == kTargetVoterCount;
+}
+
 void VoterManager::hand_over_leadership(const ReplicatedState& head) {
   const RaftCore& core = get_core();
   if (!core.can_change_configuration()) return;
   for (const Server& server : core.get_configuration()) {
     const Member* member = head.find_member(server.id);
     if (!server.is_voter || member == nullptr || !member->is_active() || stalled_until_.contains(server.id)) continue;
-    if (server.id == platform_.process.get_node_id()) continue;
+    if (server.id == platform_.process.get_node_id() || progress_.at(server.id).committed.is_late) continue;
     platform_.process.log(LogLevel::kInfo, fmt::format("handing the coordination over to {}", server.name));
     const NodeId successor = server.id;
     // A transfer blocks proposals, the successor's eviction too, so after a failed one another voter is tried.
@@ -130,13 +144,14 @@ void VoterManager::improve_configuration(const ReplicatedState& head,
   replica_.operate_server([&](RaftCore& leader, TimePoint now) { leader.submit_configuration(std::move(*next), now); });
 }
 
-std::vector<std::string> VoterManager::get_stalled_voter_names() const {
-  std::vector<std::string> names;
+std::vector<Server> VoterManager::list_stalled_voters() const {
+  std::vector<Server> voters;
   for (const Server& server : get_core().get_configuration()) {
     const auto found = progress_.find(server.id);
-    if (server.is_voter && found != progress_.end() && found->second.appended.is_late) names.push_back(server.name);
+    if (!server.is_voter || found == progress_.end()) continue;
+    if (found->second.appended.is_late && !found->second.is_within_margin) voters.push_back(server);
   }
-  return names;
+  return voters;
 }
 
 }  // namespace nudge

@@ -24,8 +24,8 @@ class VoterManager {
   void request_review() { needs_review_ = true; }
   /// Submits the next change of voters, if one is due. `acknowledged` becomes a new server's snapshot.
   void improve_configuration(const ReplicatedState& head, const std::optional<ReplicatedState>& acknowledged);
-  /// The names of the voters that hold up acknowledgements.
-  [[nodiscard]] std::vector<std::string> get_stalled_voter_names() const;
+  /// The voters that hold up acknowledgements.
+  [[nodiscard]] std::vector<Server> list_stalled_voters() const;
 
  private:
   /// Whether a server reaches a moving log index in time.
@@ -40,10 +40,17 @@ class VoterManager {
   struct Progress {
     SyncDeadline committed;  ///< A server that is behind the majority is replaced.
     SyncDeadline appended;   ///< Also expires if the majority cannot sync, so that nothing is committed.
+    /// The server is behind the majority, but is not replaced or reported yet. See is_irreplaceable.
+    bool is_within_margin = false;
+    /// The server had synced its addition at the last tick. Acknowledgements then wait for it, also before it votes,
+    /// because a slow disk would never catch up with them.
+    bool is_awaited = false;
   };
 
   /// True if a minority of the voters syncs, and would be a majority with the disks of those that have restarted.
   [[nodiscard]] bool needs_restarted_voters(const ReplicatedState& head) const;
+  /// True if the cluster has 5 working voters only with the member `id`.
+  [[nodiscard]] bool is_irreplaceable(NodeId id, const ReplicatedState& head) const;
   void hand_over_leadership(const ReplicatedState& head);
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
