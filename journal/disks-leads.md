@@ -16,7 +16,7 @@ scenario, lost a second machine or disk in most, also before the first commit, a
 | Seed 201 executed tasks for an hour without a commit, after one node died and with a slow node that lent many. | Not explained. It did not depend on the hung disk. The seed passes since later changes, and 5,000 seeds did not show it again. |
 | A freeze of all nodes for 17 s gives a false warning of a stalled disk. | Seen by a model tester of membership. The operation that the freeze interrupted looked overdue. A stall must now last for two polls. No test. |
 | A disk that hangs 3 s before a stop gives no warning. | Seen by the same tester, not changed. The disk is not stalled yet, and a stop does not wait for repair. |
-| A slow disk and 2 killed nodes of 5 stall the run for 60 to 80 s, and the reason blames the disk of a dead node. | Seen by the same tester. Not investigated. |
+| A slow disk and 2 killed nodes of 5 stall the run for 60 to 80 s, and the reason blames the disk of a dead node. | Seen by the same tester. [Reproduced and fixed](members-1-slow-fifth-voter.md). |
 | `DistinctRecordCounter` answers with partial results after 5 s. | Read, not reproduced. A partial result can only report a loss that does not exist, and the audit then scans again. |
 | After a corrupt batch on a full replica, later steps have 2 copies while 3 are reported. | Read, not reproduced. No batch behind a known corrupt one is acknowledged, and the audit counts that copy as incomplete. |
 | The last round of a search for a record has no timeout. | Read, not changed. It waits only if no working disk has the record, and `status` then names the stalled disk. |

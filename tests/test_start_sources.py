@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import NUDGE, SMALL_WORKLOAD, LocalCluster, compute_reference, get_status, run_nudge, wait_until
+from cluster_harness import (NUDGE, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference, get_status,
+                             run_nudge, wait_until)
 
 # One --archive setting that each node resolves in its own working directory, as a mount point on its own host.
 MOUNTED_ARCHIVE = "--archive", "/proc/self/cwd/mount/archive"
@@ -147,6 +148,22 @@ def test_stored_scale_applies_although_empty_nodes_start_first(processes, tmp_pa
         job.start_node(index)
     job.wait_for_success()
     assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3)
+
+
+def test_leftover_directory_with_another_scale_causes_no_restart_loop(processes: ProcessGroup, tmp_path: Path) -> None:
+    run_steps(tmp_path / "first", 6)
+    run_steps(tmp_path / "leftover", 2, "--scale", 1)
+    shutil.rmtree(tmp_path / "first" / "n00")
+    (tmp_path / "leftover" / "n00").rename(tmp_path / "first" / "n03")
+    job = Job(processes, tmp_path / "first", 4)
+    leftover_node = job.start_node(3)
+    for node in leftover_node, job.start_node(1), job.start_node(2):
+        node.wait_for_stderr("paused")
+    job.start_node(0)
+    leftover_node.wait_for_exit(1)
+    for node in job.nodes[1:]:
+        node.wait_for_exit()
+    assert (job.directory / "n00" / "node.log").read_text().count("restarting with the scale") <= 2
 
 
 @pytest.mark.parametrize("is_first_disk_empty", [False, True])

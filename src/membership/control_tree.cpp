@@ -26,6 +26,12 @@ auto rank_root(const Route& route) {
   return std::tuple(route.root.generation, route.root.term, rank_starting_root(route), ~route.path.front().value);
 }
 
+/// True if the sender is still a member of an invocation whose end `stored` has.
+bool has_missed_outcome(const Advertisement& sender, const StoredLog& stored) {
+  return sender.authority == Authority::kMember && !sender.route.has_coordinator() && stored.state &&
+         stored.state->outcome != Outcome::kNone && sender.acknowledged_step < stored.state->committed_step;
+}
+
 }  // namespace
 
 ControlTree::ControlTree(const Platform& platform, Messenger& messenger, const ControlOptions& options,
@@ -260,6 +266,11 @@ bool ControlTree::resolve_scale_conflict(const Advertisement& advertisement) {
   if (other.scale == own.scale) return false;
   const bool is_outranked = std::pair(other.source, advertisement.authority) > std::pair(own.source, get_authority());
   if (!is_outranked || !options_.adopt_scale || get_authority() > Authority::kFounder) return other.source < own.source;
+  // The directories hold two runs. The one whose scale this node has adopted gets the time to restart its log first.
+  if (own.source == ScaleSource::kStoredRun && advertisement.authority != Authority::kMember &&
+      get_leaderless_time() < options_.timeouts.absent_voter + options_.timeouts.startup) {
+    return true;
+  }
   platform_.process.log(LogLevel::kInfo,
                         fmt::format("restarting with the scale {} of {}", other.scale, advertisement.address));
   options_.adopt_scale(other);
@@ -270,8 +281,10 @@ bool ControlTree::resolve_scale_conflict(const Advertisement& advertisement) {
 void ControlTree::refuse_if_outranked(const Advertisement& advertisement) {
   const bool is_reply = !advertisement.needs_reply;
   std::string difference = describe_identity_difference(advertisement.identity, options_.run_identity);
+  if (difference.empty() && has_missed_outcome(advertisement, stored_)) return;
   // No disk records the invocation identity, so among equals it is that of the tree that this node would join.
-  const bool is_tie_lost = difference.empty() && advertisement.authority == get_authority() && !is_member() &&
+  const bool is_tie_lost = difference.empty() && advertisement.authority == get_authority() &&
+                           (!is_member() || advertisement.route.root.generation > state_->position.generation) &&
                            is_usable_route(advertisement.route, advertisement.acknowledged_step) &&
                            rank_root(advertisement.route) > rank_root(route_);
   const bool is_outranked = advertisement.authority > get_authority() || is_tie_lost;
@@ -373,6 +386,7 @@ void ControlTree::set_route(Route route) {
   if (route.path.back() != self_) route.path.push_back(self_);
   if (route == route_) return;
   if (route_.has_coordinator()) coordinator_loss_time_ = platform_.clock.get_time();
+  if (route.path.front() != route_.path.front()) conflict_tick_count_ = 0;
   route_ = std::move(route);
   if (route_.has_coordinator()) handover_count_ = 0;
   if (route_.root.is_refusal) refusal_ = route_.root.reason;

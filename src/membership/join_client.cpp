@@ -61,7 +61,11 @@ void JoinClient::save_label(std::function<void(bool)> callback) {
 }
 
 void JoinClient::request_admission(bool is_urgent) {
-  if (!tree_.find_settings_conflict().empty()) return;
+  if (!tree_.find_settings_conflict().empty()) {
+    const std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
+    if (latest && latest->outcome != Outcome::kNone) requests_.send_request({.ended_log_position = latest->position});
+    return;
+  }
   if (!is_label_saved_) {
     if (label_write_count_ == 0) save_label([this](bool is_saved) { is_saved ? request_admission(true) : void(); });
     return;

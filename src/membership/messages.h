@@ -199,7 +199,9 @@ struct Request {
   std::optional<JoinRequest> join;
   std::vector<Suspicion> suspicions;
   std::vector<Buffer> commands;
-  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands)
+  /// Of a node that does not join because its settings differ from the root's, if its log has an outcome.
+  std::optional<LogPosition> ended_log_position;
+  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands, ended_log_position)
 };
 
 struct RequestBatch {

@@ -99,7 +99,8 @@ void RequestQueue::enqueue_request(Request request) {
 void RequestQueue::flush_requests() {
   RequestBatch batch = std::exchange(outbox_, {});
   // These joins may have been queued for another root, whose settings did not conflict.
-  if (!tree_.find_settings_conflict().empty()) return;
+  if (!tree_.find_settings_conflict().empty())
+    std::erase_if(batch.requests, [](const Request& request) { return !request.ended_log_position; });
   if (const std::optional<NodeId> parent = tree_.get_parent()) return messenger_.send(*parent, batch);
   for (Request& request : batch.requests) on_request_(std::move(request));
 }

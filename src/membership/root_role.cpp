@@ -50,12 +50,19 @@ void RootRole::handle_server_change() {
 
 void RootRole::handle_request(Request request) {
   if (coordinator_) return coordinator_->handle_request(std::move(request));
+  if (request.ended_log_position) hand_over_if_stale(*request.ended_log_position);
   if (!request.join) return;
   const std::size_t former_count = joiners_.get_size();
   joiners_.add_joiner(std::move(*request.join), platform_.clock.get_time());
   if (former_count < joiners_.get_size() && joiners_.get_size() == options_.expected_node_count) {
     bootstrap_timer_.start_unless_pending(Duration::zero());
   }
+}
+
+/// A root that has missed the end of its invocation must not refuse the settings of the next one.
+void RootRole::hand_over_if_stale(const LogPosition& ended_log_position) {
+  const std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
+  if (latest && latest->outcome == Outcome::kNone && latest->position < ended_log_position) tree_.lower_root_rank();
 }
 
 void RootRole::handle_link_failure(NodeId peer, const Address& address, LinkFailure failure) {
