@@ -190,6 +190,7 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
   if (options.link_megabytes_per_second) {
     simulation.cluster.simulator.profile.link_bytes_per_second = *options.link_megabytes_per_second * 1e6;
   }
+  simulation.cluster.node.control.is_only_cluster = !options.has_faults;
   simulation.cluster.node.has_task_priorities = !options.disables_task_priorities;
   if (options.has_faults) simulation.faults.fault_count = options.fault_count;
   for (const std::string& name : options.fault_names) simulation.faults.kinds.push_back(parse_fault_name(name));

@@ -304,7 +304,8 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
       timeouts.get_parent_timeout() + timeouts.get_election_grace_period() + 12 * timeouts.tick / 5;
   if (seed_count < kMinNodeCount && listening_time < contact_time)
     return announce_formation("listening for an existing run, because --join has fewer than 3 addresses");
-  if (listening_time < timeouts.get_notice_timeout()) return announce_formation("listening for an existing run");
+  if (listening_time < timeouts.get_notice_timeout() && !options_.is_only_cluster)
+    return announce_formation("listening for an existing run");
   return std::nullopt;
 }
 

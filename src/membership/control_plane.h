@@ -53,6 +53,8 @@ struct ControlOptions {
   std::function<void(const RunSettings& former_settings, ReplicatedState& state)> begin_invocation;
   /// The caller knows that no disk holds a run, so a majority of `expected_node_count` may found one.
   bool is_new_run = false;
+  /// No other cluster runs on the network, so the founders need not wait for a notice that an outage has delayed.
+  bool is_only_cluster = false;
   /// An earlier incarnation of this process was a member, so its secret is the cluster's.
   bool has_been_member = false;
   bool is_draining = false;  ///< Joins only to hand over what its disk holds.
