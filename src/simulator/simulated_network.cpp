@@ -235,9 +235,9 @@ void SimulatedNetwork::erase_link(LinkId id) {
   const auto removed = links_.extract(id);
   const Link& link = removed.mapped();
   for (LinksByAddress* links : {&links_by_address_, &retry_links_}) {
-      if (const auto entry = links->find(link.address); entry != links->end() && entry->second == &link)
-        links->erase(entry);
-    }
+    if (const auto entry = links->find(link.address); entry != links->end() && entry->second == &link)
+      links->erase(entry);
+  }
   if (const auto entry = links_by_peer_.find(link.peer); entry != links_by_peer_.end() && entry->second == &link) {
     links_by_peer_.erase(entry);
     for (auto& [other_id, other] : links_) {

@@ -439,7 +439,7 @@ class LinkTable final : public TcpNetwork {
   std::list<LinkPointer> links_;
   absl::flat_hash_map<NodeId, std::vector<Link*>> links_by_peer_;  ///< Oldest first.
   LinksByAddress links_by_address_;
-  LinksByAddress retry_links_;  ///< The additional ones of announce_to_address.
+  LinksByAddress retry_links_;               ///< The additional ones of announce_to_address.
   std::deque<Link*> unauthenticated_links_;  ///< Oldest first.
   std::size_t max_unauthenticated_count_ = 0;
   std::vector<LinkPointer> scheduled_links_;
