@@ -204,6 +204,25 @@ def test_consumer_follows_campaign_to_next_job(launcher, tmp_path):
                "the second job has the consumer's position")
 
 
+def test_watch_learns_the_members_of_the_next_job(launcher, tmp_path):
+    archive = tmp_path / "archive"
+    options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", archive, *RETENTION)
+    nodes = launcher.start_nodes("job1", *options)
+    watch = launcher.start_watch()
+    wait_until(lambda: list(archive.glob("*.manifest")), "a step is archived")
+    kill_nodes(nodes)
+    step = get_status("--data-dir", tmp_path / "job1")["committed_step"] + 5
+    launcher.addresses[1:] = [launcher.processes.reserve_address() for _ in range(2)]
+    nodes = launcher.start_nodes("job2", *options)
+    watch.wait_for_lines(step)
+
+    kill_nodes(nodes[:1])
+    step = get_status("--data-dir", tmp_path / "job2")["committed_step"] + 20
+    launcher.start_node(tmp_path / "added", launcher.processes.reserve_address(), *options)
+    watch.wait_for_lines(step)
+    assert watch.read_lines()[:step] == compute_reference(SMALL_WORKLOAD, 3, step)
+
+
 def create_snapshot(directory: Path) -> Path:
     return Path(shutil.copytree(directory, directory.with_name("snapshot"), copy_function=os.link))
 

@@ -20,7 +20,9 @@ ClientCache read_client_cache() {
   if (path == nullptr) return {};
   try {
     const auto json = nlohmann::json::parse(std::ifstream(path));
-    return {{{json.at("key_hash").get<std::uint64_t>()}, {json.at("run_id").get<std::uint64_t>()}},
+    return {{{json.at("key_hash").get<std::uint64_t>()},
+             {json.at("run_id").get<std::uint64_t>()},
+             {json.at("campaign_id").get<std::uint64_t>()}},
             json.at("addresses").get<std::vector<Address>>()};
   } catch (const nlohmann::json::exception&) {
     return {};
@@ -32,8 +34,10 @@ void write_client_cache(const ClientCache& cache) {
   if (path == nullptr) return;
   const std::string partial_path = fmt::format("{}.{}", path, ::getpid());
   std::ofstream file(partial_path);
-  file << nlohmann::json{
-      {"key_hash", cache.run.key_hash.value}, {"run_id", cache.run.run_id.value}, {"addresses", cache.addresses}};
+  file << nlohmann::json{{"key_hash", cache.run.key_hash.value},
+                         {"run_id", cache.run.run_id.value},
+                         {"campaign_id", cache.run.campaign_id.value},
+                         {"addresses", cache.addresses}};
   file.close();
   std::error_code ignored_error;
   if (file) std::filesystem::rename(partial_path, path, ignored_error);

@@ -191,6 +191,8 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
     return reply;
   }
   ControlPlane& control = node_.get_control();
+  // A new run has a log before it has the id that would conflict with the request.
+  if (request.run.campaign_id != CampaignId{} && control.get_run_tag().run_id == RunId{}) return reply;
   reply.is_accepted = control.forward_command({{}, request.kind, request.name, request.last_read_step, request.disk});
   if (request.kind != CommandKind::kSetPosition && request.kind != CommandKind::kRemoveConsumer) return reply;
   const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);

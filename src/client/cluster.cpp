@@ -75,7 +75,11 @@ Cluster::~Cluster() { end_session(); }
 StoredCluster Cluster::open_directories() {
   StoredCluster stored(location_.directories);
   if (!stored.has_run()) return stored;
-  if (!pin_.pin_key(hash_run_key(create_run_key(stored.get_run().identity, stored.get_run().variables)))) {
+  const StoredRun& run = stored.get_run();
+  // Before the first commit, another founding may supersede the stored one.
+  const bool has_commit = run.committed_step > parse_retention_state(run.variables).origin_step;
+  if (!pin_.pin_key(hash_run_key(create_run_key(run.identity, run.variables)),
+                    has_commit ? find_campaign_id(run.variables) : CampaignId{})) {
     throw_error("{} now holds another run than the one that this client has read",
                 location_.directories.front().string());
   }
@@ -191,12 +195,18 @@ std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) 
 void Cluster::add_member_addresses(const StatusReply& reply) {
   if (reply.members.empty() || reply.members.size() < reply.member_count) return;
   addresses_.add_members(reply.members);
-  if (std::exchange(member_epoch_, reply.epoch) != reply.epoch && !location_.addresses.empty())
-    write_client_cache({pin_.get_tag(), addresses_.get_addresses()});
+  if (has_members_of(reply.epoch)) return;
+  member_run_id_ = pin_.get_tag().run_id;
+  member_epoch_ = reply.epoch;
+  if (!location_.addresses.empty()) write_client_cache({pin_.get_tag(), addresses_.get_addresses()});
+}
+
+bool Cluster::has_members_of(Epoch epoch) const {
+  return epoch == member_epoch_ && pin_.get_tag().run_id == member_run_id_;
 }
 
 void Cluster::refresh_members(const Address& address, Epoch epoch) {
-  if (epoch == Epoch{} || epoch == member_epoch_) return;
+  if (epoch == Epoch{} || has_members_of(epoch)) return;
   const auto status = connection_->call(address, StatusRequest{.max_member_count = kAllMembers}, kQueryTimeout);
   if (status) add_member_addresses(*status);
 }

@@ -98,6 +98,8 @@ class Cluster {
   static void check_end_is_current(const StoredCluster& stored);
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
+  /// True if `epoch` of the pinned run id is the latest whose members are known.
+  [[nodiscard]] bool has_members_of(Epoch epoch) const;
   /// Asks the node at `address` for its members, unless those of its `epoch` are known.
   void refresh_members(const Address& address, Epoch epoch);
   /// Makes the node with the most current reply the one in use.
@@ -133,7 +135,8 @@ class Cluster {
   std::size_t failure_count_ = 0;  ///< The nodes that have not answered since the last successful poll.
   bool has_had_contact_ = false;
   bool is_in_use_ = false;
-  Epoch member_epoch_;  ///< The latest one whose members are in addresses_.
+  Epoch member_epoch_;   ///< The latest one whose members are in addresses_.
+  RunId member_run_id_;  ///< Of member_epoch_. Each job of a campaign counts its epochs from 1.
 };
 
 }  // namespace nudge

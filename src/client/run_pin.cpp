@@ -22,17 +22,20 @@ void complete_tag(RunTag& tag, Value RunTag::*field, const std::vector<RunPin::R
 
 }  // namespace
 
-bool RunPin::pin_key(RunKeyHash key_hash) {
-  if (tag_.key_hash == RunKeyHash{}) tag_.key_hash = key_hash;
-  return tag_.key_hash == key_hash;
+bool RunPin::pin_key(RunKeyHash key_hash, CampaignId campaign_id) {
+  if (tag_.conflicts_with({.key_hash = key_hash, .campaign_id = campaign_id})) return false;
+  tag_.key_hash = key_hash;
+  if (campaign_id != CampaignId{}) tag_.campaign_id = campaign_id;
+  return true;
 }
 
 void RunPin::update_tag(const std::vector<Responder>& responders) {
   complete_tag(tag_, &RunTag::key_hash, responders);
+  complete_tag(tag_, &RunTag::campaign_id, responders);
   complete_tag(tag_, &RunTag::run_id, responders);
   const auto successor = std::ranges::find_if(responders, [this](const Responder& responder) {
-    return responder.run.key_hash == tag_.key_hash && responder.run.conflicts_with(tag_) &&
-           configured_addresses_.contains(responder.address);
+    return responder.run.key_hash == tag_.key_hash && responder.run.campaign_id == tag_.campaign_id &&
+           responder.run.conflicts_with(tag_) && configured_addresses_.contains(responder.address);
   });
   if (successor == responders.end() || std::ranges::count(responders, tag_, &Responder::run) > 0) return;
   if (std::ranges::count(query_known_nodes_(), tag_) == 0) tag_ = successor->run;

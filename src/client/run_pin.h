@@ -28,10 +28,10 @@ class RunPin {
     configured_addresses_ = {addresses.begin(), addresses.end()};
   }
   void set_tag(const RunTag& tag) { tag_ = tag; }
-  /// Returns false if another key is pinned.
-  [[nodiscard]] bool pin_key(RunKeyHash key_hash);
+  /// Returns false if another key or campaign is pinned. `campaign_id` may be zero.
+  [[nodiscard]] bool pin_key(RunKeyHash key_hash, CampaignId campaign_id);
   /// Completes the tag from the most frequent among the `responders` to one request. A resume from the archive has a
-  /// new run id, which is accepted from a configured address if no node of the pinned one answers.
+  /// new run id in the same campaign, which is accepted from a configured address if no node of the pinned one answers.
   void update_tag(const std::vector<Responder>& responders);
 
  private:

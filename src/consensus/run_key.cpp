@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/hash.h"
 
 namespace nudge {
@@ -22,7 +24,15 @@ RunIdentity merge_file_hashes(const RunKey& key) {
 
 bool RunTag::conflicts_with(const RunTag& other) const {
   const auto is_conflict = [](auto left, auto right) { return left.value != 0 && right.value != 0 && left != right; };
-  return is_conflict(key_hash, other.key_hash) || is_conflict(run_id, other.run_id);
+  return is_conflict(key_hash, other.key_hash) || is_conflict(run_id, other.run_id) ||
+         is_conflict(campaign_id, other.campaign_id);
+}
+
+CampaignId find_campaign_id(const std::map<std::string, std::string>& variables) {
+  CampaignId id;
+  if (const auto entry = variables.find(kCampaignVariable); entry != variables.end())
+    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), id.value);
+  return id;
 }
 
 RunKeyHash hash_run_key(const RunKey& key) { return {hash_bytes(flatten_chain(encode(key)).get_bytes()).low | 1U}; }

@@ -18,18 +18,27 @@ struct RunKey {
 };
 
 using RunKeyHash = Identifier<struct RunKeyHashTag>;
+/// The RunId of a campaign's first job, which later jobs inherit through the archive. Independent runs with equal keys
+/// differ in it.
+using CampaignId = Identifier<struct CampaignIdTag>;
+
+/// The CampaignId in decimal.
+inline constexpr const char* kCampaignVariable = "campaign";
 
 /// Names a run in the messages between clients and nodes. A field is zero while it is unknown.
 struct RunTag {
   RunKeyHash key_hash;
   RunId run_id;
+  CampaignId campaign_id;
 
   /// True if a field is known in both tags, and differs.
   [[nodiscard]] bool conflicts_with(const RunTag& other) const;
   friend bool operator==(const RunTag&, const RunTag&) = default;
-  NUDGE_FIELDS(key_hash, run_id)
+  NUDGE_FIELDS(key_hash, run_id, campaign_id)
 };
 
+/// Zero if kCampaignVariable is absent or malformed.
+[[nodiscard]] CampaignId find_campaign_id(const std::map<std::string, std::string>& variables);
 /// Nonzero.
 [[nodiscard]] RunKeyHash hash_run_key(const RunKey& key);
 /// Takes the origin and the file hashes from the control variables. Throws Error if the origin is malformed.

@@ -63,7 +63,8 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] DiskId get_disk_id() const override { return join_client_.get_disk_id(); }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return options_.run_identity; }
   [[nodiscard]] RunTag get_run_tag() const override {
-    return {directory_guard_.get_key_hash(), state_ && state_->epoch != Epoch{} ? state_->run_id : RunId{}};
+    if (!state_ || state_->epoch == Epoch{}) return {directory_guard_.get_key_hash()};
+    return {directory_guard_.get_key_hash(), state_->run_id, find_campaign_id(state_->variables)};
   }
   [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }

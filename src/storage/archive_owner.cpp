@@ -67,7 +67,8 @@ std::string describe_foreign_archive(const std::string& difference) {
 ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables) {
   ArchiveManifest manifest{.run_identity = identity, .variables = {{kRecordsOriginVariable, "true"}}};
   for (const auto& [name, value] : variables) {
-    if (name == kOriginVariable || name.starts_with(kInputFileVariablePrefix)) manifest.variables[name] = value;
+    if (name == kOriginVariable || name == kCampaignVariable || name.starts_with(kInputFileVariablePrefix))
+      manifest.variables[name] = value;
   }
   return manifest;
 }
