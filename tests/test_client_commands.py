@@ -2,8 +2,11 @@
 
 import fcntl
 import secrets
+import signal
 import subprocess
 import time
+
+import pytest
 
 from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, get_status, run_nudge,
                              wait_until)
@@ -39,6 +42,36 @@ def test_stop_ends_a_paused_run_and_archives_its_last_step(start_cluster, tmp_pa
     cluster.wait_for_status(state="paused")
     step_count = len(cluster.stop_run())
     assert list_verified_steps("--archive", archive)[-1] >= step_count
+
+
+@pytest.mark.parametrize("node_state", ["member", "restarted", "empty"])
+def test_stop_through_a_minority_has_an_unknown_outcome(start_cluster, tmp_path, node_state):
+    cluster = start_cluster(3)
+    location = cluster.get_connect_arguments(2)
+    cluster.run.wait_for_lines(10)
+    for index in (0, 1):
+        cluster.signal_node(index, signal.SIGSTOP)
+    if node_state == "empty":
+        argv = cluster.nodes[2]["argv"]
+        argv[argv.index("--data-dir") + 1] = tmp_path / "empty"
+    if node_state != "member":
+        cluster.kill_nodes(2)
+        cluster.restart_node(2).wait_for_stderr("paused")
+
+    def is_isolated():
+        status = get_status(*location)
+        return status["state"] == "paused" and not status["coordinator"]
+
+    wait_until(is_isolated, "the node is paused without a coordinator")
+    assert "may be running" in run_nudge("stop", *location, expected_code=EXIT_RESUMABLE).stderr
+
+
+def test_stop_through_all_directories_ends_the_last_node(start_cluster):
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(10)
+    cluster.kill_nodes(0, 1)
+    cluster.wait_for_status(state="paused")
+    cluster.stop_run()
 
 
 def test_position_is_recorded_after_the_serving_node_dies(start_cluster):

@@ -157,6 +157,9 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   reply.consumers = list_consumers(reply.variables);
   reply.archive_warnings = list_archive_warnings(parse_archive_state(reply.variables));
   reply.drained_ids = drained_ids_;
+  for (const Server& server : uses_disk ? stored_run_->servers : Configuration{}) {
+    if (server.is_voter) reply.voter_disks.push_back(server.disk);
+  }
   if (!view_) return reply;
   reply.settings = read_stored_settings(reply.run_settings, reply.variables);
   reply.epoch = view_->get_epoch();
@@ -183,7 +186,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
 }
 
 CommandReply ClientService::execute_command(const CommandRequest& request) {
-  CommandReply reply{.request_id = request.request_id, .error = find_command_error(request)};
+  CommandReply reply{.request_id = request.request_id, .error = find_command_error(request), .disk_id = node_.get_control().get_disk_id()};
   if (!reply.error.empty()) return reply;
   if (request.kind == CommandKind::kExitNode) {
     reply.is_accepted = on_stop_ != nullptr;

@@ -86,6 +86,12 @@ StoredCluster Cluster::open_directories() {
   return stored;
 }
 
+bool Cluster::has_voter_directories() {
+  if (location_.directories.empty()) return false;
+  const StoredCluster stored = open_directories();
+  return stored.has_run() && !stored.get_run().servers.empty() && !stored.lacks_voter_majority();
+}
+
 bool Cluster::are_directories_current() {
   return !location_.directories.empty() && (is_stopped() || !open_directories().lacks_voter_majority());
 }
@@ -378,11 +384,14 @@ std::optional<CommandReply> Cluster::send_command(const CommandRequest& command)
   return reply;
 }
 
-std::size_t Cluster::broadcast_command(const CommandRequest& command) {
-  if (addresses_.empty()) return 0;
-  return std::ranges::count_if(
-      connection_->call_all(addresses_.get_addresses(), command, kQueryTimeout, [](const auto&) { return false; }),
-      [](const std::optional<CommandReply>& reply) { return reply && reply->is_accepted; });
+std::set<DiskId> Cluster::broadcast_command(const CommandRequest& command) {
+  if (addresses_.empty()) return {};
+  std::set<DiskId> disks;
+  for (const std::optional<CommandReply>& reply :
+       connection_->call_all(addresses_.get_addresses(), command, kQueryTimeout, [](const auto&) { return false; })) {
+    if (reply && reply->is_accepted) disks.insert(reply->disk_id);
+  }
+  return disks;
 }
 
 }  // namespace nudge

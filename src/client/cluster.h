@@ -4,6 +4,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client/address_list.h"
@@ -68,8 +69,8 @@ class Cluster {
   void end_session();
   /// The status shows whether it took effect. Without a reply, it may have, and the next call uses another node.
   std::optional<CommandReply> send_command(const CommandRequest& command);
-  /// Sends `command` to all known nodes, and returns how many have accepted it.
-  std::size_t broadcast_command(const CommandRequest& command);
+  /// Sends `command` to all known nodes, and returns the disks of those that have accepted it.
+  std::set<DiskId> broadcast_command(const CommandRequest& command);
 
   /// Sends `request` to each of `members`, which are from a status reply. Returns the replies by index.
   template <typename Request>
@@ -83,6 +84,8 @@ class Cluster {
 
   /// True if no process uses the directories, and this client knows no other node that may continue the run.
   [[nodiscard]] bool is_stopped();
+  /// True if the directories include those of a majority of the run's voters.
+  [[nodiscard]] bool has_voter_directories();
   [[nodiscard]] bool has_had_contact() const { return has_had_contact_; }
   [[nodiscard]] std::string describe_unreachability();
 

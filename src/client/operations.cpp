@@ -57,11 +57,12 @@ auto track_outcome(const Operation& operation) {
 RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   const bool has_coordinator = !is_possibly_stale(reply);
-  const std::uint64_t member_count = reply.member_count;
-  std::size_t stopped_count = 0;
+  std::set<DiskId> remaining_disks(reply.voter_disks.begin(), reply.voter_disks.end());
+  for (const Member& member : reply.members) remaining_disks.insert(member.disk);
+  const std::size_t known_count = remaining_disks.size();
   while (!has_ended(reply.status.state)) {
     check_deadline(deadline, reply.status);
-    stopped_count = std::max(stopped_count, cluster.broadcast_command({.kind = CommandKind::kExitNode}));
+    for (const DiskId disk : cluster.broadcast_command({.kind = CommandKind::kExitNode})) remaining_disks.erase(disk);
     std::this_thread::sleep_for(200ms);
     std::optional<StatusReply> current = cluster.query_nodes(0);
     if (current) {
@@ -69,9 +70,15 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
       reply = std::move(*current);
       continue;
     }
-    if (has_coordinator || member_count < stopped_count + kMinNodeCount) break;
-    throw_error("{} of {} nodes have stopped. The others do not answer, and may be running", stopped_count,
-                member_count);
+    if (has_coordinator) break;
+    if (known_count == 0)
+      throw_error("the nodes that answered have stopped, but had never joined a run. Other nodes may be running");
+    // A majority may have admitted new nodes in place of the stopped ones.
+    const std::size_t stopped_count = known_count - remaining_disks.size();
+    if (remaining_disks.size() < kMinNodeCount && (2 * stopped_count > known_count || cluster.has_voter_directories()))
+      break;
+    throw_error("{} of {} known nodes have stopped. The others do not answer, and may be running", stopped_count,
+                known_count);
   }
   return reply.status;
 }

@@ -52,10 +52,11 @@ struct StatusReply {
   std::vector<NodeId> drained_ids;  ///< The latest members that have handed over all of their copies.
   Buffer shared_options;            ///< See ClientService.
   DiskId disk_id;                   ///< Of the answering node.
+  std::vector<DiskId> voter_disks;  ///< From the node's disk. Empty after its first view.
   RunTag run;
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
                copies_verified_within_s, copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks,
-               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, run)
+               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, voter_disks, run)
 };
 
 struct StatusRequest {
@@ -98,8 +99,9 @@ struct CommandReply {
   std::string error;                ///< Empty if the command is valid.
   bool is_accepted = false;         ///< It may take effect. False while the node has no contact with an available log.
   bool is_position_logged = false;  ///< The log already has the consumer's position, or its removal.
+  DiskId disk_id;                   ///< Of the answering node.
   RunTag run;
-  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, run)
+  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run)
 };
 
 /// From a client that is making progress, or from a node that answers a SessionQuery while it has such a client.
