@@ -164,6 +164,29 @@ def test_all_nodes_wait_for_consumer_with_backlog(processes: ProcessGroup, tmp_p
         node.wait_for_exit(EXIT_RESUMABLE)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_nodes_wait_for_reader_after_its_node_fails(processes: ProcessGroup, tmp_path: Path,
+                                                    signal_number: int) -> None:
+    addresses = [processes.reserve_address() for _ in range(6)]
+    nodes = start_nodes(processes, tmp_path, addresses, "--scale", 3, "--steps", ENDLESS_STEP_COUNT)
+    wait_for_step(tmp_path / "n0", 16)
+    client = nudge.Client(addresses=addresses[:1], secret_file=tmp_path / "secret", program=NUDGE)
+    for committed in client.watch_steps():
+        if committed.step == 2:
+            run_nudge("stop", "--connect", addresses[1], "--secret-file", tmp_path / "secret")
+        if committed.step == 4:
+            nodes[0].process.send_signal(signal_number)
+        if committed.step <= 16:
+            assert [node.process.poll() for node in nodes[1:]] == [None] * 5
+            # The steps after the failure take longer than the timeout of a silent session.
+            time.sleep(1)
+        if committed.step == 16:
+            nodes[0].process.kill()
+            assert list(client.read_patches(committed.step))
+    for node in nodes[1:]:
+        node.wait_for_exit(EXIT_RESUMABLE)
+
+
 def test_watch_continues_after_suspension_beyond_its_timeout(start_cluster: StartCluster, processes: ProcessGroup,
                                                              data_directory: Path) -> None:
     run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 1, "--data-dir", data_directory)

@@ -6,6 +6,17 @@
 
 namespace nudge {
 
+std::vector<Address> interleave_failure_domains(const std::vector<Member>& members) {
+  std::map<std::string_view, std::size_t> counts_by_domain;
+  std::multimap<std::size_t, const Member*> members_by_index_in_domain;
+  for (const Member& member : members)
+    members_by_index_in_domain.emplace(counts_by_domain[member.failure_domain]++, &member);
+  std::vector<Address> addresses;
+  addresses.reserve(members.size());
+  for (const auto& [index, member] : members_by_index_in_domain) addresses.push_back(member->address);
+  return addresses;
+}
+
 std::vector<Address> AddressList::select_range(std::size_t first_index, std::size_t max_count) const {
   const std::span range = std::span(addresses_).subspan(first_index, std::min(max_count, size() - first_index));
   return {range.begin(), range.end()};
@@ -20,11 +31,7 @@ void AddressList::add_members(const std::vector<Member>& members) {
     addresses_.resize(1);
     known_addresses_ = {front()};
   }
-  std::map<std::string_view, std::size_t> counts_by_domain;
-  std::multimap<std::size_t, const Member*> members_by_index_in_domain;
-  for (const Member& member : members)
-    members_by_index_in_domain.emplace(counts_by_domain[member.failure_domain]++, &member);
-  for (const auto& [index, member] : members_by_index_in_domain) add_address(member->address);
+  for (const Address& address : interleave_failure_domains(members)) add_address(address);
 }
 
 void AddressList::move_to_front(const Address& address) {

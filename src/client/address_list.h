@@ -8,6 +8,9 @@
 
 namespace nudge {
 
+/// The addresses of `members`, alternating between failure domains, so that neighbors rarely fail together.
+[[nodiscard]] std::vector<Address> interleave_failure_domains(const std::vector<Member>& members);
+
 /// Distinct addresses in the order in which to try them. The first is the node in use.
 class AddressList {
  public:
@@ -22,7 +25,7 @@ class AddressList {
   [[nodiscard]] bool empty() const { return addresses_.empty(); }
 
   void add_address(const Address& address);
-  /// Appends the new ones, alternating between failure domains, so that neighbors rarely fail together.
+  /// Appends the new ones, in the order of interleave_failure_domains.
   void add_members(const std::vector<Member>& members);
   void move_to_front(const Address& address);
   /// Moves the first `count` addresses to the end.

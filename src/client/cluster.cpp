@@ -118,7 +118,8 @@ void Cluster::refresh_addresses() {
 }
 
 void Cluster::end_session() {
-  if (session_address_) connection_->end_session(*session_address_);
+  if (session_address_) end_poll_session(*session_address_);
+  for (const Address& address : std::exchange(renewed_addresses_, {})) connection_->end_session(address);
   session_address_.reset();
   next_renewal_time_ = {};
 }
@@ -126,13 +127,21 @@ void Cluster::end_session() {
 void Cluster::renew_session() {
   if (!session_address_ || get_time() < next_renewal_time_) return;
   next_renewal_time_ = get_time() + kSessionRenewalInterval;
-  connection_->renew_session(*session_address_);
+  std::set<Address> addresses(backup_addresses_.begin(), backup_addresses_.end());
+  addresses.insert(*session_address_);
+  for (const Address& address : addresses) connection_->renew_session(address);
+  renewed_addresses_.merge(addresses);
+}
+
+void Cluster::end_poll_session(const Address& address) {
+  if (!renewed_addresses_.contains(address)) connection_->end_session(address);
 }
 
 void Cluster::switch_node() {
   if (!addresses_.empty() && session_address_.value_or(addresses_.front()) == addresses_.front())
     addresses_.rotate_addresses(1);
-  end_session();
+  if (session_address_) end_poll_session(*session_address_);
+  session_address_.reset();
 }
 
 void Cluster::skip_silent_nodes() {
@@ -204,6 +213,8 @@ void Cluster::add_member_addresses(const StatusReply& reply) {
   if (has_members_of(reply.epoch)) return;
   member_run_id_ = pin_.get_tag().run_id;
   member_epoch_ = reply.epoch;
+  backup_addresses_ = interleave_failure_domains(reply.members);
+  backup_addresses_.resize(std::min(backup_addresses_.size(), kMinNodeCount));
   if (!location_.addresses.empty()) write_client_cache({pin_.get_tag(), addresses_.get_addresses()});
 }
 
@@ -310,7 +321,7 @@ Variables Cluster::get_variables() {
 
 PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {
   if (addresses_.empty()) return poll_without_nodes(next_step, consume_commit);
-  // After the end of the run, the other nodes wait only as long as this session lasts.
+  // After the end of the run, this node waits until the session ends.
   const Address address = session_address_.value_or(addresses_.front());
   auto reply =
       connection_->call(address, CommitsRequest{.first_step = next_step, .needs_totals = needs_totals}, kPollTimeout);
@@ -324,6 +335,8 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   has_had_contact_ = true;
   session_address_ = address;
   refresh_members(address, reply->epoch);
+  // The backups do not see the polls.
+  if (has_reader_session()) renew_session();
   if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
 
   PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};

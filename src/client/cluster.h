@@ -64,8 +64,8 @@ class Cluster {
   /// Reports progress in reading steps. After the end of the run, all nodes wait for a client that does so.
   void renew_session();
   /// True if the current session has been renewed.
-  [[nodiscard]] bool has_reader_session() const { return next_renewal_time_ != TimePoint{}; }
-  /// Lets the node in use exit, which otherwise waits for this client after the end of the run.
+  [[nodiscard]] bool has_reader_session() const { return !renewed_addresses_.empty(); }
+  /// Lets the nodes exit, which otherwise wait for this client after the end of the run.
   void end_session();
   /// The status shows whether it took effect. Without a reply, it may have, and the next call uses another node.
   std::optional<CommandReply> send_command(const CommandRequest& command);
@@ -114,6 +114,8 @@ class Cluster {
   /// Asks the members that `reply` has made known, and the coordinator. Returns true if no later step was committed
   /// at the time of the call.
   [[nodiscard]] bool update_to_newest_status(StatusReply& reply);
+  /// Ends the session that a poll has opened at `address`, unless it has been renewed.
+  void end_poll_session(const Address& address);
   void switch_node();
   /// Asks the next nodes at once, and makes one that answers the node in use.
   void skip_silent_nodes();
@@ -134,6 +136,8 @@ class Cluster {
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
   AddressList addresses_;
   std::optional<Address> session_address_;
+  std::vector<Address> backup_addresses_;  ///< The members that also get renewals, in case that node fails.
+  std::set<Address> renewed_addresses_;    ///< Have got a renewal since the last end_session.
   TimePoint next_renewal_time_;
   std::size_t failure_count_ = 0;  ///< The nodes that have not answered since the last successful poll.
   bool has_had_contact_ = false;

@@ -89,7 +89,7 @@ std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t 
     auto reply =
         connection_->call(address, CommitsRequest{.first_step = first_step, .max_count = max_count}, kPollTimeout);
     if (!reply) continue;
-    if (address != session_address_) connection_->end_session(address);
+    if (address != session_address_) end_poll_session(address);
     if (!reply->commits.empty()) return std::move(reply->commits);
     if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
   }
