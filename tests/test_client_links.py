@@ -206,6 +206,29 @@ def test_watch_continues_after_suspension_beyond_its_timeout(start_cluster: Star
         assert watch.wait_for_exit() == lines
 
 
+@pytest.mark.parametrize("uses_directory", [False, True])
+def test_nodes_wait_for_python_consumer_within_one_step(processes: ProcessGroup, tmp_path: Path,
+                                                        uses_directory: bool) -> None:
+    addresses = [processes.reserve_address() for _ in range(3)]
+    nodes = start_nodes(processes, tmp_path, addresses, "--scale", 3, "--steps", ENDLESS_STEP_COUNT)
+    wait_for_step(tmp_path / "n0", 2)
+    client = (nudge.Client(tmp_path / "n0", program=NUDGE) if uses_directory
+              else nudge.Client(addresses=addresses, secret_file=tmp_path / "secret", program=NUDGE))
+    for committed in client.watch_steps():
+        if committed.step > 1:
+            continue
+        run_nudge("stop", "--connect", addresses[1], "--secret-file", tmp_path / "secret")
+        patches = client.read_patches(1)
+        # Longer than the timeout of a silent session.
+        for _ in range(16):
+            next(patches)
+            time.sleep(1)
+        patches.close()
+        assert [node.process.poll() for node in nodes] == [None] * 3
+    for node in nodes:
+        node.wait_for_exit(EXIT_RESUMABLE)
+
+
 def test_watch_skips_foreign_listener(start_cluster: StartCluster, processes: ProcessGroup, tmp_path: Path) -> None:
     cluster = start_cluster(3, "--keep-last", 1)
     cluster.run.wait_for_lines(1)

@@ -4,15 +4,14 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import subprocess
 import tempfile
 import warnings
-import weakref
 from collections.abc import Generator, Iterator, Sequence
 from dataclasses import dataclass
 from typing import IO, Any
 
+from nudge.cache import ClientCache
 from nudge.errors import NudgeError
 from nudge.mesh import MeshLayout, MeshPatch
 from nudge.raw import Patch, read_raw_export
@@ -51,18 +50,15 @@ class Client:
         """
         self._program = os.fspath(program)
         self._workload_arguments = [] if workload is None else ["--workload", os.path.abspath(workload)]
-        self._environment = {"NUDGE_PRINT_EXIT_CODE": "1"}
         if directory is not None and not addresses and secret_file is None:
             self._cluster_arguments = ["--data-dir", os.path.abspath(directory)]
         elif directory is None and addresses and secret_file is not None:
             address_list = addresses if isinstance(addresses, str) else ",".join(addresses)
             self._cluster_arguments = [f"--connect={address_list}", "--secret-file", os.path.abspath(secret_file)]
-            # Each subcommand leaves the members and the run that it has met to the next.
-            cache_directory = tempfile.mkdtemp(prefix="nudge-client-")
-            weakref.finalize(self, _remove_cache_directory, cache_directory, os.getpid())
-            self._environment["NUDGE_CLIENT_CACHE"] = os.path.join(cache_directory, "cache.json")
         else:
             raise ValueError("pass either directory, or both addresses and secret_file")
+        self._cache = ClientCache(is_persistent=directory is None)
+        self._environment = {"NUDGE_PRINT_EXIT_CODE": "1", "NUDGE_CLIENT_CACHE": self._cache.path}
 
     def get_status(self) -> dict[str, Any]:
         """Returns the object of `status --json`."""
@@ -81,7 +77,7 @@ class Client:
             arguments.append(f"--from={first_step}")
         if consumer is not None:
             arguments.append(f"--consumer={consumer}")
-        with self._run_subcommand("watch", *arguments) as (acknowledgements, output):
+        with self._cache.pin_run(), self._run_subcommand("watch", *arguments) as (acknowledgements, output):
             for line in output:
                 _, step, digest = line.decode().split()
                 yield CommittedStep(int(step), digest)
@@ -115,7 +111,7 @@ class Client:
             arguments.append("--box=" + ",".join(str(float(value)) for corner in box for value in corner))
         if level is not None:
             arguments.append(f"--level={level}")
-        with contextlib.closing(self._export_patches(step, arguments)) as patches:
+        with self._cache.pin_run(), contextlib.closing(self._export_patches(step, arguments)) as patches:
             layout = None
             for patch in patches:
                 layout = layout or self.mesh_layout
@@ -129,7 +125,9 @@ class Client:
     def _export_patches(self, step: int, selection_arguments: list[str]) -> Generator[Patch, None, None]:
         with self._run_subcommand("export", f"--step={step}", "--output=/dev/stdout", *self._workload_arguments,
                                   *selection_arguments) as (_, output):
-            yield from read_raw_export(output, allows_empty=bool(selection_arguments))
+            for patch in read_raw_export(output, allows_empty=bool(selection_arguments)):
+                self._cache.report_progress()
+                yield patch
 
     def _read_output(self, name: str, *arguments: str) -> str:
         with self._run_subcommand(name, *arguments) as (_, output):
@@ -160,12 +158,6 @@ class Client:
                     process.kill()
                     raise
                 _check_exit_code(name, process, error_file)
-
-
-def _remove_cache_directory(directory: str, owner_pid: int) -> None:
-    """A forked child leaves the directory to its parent."""
-    if os.getpid() == owner_pid:
-        shutil.rmtree(directory, ignore_errors=True)
 
 
 def _format_repeated_option(name: str, values: Sequence[str]) -> list[str]:

@@ -1,9 +1,11 @@
 // `watch`: streams the committed steps.
-#include <iostream>
+#include <poll.h>
+#include <unistd.h>
 
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "client/client_cache.h"
 #include "client/operations.h"
 
 namespace nudge {
@@ -30,6 +32,22 @@ void bind_options(CLI::App& command, WatchCommandOptions& options) {
   command.add_option("--report", options.report_path, "When the run ends, write its measurements to this JSON file");
 }
 
+/// Reads one line from stdin, and renews the session while other processes of this client read patches. Returns false
+/// if stdin has ended.
+bool wait_for_acknowledgement(Cluster& cluster) {
+  auto progress_time = get_reader_progress_time();
+  for (bool has_input = false;; has_input = true) {
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+    while (TEMP_FAILURE_RETRY(::poll(&input, 1, static_cast<int>(kSessionRenewalInterval.count()))) == 0) {
+      const auto time = get_reader_progress_time();
+      if (std::exchange(progress_time, time) != time) cluster.renew_session();
+    }
+    char character = 0;
+    if (TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &character, 1)) != 1) return has_input;
+    if (character == '\n') return true;
+  }
+}
+
 ExitCode execute_watch(const WatchCommandOptions& options, const ApplicationFactory& /*create_application*/) {
   check_output_path(options.report_path);
   WatchOptions watch{.consumer = options.consumer, .timeout = std::chrono::duration<double>(options.timeout_s)};
@@ -38,7 +56,7 @@ ExitCode execute_watch(const WatchCommandOptions& options, const ApplicationFact
   ProgressDisplay display;
   const auto print_commit = [&](const CommitRecord& commit) {
     print_step_line(commit.step, format_hex(commit.digest));
-    if (std::string line; options.needs_acknowledgement && !std::getline(std::cin, line)) {
+    if (options.needs_acknowledgement && !wait_for_acknowledgement(cluster)) {
       throw_error("stdin ended before step {} was acknowledged", commit.step);
     }
     return true;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <unistd.h>
+#include <utime.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -41,6 +42,16 @@ void write_client_cache(const ClientCache& cache) {
   file.close();
   std::error_code ignored_error;
   if (file) std::filesystem::rename(partial_path, path, ignored_error);
+}
+
+void report_reader_progress() {
+  if (const char* path = std::getenv(kClientCacheVariable)) ::utime(path, nullptr);
+}
+
+std::filesystem::file_time_type get_reader_progress_time() {
+  const char* path = std::getenv(kClientCacheVariable);
+  std::error_code ignored_error;
+  return std::filesystem::last_write_time(path != nullptr ? path : "", ignored_error);
 }
 
 }  // namespace nudge

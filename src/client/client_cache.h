@@ -1,6 +1,7 @@
 // Passes what a client has learned to later processes, which the Python client starts for each of its methods.
 #pragma once
 
+#include <filesystem>
 #include <vector>
 
 #include "consensus/run_key.h"
@@ -17,5 +18,9 @@ struct ClientCache {
 [[nodiscard]] ClientCache read_client_cache();
 /// Replaces that file atomically. Does nothing without the variable, and ignores I/O errors.
 void write_client_cache(const ClientCache& cache);
+/// Sets the modification time of that file, which tells a `watch` that another process is reading patches.
+void report_reader_progress();
+/// That time. Constant without the file.
+[[nodiscard]] std::filesystem::file_time_type get_reader_progress_time();
 
 }  // namespace nudge

@@ -186,7 +186,9 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
 }
 
 CommandReply ClientService::execute_command(const CommandRequest& request) {
-  CommandReply reply{.request_id = request.request_id, .error = find_command_error(request), .disk_id = node_.get_control().get_disk_id()};
+  CommandReply reply{.request_id = request.request_id,
+                     .error = find_command_error(request),
+                     .disk_id = node_.get_control().get_disk_id()};
   if (!reply.error.empty()) return reply;
   if (request.kind == CommandKind::kExitNode) {
     reply.is_accepted = on_stop_ != nullptr;

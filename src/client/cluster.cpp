@@ -26,7 +26,7 @@ constexpr std::size_t kQueryWidth = 8;
 constexpr std::size_t kMaxQueryWidth = 256;
 /// The wait for the copy count, which nodes determine anew after each membership change.
 constexpr Duration kCopyCountTimeout = 3s;
-constexpr Duration kSessionRenewalInterval = 500ms;
+constexpr Duration kDirectoryCheckInterval = 500ms;
 
 /// True if the run had not ended when `stored` was written, and can commit without these directories.
 bool may_run_elsewhere(const StoredCluster& stored) {
@@ -64,9 +64,10 @@ Cluster::Cluster(ClusterLocation location)
   }
   for (const Address& address : location_.addresses) static_cast<void>(split_address(address));
   refresh_addresses();
-  if (location_.addresses.empty()) return;
   const ClientCache cache = read_client_cache();
+  cached_tag_ = cache.run;
   pin_.set_tag(cache.run);
+  if (location_.addresses.empty()) return;
   for (const Address& address : cache.addresses) addresses_.add_address(address);
 }
 
@@ -83,7 +84,25 @@ StoredCluster Cluster::open_directories() {
     throw_error("{} now holds another run than the one that this client has read",
                 location_.directories.front().string());
   }
+  if (pin_.get_tag() != cached_tag_) write_cache();
   return stored;
+}
+
+void Cluster::read_directory_commits(const StoredCluster& stored, Step first_step,
+                                     const CommitConsumer& consume_commit) {
+  TimePoint check_time = get_time();
+  stored.read_commits(first_step, [&](const CommitRecord& commit) {
+    if (get_time() - check_time > kDirectoryCheckInterval) {
+      static_cast<void>(open_directories());
+      check_time = get_time();
+    }
+    return consume_commit(commit);
+  });
+}
+
+void Cluster::write_cache() {
+  cached_tag_ = pin_.get_tag();
+  write_client_cache({cached_tag_, addresses_.get_addresses()});
 }
 
 bool Cluster::has_voter_directories() {
@@ -125,8 +144,9 @@ void Cluster::end_session() {
 }
 
 void Cluster::renew_session() {
-  if (!session_address_ || get_time() < next_renewal_time_) return;
+  if (get_time() < next_renewal_time_) return;
   next_renewal_time_ = get_time() + kSessionRenewalInterval;
+  if (!session_address_) return report_reader_progress();
   std::set<Address> addresses(backup_addresses_.begin(), backup_addresses_.end());
   addresses.insert(*session_address_);
   for (const Address& address : addresses) connection_->renew_session(address);
@@ -215,7 +235,7 @@ void Cluster::add_member_addresses(const StatusReply& reply) {
   member_epoch_ = reply.epoch;
   backup_addresses_ = interleave_failure_domains(reply.members);
   backup_addresses_.resize(std::min(backup_addresses_.size(), kMinNodeCount));
-  if (!location_.addresses.empty()) write_client_cache({pin_.get_tag(), addresses_.get_addresses()});
+  write_cache();
 }
 
 bool Cluster::has_members_of(Epoch epoch) const {
@@ -335,6 +355,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   has_had_contact_ = true;
   session_address_ = address;
   refresh_members(address, reply->epoch);
+  if (pin_.get_tag() != cached_tag_) write_cache();
   // The backups do not see the polls.
   if (has_reader_session()) renew_session();
   if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
@@ -364,7 +385,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
 PollResult Cluster::poll_directories(Step& next_step, const CommitConsumer& consume_commit, Step final_step) {
   const StoredCluster stored = open_directories();
   bool is_reading = true;
-  stored.read_commits(next_step, [&](const CommitRecord& commit) {
+  read_directory_commits(stored, next_step, [&](const CommitRecord& commit) {
     next_step = commit.step + 1;
     return is_reading = consume_commit(commit);
   });

@@ -22,6 +22,7 @@ struct LostCommitsError : Error {
   CommitRange range;
 };
 
+inline constexpr auto kSessionRenewalInterval = std::chrono::milliseconds(500);
 inline constexpr std::uint64_t kAllMembers = std::numeric_limits<std::uint64_t>::max();
 
 /// The outcome of Cluster::poll_commits.
@@ -94,11 +95,14 @@ class Cluster {
 
   /// Throws Error if the directories hold another run than the pinned one.
   [[nodiscard]] StoredCluster open_directories();
+  /// As StoredCluster::read_commits, and throws Error if another run replaces the directories meanwhile.
+  void read_directory_commits(const StoredCluster& stored, Step first_step, const CommitConsumer& consume_commit);
   /// True if the directories may answer in place of the nodes: none is in use, or no commit can have bypassed them.
   [[nodiscard]] bool are_directories_current();
   /// Call it after reading `stored` to its end. Throws Error if other nodes may be running without these directories,
   /// and prints a warning if the run may be further for another reason.
   static void check_end_is_current(const StoredCluster& stored);
+  void write_cache();
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
   /// True if `epoch` of the pinned run id is the latest whose members are known.
@@ -133,6 +137,7 @@ class Cluster {
 
   ClusterLocation location_;
   RunPin pin_;
+  RunTag cached_tag_;                             ///< The last one that was read from or written to the client cache.
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
   AddressList addresses_;
   std::optional<Address> session_address_;

@@ -197,7 +197,8 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
   }
   const StoredCluster stored = open_directories();
   bool is_reading = true;
-  stored.read_commits(first_step, [&](const CommitRecord& commit) { return is_reading = consume_commit(commit); });
+  read_directory_commits(stored, first_step,
+                         [&](const CommitRecord& commit) { return is_reading = consume_commit(commit); });
   if (is_reading) check_end_is_current(stored);
 }
 

@@ -56,7 +56,8 @@ struct StatusReply {
   RunTag run;
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
                copies_verified_within_s, copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks,
-               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, voter_disks, run)
+               totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, voter_disks,
+               run)
 };
 
 struct StatusRequest {
