@@ -175,12 +175,15 @@ int fcntl(int descriptor, int command, void* argument) {
 """
 
 
-def test_file_system_without_locks(start_cluster, archive, tmp_path, monkeypatch):
-    library = tmp_path / "refuse_locks.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=LOCK_REFUSAL_SOURCE, text=True,
-                   check=True)
+def preload_library(c_source: str, output_directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    library = output_directory / "preloaded.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=c_source, text=True, check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+
+
+def test_file_system_without_locks(start_cluster, archive, tmp_path, monkeypatch):
+    preload_library(LOCK_REFUSAL_SOURCE, tmp_path, monkeypatch)
     cluster = start_cluster(3, "--archive", archive)
     cluster.run.wait_for_lines(2)
     cluster.wait_for_status(state="running")

@@ -293,9 +293,17 @@ class OfflineArchiver {
   }
 
   void publish_manifest(const ArchiveManifest& manifest) {
-    check_existing_manifest(manifest);
-    writer_.replace_file(format_manifest_name(manifest.commits.back().step), encode_manifest(manifest));
-    published_steps_.insert(manifest.commits.back().step);
+    const Step step = manifest.commits.back().step;
+    const std::string name = format_manifest_name(step);
+    const BufferChain file = encode_manifest(manifest);
+    try {
+      writer_.replace_file(name, file, /*is_exclusive=*/true);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::file_exists) throw;
+      check_existing_manifest(manifest);
+      if (!is_in_archive(step)) writer_.replace_file(name, file);
+    }
+    published_steps_.insert(step);
   }
 
   /// Nodes without a quorum may know different last steps. Returns true if another node's step was new to this one.

@@ -154,16 +154,21 @@ std::string StoredCluster::describe_staleness() const {
 void StoredCluster::read_commits(Step first_step, const CommitConsumer& consume_commit) const {
   Step next_step = first_step;
   bool is_reading = true;
-  const auto consume_if_next = [&](const CommitRecord& commit) {
+  const auto consume_if_next = [&](CommitRecord& commit) {
     if (!is_reading || commit.previous_step >= next_step || commit.step < next_step) return;
     if (commit.step > get_run().committed_step) return;
+    // A job that has resumed from the archive may have committed other steps than the nodes.
+    trim_commit(commit, node_step_);
+    if (next_step > first_step) trim_commit(commit, next_step - 1);
     next_step = commit.step + 1;
     is_reading = consume_commit(commit);
   };
   while (is_reading && next_step <= get_run().committed_step) {
     const Step step_before_round = next_step;
     for (auto disk = node_disks_.begin(); disk != node_disks_.end() && next_step == step_before_round; ++disk) {
-      std::ranges::for_each(read_stored_commits(**disk, next_step, kMaxCommitsPerReply), consume_if_next);
+      std::vector<CommitRecord> commits = read_stored_commits(**disk, next_step, kMaxCommitsPerReply);
+      if (archive_ != nullptr) commits = split_at_archived_steps(*archive_, archived_steps_, std::move(commits));
+      std::ranges::for_each(commits, consume_if_next);
     }
     if (next_step == step_before_round && archive_ != nullptr && next_step <= archived_steps_.back()) {
       std::ranges::for_each(read_archived_commits(*archive_, archived_steps_, next_step), consume_if_next);

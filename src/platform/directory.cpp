@@ -26,6 +26,17 @@ void sync_path(const std::filesystem::path& path) {
   check_system_call(::fsync(FileHandle(path, O_RDONLY).get_descriptor()));
 }
 
+/// NFS lacks RENAME_NOREPLACE, and some file systems also lack hard links.
+void rename_exclusively(const std::filesystem::path& source, const std::filesystem::path& target) {
+  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE) == 0) return;
+  if (errno != EEXIST && ::link(source.c_str(), target.c_str()) == 0) {
+    ::unlink(source.c_str());
+    return;
+  }
+  if (errno == EEXIST || std::filesystem::exists(target)) throw std::system_error(EEXIST, std::generic_category());
+  std::filesystem::rename(source, target);
+}
+
 /// See kAnchorInfix. Has no effect on another file, or a missing one.
 void invalidate_anchor(const std::filesystem::path& path) {
   if (path.filename().string().find(kAnchorInfix) == std::string::npos || !std::filesystem::exists(path)) return;
@@ -193,7 +204,7 @@ void DirectoryWriter::sync_file(const std::string& name) {
   file.is_entry_synced = true;
 }
 
-void DirectoryWriter::replace_file(const std::string& name, const BufferChain& data) {
+void DirectoryWriter::replace_file(const std::string& name, const BufferChain& data, bool is_exclusive) {
   files_.erase(name);
   const std::filesystem::path path = directory_ / name;
   invalidate_anchor(path);
@@ -205,7 +216,7 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
     if (access_ == FileAccess::kPrivate) mark_file_as_original(file.handle.get_descriptor());
     write_chain(file, 0, data);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
-    std::filesystem::rename(temporary_path, path);
+    is_exclusive ? rename_exclusively(temporary_path, path) : std::filesystem::rename(temporary_path, path);
   } catch (const std::system_error&) {
     ::unlink(temporary_path.c_str());
     throw;

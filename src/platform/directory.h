@@ -85,7 +85,8 @@ class DirectoryWriter {
   /// Makes the writes to `name` and its directory entry durable. This or write_file fails once with ENOENT if another
   /// process has deleted the file since the last write.
   void sync_file(const std::string& name);
-  void replace_file(const std::string& name, const BufferChain& data);
+  /// See Disk::create_exclusively for `is_exclusive`.
+  void replace_file(const std::string& name, const BufferChain& data, bool is_exclusive = false);
   void remove_file(const std::string& name);
   /// Without a sync. New pages of the page cache cost more CPU time than a direct write, so it is used only once the
   /// disk has been too slow.

@@ -99,6 +99,10 @@ class Disk {
   }
   /// Replaces the whole file atomically and durably.
   virtual void replace(const std::string& name, BufferChain data, WriteCallback callback) = 0;
+  /// As replace, but fails with std::errc::file_exists instead of replacing a file, if the file system supports that.
+  virtual void create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) {
+    replace(name, std::move(data), std::move(callback));
+  }
   /// Durable on success. A missing file is no error.
   virtual void remove(const std::string& name, WriteCallback callback) = 0;
 

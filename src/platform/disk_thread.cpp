@@ -161,6 +161,8 @@ void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& 
       return writer_.write_file(operation.name, operation.offset, data);
     case Kind::kReplace:
       return writer_.replace_file(operation.name, data);
+    case Kind::kCreate:
+      return writer_.replace_file(operation.name, data, /*is_exclusive=*/true);
     case Kind::kRemove:
       return writer_.remove_file(operation.name);
     case Kind::kWriteScratch:

@@ -13,7 +13,16 @@
 namespace nudge {
 
 struct DiskOperation {
-  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove, kRecycle, kWriteScratch, kReadEntryNames };
+  enum class Kind : std::uint8_t {
+    kRead,
+    kWrite,
+    kReplace,
+    kCreate,
+    kRemove,
+    kRecycle,
+    kWriteScratch,
+    kReadEntryNames
+  };
 
   Kind kind;
   std::string name;

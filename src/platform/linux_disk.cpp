@@ -128,6 +128,9 @@ class LinuxDisk : public ReadOnlyDisk {
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
     enqueue_operation({Kind::kReplace, name, 0, get_size_bytes(data), std::move(data), std::move(callback)});
   }
+  void create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) override {
+    enqueue_operation({Kind::kCreate, name, 0, get_size_bytes(data), std::move(data), std::move(callback)});
+  }
   void remove(const std::string& name, WriteCallback callback) override {
     enqueue_operation({Kind::kRemove, name, 0, 0, {}, std::move(callback)});
   }

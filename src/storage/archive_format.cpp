@@ -105,6 +105,12 @@ std::vector<CommitRecord> select_repeated_commits(const ArchiveManifest& previou
   return commits;
 }
 
+void trim_commit(CommitRecord& commit, Step previous_step) {
+  if (previous_step <= commit.previous_step || previous_step >= commit.step) return;
+  commit.previous_step = previous_step;
+  std::erase_if(commit.reductions, [&](const ReductionResult& result) { return result.key.step <= previous_step; });
+}
+
 std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range) {
   std::vector<SegmentFile> files;
   for (const ArchivePart& part : manifest.parts) {
@@ -156,14 +162,36 @@ std::optional<ArchivedRun> find_archived_run(Disk& archive) {
   return run;
 }
 
+std::vector<CommitRecord> split_at_archived_steps(Disk& archive, const std::vector<Step>& steps,
+                                                  std::vector<CommitRecord> commits) {
+  std::vector<CommitRecord> split_commits;
+  for (CommitRecord& commit : commits) {
+    for (auto step = std::ranges::upper_bound(steps, commit.previous_step);
+         step != steps.end() && *step < commit.step && !is_history_gap(commit); ++step) {
+      const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, *step, steps.back());
+      if (!manifest || manifest->commits.empty() || manifest->commits.back().step != *step) continue;
+      CommitRecord& prefix = split_commits.emplace_back(manifest->commits.back());
+      prefix.previous_step = commit.previous_step;
+      prefix.reductions = commit.reductions;
+      std::erase_if(prefix.reductions, [&](const ReductionResult& result) { return result.key.step > *step; });
+      trim_commit(commit, *step);
+    }
+    split_commits.push_back(std::move(commit));
+  }
+  return split_commits;
+}
+
 std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps, Step first_step) {
   first_step = std::max(first_step, Step{1});
   for (auto step = std::ranges::lower_bound(steps, first_step); step != steps.end(); ++step) {
     std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, *step, steps.back());
     if (!manifest) continue;
     std::vector<CommitRecord>& commits = manifest->commits;
-    std::erase_if(commits, [&](const CommitRecord& commit) { return commit.step < first_step; });
+    const auto is_earlier = [&](const CommitRecord& commit) { return commit.step < first_step; };
+    std::erase_if(commits, is_earlier);
     if (commits.empty()) continue;
+    commits = split_at_archived_steps(archive, steps, std::move(commits));
+    std::erase_if(commits, is_earlier);
     if (const Step gap_end = commits.front().previous_step; gap_end >= first_step) {
       commits.insert(commits.begin(), create_history_gap(first_step - 1, gap_end));
     }

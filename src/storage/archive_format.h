@@ -55,6 +55,8 @@ inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 /// manifest loses no commit, and those whose reductions a resume needs.
 [[nodiscard]] std::vector<CommitRecord> select_repeated_commits(const ArchiveManifest& previous,
                                                                 const StepSet& kept_steps);
+/// Makes `commit` follow `previous_step`, if it spans that step.
+void trim_commit(CommitRecord& commit, Step previous_step);
 /// The parts of `manifest` that may hold patches of `range`.
 [[nodiscard]] std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range);
 
@@ -65,8 +67,12 @@ inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
 [[nodiscard]] std::vector<Step> list_archived_steps(Disk& archive);
 /// For ControlOptions::open_archive. Nothing if the archive has no step. `archive` must outlive the result.
 [[nodiscard]] std::optional<ArchivedRun> find_archived_run(Disk& archive);
+/// Splits each commit that spans an intact manifest of `steps`, so that every archived step has a commit. Two jobs that
+/// have written to one archive may have committed different steps.
+[[nodiscard]] std::vector<CommitRecord> split_at_archived_steps(Disk& archive, const std::vector<Step>& steps,
+                                                                std::vector<CommitRecord> commits);
 /// One or more consecutive commits, from the first at or after `first_step`. `steps` is from list_archived_steps.
-/// Reads no earlier manifest. The first result is a history gap if only damaged or missing manifests had that commit.
+/// The first result is a history gap if only damaged or missing manifests had that commit.
 [[nodiscard]] std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps,
                                                               Step first_step);
 /// Of the newest intact manifest of `steps`, with all `steps` among the kept steps of kArchiveVariable. Never throws.

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxNamedMountCount = 4;
 
 struct ArchiveMounts::FileRequest {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kArchiveFileRequest, Lane::kBulk);
-  enum class Kind : std::uint8_t { kRead, kReplace, kRemove, kReadOwner, kReadEntryNames };
+  enum class Kind : std::uint8_t { kRead, kReplace, kRemove, kReadOwner, kReadEntryNames, kCreate };
 
   Kind kind = Kind::kRead;
   std::string name;
@@ -99,9 +99,10 @@ void ArchiveMounts::read_file(const std::string& name, std::uint64_t offset, std
   send_file_request({FileRequest::Kind::kRead, name, offset, size_bytes}, std::move(callback));
 }
 
-void ArchiveMounts::replace_file(const std::string& name, const BufferChain& data,
-                                 const Disk::WriteCallback& callback) {
-  send_file_request({.kind = FileRequest::Kind::kReplace, .name = name, .data = flatten_chain(data)},
+void ArchiveMounts::replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback,
+                                 bool is_exclusive) {
+  const FileRequest::Kind kind = is_exclusive ? FileRequest::Kind::kCreate : FileRequest::Kind::kReplace;
+  send_file_request({.kind = kind, .name = name, .data = flatten_chain(data)},
                     [callback](std::error_code error, const Buffer&) { callback(error); });
 }
 
@@ -148,6 +149,8 @@ void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request
       return context_.archive->read(request.name, request.offset, request.size_bytes, send_reply);
     case FileRequest::Kind::kReplace:
       return context_.archive->replace(request.name, {request.data}, send_reply);
+    case FileRequest::Kind::kCreate:
+      return context_.archive->create_exclusively(request.name, {request.data}, send_reply);
     case FileRequest::Kind::kRemove:
       return context_.archive->remove(request.name, send_reply);
     case FileRequest::Kind::kReadEntryNames:

@@ -33,7 +33,9 @@ class ArchiveMounts {
 
   // As the methods of Disk, on the delegate.
   void read_file(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, Disk::ReadCallback callback);
-  void replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback);
+  /// See Disk::create_exclusively for `is_exclusive`.
+  void replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback,
+                    bool is_exclusive = false);
   /// Passes the encoded result of find_owner_manifest, or no bytes. Blocks the delegate, so it is only for a directory
   /// without a usable identity file.
   void read_owner_manifest(Disk::ReadCallback callback);

@@ -139,13 +139,13 @@ void ArchiveSteps::collect_commits(Step first_step) {
     for (CommitRecord& commit : commits) {
       NUDGE_CHECK(commit.step <= step_);
       if (manifest_.commits.emplace_back(std::move(commit)).step == step_)
-        return check_existing_manifest([this] { write_parts(false); });
+        return check_existing_manifest([this](bool /*has_manifest*/) { write_parts(false); });
     }
     collect_commits(manifest_.commits.back().step + 1);
   });
 }
 
-void ArchiveSteps::check_existing_manifest(const std::function<void()>& callback) {
+void ArchiveSteps::check_existing_manifest(const std::function<void(bool)>& callback) {
   const std::string name = format_manifest_name(step_);
   mounts_.read_file(name, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
     if (error && error != std::errc::no_such_file_or_directory) {
@@ -154,7 +154,8 @@ void ArchiveSteps::check_existing_manifest(const std::function<void()>& callback
     manifest_.variables = select_archived_variables(context_.control.get_variables(), kept_steps_,
                                                     context_.control.get_settings().final_step);
     const std::string conflict = error ? "" : describe_replacement_conflict(file, manifest_);
-    conflict.empty() ? callback() : fail_write({describe_foreign_archive(conflict), ArchiveError::Kind::kForeignRun});
+    conflict.empty() ? callback(!error)
+                     : fail_write({describe_foreign_archive(conflict), ArchiveError::Kind::kForeignRun});
   });
 }
 
@@ -210,7 +211,16 @@ void ArchiveSteps::publish_manifest() {
     if (error) return fail_write({"cannot list the directory: " + error.message()});
     if (newest_step > context_.committed_step) return report_later_step(newest_step);
     // Another cluster may have published the step while the parts were written.
-    check_existing_manifest([this] { write_manifest(); });
+    check_existing_manifest(
+        [this](bool has_manifest) { has_manifest ? replace_damaged_step() : write_manifest(true); });
+  });
+}
+
+void ArchiveSteps::replace_damaged_step() {
+  inspect_step(step_, Depth::kContents, [this](const std::string& defect) {
+    if (!defect.empty()) return write_manifest(false);
+    delete_parts();
+    std::exchange(on_written_, {})();
   });
 }
 
@@ -223,14 +233,17 @@ void ArchiveSteps::report_later_step(Step archived_step) {
   mounts_.run_request({ArchiveRequest::Kind::kProbeMount}, [this, error](const ArchiveResult&) { fail_write(error); });
 }
 
-void ArchiveSteps::write_manifest() {
+void ArchiveSteps::write_manifest(bool is_exclusive) {
   const std::string name = format_manifest_name(step_);
+  const auto on_result = [this, name](std::error_code error) {
+    // Another job has published the step since the check. The caller inspects whichever manifest is there.
+    if (error && error != std::errc::file_exists)
+      return fail_write({fmt::format("cannot write {}: {}", name, error.message())});
+    std::exchange(on_written_, {})();
+  };
   // From here on the parts are never deleted: a write that has timed out, or whose epoch has ended, may still take
   // effect.
-  mounts_.replace_file(name, encode_manifest(std::exchange(manifest_, {})), [this, name](std::error_code error) {
-    if (error) return fail_write({fmt::format("cannot write {}: {}", name, error.message())});
-    std::exchange(on_written_, {})();
-  });
+  mounts_.replace_file(name, encode_manifest(std::exchange(manifest_, {})), on_result, is_exclusive);
 }
 
 void ArchiveSteps::delete_parts() {

@@ -20,8 +20,8 @@ class ArchiveSteps {
       : context_(context), mounts_(mounts), on_error_(std::move(on_error)) {}
 
   void inspect_step(Step step, Depth depth, const DefectCallback& callback);
-  /// Replaces whatever the archive has of `step`, which is one of `kept_steps`. Fails with kForeignRun instead if
-  /// that is an intact manifest with another run key or digest, or if the archive has a step after the committed one.
+  /// Writes `step`, which is one of `kept_steps`, but replaces no intact copy. Fails with kForeignRun if its manifest
+  /// has another run key or digest, or if the archive has a step after the committed one.
   void write_step(Step step, StepSet kept_steps, std::function<void()> callback);
   /// As ControlPlane::read_commits, but passes at least one commit.
   void read_commits(Step first_step, std::size_t max_count,
@@ -39,13 +39,14 @@ class ArchiveSteps {
   // The phases of a write, in order.
   void copy_earlier_commits(Step previous_step);
   void collect_commits(Step first_step);
-  void check_existing_manifest(const std::function<void()>& callback);
+  void check_existing_manifest(const std::function<void(bool has_manifest)>& callback);
   void write_parts(bool includes_all_copies);
   /// Writes the parts again without these nodes.
   void exclude_writers(const NodeErrors& errors);
   void check_distinct_records(bool includes_all_copies);
   void publish_manifest();
-  void write_manifest();
+  void replace_damaged_step();
+  void write_manifest(bool is_exclusive);
 
   void report_later_step(Step archived_step);
   void delete_parts();

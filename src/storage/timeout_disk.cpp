@@ -27,6 +27,11 @@ void TimeoutDisk::replace(const std::string& name, BufferChain data, WriteCallba
   disk_.replace(name, std::move(data), track_write(std::move(callback)));
 }
 
+void TimeoutDisk::create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) {
+  if (expired_count_ > 0) return reject_operation(std::move(callback));
+  disk_.create_exclusively(name, std::move(data), track_write(std::move(callback)));
+}
+
 void TimeoutDisk::remove(const std::string& name, WriteCallback callback) {
   disk_.remove(name, track_write(std::move(callback)));
 }

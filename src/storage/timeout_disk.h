@@ -23,6 +23,7 @@ class TimeoutDisk final : public Disk {
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
+  void create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) override;
   void remove(const std::string& name, WriteCallback callback) override;
   [[nodiscard]] std::uint64_t get_free_bytes() const override { return disk_.get_free_bytes(); }
 

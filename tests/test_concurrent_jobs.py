@@ -1,0 +1,92 @@
+"""A second job resumes from the archive of a cluster that still runs, so that both write to it."""
+
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import (ENDLESS_STEP_COUNT, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference,
+                             get_status, run_nudge, run_program, wait_until)
+from test_archive_faults import get_manifest_path, preload_library
+from test_damaged_storage import check_export, run_steps
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Path:
+    return tmp_path / "archive"
+
+
+def check_history(last_step: int, *location: object) -> list[int]:
+    """Returns the committed steps."""
+    lines = run_nudge("watch", *location).stdout.splitlines()
+    reference = compute_reference(SMALL_WORKLOAD, 3, last_step)
+    steps = [reference.index(line) + 1 for line in lines]
+    assert steps == sorted(set(steps)) and steps[-1] == last_step
+    return steps
+
+
+def test_archive_of_two_jobs_with_different_commits_resumes(processes: ProcessGroup, archive: Path,
+                                                            tmp_path: Path) -> None:
+    run_steps(tmp_path / "first", 10, "--archive", archive, "--commit-interval", 5, "--keep-last", 1)
+    first = LocalCluster(processes, tmp_path / "first", SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)
+    first.run.wait_for_lines(20)
+    run_steps(tmp_path / "second", 33, "--archive", archive, "--commit-interval", 7)
+    first.stop_run()
+    last_step = get_status("--archive", archive)["committed_step"]
+
+    for name, options in ("continued", ("--from", archive)), ("third", ("--archive", archive)):
+        run_steps(tmp_path / name, last_step + 5, *options)
+        assert {10, 33, last_step} <= set(check_history(last_step + 5, "--data-dir", tmp_path / name))
+        run_nudge("verify", "--data-dir", tmp_path / name)
+    both_sources = "--data-dir", first.directory, "--archive", archive
+    check_export(33, tmp_path, *both_sources)
+    assert "step 33: 1 copies in the archive" in run_nudge("verify", *both_sources).stdout
+
+
+def test_series_has_each_step_once_across_the_commits_of_two_jobs(archive: Path, tmp_path: Path) -> None:
+    def run_job(name: str, step_count: int, *options: object) -> None:
+        run_program("changing_application", "run", "--nodes", 3, "--data-dir", tmp_path / name, "--steps", step_count,
+                    *options)
+
+    run_job("first", 5, "--archive", archive, "--commit-interval", 5)
+    run_job("first", 10, "--reset", "archive")
+    run_job("second", 14, "--archive", archive, "--commit-interval", 7)
+    run_job("continued", 16, "--from", tmp_path / "first", "--from", archive)
+    rows = run_nudge("series", "--data-dir", tmp_path / "continued", "--name", "time").stdout.splitlines()
+    assert rows[1:] == [f"{step},{step / 2:g}" for step in range(1, 17)]
+
+
+# While $BLOCKING_FILE exists, blocks the sync of the temporary manifest of step 8, which precedes its rename.
+BLOCKING_SYNC_SOURCE = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int descriptor) {
+  char link[64], path[4096] = {0};
+  sprintf(link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "step-0000000008.manifest.")) {
+    while (access(getenv("BLOCKING_FILE"), F_OK) == 0) usleep(10000);
+  }
+  return syscall(SYS_fdatasync, descriptor);
+}
+"""
+
+
+def test_delayed_job_does_not_replace_an_archived_step(processes: ProcessGroup, archive: Path, tmp_path: Path) -> None:
+    blocking_file = tmp_path / "blocking"
+    blocking_file.touch()
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        preload_library(BLOCKING_SYNC_SOURCE, tmp_path, monkeypatch)
+        monkeypatch.setenv("BLOCKING_FILE", str(blocking_file))
+        run_steps(tmp_path / "first", 4, "--archive", archive)
+        first = LocalCluster(processes, tmp_path / "first", SMALL_WORKLOAD, 3, "--steps", 8)
+    wait_until(lambda: list(archive.glob("step-0000000008.manifest.*")), "the first job writes the manifest")
+    run_steps(tmp_path / "second", 8, "--archive", archive, "--keep-last", 2)
+    expected_manifest = get_manifest_path(archive, 8).read_bytes()
+    blocking_file.unlink()
+    first.run.wait_for_exit()
+    assert get_manifest_path(archive, 8).read_bytes() == expected_manifest
+    run_steps(tmp_path / "third", 12, "--archive", archive)
+    assert check_history(12, "--data-dir", tmp_path / "third") == list(range(1, 13))
+    run_nudge("verify", "--archive", archive)
