@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, compute_reference, get_status, run_nudge,
-                             wait_until)
+from cluster_harness import (EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, ProcessGroup, compute_reference,
+                             get_status, run_nudge, wait_until)
 from test_damaged_storage import check_export, corrupt_byte, run_steps
+from test_start_sources import Job
 
 
 @pytest.fixture
@@ -85,7 +86,7 @@ def test_history_of_one_job_survives_corrupt_old_manifests(damaged_steps, first_
 
 
 @pytest.mark.parametrize(("step", "damage"), [(10, "truncated"), (10, "corrupt"), (10, "deleted"), (4, "truncated")])
-def test_finished_run_fails_on_damaged_archived_step(step, damage, data_directory, archive, tmp_path):
+def test_finished_run_fails_on_damaged_archived_step(step, damage, processes, data_directory, archive, tmp_path):
     options = ["--archive", archive, "--keep-every", 4, "--keep-last", 1]
     run_steps(tmp_path / "first-job", 10, *options)
     for path in archive.glob(f"step-{step:010}/*.segment"):
@@ -94,6 +95,25 @@ def test_finished_run_fails_on_damaged_archived_step(step, damage, data_director
         else:
             path.unlink() if damage == "deleted" else os.truncate(path, 100)
     assert f"no intact copy of the kept step {step}." in run_steps(data_directory, 10, *options, expected_code=1)
+    start_job(processes, tmp_path / "last-job", 10, *options).wait_for_refusal(f"intact copy of the kept step {step}.")
+
+
+def start_job(processes: ProcessGroup, directory: Path, step_count: int, *options: object) -> Job:
+    job = Job(processes, directory, 3)
+    for index in range(3):
+        job.start_node(index, "--steps", step_count, *options)
+    return job
+
+
+def test_finished_nodes_check_every_kept_step(processes, data_directory, archive, tmp_path):
+    run_steps(data_directory, 60, "--archive", archive, "--keep-every", 1)
+    for path in archive.glob("step-0000000003/*.segment"):
+        path.unlink()
+    directory = tmp_path / "next-job"
+    start_job(processes, directory, 61, "--archive", archive).wait_for_refusal("no intact copy of the kept step 3.")
+    run_nudge("prune", "--data-dir", directory, "--archive", archive, "--keep-every", 2)
+    start_job(processes, directory, 61).wait_for_success()
+    start_job(processes, directory, 62, "--archive", tmp_path / "new-archive").wait_for_success()
 
 
 def test_copy_finishes_with_its_own_archive(data_directory, archive, tmp_path):

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <cstdlib>
 #include <limits>
 
 #include "cli/offline_archiver.h"
@@ -34,17 +33,6 @@ std::error_code probe_archive_directory(const std::filesystem::path& directory) 
 std::string describe_incomplete_archive(const std::filesystem::path& archive_directory, const Error& error) {
   return fmt::format("the --archive directory {} lacks steps, which stay on the nodes' disks: {}",
                      archive_directory.string(), error.what());
-}
-
-/// The kept steps up to the result are in a former --archive directory. Zero unless the run has changed that option to
-/// a directory that was empty.
-Step find_former_archive_step(const std::filesystem::path& archive_directory, const Variables& variables) {
-  const auto entry = variables.find(kFormerArchiveStepVariable);
-  if (entry == variables.end()) return {};
-  const std::optional<ArchiveManifest> identity_file = decode_manifest_if_intact(
-      read_or_return_empty(*open_directory_read_only(archive_directory), kArchiveIdentityName, 0, kMaxManifestBytes));
-  if (!identity_file || !identity_file->variables.contains(kReplacementVariable)) return {};
-  return {std::strtoull(entry->second.c_str(), nullptr, 10)};
 }
 
 }  // namespace
@@ -83,8 +71,6 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
   if (archive_directory.empty()) return;
   StoredCluster stored({data_directory, archive_directory});
   std::set<Step> steps = stored.list_unarchived_steps(std::numeric_limits<std::size_t>::max());
-  steps.erase(steps.begin(),
-              steps.upper_bound(find_former_archive_step(archive_directory, stored.get_run().variables)));
   const Step last_step = stored.get_run().committed_step;
   const RetentionState retention = parse_retention_state(stored.get_run().variables);
   // The nodes have just read the last step back, unless it was released before.
@@ -92,11 +78,8 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
     const std::optional<StepVerification> result = stored.verify_in_archive(stored.read_commit(last_step));
     if (!result || result->min_copies == 0) steps.insert(last_step);
   }
-  if (steps.empty()) return;
-  throw_error(
-      "the run has finished at step {}, but the --archive directory {} has no intact copy of the kept {}. Mount the "
-      "right directory, restore the files from a backup, or `prune` steps that are not needed",
-      last_step, archive_directory.string(), StepSet(steps).format_steps());
+  const std::string loss = describe_final_loss({steps.begin(), steps.end()}, last_step, stored.get_run().variables);
+  if (!loss.empty()) throw Error(loss);
 }
 
 void contribute_to_archive(const std::filesystem::path& archive_directory,

@@ -9,7 +9,7 @@
 #include "observability/timeline_file.h"
 #include "platform/blocking_call.h"
 
-#include "storage/retention.h"
+#include "storage/archive_state.h"
 
 namespace nudge {
 namespace {
@@ -187,8 +187,16 @@ void NodeSupervisor::write_timeline() const {
 
 void NodeSupervisor::exit_with_outcome(const RunStatus& status) {
   const Step final_step = final_step_.value_or(Step{config_.run.workload.step_count.value_or(0)});
-  host_.get_process().exit(is_report_failed_ ? ExitCode::kFailed : get_exit_code(status, final_step),
-                           format_outcome(status, final_step));
+  const ExitCode code = get_exit_code(status, final_step);
+  // `run` checks the archive itself, also if its nodes have ended without a quorum.
+  if (code == ExitCode::kFinished && state_.is_archive_settled && !config_.run.archive_directory.empty() &&
+      !config_.is_in_local_cluster) {
+    const Variables& variables = node_.get_control().get_variables();
+    const std::string loss =
+        describe_final_loss(parse_archive_state(variables).lost_steps.list_steps(), status.committed_step, variables);
+    if (!loss.empty()) return host_.get_process().exit(ExitCode::kFailed, loss);
+  }
+  host_.get_process().exit(is_report_failed_ ? ExitCode::kFailed : code, format_outcome(status, final_step));
 }
 
 }  // namespace nudge

@@ -21,6 +21,7 @@ struct ArchiveState {
   /// The last epoch in which the run had ended, and the root found all kept steps of the nodes' disks in the archive.
   Epoch completed_epoch;
   std::vector<std::string> failures;  ///< The current ones, as warnings.
+  bool is_replacement = false;        ///< The directory was empty although the run had used an archive.
 
   friend bool operator==(const ArchiveState&, const ArchiveState&) = default;
 };
@@ -31,5 +32,8 @@ struct ArchiveState {
 
 /// The failures and the lost steps.
 [[nodiscard]] std::vector<std::string> list_archive_warnings(const ArchiveState& state);
+
+/// The error of a run that has finished at `last_step` with `lost_steps`. Empty if a former --archive has them all.
+[[nodiscard]] std::string describe_final_loss(std::vector<Step> lost_steps, Step last_step, const Variables& variables);
 
 }  // namespace nudge

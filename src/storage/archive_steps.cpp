@@ -46,7 +46,7 @@ void ArchiveSteps::load_manifest(Step step, const std::function<void(ArchiveMani
 void ArchiveSteps::inspect_step(Step step, Depth depth, const DefectCallback& callback) {
   load_manifest(step, [=, this](const ArchiveManifest& manifest, const std::string& defect) {
     if (!defect.empty()) return callback(defect);
-    if (depth == Depth::kSample) return inspect_parts(step, manifest.parts, depth, callback);
+    if (depth <= Depth::kMetadata) return inspect_parts(step, manifest.parts, depth, callback);
     const auto on_commits = [=, this](const std::vector<CommitRecord>& commits) {
       const std::string difference =
           commits.empty() ? "" : describe_digest_difference(manifest.commits.back(), commits.front());
@@ -84,7 +84,7 @@ void ArchiveSteps::find_missing_parts(const std::vector<ArchivePart>& parts, Dep
   const auto join = create_join(parts.size(), [errors, callback] { callback(*errors); });
   for (const ArchivePart& part : parts) {
     const std::uint64_t end_offset = part.get_size_bytes();
-    const std::uint64_t size_bytes = depth == Depth::kSample || end_offset == 0 ? 0 : 1;
+    const std::uint64_t size_bytes = depth <= Depth::kMetadata || end_offset == 0 ? 0 : 1;
     const auto on_read = [=, name = part.file_name, writer = part.segment.writer](std::error_code error,
                                                                                   const Buffer& bytes) {
       const bool is_truncated = error ? error == std::errc::invalid_seek : bytes.size() != size_bytes;

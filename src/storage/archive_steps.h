@@ -10,6 +10,7 @@ class ArchiveSteps {
  public:
   enum class Depth : std::uint8_t {
     kSample,    ///< The manifest is intact, and a few random parts have their size. Recalls no part from tape.
+    kMetadata,  ///< The same for every part.
     kSizes,     ///< The manifest is intact and has the committed digest, and every part has its full size.
     kContents,  ///< Also, every byte of every part is intact.
   };

@@ -74,6 +74,7 @@ void ArchiveValidator::check_manifest_owner(const std::function<void()>& callbac
 
 void ArchiveValidator::update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback) {
   state_.is_claimed = true;
+  state_.is_replacement = is_replacement;
   test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
     is_unconfirmed_ = has_mark;
     if (released_step == Step{}) return callback();

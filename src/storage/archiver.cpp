@@ -137,7 +137,8 @@ void Archiver::start_next_job() {
   if (progress_.audit_step_count > 0 || !unchecked_steps.empty()) return audit_steps();
   if (progress_.end_time && progress_.incomplete_steps.empty() &&
       state_.completed_epoch != context_.view->get_epoch()) {
-    return complete_archive();
+    if (context_.committed_step < context_.control.get_settings().final_step) return complete_archive();
+    return progress_.is_final_audit ? verify_final_step([this] { complete_archive(); }) : start_final_audit();
   }
   if (!progress_.error.empty()) {
     clear_error();
@@ -265,7 +266,8 @@ void Archiver::audit_steps() {
 }
 
 void Archiver::audit_step(Step step, const std::function<void(bool)>& callback) {
-  steps_.inspect_step(step, Depth::kSample, [=, this](const std::string& defect) {
+  const Depth depth = progress_.is_final_audit ? Depth::kMetadata : Depth::kSample;
+  steps_.inspect_step(step, depth, [=, this](const std::string& defect) {
     if (!defect.empty() || !progress_.lost_steps.contains(step)) return callback(defect.empty());
     // The sample may have skipped the missing part.
     steps_.inspect_step(step, Depth::kSizes,
@@ -290,6 +292,22 @@ void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
   state_.lost_steps = StepSet(progress_.lost_steps);
   // Whatever has changed these steps has probably changed others.
   progress_.audit_step_count = state_.kept_steps.count_steps();
+}
+
+void Archiver::start_final_audit() {
+  progress_.is_final_audit = true;
+  progress_.audit_step_count = state_.kept_steps.count_steps();
+  audit_steps();
+}
+
+void Archiver::verify_final_step(const std::function<void()>& callback) {
+  const Step step = context_.committed_step;
+  if (step > progress_.released_step || !is_kept(step)) return callback();
+  inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+    defect.empty() ? void(progress_.lost_steps.erase(step)) : void(progress_.lost_steps.insert(step));
+    state_.lost_steps = StepSet(progress_.lost_steps);
+    callback();
+  });
 }
 
 void Archiver::complete_archive() {

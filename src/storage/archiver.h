@@ -50,6 +50,7 @@ class Archiver {
     std::string error;                   ///< Of the last failed job, until there is progress.
     std::uint32_t failure_count = 0;     ///< Since the last progress, or the end of the run.
     std::optional<TimePoint> end_time;
+    bool is_final_audit = false;  ///< After the final step, one audit covers every part of every kept step.
   };
 
   // The jobs.
@@ -59,6 +60,9 @@ class Archiver {
   void store_step(Step step);
   void release_step(Step step);
   void audit_steps();
+  void start_final_audit();
+  /// No other job reads the final step back if it was released before this invocation.
+  void verify_final_step(const std::function<void()>& callback);
   void complete_archive();
   void write_outcome(const std::function<void()>& callback);
 
