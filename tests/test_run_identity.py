@@ -94,6 +94,29 @@ def test_archive_records_named_files_but_not_later_outputs(start_node, tmp_path)
         check_refusal(node, "the file grid.dat of input.grid")
 
 
+def test_output_that_appears_before_the_first_archived_step_is_no_input(start_node, tmp_path):
+    archive = tmp_path / "archive"
+
+    def start_on_empty_disks(step_count, file_name):
+        for index in range(3):
+            shutil.rmtree(tmp_path / f"host{index}/data", ignore_errors=True)
+            append_byte(tmp_path / f"host{index}" / file_name)
+        return [start_node(index, step_count, options=["--archive", archive]) for index in range(3)]
+
+    nodes = start_on_empty_disks(1_000_000, "grid.dat")
+    nodes[0].wait_for_output((archive / "run.identity").exists, "the archive is claimed")
+    for node in nodes:
+        node.process.kill()
+    for node in nodes:
+        node.process.wait()
+    shutil.copytree(archive, tmp_path / "claimed")
+    wait_for_success(*start_on_empty_disks(2, "summary.txt"))
+    shutil.rmtree(archive)
+    (tmp_path / "claimed").rename(archive)
+    for node in start_on_empty_disks(2, "grid.dat"):
+        check_refusal(node, "the file of input.grid")
+
+
 @pytest.mark.usefixtures("start_node")
 def test_runs_that_differ_in_a_named_file_are_kept_apart(tmp_path):
     command = ["--chdir", tmp_path / "host0", f"LD_LIBRARY_PATH={tmp_path / 'host0'}", PROGRAM]

@@ -10,7 +10,7 @@
 #include "node/invocation_settings.h"
 #include "recovery/census.h"
 #include "recovery/deadlock_detector.h"
-#include "storage/archive_format.h"
+#include "storage/archive_owner.h"
 #include "storage/consumer_positions.h"
 #include "storage/prune_files.h"
 
@@ -26,6 +26,16 @@ void limit_prune_files_if_readable(Disk& archive, ReplicatedState& state) {
   }
 }
 
+/// At the founding. If an earlier job has claimed `archive`, a named file that has appeared since then is an output.
+void record_input_files(Variables files, Disk* archive, ReplicatedState& state) {
+  const Buffer file =
+      archive == nullptr ? Buffer{} : read_or_return_empty(*archive, kArchiveIdentityName, 0, kMaxManifestBytes);
+  const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
+  if (owner && owner->run_identity == state.identity && owner->variables.contains(kInputFileVariablePrefix))
+    std::erase_if(files, [&](const auto& entry) { return !owner->variables.contains(entry.first); });
+  state.variables.merge(files);
+}
+
 ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Disk* archive,
                              const CheckpointTracker& checkpoints) {
   options.begin_invocation = [&checkpoints, archive, default_final_step, request = options.settings_request,
@@ -33,7 +43,7 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
                                                                     ReplicatedState& state) {
     if (archive != nullptr) limit_prune_files_if_readable(*archive, state);
     resolve_invocation_settings(request, default_final_step, former_settings, state);
-    if (!state.variables.contains(kInputFileVariablePrefix)) state.variables.insert(files.begin(), files.end());
+    if (!state.variables.contains(kInputFileVariablePrefix)) record_input_files(files, archive, state);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);
   };
