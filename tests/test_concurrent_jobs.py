@@ -4,9 +4,10 @@ from pathlib import Path
 
 import pytest
 
+from blocked_syncs import install_sync_blocker
 from cluster_harness import (ENDLESS_STEP_COUNT, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference,
                              get_status, run_nudge, run_program, wait_until)
-from test_archive_faults import get_manifest_path, preload_library
+from test_archive_faults import get_manifest_path
 from test_damaged_storage import check_export, run_steps
 
 
@@ -55,36 +56,16 @@ def test_series_has_each_step_once_across_the_commits_of_two_jobs(archive: Path,
     assert rows[1:] == [f"{step},{step / 2:g}" for step in range(1, 17)]
 
 
-# While $BLOCKING_FILE exists, blocks the sync of the temporary manifest of step 8, which precedes its rename.
-BLOCKING_SYNC_SOURCE = """
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int fdatasync(int descriptor) {
-  char link[64], path[4096] = {0};
-  sprintf(link, "/proc/self/fd/%d", descriptor);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "step-0000000008.manifest.")) {
-    while (access(getenv("BLOCKING_FILE"), F_OK) == 0) usleep(10000);
-  }
-  return syscall(SYS_fdatasync, descriptor);
-}
-"""
-
-
 def test_delayed_job_does_not_replace_an_archived_step(processes: ProcessGroup, archive: Path, tmp_path: Path) -> None:
-    blocking_file = tmp_path / "blocking"
-    blocking_file.touch()
+    run_steps(tmp_path / "first", 4, "--archive", archive)
     with pytest.MonkeyPatch.context() as monkeypatch:
-        preload_library(BLOCKING_SYNC_SOURCE, tmp_path, monkeypatch)
-        monkeypatch.setenv("BLOCKING_FILE", str(blocking_file))
-        run_steps(tmp_path / "first", 4, "--archive", archive)
+        blocking_link = install_sync_blocker(tmp_path, monkeypatch)
+        blocking_link.symlink_to("step-0000000008.manifest.")
         first = LocalCluster(processes, tmp_path / "first", SMALL_WORKLOAD, 3, "--steps", 8)
     wait_until(lambda: list(archive.glob("step-0000000008.manifest.*")), "the first job writes the manifest")
     run_steps(tmp_path / "second", 8, "--archive", archive, "--keep-last", 2)
     expected_manifest = get_manifest_path(archive, 8).read_bytes()
-    blocking_file.unlink()
+    blocking_link.unlink()
     first.run.wait_for_exit()
     assert get_manifest_path(archive, 8).read_bytes() == expected_manifest
     run_steps(tmp_path / "third", 12, "--archive", archive)

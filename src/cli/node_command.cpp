@@ -147,10 +147,13 @@ std::string format_exit_message(const NodeConfig& config, const HostOutcome& out
 
 std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome& outcome) {
   const Duration timeout = outcome.is_restart ? kRestartShutdownTimeout : kExitShutdownTimeout;
-  const std::string cause = fmt::format("the writes to {} have not finished within {} s\n",
+  const std::string cause = fmt::format("the writes to {} have not finished within {} s",
                                         config.data_directory.string(), to_seconds(timeout));
-  if (outcome.is_restart) return start_exit_deadline(timeout, ExitCode::kFailed, "error: " + cause);
-  return start_exit_deadline(timeout, outcome.exit_code, kWarningPrefix + cause + format_exit_message(config, outcome));
+  if (outcome.is_restart) return start_exit_deadline(timeout, ExitCode::kFailed, "error: " + cause + "\n");
+  const std::string warning =
+      fmt::format("{}{}, so saved steps may lack their copies on this node. The same command restores them\n",
+                  kWarningPrefix, cause);
+  return start_exit_deadline(timeout, outcome.exit_code, warning + format_exit_message(config, outcome));
 }
 
 /// Runs no destructor, because an abandoned thread still refers to the node.

@@ -181,6 +181,21 @@ TEST(Archive, NewClusterReadsBaseStepByHomeRange) {
   expect_archive_holds(second, {{4}, {6}, {8}, {9}});
 }
 
+TEST(Archive, ReadThroughPeersWhoseMountsHangTimesOut) {
+  StorageCluster cluster(3, kLayout, kSettings, true);
+  ASSERT_TRUE(cluster.commit_steps(4));
+  cluster.get_simulator().run_for(10s);
+  cluster.update_log([](SharedLog& log) {
+    log.variables[kRetentionVariable] = format_retention_state({.horizon = {4}, .archived = {4}});
+  });
+  cluster.get_machine(1).set_mount_state(MountState::kUnmounted);
+  cluster.get_simulator().get_archive().is_hung = true;
+  bool is_listed = false;
+  cluster.get_storage(1).list_records({4}, {.archive_range = kAllPatches}, [&](const auto&) { is_listed = true; });
+  EXPECT_FALSE(cluster.get_simulator().run_until([&] { return is_listed; }, kArchiveTimeout / 2));
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return is_listed; }, 2 * kArchiveTimeout));
+}
+
 TEST(Archive, CorruptManifestIsAnError) {
   const Buffer file = flatten_chain(encode_manifest({{{"workload", "test"}}, {}, {{.step = {1}}}}));
   for (std::size_t offset = 0; offset < file.size(); ++offset) {

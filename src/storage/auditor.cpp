@@ -112,6 +112,7 @@ void Auditor::on_view() {
   if (!context_.is_root()) absent_ranges_.clear();
   proposed_step_ = context_.committed_step;
   loss_detector_.on_view();
+  on_repaired_ = nullptr;
   is_round_running_ = false;
   round_timer_.cancel();
   const bool is_first_view = !std::exchange(has_had_view_, true);
@@ -155,6 +156,12 @@ bool Auditor::has_draining_member() const {
 
 void Auditor::request_audit(bool is_count_valid) {
   if (context_.view) context_.messenger.send(context_.view->get_id(0), AuditRequest{is_count_valid});
+}
+
+void Auditor::request_repair(std::function<void()> callback) {
+  on_repaired_ = std::move(callback);
+  is_publishing_progress_ = is_round_requested_ = true;
+  request_audit();
 }
 
 void Auditor::on_proposal(Step step, std::uint32_t domain_count) {
@@ -350,6 +357,7 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
                        ? idle_progress
                        : fmt::format("{} segments left, {} bytes to copy{}{}", findings.incomplete_segment_count,
                                      findings.missing_bytes, check_progress, history_progress));
+  if (is_repaired && !is_round_requested_ && on_repaired_) std::exchange(on_repaired_, nullptr)();
   if (is_repaired && has_draining_member()) {
     const Epoch epoch = context_.view->get_epoch();
     context_.control.set_variable(kRepairedEpochVariable, fmt::format("{}", epoch), epoch);

@@ -32,6 +32,8 @@ class Auditor {
   /// On any member, after one of its copies has ceased to count. With `is_count_valid`, the last round's
   /// result is still a lower bound.
   void request_audit(bool is_count_valid = false);
+  /// On the root. Calls back once a new round of this epoch has found nothing left to repair.
+  void request_repair(std::function<void()> callback);
   /// Requests another round once a step with a corrupt or unavailable batch here, which the last round did not cover,
   /// has committed.
   void on_commit();
@@ -101,6 +103,7 @@ class Auditor {
 
   // On the root.
   LossDetector loss_detector_;
+  std::function<void()> on_repaired_;
   Timer round_timer_;
   Duration round_interval_{};
   bool is_publishing_progress_ = false;

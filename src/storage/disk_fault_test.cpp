@@ -146,6 +146,23 @@ TEST(DiskFault, StepThatCommitsAfterItsDiskHasStalledIsRepairedBeforeTheExit) {
   EXPECT_EQ(count_copies_on(cluster, {1, 2, 3}), 3);
 }
 
+TEST(DiskFault, DiskThatHangsJustBeforeTheFinalCommitIsRepairedBeforeTheExit) {
+  for (std::size_t hung_index = 0; hung_index < 4; ++hung_index) {
+    StorageCluster cluster(4, kDiskFaultLayout);
+    cluster.update_log([](SharedLog& log) { log.settings.final_step = {3}; });
+    ASSERT_TRUE(cluster.commit_steps(2));
+    ASSERT_TRUE(cluster.wait_for_min_copies(3));
+    cluster.compute_step({3});
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return cluster.get_log().commits.size() == 3; }, 20s));
+    get_volume(cluster, hung_index).is_hung = true;
+    ASSERT_TRUE(cluster.finish_run());
+    std::vector<std::size_t> working_indices{0, 1, 2, 3};
+    std::erase(working_indices, hung_index);
+    EXPECT_EQ(count_copies_on(cluster, working_indices), 3) << hung_index;
+    EXPECT_THAT(list_warnings(cluster), Contains(HasSubstr("do not count"))) << hung_index;
+  }
+}
+
 TEST(DiskFault, RetriesDuringAPauseUseNoFurtherSpace) {
   for (const std::size_t node_count : {3, 4}) {
     StorageCluster cluster(node_count, kDiskFaultLayout);

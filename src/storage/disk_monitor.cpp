@@ -82,6 +82,7 @@ void DiskMonitor::set_state(bool is_stalled, std::error_code failure) {
                                         : fmt::format("the copies on this node's disk do not count: {}", problem));
   on_change_();
   if (!is_unresponsive()) return;
+  for (const ProbeCallback& callback : std::exchange(probe_callbacks_, {})) callback(problem);
   for (const auto& [id, callback] : std::exchange(read_callbacks_, {}))
     callback(std::make_error_code(std::errc::timed_out), {});
 }

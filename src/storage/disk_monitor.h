@@ -27,7 +27,7 @@ class DiskMonitor {
 
   /// Probes the disk if `error`, of an operation on it, suggests a failure.
   void report_error(std::error_code error);
-  /// Concurrent calls share one probe.
+  /// Concurrent calls share one probe. A stall ends the wait for it.
   void probe_disk(ProbeCallback callback);
   /// As Disk::read, but repeats the read until a resource shortage ends, and twice after a device error.
   void read_with_retries(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,

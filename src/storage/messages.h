@@ -44,6 +44,8 @@ enum class StorageMessage : std::uint8_t {
   kScrubWaveReply,
   kDiscardSegment,
   kDiskForecast,
+  kFinalProbeWave,
+  kFinalProbeWaveReply,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,

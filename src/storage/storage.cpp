@@ -6,6 +6,7 @@
 #include "storage/auditor.h"
 #include "storage/commit_reporter.h"
 #include "storage/disk_forecast.h"
+#include "storage/final_disk_check.h"
 #include "storage/flush_scheduler.h"
 #include "storage/placement_rotator.h"
 #include "storage/pruner.h"
@@ -67,6 +68,7 @@ class NodeStorage final : public Storage {
     source_.on_view();
     copier_.on_view();
     auditor_.on_view();
+    final_disk_check_.on_view();
     scrub_survey_.on_view();
     archiver_.on_view();
     store_.delete_dropped_segments();
@@ -81,6 +83,7 @@ class NodeStorage final : public Storage {
     release_durable_steps();
     source_.on_commit();
     auditor_.on_commit();
+    final_disk_check_.on_commit();
     rotator_.on_commit();
     archiver_.start_next_job();
     forecaster_.on_commit(commit);
@@ -180,11 +183,11 @@ class NodeStorage final : public Storage {
         context_.control.get_status().state == RunState::kFailed)
       return {};
     const TimePoint now = context_.platform.clock.get_time();
-    const auto progress = context_.control.get_variables().find(kRepairProgressVariable);
-    if (progress == context_.control.get_variables().end()) return earliest_exit_time_ - now;
-    if (std::exchange(repair_progress_, progress->second) != progress->second) {
-      repair_deadline_ = now + kRepairProgressTimeout;
-    }
+    const auto entry = context_.control.get_variables().find(kRepairProgressVariable);
+    const bool is_repairing = entry != context_.control.get_variables().end();
+    if (!is_repairing && final_disk_check_.is_complete()) return earliest_exit_time_ - now;
+    const std::string progress = is_repairing ? entry->second : "probing the disks";
+    if (std::exchange(repair_progress_, progress) != progress) repair_deadline_ = now + kRepairProgressTimeout;
     if (now >= repair_deadline_) {
       context_.log(LogLevel::kWarning, "repair has stalled ({}): saved steps may have fewer than 3 copies",
                    repair_progress_);
@@ -221,6 +224,7 @@ class NodeStorage final : public Storage {
   SegmentCopier copier_{context_, store_, [this](const SegmentId& id) { return pruner_.request_compaction(id); }};
   Scrubber scrubber_{context_.platform.clock, store_};
   Auditor auditor_{context_, store_, scrubber_, [this] { copier_.discard_queued_orders(); }};
+  FinalDiskCheck final_disk_check_{context_, store_, auditor_};
   PlacementRotator rotator_{context_, store_};
   ScrubSurvey scrub_survey_{context_, scrubber_};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
