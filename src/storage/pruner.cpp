@@ -17,6 +17,9 @@ constexpr Duration kSalvageDelay = std::chrono::minutes(1);
 constexpr Duration kStateSaveDelay = std::chrono::seconds(1);
 /// The coordinator ignores a rule until the census of the epoch is complete.
 constexpr Duration kMarkRetryInterval = std::chrono::milliseconds(200);
+/// If repair brings a segment back this often, one of its holders can't compact it, for example because its disk is
+/// full.
+constexpr int kMaxRequestedCompactionCount = 3;
 
 }  // namespace
 
@@ -53,6 +56,7 @@ void Pruner::update_retention() {
 
   const std::size_t rule_count = context_.retention.get_logged_state().prune_rules.size();
   if (std::exchange(rule_count_, rule_count) == rule_count) return;
+  requested_compaction_counts_.clear();
   pass_interval_ = kMinPassInterval;
   if (!is_in_pass_) pass_timer_.start(pass_interval_);
 }
@@ -63,6 +67,7 @@ bool Pruner::request_compaction(const SegmentId& id) {
       !store_.is_fully_indexed(*segment) || !needs_compaction(*segment) || !can_compact(*segment)) {
     return false;
   }
+  if (requested_compaction_counts_[id] >= kMaxRequestedCompactionCount) return false;
   pass_interval_ = kMinPassInterval;
   if (!is_in_pass_) pass_timer_.start(Duration::zero());
   return true;
@@ -117,6 +122,7 @@ void Pruner::finish_compaction(const SegmentIndex& source, const SegmentId& comp
   if (compacted && store_.replace_segment(source, *compacted)) {
     has_replaced_segment_ = true;
     first_failure_times_.erase(source.get_id());
+    if (requested_compaction_counts_.contains(source.get_id())) ++requested_compaction_counts_[source.get_id()];
   } else {
     store_.remove_unindexed_file(compacted_id);
   }

@@ -24,6 +24,7 @@ class Pruner {
   void update_retention();
   /// Starts a pass unless one is running, and returns true, if the segment `id` can be compacted now and has not failed
   /// to. Repair must not copy it then: holders whose passes alternate would restore it for each other without end.
+  /// Returns false for a segment that keeps returning, since some holder needs repair to complete it.
   [[nodiscard]] bool request_compaction(const SegmentId& id);
 
  private:
@@ -44,6 +45,7 @@ class Pruner {
   std::size_t rule_count_ = 0;
   std::vector<SegmentId> pending_segments_;  ///< Of the current pass over the store.
   std::map<SegmentId, TimePoint> first_failure_times_;
+  std::map<SegmentId, int> requested_compaction_counts_;  ///< Those that followed request_compaction.
   bool is_in_pass_ = false;
   bool has_replaced_segment_ = false;  ///< In the current pass.
   Duration pass_interval_{};

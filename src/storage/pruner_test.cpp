@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/prune_files.h"
 #include "storage/segment_format.h"
 #include "storage/testing/matchers.h"
@@ -72,6 +74,30 @@ TEST_F(PrunerTest, CorruptCopyIsReplaced) {
   cluster_.get_simulator().run_for(200s);
   expect_pruned_steps();
   EXPECT_EQ(cluster_.verify_step({20}).corrupt_copy_count, 0);
+}
+
+class FullDiskPrunerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.commit_steps(45));
+    former_bytes_ = get_full_volume().get_used_bytes();
+    get_full_volume().capacity_bytes = former_bytes_;
+    cluster_.update_log([](SharedLog& log) { log.variables.insert(format_prune_variable({{44}, 2})); });
+    ASSERT_TRUE(cluster_.commit_steps(2));
+    cluster_.get_simulator().run_for(100s);
+  }
+
+  Volume& get_full_volume() { return cluster_.get_machine(4).get_volume(); }
+
+  StorageCluster cluster_{5, {.patch_count = 10, .static_chunk_count = 2}};
+  std::uint64_t former_bytes_ = 0;
+};
+
+TEST_F(FullDiskPrunerTest, RepairRestoresThreeCopies) { EXPECT_TRUE(cluster_.wait_for_min_copies(3)); }
+
+// Expected failure: see journal/prune-full-disk.md.
+TEST_F(FullDiskPrunerTest, FreesSpaceOnTheFullDisk) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_full_volume().get_used_bytes(), former_bytes_), "former_bytes_");
 }
 
 TEST_F(PrunerTest, MarkThatTheLogHasNotAdoptedIsDiscarded) {
