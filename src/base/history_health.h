@@ -23,9 +23,10 @@ struct HistoryHealth {
   std::vector<CommitRange> missing_ranges;  ///< Not yet copied, corrupt or unreadable.
   std::uint64_t unchecked_file_count = 0;   ///< Files of an earlier process that this one has not read yet.
   std::uint64_t damage_count = 0;           ///< Increases whenever a file is found to lack commits.
+  bool is_import_pending = false;           ///< Missing commits may still come from the archive, once it is readable.
 
   [[nodiscard]] bool is_complete() const { return missing_ranges.empty() && unchecked_file_count == 0; }
-  NUDGE_FIELDS(missing_ranges, unchecked_file_count, damage_count)
+  NUDGE_FIELDS(missing_ranges, unchecked_file_count, damage_count, is_import_pending)
 };
 
 }  // namespace nudge

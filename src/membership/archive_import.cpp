@@ -80,8 +80,11 @@ void ArchiveImporter::import_history() {
 
 void ArchiveImporter::complete_history(const ReplicatedState& state) {
   if (is_copying_) return;
+  blocked_step_ = history_.get_last_step();
   try {
     std::optional<ArchivedRun> archive = open_archive_or_origin(options_, state);
+    // An unmounted archive looks empty.
+    if (archive || !options_.open_archive) blocked_step_.reset();
     if (!archive || !describe_identity_difference(archive->identity, options_.run_identity).empty()) return;
     archive->base_step = std::min(archive->base_step, state.committed_step);
     copy_archived_commits(*archive);

@@ -25,6 +25,8 @@ class ArchiveImporter {
   void import_history();
   /// Continues the commit history of `state` from the archive or the source of --from, in the background.
   void complete_history(const ReplicatedState& state);
+  /// True while commits are being copied, or the history waits for an archive that can't be opened.
+  [[nodiscard]] bool is_import_pending() const { return is_copying_ || blocked_step_ == history_.get_last_step(); }
 
  private:
   void import_archive(const ArchivedRun& archive, ReplicatedState& state);
@@ -35,6 +37,7 @@ class ArchiveImporter {
   CommitHistory& history_;
   std::optional<ArchivedRun> imported_archive_;  ///< Of the last state, until import_history.
   bool is_copying_ = false;
+  std::optional<Step> blocked_step_;  ///< The end of the history when complete_history last failed to open the archive.
 };
 
 }  // namespace nudge

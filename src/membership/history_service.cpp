@@ -69,6 +69,7 @@ HistoryHealth HistoryService::get_health() const {
   HistoryHealth health{history_.list_damaged_ranges(), scrubber_.count_unchecked_files(), history_.get_damage_count()};
   const CommitRange unsynced{history_.get_synced_step(), get_required_step()};
   if (unsynced.previous_step < unsynced.last_step) health.missing_ranges.push_back(unsynced);
+  health.is_import_pending = importer_.is_import_pending();
   return health;
 }
 

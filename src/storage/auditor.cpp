@@ -342,7 +342,10 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
   const HistoryCopies history =
       count_history_copies(*context_.view, list_incomplete_histories(survey, scope.last_step), survey.unwritable_ids);
   findings.merge_result({history.min_copies, history.min_failure_domains});
-  const std::string history_progress = describe_history_progress(history, detect_lost_commits(history.absent_ranges));
+  const bool is_import_pending =
+      std::ranges::any_of(survey.incomplete_histories, &HistoryHealth::is_import_pending, &IncompleteHistory::health);
+  const std::string history_progress = describe_history_progress(
+      history, detect_lost_commits(is_import_pending ? std::vector<CommitRange>() : history.absent_ranges));
   const bool is_counted = is_scanned && history.unchecked_file_count == 0 && history.absent_ranges.empty();
   if (is_counted) {
     std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });
