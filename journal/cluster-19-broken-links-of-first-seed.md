@@ -8,3 +8,8 @@
 
 **A bug of the fix.** The constructor read `handover_count_` before its initialization, so a random node could rank last.
 `ReplayTest.SeedReplaysARunWithFaults` failed, and Valgrind named the read. The member now precedes `route_`.
+
+**Rejected links.** A model tester of storage found that the resume still hung at `starting the log` if a firewall rejected
+the links. A reset removed the joiner and ended the round before its timeout, so the joiner returned without counting as
+unreachable. A failed link now counts like a timeout. Tests: `AnotherNodeStartsTheLogIfTheLinksOfTheFirstSeedAreRejected`
+and `ResumeThatNeedsARejectedLinkPausesAndNamesIt`.

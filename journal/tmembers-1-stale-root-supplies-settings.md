@@ -11,3 +11,8 @@ continued its own invocation.
 is the root.
 
 **Test.** `StaleIncarnation.NodesThatMissedAStopDoNotSupplyTheSettingsOfAResume`.
+
+**A gap of the fix.** A model tester of storage found that the root waited forever if the new nodes could not read the
+archive at their start: that ranked them below it, whatever its handovers. Such a root now takes the lowest source rank,
+so a new node decides, and names the archive. Test:
+`LifecycleTest.SeedsThatMissedAStopHandOverToNodesWithAnUnreadableArchive`.

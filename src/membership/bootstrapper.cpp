@@ -114,7 +114,7 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   const bool has_been_member = !former.empty() || (self != nullptr && self->member_epoch != Epoch{});
   if (has_been_member && is_new_invocation(joiners)) {
     // The root's options become those of the invocation.
-    needs_handover_ = true;
+    handover_cause_ = HandoverCause::kEarlierInvocation;
     return announce_formation(
         fmt::format("{} belongs to an earlier invocation, and waits for a new node to start the log", options_.name));
   }
@@ -124,8 +124,10 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   if (!delay) delay = check_attendance(joiners, latest);
   if (delay) return *delay;
   const std::set<NodeId> participants = choose_participants(candidates, latest, is_abandoned(joiners));
-  needs_handover_ = std::ranges::any_of(participants, [this](NodeId id) { return is_unreachable(id); }) &&
-                    can_others_start_log(joiners);
+  if (std::ranges::any_of(participants, [this](NodeId id) { return is_unreachable(id); }) &&
+      can_others_start_log(joiners)) {
+    handover_cause_ = HandoverCause::kBrokenLinks;
+  }
   begin_round(joiners, participants, latest ? latest->log.position : LogPosition{});
   return describe_round();
 }
@@ -443,6 +445,8 @@ void Bootstrapper::handle_link_failure(NodeId peer, const Address& address, Link
     refusing_addresses_.insert(address);
   }
   if (!round_ || !round_->participants.contains(peer)) return;
+  // If it joins again through another node, a firewall has rejected the link.
+  unanswering_ids_.insert(peer);
   joiners_.remove_joiner(peer);
   round_.reset();
 }

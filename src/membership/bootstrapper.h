@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "membership/archive_import.h"
+#include "membership/control_tree.h"
 #include "membership/seed_survey.h"
 #include "membership/voter_quorum.h"
 
@@ -27,9 +28,8 @@ class Bootstrapper {
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
   void handle_run_notice(const Address& voter_address);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
-  /// True once if another joiner should be the root: a round has failed on this node's links and the others can start
-  /// the log without it, or this node belongs to an earlier invocation.
-  [[nodiscard]] bool take_handover_request() { return std::exchange(needs_handover_, false); }
+  /// Returns a cause once if another joiner should be the root.
+  [[nodiscard]] std::optional<HandoverCause> take_handover_request() { return std::exchange(handover_cause_, {}); }
   /// This node is no longer a root without a coordinator.
   void cancel_round();
   /// A running coordinator announces itself to the first seed on every tick. Until that seed must have heard it, a
@@ -93,10 +93,10 @@ class Bootstrapper {
   std::size_t max_joiner_count_ = 0;
   bool has_quorum_ = false;
   TimePoint quorum_time_;  ///< Since when `has_quorum_` holds.
-  bool needs_handover_ = false;
+  std::optional<HandoverCause> handover_cause_;
   std::optional<std::string> refusal_;  ///< Why the invocation cannot start.
   std::set<Address> refusing_addresses_;
-  std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out.
+  std::set<NodeId> unanswering_ids_;  ///< The participants that let a round time out, or whose link failed in it.
   /// The last joiner that had commits. It prevents a founding even after its join request has expired.
   std::optional<std::string> run_holder_name_;
   Address notice_address_;  ///< Of the last RunNotice, which prevents a founding until it expires.

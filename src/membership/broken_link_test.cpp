@@ -8,6 +8,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+void run_until_power_loss(ControlCluster& cluster, std::size_t node_count) {
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(node_count));
+  cluster.cut_all_power();
+}
+
 void check_start_without_each_link(std::size_t node_count, bool is_resume) {
   for (MachineIndex first_index = 0; first_index < node_count; ++first_index) {
     for (MachineIndex second_index = first_index + 1; second_index < node_count; ++second_index) {
@@ -68,6 +74,34 @@ TEST(BrokenLinkTest, AnotherNodeStartsTheLogIfTheFirstSeedReachesOnlyOne) {
       cluster.get_simulator().run_for(60s);
       EXPECT_GT(cluster.get_acknowledged_step(), step + 100);
     }
+  }
+}
+
+TEST(BrokenLinkTest, AnotherNodeStartsTheLogIfTheLinksOfTheFirstSeedAreRejected) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    ControlCluster cluster({.node_count = 5, .seed = seed, .seed_count = 3});
+    const bool is_resume = seed >= 8;
+    if (is_resume) run_until_power_loss(cluster, 5);
+    for (MachineIndex index = 1; index < 5; ++index) {
+      if (index != 1 + seed % 2) cluster.get_simulator().get_fabric().reject_link(0, index);
+    }
+    const Step step = cluster.get_acknowledged_step();
+    cluster.start_all_nodes();
+    EXPECT_TRUE(cluster.get_simulator().run_until([&] { return cluster.get_acknowledged_step() > step + 100; }, 60s));
+  }
+}
+
+TEST(BrokenLinkTest, ResumeThatNeedsARejectedLinkPausesAndNamesIt) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  run_until_power_loss(cluster, 3);
+  cluster.get_machine(1).get_volume().files.clear();
+  cluster.get_simulator().get_fabric().reject_link(0, 2);
+  cluster.start_all_nodes();
+  cluster.get_simulator().run_for(20s);
+  for (int check_index = 0; check_index < 100; ++check_index) {
+    ASSERT_THAT(cluster.get_status(1).reason, testing::HasSubstr("n00 can't start the log without a link to n02"));
+    cluster.get_simulator().run_for(100ms);
   }
 }
 

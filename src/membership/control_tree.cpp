@@ -388,7 +388,10 @@ void ControlTree::set_route(Route route) {
   if (route_.has_coordinator()) coordinator_loss_time_ = platform_.clock.get_time();
   if (route.path.front() != route_.path.front()) conflict_tick_count_ = 0;
   route_ = std::move(route);
-  if (route_.has_coordinator()) handover_count_ = 0;
+  if (route_.has_coordinator()) {
+    handover_count_ = 0;
+    is_of_earlier_invocation_ = false;
+  }
   if (route_.root.is_refusal) refusal_ = route_.root.reason;
   for (const auto& [id, child] : children_) send_route(id, child);
   callbacks_.on_route_change();
@@ -427,6 +430,7 @@ Route ControlTree::build_own_route() const {
     route.root_settings = options_.settings_request;
     route.root_source_rank = options_.start_sources.rank;
   }
+  if (is_of_earlier_invocation_ && !route.has_coordinator()) route.root_source_rank = {.mount_rank = -1};
   return route;
 }
 

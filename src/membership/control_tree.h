@@ -17,6 +17,11 @@
 
 namespace nudge {
 
+enum class HandoverCause : std::uint8_t {
+  kBrokenLinks,        ///< The others can start the log without the root, if one knows as late a state to start from.
+  kEarlierInvocation,  ///< The root must not start the next one, whatever the others know.
+};
+
 struct ControlTreeCallbacks {
   /// The parent or the route changed. May run inside any method.
   std::function<void()> on_route_change;
@@ -42,8 +47,11 @@ class ControlTree {
   void seek_preferred_parent();
   /// Sets what this node announces while it is a root. A coordinator always is one.
   void set_announcement(RootAnnouncement announcement);
-  /// From the next announcement on, another node that knows as late a state to start from becomes the root.
-  void lower_root_rank() { ++handover_count_; }
+  /// From the next announcement on, another node becomes the root.
+  void lower_root_rank(HandoverCause cause) {
+    ++handover_count_;
+    is_of_earlier_invocation_ |= cause == HandoverCause::kEarlierInvocation;
+  }
   /// On a coordinator: offers itself as the parent.
   void advertise_to(const std::vector<NodeId>& peers);
   /// On a root without a coordinator: asks the node at `address` for its route.
@@ -126,7 +134,8 @@ class ControlTree {
   JoinList join_list_;
   HistoryGuard guard_;
   RootAnnouncement announcement_;
-  std::uint32_t handover_count_ = 0;  ///< The initializer of `route_` reads it.
+  std::uint32_t handover_count_ = 0;       ///< The initializer of `route_` reads it.
+  bool is_of_earlier_invocation_ = false;  ///< It reads this too.
   Route route_;
   TimePoint coordinator_loss_time_;
   std::optional<Parent> parent_;

@@ -50,22 +50,37 @@ TEST(LifecycleTest, RefusesAJoinerWithAnotherIdentity) {
   EXPECT_THAT(get_exit_reason(cluster, 1), HasSubstr("build is 'test' in the run and 'other' on this node"));
 }
 
+/// Of 5 nodes, 0 and 1 keep running, as members or, if `has_restarted`, as new incarnations.
+void stop_run_without_seeds(ControlCluster& cluster, bool has_restarted) {
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.get_simulator().get_fabric().partition({0, 1});
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  if (has_restarted) cluster.start_nodes({0, 1});
+  cluster.get_node(2)->get_control().request_stop("a client requested a stop");
+  cluster.get_simulator().run_for(2s);
+  for (const MachineIndex index : {2, 3, 4}) cluster.get_machine(index).kill();
+  cluster.get_simulator().get_fabric().heal_partition();
+  cluster.get_simulator().run_for(30s);
+}
+
+TEST(LifecycleTest, SeedsThatMissedAStopHandOverToNodesWithAnUnreadableArchive) {
+  ControlCluster cluster({.node_count = 5, .seed_count = 3});
+  stop_run_without_seeds(cluster, false);
+  cluster.get_node_options().start_sources = {.rank = {.mount_rank = -1}, .archive_read_error = "unreadable archive"};
+  cluster.start_nodes({2, 3, 4});
+  cluster.get_simulator().run_for(60s);
+  for (const MachineIndex index : {2, 3, 4})
+    EXPECT_THAT(get_exit_reason(cluster, index), HasSubstr("unreadable archive"));
+}
+
 TEST(LifecycleTest, SeedsThatMissedAStopDoNotRefuseAResumeWithOtherOptions) {
   for (const bool has_restarted : {false, true}) {
     SCOPED_TRACE(has_restarted);
     ControlCluster cluster({.node_count = 5, .seed_count = 3});
     ControlOptions& options = cluster.get_node_options();
     options.settings_request.named["keep-last"] = "2";
-    cluster.start_all_nodes();
-    ASSERT_TRUE(cluster.wait_until_running(5));
-    cluster.get_simulator().get_fabric().partition({0, 1});
-    ASSERT_TRUE(cluster.wait_until_running(3));
-    if (has_restarted) cluster.start_nodes({0, 1});
-    cluster.get_node(2)->get_control().request_stop("a client requested a stop");
-    cluster.get_simulator().run_for(2s);
-    for (const MachineIndex index : {2, 3, 4}) cluster.get_machine(index).kill();
-    cluster.get_simulator().get_fabric().heal_partition();
-    cluster.get_simulator().run_for(30s);
+    stop_run_without_seeds(cluster, has_restarted);
     (has_restarted ? options.settings_request.named["keep-last"] : options.invocation_identity["library"]) = "7";
     cluster.start_nodes({2, 3, 4});
     EXPECT_TRUE(cluster.wait_until_running(3));

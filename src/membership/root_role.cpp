@@ -62,7 +62,8 @@ void RootRole::handle_request(Request request) {
 /// A root that has missed the end of its invocation must not refuse the settings of the next one.
 void RootRole::hand_over_if_stale(const LogPosition& ended_log_position) {
   const std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
-  if (latest && latest->outcome == Outcome::kNone && latest->position < ended_log_position) tree_.lower_root_rank();
+  if (latest && latest->outcome == Outcome::kNone && latest->position < ended_log_position)
+    tree_.lower_root_rank(HandoverCause::kEarlierInvocation);
 }
 
 void RootRole::handle_link_failure(NodeId peer, const Address& address, LinkFailure failure) {
@@ -105,7 +106,7 @@ void RootRole::update_announcement() {
   RootAnnouncement announcement = bootstrapper_.attempt_bootstrap(tree_.is_founder(), former);
   if (tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period() && !announcement.is_refusal)
     announcement = {};
-  if (bootstrapper_.take_handover_request()) tree_.lower_root_rank();
+  if (const std::optional<HandoverCause> cause = bootstrapper_.take_handover_request()) tree_.lower_root_rank(*cause);
   tree_.set_announcement(std::move(announcement));
 }
 
