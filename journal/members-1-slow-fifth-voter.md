@@ -6,5 +6,6 @@
 - **Fix:** One of 5 voters without a replacement gets 15 s, after which storage also takes a disk for stalled. Acknowledgements wait for a standby that has synced its addition. The reason names members only.
 - **Cost:** A cluster of 5 commits at the pace of such a disk: about 1 step a second instead of 90 in that run. A disk that fails or hangs holds its commits for 15 s instead of 3 s. Other cluster sizes are unaffected.
 - **Unchanged:** After the losses, every commit needs the slow disk. The first took 33 s with syncs of 1 s, and 57 s with 2 s, because two voter changes, two epochs and the repair queue on it. With syncs of 4 s the log fell 15 s behind, so the disk counted as a third failure.
+- **Related:** Another tester saw a pause of 75 to 125 s that blamed a healthy disk, after a voter had restarted while 2 disks had failed. The simulator now names only failed disks. That pause still takes 87 s there, most of it in two waits of 30 s before a coordinator restarts.
 - **Rejected:** A restart from 2 of 4 voters is unsafe: a coordinator among the other 2 can shrink the voters and continue. A vote without a part in acknowledgements would break the guarantee of `recover`.
 - **Test:** `FailoverTest.FiveNodesWithAVerySlowDiskSurviveTwoLosses`, `NodeWithAVerySlowDiskBecomesTheFifthVoter` and `PauseNamesTheDiskOfTheReplacementOfADeadVoter`.

@@ -22,7 +22,8 @@ std::string describe_shortage_remedy(const ReplicatedState& head, const std::str
 std::string describe_stalled_voters(const ReplicatedState& head, const std::vector<Server>& stalled_voters) {
   const auto is_evicted = [&](const Server& server) { return head.find_member(server.id) == nullptr; };
   std::vector<Server> slow_servers = stalled_voters;
-  if (std::erase_if(slow_servers, is_evicted) > 0) {
+  std::erase_if(slow_servers, is_evicted);
+  if (slow_servers.empty()) {
     std::ranges::copy_if(head.configuration, std::back_inserter(slow_servers),
                          [&](const Server& server) { return !server.is_voter && !is_evicted(server); });
   }
