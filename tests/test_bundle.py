@@ -7,6 +7,7 @@ import shlex
 import signal
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -107,6 +108,39 @@ def test_launch_starts_and_resumes_a_cluster(launcher: Launcher, processes: Proc
     watch = processes.start_nudge("watch", *connect_arguments)
     watch.wait_for_lines(resumed_step_count)
     assert watch.read_lines()[:resumed_step_count] == compute_reference(SMALL_WORKLOAD, 4, resumed_step_count)
+
+
+def test_launch_waits_for_the_nodes_of_a_stopped_run(launcher: Launcher, processes: ProcessGroup) -> None:
+    addresses = [processes.reserve_address() for _ in range(3)]
+    options = ["--steps", ENDLESS_STEP_COUNT, "--keep-last", 2]
+    connect_arguments = shlex.split(launcher.launch_nodes(addresses, *options).stdout)
+    # The nodes delay their exit for a consumer that has not read the last step.
+    watch = processes.start_nudge("watch", *connect_arguments, "--consumer", "reader")
+    watch.wait_for_lines(1)
+    watch.process.send_signal(signal.SIGSTOP)
+    run_nudge("stop", *connect_arguments)
+    result = launcher.launch_nodes(addresses, *options)
+    assert result.returncode == 0, result.stderr
+    assert len(launcher.list_live_pids()) == 3
+
+
+def test_launch_reports_a_killed_node(launcher: Launcher, processes: ProcessGroup) -> None:
+    addresses = [processes.reserve_address() for _ in range(3)]
+    # The last host is unreachable, so the launch lasts until the other nodes exit.
+    launcher.mock_ssh.write_text(f"""#!/bin/sh
+        case $2 in *{addresses[2].replace(":", "-")}*) exit 255 ;; esac
+        sh -c "$2" || exit
+        case $2 in *--listen*) touch {launcher.ssh_log}.$$ ;; esac
+        """)
+    with ThreadPoolExecutor() as executor:
+        launch = executor.submit(launcher.launch_nodes, addresses)
+        wait_until(lambda: len(list(launcher.ssh_log.parent.glob("ssh.log.*"))) == 2, "two starts have returned")
+        wait_until(lambda: sum("paused" in path.read_text() for path in launcher.remote_directory.glob("*/*.log")) == 2,
+                   "two nodes wait for the third")
+        for pid in launcher.list_live_pids():
+            os.kill(pid, signal.SIGKILL)
+        stderr = launch.result().stderr
+    assert "Started 0 of 3" in stderr and stderr.count("exit code 137") == 2
 
 
 def test_launch_reports_a_refusal_at_the_founding(launcher: Launcher, processes: ProcessGroup) -> None:
