@@ -204,6 +204,52 @@ def test_consumer_follows_campaign_to_next_job(launcher, tmp_path):
                "the second job has the consumer's position")
 
 
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_consumer_ignores_independent_run_of_the_same_input(launcher, tmp_path, has_archive):
+    archive = tmp_path / "archive"
+    options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, *(("--archive", archive, *RETENTION) * has_archive))
+    nodes = launcher.start_nodes("first", *options)
+    watch = launcher.start_watch("--consumer", "analysis", "--timeout", 10)
+    watch.process.send_signal(signal.SIGSTOP)
+    kill_nodes(nodes)
+    shutil.rmtree(archive, ignore_errors=True)
+    launcher.start_nodes("second", *options)
+    launcher.start_watch()
+    watch.process.send_signal(signal.SIGCONT)
+
+    wait_until(lambda: watch.process.poll() is not None or get_status(*launcher.connect_arguments)["consumers"],
+               "the watch has ended or has recorded a position")
+    assert get_status(*launcher.connect_arguments)["consumers"] == {}
+    watch.wait_for_exit(1)
+    assert "belongs to another run" in watch.read_stderr()
+
+
+def test_consumer_follows_campaign_without_archived_step(launcher, tmp_path):
+    options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", tmp_path / "archive")
+    nodes = launcher.start_nodes("job1", *options)
+    watch = launcher.start_watch("--consumer", "analysis")
+    wait_until((tmp_path / "archive" / "run.identity").exists, "the archive is claimed")
+    kill_nodes(nodes)
+    step = get_status("--data-dir", tmp_path / "job1")["committed_step"] + 5
+    launcher.start_nodes("job2", *options)
+    watch.wait_for_lines(step)
+
+
+@pytest.mark.parametrize("has_origin", [False, True])
+def test_consumer_outlives_job_without_archived_step(launcher, tmp_path, has_origin):
+    if has_origin:
+        run_workload(tmp_path / "source", 2)
+    archive = tmp_path / "archive"
+    options = ("--scale", 3, "--archive", archive, "--keep-last", 1, *(("--from", tmp_path / "source") * has_origin))
+    nodes = launcher.start_nodes("job1", *options, "--steps", ENDLESS_STEP_COUNT)
+    watch = launcher.start_watch("--consumer", "analysis")
+    wait_until((archive / "consumer-analysis.position").exists, "the archive has the consumer")
+    kill_nodes([watch, *nodes])
+    launcher.run_nodes("job2", *options, "--steps", 20)
+    assert list(get_status("--data-dir", tmp_path / "job2")["consumers"]) == ["analysis"]
+    export_step(3, tmp_path / "step.raw", "--data-dir", tmp_path / "job2")
+
+
 def test_watch_learns_the_members_of_the_next_job(launcher, tmp_path):
     archive = tmp_path / "archive"
     options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", archive, *RETENTION)

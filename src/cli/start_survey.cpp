@@ -13,13 +13,17 @@
 namespace nudge {
 namespace {
 
-/// Leaves `survey` unchanged if `directory` is absent or has no step. Throws if it cannot be read.
+/// Leaves `survey` unchanged if `directory` is absent or empty. Throws if it cannot be read.
 void read_archived_run(const std::filesystem::path& directory, StartSurvey& survey) {
   if (!std::filesystem::is_directory(directory)) return;
   const std::unique_ptr<Disk> archive = open_directory_read_only(directory);
   const std::vector<Step> steps = list_archived_steps(*archive);
-  const std::optional<RunKey> key = steps.empty() ? std::nullopt : find_archive_key(*archive);
+  const std::optional<RunKey> key = find_archive_key(*archive);
   if (!key) return;
+  if (steps.empty()) {
+    survey.sources.rank.mount_rank = 1;
+    return;
+  }
   std::ignore = archive->read_blocking(format_manifest_name(steps.back()), 0, kMaxManifestBytes);
   survey.sources.rank = {steps.back(), key->origin_step};
   survey.sources.origin_digest = key->origin_digest;

@@ -14,7 +14,8 @@ namespace nudge {
 struct SourceRank {
   Step archived_step;          ///< The newest in the node's --archive directory.
   Step origin_step;            ///< Of the archived run. Without one, of --from if that starts a new run.
-  std::int8_t mount_rank = 0;  ///< -1 if the node cannot read its --archive directory, or else 0.
+  /// -1 if the node cannot read its --archive directory, 1 if that has an identity file and no step, or else 0.
+  std::int8_t mount_rank = 0;
   friend auto operator<=>(const SourceRank&, const SourceRank&) = default;
   NUDGE_FIELDS(archived_step, origin_step, mount_rank)
 };

@@ -6,6 +6,7 @@
 #include "consensus/resume_point.h"
 #include "health/health_monitor.h"
 #include "lending/loan_scheduler.h"
+#include "node/campaign.h"
 #include "node/checkpoint_tracker.h"
 #include "node/invocation_settings.h"
 #include "recovery/census.h"
@@ -46,6 +47,7 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
     if (!state.variables.contains(kInputFileVariablePrefix)) record_input_files(files, archive, state);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);
+    assign_campaign(archive, state);
   };
   if (archive == nullptr) return options;
   options.open_archive = [archive] {

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/history_gap.h"
-#include "consensus/run_origin.h"
+#include "consensus/run_key.h"
 #include "consensus/stored_settings.h"
 
 #include "storage/archive_outcome.h"
@@ -16,8 +16,8 @@ namespace {
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
 constexpr std::array kArchivedVariablePrefixes{
-    kSettingVariablePrefix,   kPruneVariablePrefix,       kRetentionVariable,        kOriginVariable,
-    kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable};
+    kSettingVariablePrefix,   kPruneVariablePrefix,       kRetentionVariable,         kOriginVariable,
+    kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable, kCampaignVariable};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 
