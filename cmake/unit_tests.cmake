@@ -66,6 +66,9 @@ target_link_libraries(client_reader PRIVATE nudge::nudge)
 add_executable(repeated_reader tests/repeated_reader.cpp)
 target_link_libraries(repeated_reader PRIVATE nudge::nudge)
 
+add_executable(reduction_watcher tests/reduction_watcher.cpp)
+target_link_libraries(reduction_watcher PRIVATE nudge::nudge)
+
 add_executable(stopping_watcher tests/stopping_watcher.cpp)
 target_link_libraries(stopping_watcher PRIVATE nudge::nudge)
 

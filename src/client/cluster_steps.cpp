@@ -183,22 +183,23 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
 }
 
 void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit) {
+  Step next_step = first_step;
+  bool is_reading = true;
+  const auto consume_next = [&](CommitRecord commit) {
+    if (next_step > first_step) trim_commit(commit, next_step - 1);
+    next_step = commit.step + 1;
+    return is_reading = consume_commit(commit);
+  };
   try {
     const Step committed_step = query_current_cluster().status.committed_step;
-    for (bool is_reading = true; is_reading && first_step <= committed_step;) {
-      is_reading = std::ranges::all_of(fetch_commits(first_step, kMaxCommitsPerReply), [&](const CommitRecord& commit) {
-        first_step = commit.step + 1;
-        return consume_commit(commit);
-      });
-    }
+    while (is_reading && next_step <= committed_step)
+      is_reading = std::ranges::all_of(fetch_commits(next_step, kMaxCommitsPerReply), consume_next);
     return;
   } catch (const Error&) {
     if (!are_directories_current()) throw;
   }
   const StoredCluster stored = open_directories();
-  bool is_reading = true;
-  read_directory_commits(stored, first_step,
-                         [&](const CommitRecord& commit) { return is_reading = consume_commit(commit); });
+  read_directory_commits(stored, next_step, consume_next);
   if (is_reading) check_end_is_current(stored);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/history_gap.h"
 #include "consensus/replicated_state.h"
+#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {
@@ -306,11 +307,14 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   };
   TimePoint contact_time = std::chrono::steady_clock::now();
   bool is_retrying = false;
+  Step last_step;
   PositionRecorder recorder(cluster, options.consumer, next_step - 1);
   while (true) {
     const Step first_step = next_step;
-    PollResult result = cluster.poll_commits(next_step, false, [&](const CommitRecord& commit) {
+    PollResult result = cluster.poll_commits(next_step, false, [&](CommitRecord commit) {
       if (is_history_gap(commit)) throw Error(describe_history_gap(commit));
+      // The commits of a job that has resumed from the archive may overlap those of the former job.
+      trim_commit(commit, std::exchange(last_step, commit.step));
       cluster.renew_session();
       if (commit.previous_step < first_step) register_if_resumed(first_step);
       const bool is_reading = consume_commit(commit);
