@@ -221,7 +221,14 @@ bool StoredCluster::is_one_node() const {
 void StoredCluster::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                               const RecordSelection& selection) {
   check_is_saved(commit.step);
-  open_combined_reader().read_step(commit, consume_record, selection);
+  try {
+    open_combined_reader().read_step(commit, consume_record, selection);
+  } catch (const Error&) {
+    // The step may have been dropped during the read.
+    const StoredCluster current(directories_);
+    if (current.has_run() && commit.step <= current.get_run().committed_step) current.check_is_saved(commit.step);
+    throw;
+  }
 }
 
 std::uint32_t StoredCluster::count_commit_copies(Step step, std::uint32_t max_count) {

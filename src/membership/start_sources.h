@@ -12,8 +12,8 @@ namespace nudge {
 
 /// The node with the greatest rank becomes the root of a tree without a coordinator, and so supplies the first state.
 struct SourceRank {
-  Step archived_step;          ///< The newest in the node's --archive directory.
-  Step origin_step;            ///< Of the archived run. Without one, of --from if that starts a new run.
+  Step archived_step;  ///< The newest in the node's --archive directory.
+  Step origin_step;    ///< Of the archived run. Without one, of --from if that starts a new run.
   /// -1 if the node cannot read its --archive directory, 1 if that has an identity file and no step, or else 0.
   std::int8_t mount_rank = 0;
   friend auto operator<=>(const SourceRank&, const SourceRank&) = default;
