@@ -19,6 +19,7 @@ LogReplica::LogReplica(const Platform& platform, Messenger& messenger, Duration 
                        const CommitHistory& history, const StoredLog& stored, std::function<void()> on_change)
     : platform_(platform),
       messenger_(messenger),
+      sender_(platform.clock, messenger),
       election_timeout_(election_timeout),
       history_(history),
       former_log_(stored.state),
@@ -95,7 +96,9 @@ void LogReplica::receive_envelope(NodeId source, RaftEnvelope envelope) {
   if (is_retired_) return;
   PeerProgress& peer = peers_[source];
   peer.history_step = envelope.history_step;
-  peer.send_time = envelope.send_time;
+  peer.send_time = std::max(peer.send_time, envelope.send_time);
+  // A heartbeat that overtakes a large message is rejected before that is confirmed. A later rejection shows a loss.
+  if (envelope.message.rejected_index != 0 && !sender_.check_in_flight(source)) peer.sent_position = {};
   const bool is_acceptance = envelope.message.kind == RaftMessageKind::kAppendResult || envelope.message.is_granted;
   if (is_acceptance && envelope.message.term == core_->get_term()) peer.contact_time = TimePoint{envelope.echoed_time};
   operate_server(
@@ -125,11 +128,7 @@ void LogReplica::operate_server(const std::function<void(RaftCore&, TimePoint)>&
 
 void LogReplica::flush_output() {
   RaftOutput output = core_->take_output();
-  const Duration now = platform_.clock.get_time().time_since_epoch();
-  for (auto& [destination, message] : output.messages) {
-    messenger_.send(destination, RaftEnvelope{generation_, history_.get_synced_step(), now,
-                                              peers_[destination].send_time, std::move(message)});
-  }
+  for (auto& [destination, message] : output.messages) send_message(destination, std::move(message));
   if (output.first_new_index && *output.first_new_index <= written_index_) ++truncation_count_;
   if (output.has_new_snapshot || output.first_new_index) {
     persist_log(output.has_new_snapshot ? std::nullopt : output.first_new_index);
@@ -139,6 +138,33 @@ void LogReplica::flush_output() {
   if (is_retired_ || (raft_timer_.is_pending() && scheduled_deadline_ <= deadline)) return;
   scheduled_deadline_ = deadline;
   raft_timer_.start(std::max(deadline - platform_.clock.get_time(), kMinTimerDelay));
+}
+
+/// libraft repeats unacknowledged entries with each heartbeat, and a snapshot after each rejection. Raft allows any
+/// message to be lost, and an append to carry any range of the leader's log, so the copies of large ones are omitted.
+void LogReplica::send_message(NodeId destination, RaftMessage message) {
+  PeerProgress& peer = peers_[destination];
+  if (peer.sent_term != message.term) peer.sent_position = {};
+  const bool is_in_flight = sender_.check_in_flight(destination);
+  std::optional<LogPosition> end_position;
+  if (message.snapshot) {
+    end_position = message.snapshot->position;
+    if (is_in_flight || end_position->index <= peer.sent_position.index) return;
+  } else if (message.kind == RaftMessageKind::kAppendEntries) {
+    if (is_in_flight) {
+      message.entries.clear();
+    } else {
+      message.skip_entries_through(peer.sent_position.index, peer.sent_position.term);
+    }
+    if (!message.entries.empty())
+      end_position = {generation_, message.entries.back().term, message.log_index + message.entries.size()};
+  }
+  const RaftEnvelope envelope{generation_, history_.get_synced_step(), platform_.clock.get_time().time_since_epoch(),
+                              peer.send_time, std::move(message)};
+  if (!end_position) return messenger_.send(destination, envelope);
+  if (!sender_.send_to_all({destination}, envelope)) return;
+  peer.sent_position = *end_position;
+  peer.sent_term = envelope.message.term;
 }
 
 void LogReplica::persist_log(std::optional<LogIndex> first_index) {
@@ -222,6 +248,11 @@ Step LogReplica::get_common_history_step() const {
     step = std::min(step, found == peers_.end() ? Step{} : found->second.history_step);
   }
   return step;
+}
+
+bool LogReplica::is_receiving_entries(NodeId server) {
+  return sender_.check_in_flight(server) &&
+         peers_[server].contact_time >= platform_.clock.get_time() - election_timeout_;
 }
 
 bool LogReplica::has_quorum_since(TimePoint time) const {

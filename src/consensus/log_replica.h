@@ -10,7 +10,7 @@
 #include "consensus/log_file.h"
 #include "consensus/raft_core.h"
 #include "consensus/stored_run.h"
-#include "transport/messenger.h"
+#include "transport/large_message_sender.h"
 
 namespace nudge {
 
@@ -69,23 +69,29 @@ class LogReplica {
   [[nodiscard]] Step get_common_history_step() const;
   /// On the leader: true if a majority of the voters has answered a message that was sent after `time`.
   [[nodiscard]] bool has_quorum_since(TimePoint time) const;
+  /// On the leader: true if `server` answers heartbeats while a large message to it is in flight.
+  [[nodiscard]] bool is_receiving_entries(NodeId server);
 
  private:
   struct PeerProgress {
     Step history_step;
     Duration send_time{};                   ///< Of its last message, on its clock.
     std::optional<TimePoint> contact_time;  ///< When the last message that it accepted was sent.
+    LogPosition sent_position;  ///< The end of the last large message to it. Zero once that is known to be lost.
+    Term sent_term = 0;         ///< In which that was sent.
   };
 
   void start_server(Generation generation, std::optional<Snapshot> snapshot);
   void receive_envelope(NodeId source, RaftEnvelope envelope);
   void flush_output();
+  void send_message(NodeId destination, RaftMessage message);
   /// Without `first_index`, replaces the whole file.
   void persist_log(std::optional<LogIndex> first_index);
   [[nodiscard]] Duration get_election_delay(NodeId failed_leader) const;
 
   Platform platform_;
   Messenger& messenger_;
+  LargeMessageSender<Protocol::kConsensus, 1> sender_;
   Duration election_timeout_;
   const CommitHistory& history_;
   std::optional<ReplicatedState> former_log_;  ///< The latest of the disk at the start and of earlier generations.

@@ -79,12 +79,7 @@ void RaftCore::receive_message(NodeId source, RaftMessage message, TimePoint now
 
 void RaftCore::receive_entries(NodeId source, RaftMessage message) {
   // libraft rejects a batch that starts before the snapshot, although every committed entry matches.
-  if (message.log_index < snapshot_.position.index) {
-    const std::size_t covered_count = std::min(snapshot_.position.index - message.log_index, message.entries.size());
-    message.entries.erase(message.entries.begin(), message.entries.begin() + covered_count);
-    message.log_index = snapshot_.position.index;
-    message.log_term = snapshot_.position.term;
-  }
+  message.skip_entries_through(snapshot_.position.index, snapshot_.position.term);
   // Guard: libraft gives a configuration the index of its batch's first new entry. The batch before it, even an empty
   // one, also commits the previous configuration, which libraft needs for a rollback.
   std::size_t begin = 0;

@@ -1,6 +1,7 @@
 // The messages between the servers of one Raft group.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -33,6 +34,14 @@ struct RaftMessage {
   std::optional<Snapshot> snapshot;
   NUDGE_FIELDS(kind, term, log_index, log_term, commit_index, rejected_index, is_pre_vote, is_granted, is_transfer,
                entries, snapshot)
+
+  /// Makes a kAppendEntries start after the entry of the leader's log with `index` and `entry_term`, unless it does.
+  void skip_entries_through(LogIndex index, Term entry_term) {
+    if (log_index >= index) return;
+    entries.erase(entries.begin(), entries.begin() + std::min(index - log_index, entries.size()));
+    log_index = index;
+    log_term = entry_term;
+  }
 };
 
 }  // namespace nudge

@@ -28,6 +28,7 @@ class ReplicatedControlPlane final : public ControlPlane {
         tree_(platform, messenger, options_, state_, stored_,
               {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
                .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },
+               .is_log_in_flight = [this](NodeId child) { return stream_.check_in_flight(child); },
                .has_quorum =
                    [this] {
                      return replica_.has_quorum_since(platform_.clock.get_time() - 3 * options_.timeouts.election / 2);
@@ -43,7 +44,7 @@ class ReplicatedControlPlane final : public ControlPlane {
         join_client_(platform, messenger, options_, tree_, requests_, replica_, history_, state_,
                      [this] { root_.handle_server_change(); }),
         root_(platform, messenger, options_, tree_, replica_, stream_, history_, feed_, state_),
-        shutdown_(platform, options_.timeouts, *this, join_client_, feed_, replica_, history_, state_,
+        shutdown_(platform, options_.timeouts, *this, join_client_, feed_, replica_, stream_, history_, state_,
                   [this] { notify_observer(); }),
         tick_timer_(platform.clock, [this] { handle_tick(); }),
         route_timer_(platform.clock, [this] { follow_route(); }) {

@@ -341,13 +341,16 @@ void ControlTree::receive_route(NodeId source, const RouteUpdate& update) {
   parent_->deadline = platform_.clock.get_time() + options_.timeouts.get_parent_timeout() + get_joiner_margin();
   parent_->retry_time = {};
   parent_->confirmation_time = TimePoint{update.echoed_time};
-  const bool had_position = std::exchange(parent_->route_position, update.route_position).has_value();
+  const bool had_position = parent_->route_position.has_value();
+  // A node is not behind by the entries that are on their way to it.
+  if (!update.is_log_in_flight || !had_position || !update.route_position)
+    parent_->route_position = update.route_position;
   const Route former_route = route_;
   set_route(update.route);
   if (route_ == former_route && had_position != update.route_position.has_value()) {
     for (const auto& [id, child] : children_) send_route(id, child);
   }
-  callbacks_.on_parent_position(update.state_position);
+  callbacks_.on_parent_position(update.is_log_in_flight ? LogPosition{} : update.state_position);
 }
 
 void ControlTree::receive_redirect(NodeId source, const Redirect& redirect) {
@@ -407,8 +410,8 @@ void ControlTree::send_route(NodeId id, const Child& child) {
   const LogPosition position = state_ ? state_->position : LogPosition{};
   std::optional<LogPosition> route_position = parent_ ? parent_->route_position : position;
   if (route_position) route_position = std::max(*route_position, position);
-  messenger_.send(id,
-                  RouteUpdate{route_, child.subscription.send_time, position, route_position, get_acknowledged_step()});
+  messenger_.send(id, RouteUpdate{route_, child.subscription.send_time, position, route_position,
+                                  get_acknowledged_step(), callbacks_.is_log_in_flight(id)});
 }
 
 Advertisement ControlTree::build_advertisement(bool needs_reply) const {

@@ -27,6 +27,8 @@ struct ControlTreeCallbacks {
   std::function<void()> on_route_change;
   /// The parent's state is at this position.
   std::function<void(const LogPosition&)> on_parent_position;
+  /// See RouteUpdate::is_log_in_flight.
+  std::function<bool(NodeId child)> is_log_in_flight;
   /// On a coordinator: whether its voters have confirmed it recently.
   std::function<bool()> has_quorum;
   /// This cluster must stop, because it would deny steps that another running cluster has acknowledged.

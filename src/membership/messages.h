@@ -10,7 +10,7 @@
 #include "consensus/stored_settings.h"
 #include "membership/seed_lists.h"
 #include "membership/start_sources.h"
-#include "transport/messenger.h"
+#include "transport/large_message_sender.h"
 
 namespace nudge {
 
@@ -102,8 +102,9 @@ struct RouteUpdate {
   LogPosition state_position;
   /// The newest position on the route. Empty while a node on it has had no answer from its parent.
   std::optional<LogPosition> route_position;
-  Step acknowledged_step;  ///< Of the sender.
-  NUDGE_FIELDS(route, echoed_time, state_position, route_position, acknowledged_step)
+  Step acknowledged_step;         ///< Of the sender.
+  bool is_log_in_flight = false;  ///< This message may have overtaken the entries that lead to its positions.
+  NUDGE_FIELDS(route, echoed_time, state_position, route_position, acknowledged_step, is_log_in_flight)
 };
 
 struct Redirect {
@@ -140,6 +141,8 @@ struct EntryUpdate {
   std::vector<LogEntry> entries;
   NUDGE_FIELDS(previous_position, entries)
 };
+
+using LogSender = LargeMessageSender<Protocol::kMembership, 30>;
 
 // Up the tree: requests.
 
@@ -209,6 +212,8 @@ struct RequestBatch {
   std::vector<Request> requests;
   NUDGE_FIELDS(requests)
 };
+
+using RequestSender = LargeMessageSender<Protocol::kMembership, 31>;
 
 // Failure detection.
 

@@ -1,10 +1,17 @@
 #include "membership/request_queue.h"
 
 namespace nudge {
+namespace {
+
+/// A command's retransmission waits one more tick for each multiple of this size, as its replication takes longer.
+constexpr std::size_t kReplicatedBytesPerTick = 2 << 20;
+
+}  // namespace
 
 RequestQueue::RequestQueue(Clock& clock, Messenger& messenger, const Timeouts& timeouts, const ControlTree& tree,
                            std::function<void(Request)> on_request)
     : messenger_(messenger),
+      sender_(clock, messenger),
       join_batch_delay_(timeouts.batch / 2),
       tree_(tree),
       on_request_(std::move(on_request)),
@@ -17,7 +24,7 @@ RequestQueue::RequestQueue(Clock& clock, Messenger& messenger, const Timeouts& t
 }
 
 void RequestQueue::submit_command(const std::string& key, Command command) {
-  std::deque<Command>& queue = commands_[key];
+  std::deque<Command>& queue = commands_[key].commands;
   if (queue.size() > 1) queue.pop_back();
   queue.push_back(std::move(command));
   has_unsent_commands_ = true;
@@ -44,23 +51,31 @@ void RequestQueue::retire_commands(const ReplicatedState& state) {
   sent_commit_count_ -= std::min(sent_commit_count_, retired_count);
   has_progressed_ |= retired_count > 0;
   for (auto& [key, queue] : commands_) {
-    while (!queue.empty() && state.is_redundant(queue.front())) {
-      queue.pop_front();
-      has_unsent_commands_ |= !queue.empty();
+    while (!queue.commands.empty() && state.is_redundant(queue.commands.front())) {
+      queue.commands.pop_front();
+      queue.delay_tick_count = 0;
+      has_unsent_commands_ |= !queue.commands.empty();
     }
   }
-  std::erase_if(commands_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(commands_, [](const auto& entry) { return entry.second.commands.empty(); });
   if (has_unsent_commands_) command_timer_.start_unless_pending(Duration::zero());
 }
 
 void RequestQueue::resend_commands() {
+  for (auto& [key, queue] : commands_) queue.delay_tick_count = 0;
   sent_commit_count_ = 0;
   has_unsent_commands_ = true;
   command_timer_.start_unless_pending(Duration::zero());
 }
 
 void RequestQueue::handle_tick() {
-  if (!std::exchange(has_progressed_, false)) sent_commit_count_ = 0;
+  const std::optional<NodeId> parent = tree_.get_parent();
+  if (parent && sender_.check_large_in_flight<RequestBatch>(*parent)) return;
+  for (auto& [key, queue] : commands_) {
+    if (queue.delay_tick_count > 0) --queue.delay_tick_count;
+  }
+  if (commit_delay_tick_count_ > 0) --commit_delay_tick_count_;
+  if (!std::exchange(has_progressed_, false) && commit_delay_tick_count_ == 0) sent_commit_count_ = 0;
   has_unsent_commands_ = true;
   send_commands();
 }
@@ -74,9 +89,13 @@ void RequestQueue::send_commands() {
     const CommitSteps unsent{commits_.epoch, {commits_.commits.begin() + sent_commit_count_, commits_.commits.end()}};
     request.commands.push_back(encode_command(unsent));
     sent_commit_count_ = commits_.commits.size();
+    commit_delay_tick_count_ =
+        std::max(commit_delay_tick_count_, request.commands.back().size() / kReplicatedBytesPerTick);
   }
-  for (const auto& [key, queue] : commands_) {
-    if (needs_commands) request.commands.push_back(encode_command(queue.front()));
+  for (auto& [key, queue] : commands_) {
+    if (!needs_commands || queue.delay_tick_count > 0) continue;
+    request.commands.push_back(encode_command(queue.commands.front()));
+    queue.delay_tick_count = request.commands.back().size() / kReplicatedBytesPerTick;
   }
   if (!request.commands.empty()) send_request(std::move(request));
 }
@@ -101,7 +120,10 @@ void RequestQueue::flush_requests() {
   // These joins may have been queued for another root, whose settings did not conflict.
   if (!tree_.find_settings_conflict().empty())
     std::erase_if(batch.requests, [](const Request& request) { return !request.ended_log_position; });
-  if (const std::optional<NodeId> parent = tree_.get_parent()) return messenger_.send(*parent, batch);
+  if (const std::optional<NodeId> parent = tree_.get_parent()) {
+    sender_.send_to_all({*parent}, batch);
+    return;
+  }
   for (Request& request : batch.requests) on_request_(std::move(request));
 }
 

@@ -27,22 +27,29 @@ class RequestQueue {
   void retire_commands(const ReplicatedState& state);
   /// The route changed, so requests may have been lost.
   void resend_commands();
-  /// Sends again what has been pending for a whole tick.
+  /// Sends again what has been pending for a whole tick, or for longer in proportion to its size.
   void handle_tick();
 
  private:
+  struct CommandQueue {
+    std::deque<Command> commands;      ///< Only the front is sent.
+    std::size_t delay_tick_count = 0;  ///< Until the front may be sent again.
+  };
+
   void enqueue_request(Request request);
   void flush_requests();
   void send_commands();
 
   Messenger& messenger_;
+  RequestSender sender_;
   Duration join_batch_delay_;  ///< For the joins of a subtree. Other requests leave at once.
   const ControlTree& tree_;
   std::function<void(Request)> on_request_;
   const ReplicatedState* state_ = nullptr;
-  std::map<std::string, std::deque<Command>> commands_;  ///< Only the front of each queue is sent.
+  std::map<std::string, CommandQueue> commands_;
   CommitSteps commits_;
   std::size_t sent_commit_count_ = 0;
+  std::size_t commit_delay_tick_count_ = 0;  ///< Until the sent commits may be sent again.
   bool has_unsent_commands_ = false;
   bool has_progressed_ = false;  ///< Since the last tick.
   std::uint64_t sequence_number_ = 0;

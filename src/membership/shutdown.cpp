@@ -3,14 +3,15 @@
 namespace nudge {
 
 Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const ControlPlane& control,
-                   JoinClient& join_client, const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
-                   const std::optional<ReplicatedState>& state, std::function<void()> on_saved)
+                   JoinClient& join_client, const ObserverFeed& feed, LogReplica& replica, StateStream& stream,
+                   CommitHistory& history, const std::optional<ReplicatedState>& state, std::function<void()> on_saved)
     : platform_(platform),
       timeouts_(timeouts),
       control_(control),
       join_client_(join_client),
       feed_(feed),
       replica_(replica),
+      stream_(stream),
       history_(history),
       state_(state),
       on_saved_(std::move(on_saved)),
@@ -63,6 +64,7 @@ void Shutdown::handle_phase_timeout() {
     enter_phase(Phase::kCompleting);
     hooks_.complete_invocation([this] { begin_lingering(); });
   } else if (phase_ == Phase::kLingering) {
+    if (stream_.check_any_in_flight()) return phase_timer_.start(timeouts_.tick);
     enter_phase(Phase::kExiting);
     hooks_.exit_process(ExitCause::kCompleted);
   }

@@ -7,6 +7,7 @@
 
 #include "membership/join_client.h"
 #include "membership/observer_feed.h"
+#include "membership/state_stream.h"
 
 namespace nudge {
 
@@ -15,7 +16,7 @@ class Shutdown {
   /// `state` is the acknowledged one. `on_saved` must call update_phase and notify the observer. The references must
   /// stay valid.
   Shutdown(const Platform& platform, const Timeouts& timeouts, const ControlPlane& control, JoinClient& join_client,
-           const ObserverFeed& feed, LogReplica& replica, CommitHistory& history,
+           const ObserverFeed& feed, LogReplica& replica, StateStream& stream, CommitHistory& history,
            const std::optional<ReplicatedState>& state, std::function<void()> on_saved);
 
   void set_exit_hooks(ExitHooks hooks) { hooks_ = std::move(hooks); }
@@ -43,7 +44,7 @@ class Shutdown {
     kSaved,       ///< The observer lacks the last commits, or a view.
     kEnded,       ///< The status shows the outcome. A node without exit hooks stays in this phase.
     kCompleting,  ///< The owner completes the report, the archive and repair.
-    kLingering,   ///< For the clients that are between two nodes.
+    kLingering,   ///< For the clients that are between two nodes, and the children that lack the last entries.
     kExiting,
   };
 
@@ -58,6 +59,7 @@ class Shutdown {
   JoinClient& join_client_;
   const ObserverFeed& feed_;
   LogReplica& replica_;
+  StateStream& stream_;
   CommitHistory& history_;
   const std::optional<ReplicatedState>& state_;
   std::function<void()> on_saved_;

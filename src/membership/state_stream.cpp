@@ -10,15 +10,16 @@ StateStream::StateStream(const Platform& platform, Messenger& messenger, const T
                          std::function<void(bool)> on_change)
     : platform_(platform),
       messenger_(messenger),
+      sender_(platform.clock, messenger),
       timeouts_(timeouts),
       tree_(tree),
       state_(state),
       stored_state_(stored_state),
       on_change_(std::move(on_change)) {
   messenger.subscribe<StateRequest>([this](NodeId source, const StateRequest& request) {
-    if (!state_ || !tree_.has_child(source)) return;
+    if (!state_ || !tree_.has_child(source) || sender_.check_large_in_flight<StateUpdate>(source)) return;
     const bool has_members = request.epoch_position == state_->epoch_position;
-    messenger_.send(source, StateUpdate{*state_, has_members ? Buffer{} : state_->members->get_encoding()});
+    sender_.send_to_all({source}, StateUpdate{*state_, has_members ? Buffer{} : state_->members->get_encoding()});
   });
   messenger.subscribe<StateUpdate>([this](NodeId source, StateUpdate m) { receive_state(source, std::move(m)); });
   messenger.subscribe<EntryUpdate>([this](NodeId source, EntryUpdate m) { receive_entries(source, std::move(m)); });
@@ -27,7 +28,7 @@ StateStream::StateStream(const Platform& platform, Messenger& messenger, const T
 void StateStream::publish_entries(std::vector<LogEntry> entries) {
   NUDGE_CHECK(state_.has_value());
   const EntryUpdate update{state_->position, std::move(entries)};
-  messenger_.send_to_all(tree_.get_children(), update);
+  sender_.send_to_all(tree_.get_children(), update);
   for (const LogEntry& entry : update.entries) {
     bool is_significant = false;
     try {
@@ -42,8 +43,8 @@ void StateStream::publish_entries(std::vector<LogEntry> entries) {
 
 void StateStream::publish_state(ReplicatedState state) {
   const bool is_same_epoch = state_ && state_->epoch_position == state.epoch_position;
-  messenger_.send_to_all(tree_.get_children(),
-                         StateUpdate{state, is_same_epoch ? Buffer{} : state.members->get_encoding()});
+  sender_.send_to_all(tree_.get_children(),
+                      StateUpdate{state, is_same_epoch ? Buffer{} : state.members->get_encoding()});
   state_ = std::move(state);
   on_change_(true);
 }
@@ -56,6 +57,10 @@ void StateStream::request_state_if_behind(const LogPosition& parent_position) {
   requested_parent_ = *parent;
   request_time_ = now;
   messenger_.send(*parent, StateRequest{state_ ? state_->epoch_position : LogPosition{}});
+}
+
+bool StateStream::check_any_in_flight() {
+  return std::ranges::any_of(tree_.get_children(), [this](NodeId child) { return check_in_flight(child); });
 }
 
 void StateStream::receive_state(NodeId source, StateUpdate update) {

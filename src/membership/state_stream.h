@@ -23,6 +23,9 @@ class StateStream {
   /// `state` is later than the current one.
   void publish_state(ReplicatedState state);
   void request_state_if_behind(const LogPosition& parent_position);
+  /// True if a message in the control lane may overtake the entries or the state that `child` was sent.
+  [[nodiscard]] bool check_in_flight(NodeId child) { return sender_.check_in_flight(child); }
+  [[nodiscard]] bool check_any_in_flight();
 
  private:
   void receive_state(NodeId source, StateUpdate update);
@@ -30,6 +33,7 @@ class StateStream {
 
   Platform platform_;
   Messenger& messenger_;
+  LogSender sender_;
   const Timeouts& timeouts_;
   ControlTree& tree_;
   std::optional<ReplicatedState>& state_;

@@ -50,6 +50,9 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
     Progress& progress = progress_[server.id];
     const LogIndex match_index = core.get_match_index(server.id);
     const Duration timeout = server.is_voter ? timeouts_.sync : timeouts_.sync + timeouts_.first_contact;
+    // The timeout is for the disk, so it starts once the entries have arrived.
+    if (replica_.is_receiving_entries(server.id))
+      progress.committed.deadline = progress.appended.deadline = now + timeout;
     progress.committed.update_target(match_index, core.get_commit_index(), now, timeout);
     progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
     progress.is_within_margin = progress.committed.is_late && is_irreplaceable(server.id, head) &&

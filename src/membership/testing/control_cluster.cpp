@@ -55,9 +55,12 @@ void ControlNode::propose_next_step() {
   if (proposed_step_ >= std::min(committed_step_.value_or(Step{}) + kStepWindow, control_->get_settings().final_step))
     return;
   proposed_step_ = proposed_step_ + 1;
-  control_->propose_commit(view_->get_epoch(), {.step = proposed_step_,
-                                                .previous_step = proposed_step_ - 1,
-                                                .digest = {view_->get_epoch().value, get_id().value}});
+  CommitRecord commit{.step = proposed_step_,
+                      .previous_step = proposed_step_ - 1,
+                      .digest = {view_->get_epoch().value, get_id().value}};
+  if (const std::size_t value_count = cluster_.options_.reduction_bytes / sizeof(double); value_count > 0)
+    commit.reductions.push_back({{proposed_step_}, std::vector<double>(value_count)});
+  control_->propose_commit(view_->get_epoch(), std::move(commit));
 }
 
 ControlCluster::ControlCluster(const ControlClusterOptions& options)

@@ -44,8 +44,9 @@ struct ControlClusterOptions {
   Duration step_interval = std::chrono::milliseconds(10);
   Step final_step{1'000'000'000};
   HardwareProfile profile;
-  std::size_t seed_count = 1;      ///< The length of the join list, which names the first machines.
-  bool has_single_history = true;  ///< False for a test that starts a second one on purpose.
+  std::size_t seed_count = 1;       ///< The length of the join list, which names the first machines.
+  bool has_single_history = true;   ///< False for a test that starts a second one on purpose.
+  std::size_t reduction_bytes = 0;  ///< Of each commit.
 };
 
 /// Set NUDGE_TEST_LOG to see the nodes' logs.
