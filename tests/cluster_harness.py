@@ -78,6 +78,10 @@ def is_process_alive(pid: int) -> bool:
         return False
 
 
+def read_peak_memory_bytes(pid: int) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
 class BackgroundProcess:
     """A process whose stdout and stderr go to files."""
 

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ import pytest
 import nudge
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S,
                              BackgroundProcess, LocalCluster, ProcessGroup, compute_reference, export_reference,
-                             get_status, run_nudge, run_program, wait_until)
+                             get_status, read_peak_memory_bytes, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
 
 StartCluster = Callable[..., LocalCluster]
@@ -145,6 +146,30 @@ def test_blocked_export_continues_after_rolling_restart(processes: ProcessGroup,
         output = first_byte + export.communicate(timeout=TIMEOUT_S)[0]
     assert export.returncode == 0
     assert output == export_reference(workload, 1, 1, tmp_path / "expected.raw")
+
+
+def test_blocked_exports_take_bounded_node_memory_and_finish(processes: ProcessGroup, data_directory: Path,
+                                                             tmp_path: Path) -> None:
+    workload = write_payload_workload(tmp_path, 49, 1024)
+    expected = export_reference(workload, 1, 1, tmp_path / "expected.raw")
+    run_nudge("run", workload, "--nodes", 3, "--scale", 1, "--steps", 1, "--data-dir", data_directory)
+    cluster = LocalCluster(processes, data_directory, workload, 3, "--steps", ENDLESS_STEP_COUNT, "--commit-interval",
+                           ENDLESS_STEP_COUNT)
+    cluster.wait_for_status(state="running")
+    # One node serves all records, and computes nothing.
+    cluster.kill_nodes(1, 2)
+    cluster.wait_for_status(state="paused")
+    initial_peak_bytes = read_peak_memory_bytes(cluster.nodes[0]["pid"])
+    argv = [NUDGE, "export", *cluster.get_connect_arguments(0), "--step", 1, "--output", "/dev/stdout"]
+    with ExitStack() as stack:
+        exports = [stack.enter_context(subprocess.Popen(list(map(str, argv)), stdout=subprocess.PIPE, bufsize=0))
+                   for _ in range(24)]
+        # Each export gets its first records while the others are blocked.
+        first_bytes = [export.stdout.read(1) for export in exports if export.stdout]
+        for export, first_byte in zip(exports, first_bytes, strict=True):
+            is_equal = first_byte + export.communicate(timeout=TIMEOUT_S)[0] == expected
+            assert export.returncode == 0 and is_equal
+    assert read_peak_memory_bytes(cluster.nodes[0]["pid"]) - initial_peak_bytes < 64 << 20
 
 
 def test_all_nodes_wait_for_consumer_with_backlog(processes: ProcessGroup, tmp_path: Path) -> None:

@@ -4,11 +4,10 @@ import contextlib
 import re
 import socket
 import urllib.request
-from pathlib import Path
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, TIMEOUT_S, run_nudge
+from cluster_harness import SMALL_WORKLOAD, TIMEOUT_S, read_peak_memory_bytes, run_nudge
 
 BLOCK_BYTES = 1 << 16
 BLOCK_COUNT = 1024
@@ -18,10 +17,6 @@ ENDLESS_REQUESTS = [
     (b"GET / HTTP/1.1\r\n", (b"name: " + b"x" * 120 + b"\r\n") * (BLOCK_BYTES // 128)),
     (b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", b"%x\r\n%s\r\n" % (BLOCK_BYTES, b"x" * BLOCK_BYTES)),
 ]
-
-
-def read_peak_memory_bytes(pid):
-    return 1024 * int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 @pytest.mark.parametrize("command", [["metrics", "--listen", "127.0.0.1:0"], ["dashboard"]])

@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 
 /// Records are requested until this many bytes are not consumed yet.
 constexpr std::uint64_t kReadWindowBytes = 32 << 20;
-constexpr std::uint64_t kRecordOverheadBytes = 1024;
 constexpr Duration kMinRequestTimeout = 10s;
 /// A shorter call of the consumer is not worth a pass over all requests.
 constexpr Duration kMinBlockedTime = 1ms;
@@ -31,9 +30,14 @@ class ClusterReader::Implementation {
       : clock_(clock), messenger_(messenger), timeout_timer_(clock, [this] { expire_requests(); }) {
     messenger.subscribe<ListReply>([this](NodeId, const ListReply& reply) { receive_listing(reply); });
     messenger.subscribe<RecordsReply>([this](NodeId, RecordsReply reply) { receive_records(std::move(reply)); });
-    messenger.add_link_failure_handler([this](NodeId, const Address& address, LinkFailure, const std::string& detail) {
-      if (read_ && read_->asked_addresses.contains(address)) mark_node_failed(address, detail);
-    });
+    messenger.add_link_failure_handler(
+        [this](NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
+          if (!read_ || !read_->asked_addresses.contains(address)) return;
+          // ReadQueue closes the link of a client that is blocked. A dead node refuses the next one.
+          const bool can_repeat =
+              peer != NodeId{} && failure == LinkFailure::kReset && read_->reset_counts[address] < kMaxReadResetCount;
+          can_repeat ? repeat_requests(address) : mark_node_failed(address, detail);
+        });
   }
 
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
@@ -50,6 +54,8 @@ class ClusterReader::Implementation {
     Address address;
     TimePoint deadline;
     std::vector<PatchId> patches;  ///< Empty for a listing.
+    bool needs_member_addresses = false;
+    std::size_t received_record_count = 0;
   };
   struct Entry {
     ListedRecord listed;
@@ -65,19 +71,24 @@ class ClusterReader::Implementation {
     RunTag run;
     std::set<Address> asked_addresses;
     std::map<Address, std::string> failures;
+    std::map<Address, std::uint8_t> reset_counts;  ///< Since the node's last record.
     std::map<std::uint64_t, Request> requests;
     RecordTally tally;
     std::vector<RecordSummary> listing;  ///< The records in `tally`.
     std::map<PatchId, Entry> entries;    ///< Not consumed yet.
     std::optional<PatchId> last_patch;   ///< The last that was consumed.
     bool has_progress = false;           ///< Since the last listing began.
+    bool has_link_failure = false;       ///< Likewise.
   };
 
   void request_listing(const Address& address, bool needs_member_addresses) {
-    if (!read_->asked_addresses.insert(address).second) return;
-    read_->requests[++last_request_id_] = {address, clock_.get_time() + kMinRequestTimeout};
-    messenger_.send_to_address(address,
-                               ListRecords{last_request_id_, read_->commit.step, needs_member_addresses, read_->run});
+    if (read_->asked_addresses.insert(address).second) send_list_request(address, needs_member_addresses);
+  }
+
+  void send_list_request(const Address& address, bool needs_member_addresses) {
+    read_->requests[++last_request_id_] = {address, clock_.get_time() + kMinRequestTimeout, {}, needs_member_addresses};
+    messenger_.send_to_address(address, ListRecords{last_request_id_, read_->commit.step, needs_member_addresses,
+                                                    read_->run, read_->reset_counts[address]});
   }
 
   void receive_listing(const ListReply& reply) {
@@ -107,31 +118,56 @@ class ClusterReader::Implementation {
 
   void receive_records(RecordsReply reply) {
     if (!read_ || !read_->requests.contains(reply.request_id)) return;
-    if (reply.drop_reason && reply.records.size() < read_->requests[reply.request_id].patches.size()) {
-      return finish_read(*reply.drop_reason);
-    }
+    Request& request = read_->requests.at(reply.request_id);
+    request.received_record_count += reply.records.size();
+    request.deadline = std::max(request.deadline, clock_.get_time() + kMinRequestTimeout);
     for (PatchRecord& record : reply.records) {
       const auto entry = read_->entries.find(record.patch);
       if (entry != read_->entries.end() && entry->second.listed.summary.hash == record.hash) {
         entry->second.record = std::move(record);
+        read_->reset_counts.erase(request.address);
       }
     }
+    if (reply.is_partial) return;
+    if (reply.drop_reason && request.received_record_count < request.patches.size())
+      return finish_read(*reply.drop_reason);
     end_request(reply.request_id);
     advance_read();
   }
 
-  void end_request(std::uint64_t request_id) {
-    const auto request = read_->requests.extract(request_id);
-    for (const PatchId patch : request.mapped().patches) read_->entries.at(patch).is_requested = false;
+  Request end_request(std::uint64_t request_id) {
+    Request request = std::move(read_->requests.extract(request_id).mapped());
+    // The records of partial replies may have been consumed.
+    std::erase_if(request.patches, [this](PatchId patch) { return !read_->entries.contains(patch); });
+    for (const PatchId patch : request.patches) read_->entries.at(patch).is_requested = false;
+    return request;
   }
 
-  void mark_node_failed(const Address& address, const std::string& cause) {
-    read_->failures.emplace(address, cause);
+  [[nodiscard]] std::vector<std::uint64_t> list_request_ids(const Address& address) const {
     std::vector<std::uint64_t> request_ids;
     for (const auto& [id, request] : read_->requests) {
       if (request.address == address) request_ids.push_back(id);
     }
-    for (const std::uint64_t id : request_ids) end_request(id);
+    return request_ids;
+  }
+
+  void mark_node_failed(const Address& address, const std::string& cause) {
+    read_->failures.emplace(address, cause);
+    read_->has_link_failure = true;
+    for (const std::uint64_t id : list_request_ids(address)) end_request(id);
+    advance_read();
+  }
+
+  void repeat_requests(const Address& address) {
+    ++read_->reset_counts[address];
+    read_->has_link_failure = true;
+    const Address* holder = &*read_->asked_addresses.find(address);
+    for (const std::uint64_t id : list_request_ids(address)) {
+      const bool is_listing = read_->requests.at(id).patches.empty();
+      const Request request = end_request(id);
+      if (is_listing) send_list_request(address, request.needs_member_addresses);
+      for (const PatchId patch : request.patches) read_->entries.at(patch).holders.push_back(holder);
+    }
     advance_read();
   }
 
@@ -157,7 +193,7 @@ class ClusterReader::Implementation {
       request_window();
     }
     if (!read_->requests.empty()) return;
-    read_->has_progress && !read_->failures.empty() ? repeat_listing() : finish_read(describe_failure());
+    read_->has_progress && read_->has_link_failure ? repeat_listing() : finish_read(describe_failure());
   }
 
   void consume_records() {

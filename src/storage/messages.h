@@ -141,8 +141,9 @@ struct ListRecords {
   std::uint64_t request_id = 0;
   Step step;
   bool needs_member_addresses = false;
-  RunTag run;  ///< A node of another run sends an empty reply.
-  NUDGE_FIELDS(request_id, step, needs_member_addresses, run)
+  RunTag run;                    ///< A node of another run sends an empty reply.
+  std::uint8_t reset_count = 0;  ///< See kMaxReadResetCount.
+  NUDGE_FIELDS(request_id, step, needs_member_addresses, run, reset_count)
 };
 
 struct ListReply {
@@ -161,8 +162,9 @@ struct ReadRecords {
   std::uint64_t request_id = 0;
   Step step;
   std::vector<PatchId> patches;
-  std::vector<BlockId> blocks;  ///< See RecordSelection.
-  NUDGE_FIELDS(request_id, step, patches, blocks)
+  std::vector<BlockId> blocks;   ///< See RecordSelection.
+  std::uint8_t reset_count = 0;  ///< See kMaxReadResetCount.
+  NUDGE_FIELDS(request_id, step, patches, blocks, reset_count)
 };
 
 struct RecordsReply {
@@ -171,7 +173,13 @@ struct RecordsReply {
   std::uint64_t request_id = 0;
   std::optional<std::string> drop_reason;
   std::vector<PatchRecord> records;  ///< Those that are intact, verified.
-  NUDGE_FIELDS(request_id, drop_reason, records)
+  bool is_partial = false;           ///< More replies follow. Without records, it is a keepalive, also for ListRecords.
+  NUDGE_FIELDS(request_id, drop_reason, records, is_partial)
 };
+
+/// A client repeats its requests until the link to a node has been reset this often since that node's last record.
+inline constexpr std::uint8_t kMaxReadResetCount = 8;
+/// Counted for each record of a read in addition to its blocks.
+inline constexpr std::uint64_t kRecordOverheadBytes = 1024;
 
 }  // namespace nudge

@@ -11,7 +11,8 @@ constexpr Duration kAnswerTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
-RecordServer::RecordServer(StorageContext& context, ReplicaStore& store) : context_(context), store_(store) {
+RecordServer::RecordServer(StorageContext& context, ReplicaStore& store)
+    : context_(context), store_(store), client_reads_(context, store) {
   Messenger& messenger = context.messenger;
   messenger.subscribe<ListRecords>([this](NodeId source, const ListRecords& request) { serve_list(source, request); });
   messenger.subscribe<ReadRecords>(
@@ -24,16 +25,12 @@ void RecordServer::serve_list(NodeId source, const ListRecords& request) {
   if (request.run.conflicts_with(context_.control.get_run_tag())) {
     return context_.messenger.send(source, ListReply{request.request_id});
   }
-  store_.open_catalog(request.step, [this, source, request](const CatalogPointer& catalog) {
-    ListReply reply{request.request_id, context_.retention.explain_drop(request.step), catalog->list_records()};
-    if (request.needs_member_addresses && context_.view) {
-      for (const Member& member : context_.view->get_members()) reply.member_addresses.push_back(member.address);
-    }
-    context_.messenger.send(source, reply);
-  });
+  client_reads_.add_request(source, request);
 }
 
 void RecordServer::serve_records(NodeId source, const ReadRecords& request) {
+  // A recovery does not wait for clients.
+  if (context_.find_member(source) == nullptr) return client_reads_.add_request(source, request);
   store_.open_catalog(request.step, [this, source, request](const CatalogPointer& catalog) {
     catalog->read_records(
         request.patches,
@@ -82,7 +79,7 @@ void RecordServer::ask_more_members(std::uint64_t request_id, Search& search) {
 
 void RecordServer::receive_records(RecordsReply reply) {
   const auto found = searches_.find(reply.request_id);
-  if (found == searches_.end()) return;
+  if (found == searches_.end() || reply.is_partial) return;
   Search& search = found->second;
   if (!reply.records.empty()) return searches_.extract(found).mapped().callback(std::move(reply.records.front()));
   if (++search.answered_count < search.asked_count) return;

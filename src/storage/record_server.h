@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "storage/read_queue.h"
 #include "storage/replica_store.h"
 
 namespace nudge {
@@ -33,6 +34,7 @@ class RecordServer {
 
   StorageContext& context_;
   ReplicaStore& store_;
+  ReadQueue client_reads_;
   std::map<std::uint64_t, Search> searches_;  ///< By request id.
   std::uint64_t last_request_id_ = 0;
 };

@@ -23,6 +23,10 @@ std::vector<std::span<const ChunkExtent>> select_runs(const StoredRecord& record
   return runs;
 }
 
+std::uint64_t sum_block_sizes(const StoredRecord& record) {
+  return std::reduce(record.block_sizes.begin(), record.block_sizes.end());
+}
+
 bool is_record_intact(const PatchRecord& record, std::ptrdiff_t read_chunk_count) {
   return std::ranges::count_if(record.chunks, [](const Chunk& chunk) { return !chunk.data.empty(); }) ==
              read_chunk_count &&
@@ -114,16 +118,23 @@ std::vector<ListedRecord> StepCatalog::list_records(const std::function<bool(Nod
   for (const auto& [record, file] : entries_) {
     if (is_listed && !is_listed(file->id.writer)) continue;
     if (!records.empty() && records.back().summary.patch == record.patch) continue;
-    records.push_back({{record.patch, record.token, record.hash, file->copy_index},
-                       std::reduce(record.block_sizes.begin(), record.block_sizes.end())});
+    records.push_back({{record.patch, record.token, record.hash, file->copy_index}, sum_block_sizes(record)});
   }
   return records;
 }
 
+std::size_t StepCatalog::find_entry(PatchId patch) const {
+  return std::ranges::lower_bound(entries_, patch, {}, [](const Entry& entry) { return entry.record.patch; }) -
+         entries_.begin();
+}
+
+std::uint64_t StepCatalog::get_record_bytes(PatchId patch) const {
+  const std::size_t index = find_entry(patch);
+  return index < entries_.size() && entries_[index].record.patch == patch ? sum_block_sizes(entries_[index].record) : 0;
+}
+
 void StepCatalog::read_record(PatchId patch, RecordCallback callback, const std::vector<BlockId>& blocks) const {
-  const auto first =
-      std::ranges::lower_bound(entries_, patch, {}, [](const Entry& entry) { return entry.record.patch; });
-  read_entry(first - entries_.begin(), patch, std::move(callback), blocks);
+  read_entry(find_entry(patch), patch, std::move(callback), blocks);
 }
 
 void StepCatalog::read_records(const std::vector<PatchId>& patches,

@@ -63,6 +63,8 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
   [[nodiscard]] bool has_read_error() const { return has_read_error_; }
   /// In patch order, each patch once. With `is_listed`, only from the segments whose writers it accepts.
   [[nodiscard]] std::vector<ListedRecord> list_records(const std::function<bool(NodeId)>& is_listed = {}) const;
+  /// The size of the record's blocks, or zero if there is no record of `patch`.
+  [[nodiscard]] std::uint64_t get_record_bytes(PatchId patch) const;
   /// Passes the record with every chunk verified, or nothing if no listed copy is intact. `blocks` is as in
   /// RecordSelection.
   void read_record(PatchId patch, RecordCallback callback, const std::vector<BlockId>& blocks = {}) const;
@@ -76,6 +78,8 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
     const SegmentFile* file;
   };
 
+  /// The index of the first entry that does not precede `patch`.
+  [[nodiscard]] std::size_t find_entry(PatchId patch) const;
   void add_batch(const SegmentFile& file, const BatchLocation& batch, const Buffer& metadata_bytes);
   void read_entry(std::size_t index, PatchId patch, RecordCallback callback, const std::vector<BlockId>& blocks) const;
 
