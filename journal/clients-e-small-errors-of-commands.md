@@ -8,10 +8,8 @@ history-gap warning of `series` was reproduced.
 checked; the name is reserved; stderr was read only after a failure.
 
 **Fix.** The state has a reason, the name is literal, `trace` warns, the variable is `vtkGhostType_`, and Python issues
-a `RuntimeWarning` for each warning. Still open: `series` has no rows for the steps of `refine_initial_state`, whose
-commits hold no scalars.
+a `RuntimeWarning` for each warning.
 
 **Test.** `test_recovering_state_has_a_reason`, `test_series_takes_names_in_brackets_literally`,
 `test_trace_warns_about_a_node_that_joins`, `PlotfileNames.GhostArrayNameOfVtkIsEscaped` and
-`test_python_passes_on_the_warning_of_a_history_gap`. `test_series_has_the_steps_of_the_initial_refinement` is expected
-to fail.
+`test_python_passes_on_the_warning_of_a_history_gap`.

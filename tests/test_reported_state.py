@@ -294,7 +294,13 @@ def test_trace_warns_about_a_node_that_joins(processes: ProcessGroup, data_direc
     assert "n03 is missing: it joined" in trace.read_stderr()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commits of these steps hold no scalars")
 def test_series_has_the_steps_of_the_initial_refinement(data_directory: Path) -> None:
     run_program("heat", "run", "--nodes", 3, "--steps", 6, "--data-dir", data_directory)
     assert nudge.Client(data_directory, program=NUDGE).read_series()["step"].tolist() == list(range(1, 7))
+
+
+def test_series_has_the_scalars_of_the_initial_refinement(data_directory: Path) -> None:
+    for step_count in (1, 6):
+        run_program("shock_tube", "run", "--nodes", 3, "--steps", step_count, "--data-dir", data_directory)
+    times = nudge.Client(data_directory, program=NUDGE).read_series()["time"].tolist()
+    assert len(times) == 6 and times[0] == 0 and times[-1] > 0 and all(time >= 0 for time in times)

@@ -46,17 +46,25 @@ void bind_options(CLI::App& command, SeriesOptions& options) {
   command.add_option("--output", options.output_path, "The CSV file; by default stdout");
 }
 
-/// In the order of their keys.
-std::vector<ReductionResult> read_series_results(Cluster& cluster, Step first_step, Step last_step) {
-  std::vector<ReductionResult> results;
+struct SeriesRows {
+  std::vector<Step> steps;
+  std::vector<ReductionResult> results;  ///< In the order of their keys.
+};
+
+SeriesRows read_series_rows(Cluster& cluster, Step first_step, Step last_step) {
+  SeriesRows rows;
   cluster.read_commits(first_step, [&](const CommitRecord& commit) {
     if (is_history_gap(commit)) print_to_stderr("{}{}\n", kWarningPrefix, describe_history_gap(commit));
-    std::ranges::copy_if(commit.reductions, std::back_inserter(results), [&](const ReductionResult& result) {
+    for (Step step = std::max(commit.previous_step + 1, first_step);
+         !is_history_gap(commit) && step <= std::min(commit.step, last_step); step = step + 1) {
+      rows.steps.push_back(step);
+    }
+    std::ranges::copy_if(commit.reductions, std::back_inserter(rows.results), [&](const ReductionResult& result) {
       return first_step <= result.key.step && result.key.step <= last_step && !result.values.empty();
     });
     return commit.step < last_step;
   });
-  return results;
+  return rows;
 }
 
 /// The scalars, then the reductions by round.
@@ -116,10 +124,10 @@ std::string format_series_header(const std::vector<SeriesColumns>& series) {
   return line + '\n';
 }
 
-void append_series_row(const std::vector<SeriesColumns>& series, std::span<const ReductionResult> step_results,
-                       std::string& text) {
+void append_series_row(const std::vector<SeriesColumns>& series, Step step,
+                       std::span<const ReductionResult> step_results, std::string& text) {
   fmt::memory_buffer row;
-  fmt::format_to(std::back_inserter(row), "{}", step_results.front().key.step.value);
+  fmt::format_to(std::back_inserter(row), "{}", step.value);
   for (const auto& [name, round, first_element, element_count] : series) {
     const auto result = std::ranges::find(step_results, round, [](const auto& other) { return other.key.round; });
     for (std::size_t index = first_element; index < first_element + element_count; ++index) {
@@ -137,14 +145,14 @@ ExitCode execute_series(const SeriesOptions& options, const ApplicationFactory& 
   }
   check_output_path(options.output_path);
   Cluster cluster(options.location);
-  const std::vector<ReductionResult> results = read_series_results(cluster, {options.first_step}, {options.last_step});
+  const auto [steps, results] = read_series_rows(cluster, {options.first_step}, {options.last_step});
   const std::vector<SeriesColumns> series =
       select_series(list_series(extract_configuration(cluster.get_run_identity()), results), options.names);
   std::string text = format_series_header(series);
-  for (auto begin = results.begin(); begin != results.end();) {
-    const auto end =
-        std::find_if(begin, results.end(), [&](const auto& result) { return result.key.step != begin->key.step; });
-    append_series_row(series, {begin, end}, text);
+  auto begin = results.begin();
+  for (const Step step : steps) {
+    const auto end = std::find_if(begin, results.end(), [&](const auto& result) { return result.key.step > step; });
+    append_series_row(series, step, {begin, end}, text);
     begin = end;
   }
   if (!options.output_path.empty()) {

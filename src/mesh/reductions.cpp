@@ -89,8 +89,7 @@ class StoreReductionsOperation final : public Operation {
         const ReductionSpec& spec = stage.program.reductions[reduction.index];
         submit_stored_round(stage, task, reduction, open_history(spec, task).get_combined_values());
       }
-      const std::size_t scalar_count = stage.program.scalars.size();
-      if (scalar_count > 0) task.contribute(kScalarRound, std::span(stage.descriptor.scalars).first(scalar_count));
+      submit_scalars(stage, task);
     });
   }
   [[nodiscard]] bool has_tasks(const PatchStage& /*stage*/) const override { return true; }
@@ -100,8 +99,7 @@ class StoreReductionsOperation final : public Operation {
       const ReductionSpec& spec = stage.program.reductions[reduction.index];
       builder.writes(*spec.history_block).contributes(reduction.index, spec.op, Lifetime::kPersistent);
     }
-    if (!stage.program.scalars.empty())
-      builder.contributes(kScalarRound, ReductionOperator::kMax, Lifetime::kPersistent);
+    declare_scalars(stage, builder);
   }
 
  private:
@@ -228,6 +226,15 @@ std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction r
     throw Error(fmt::format("reduction '{}' is awaited before any kernel of this step contributed", spec.name));
   }
   return ReductionKey{stage.step, std::uint64_t{stage.descriptor.reduction_rounds[reduction.index].latest} - 1};
+}
+
+void declare_scalars(const PatchStage& stage, StageBuilder& builder) {
+  if (!stage.program.scalars.empty()) builder.contributes(kScalarRound, ReductionOperator::kMax, Lifetime::kPersistent);
+}
+
+void submit_scalars(const PatchStage& stage, TaskContext& task) {
+  const std::size_t scalar_count = stage.program.scalars.size();
+  if (scalar_count > 0) task.contribute(kScalarRound, std::span(stage.descriptor.scalars).first(scalar_count));
 }
 
 void declare_awaits(const PatchStage& stage, StageBuilder& builder) {

@@ -41,6 +41,11 @@ void compile_reductions(Program& program);
 [[nodiscard]] std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction);
 void declare_awaits(const PatchStage& stage, StageBuilder& builder);
 
+/// For the task that calls submit_scalars.
+void declare_scalars(const PatchStage& stage, StageBuilder& builder);
+/// Contributes the scalars, if there are any, so that the commit has them. Each patch does so once per step.
+void submit_scalars(const PatchStage& stage, TaskContext& task);
+
 [[nodiscard]] std::size_t count_contributed_values(const PatchStage& stage);
 /// Sets `values` to the identities of the elements of all contributed reductions, in order.
 void reset_contributions(const PatchStage& stage, std::vector<double>& values);

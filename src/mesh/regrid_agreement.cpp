@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mesh/halo.h"
+#include "mesh/reductions.h"
 #include "mesh/refinement_buffer.h"
 #include "mesh/region.h"
 
@@ -148,8 +149,14 @@ class AgreementOperation final : public Operation {
            (stage.program.topology.get_options().refinement_buffer > 0 ? kFirstBufferRound : kDecideRefinement);
   }
 
+  /// A setup step skips the operation that stores the scalars.
+  [[nodiscard]] static bool stores_scalars(const PatchStage& stage, int round) {
+    return round == kDecideRefinement && stage.is_setup_step();
+  }
+
   void declare_round(const PatchStage& stage, StageBuilder& builder, int round) const {
     builder.add_task(round_task_, round, TaskKind::kCommunication).writes(plan_block_);
+    if (stores_scalars(stage, round)) declare_scalars(stage, builder);
     if (evaluates_criterion(stage, round)) {
       for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
       get_exchange(stage).declare_receives(builder);
@@ -168,6 +175,7 @@ class AgreementOperation final : public Operation {
   void run_round(const PatchStage& stage, TaskContext& task) const {
     const auto round = static_cast<int>(task.get_argument());
     RegridPlan& plan = view_as<RegridPlan>(task.write_block(plan_block_))[0];
+    if (stores_scalars(stage, round)) submit_scalars(stage, task);
     if (evaluates_criterion(stage, round)) {
       const TaskRegion region(stage, *this, task, get_whole_patch(stage), get_exchange(stage).receive_halos(task));
       plan.change = plan.tag = stage.program.criterion(region);
