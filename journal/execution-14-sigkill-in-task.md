@@ -5,11 +5,11 @@
 **Cause.** Only the dying process reported its task.
 
 **Fix.** After losses in two epochs, `TaskWitness` announces each task to two members and waits for a reply. They log the running tasks of a
-lost member as incidents. One task on two lost nodes fails the run.
+lost member as incidents. One task on two lost nodes is [delayed](execution-e-kills-fail-correct-run.md).
 
 **Rejected.** Announcing from the first loss: it would slow every ordinary recovery, and two kills during one long task, which a run must survive, would fail it.
 
 **Limits.** Three deaths can take all copies of a patch, because its holders run it again. The run then pauses with a warning that names the task, and the
-disks are intact. Only tasks are announced, not the other callbacks. A correct run fails if four nodes are lost within about 8 steps, the last two during one task.
+disks are intact. Only tasks are announced, not the other callbacks.
 
 **Test.** `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes`. `test_callback_that_causes_sigkill_is_named` is expected to fail.

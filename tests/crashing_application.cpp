@@ -49,6 +49,13 @@ void overrun_heap_array() {
   std::free(next_array);
 }
 
+/// A correct long call. It creates `running-PID` in the temporary directory, and returns once `release` exists there.
+void wait_for_release() {
+  const std::filesystem::path directory = std::filesystem::temp_directory_path();
+  std::filesystem::create_directory(directory / ("running-" + std::to_string(getpid())));
+  while (!std::filesystem::exists(directory / "release")) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+}
+
 [[gnu::noinline]] void fail_if_selected() {
   const std::string failure = read_variable("NUDGE_TEST_FAILURE");
   const std::string marker_path = read_variable("NUDGE_TEST_MARKER");
@@ -67,6 +74,7 @@ void overrun_heap_array() {
   if (failure == "_exit") _exit(0);
   if (failure == "exit_in_thread") std::thread([] { std::quick_exit(0); }).join();
   if (failure == "long_task") std::this_thread::sleep_for(std::chrono::seconds(5));
+  if (failure == "wait_for_release") wait_for_release();
   if (failure == "hung_disk") is_disk_hung = true;
   while (failure == "hang") pause();
 }

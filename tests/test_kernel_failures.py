@@ -1,16 +1,18 @@
 """Application code that throws, crashes, exits or hangs is named and contained, and leaves the saved steps intact."""
 
+import json
 import os
 import re
 import shlex
 import shutil
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, BackgroundProcess, ProcessGroup, get_status, run_program,
-                             wait_until)
+from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, BackgroundProcess, ProcessGroup, get_status,
+                             is_process_alive, run_program, wait_until)
 
 APPLICATION = BINARY_DIRECTORY / "crashing_application"
 CAUSES = {"exception": "negative density", "abort": "SIGABRT", "stack_overflow": "SIGSEGV", "exit": "called exit(0)",
@@ -205,12 +207,31 @@ def test_unlimited_stack_applies_to_workers(command: str, start_failing: Starter
 
 def test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes(start_failing: Starter,
                                                                        data_directory: Path) -> None:
-    """The run then fails, or pauses because the dead nodes had all copies of a patch or a majority of the voters."""
+    """The task is then delayed, or the run pauses: the dead nodes had all copies of a patch, or most voters."""
     run = start_failing("sigkill", APPLICATION, "run", "--nodes", 10, "--policy", "none", "--data-dir", data_directory)
     run.wait_for_stderr("was running when its node was lost")
     assert re.search(r"advance_density.* in step 4.* was running when its node was lost", run.read_stderr())
-    run.wait_for_output(lambda: re.search("paused at|the run failed", run.read_stderr()) is not None, "the run halts")
+    run.wait_for_output(lambda: re.search("paused at|is delayed by", run.read_stderr()) is not None, "the run halts")
     assert 3 <= len(set(re.findall(r"(n\d+) was killed", run.read_stderr()))) <= 4
+
+
+def test_kills_during_one_correct_task_do_not_fail_the_run(start_failing: Starter, expected_lines: list[str],
+                                                           data_directory: Path, tmp_path: Path) -> None:
+    run = start_failing("wait_for_release", APPLICATION, "run", "--nodes", 3, "--policy", "none",
+                        "--data-dir", data_directory)
+    run.wait_for_lines(3)
+    nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
+    argv_by_pid = {node["pid"]: node["argv"] for node in nodes}
+    for kill_index in range(4):
+        marker = wait_until(lambda: next(tmp_path.glob("running-*"), None), "a node runs the task")
+        marker.rmdir()
+        pid = int(marker.name.removeprefix("running-"))
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda pid=pid: not is_process_alive(pid), "the node has died")
+        if kill_index == 3:
+            (tmp_path / "release").touch()
+        argv_by_pid[start_failing("wait_for_release", *argv_by_pid[pid]).process.pid] = argv_by_pid[pid]
+    assert run.wait_for_exit() == expected_lines
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tasks are announced to other nodes before they run")

@@ -128,6 +128,7 @@ void FaultMonitor::handle_tick() {
   // The NodeSupervisor ends the process, after the archive is complete.
   if (state_.end_status) return;
   if (phase_ == Phase::kLeaving) return leave_if_due();
+  if (witness_.is_delaying_task()) return;
   update_stalled_times();
   phase_ == Phase::kOverdue ? check_overdue_job() : check_for_overdue_job();
 }

@@ -58,7 +58,10 @@ void TaskWitness::on_view(const ViewPointer& view) {
   }
   view_ = view;
   std::erase_if(running_tasks_, [&](const auto& entry) { return !view->find_rank(entry.first); });
-  if (has_lost_member) loss_steps_.push_back(std::max(node_.get_counters().computed_step, view->get_base_step() + 1));
+  if (has_lost_member) {
+    loss_steps_.push_back(std::max(node_.get_counters().computed_step, view->get_base_step() + 1));
+    last_loss_time_ = std::chrono::steady_clock::now();
+  }
 
   const std::size_t rank = view->find_rank(node_.get_messenger().get_self()).value_or(0);
   witnesses_.clear();
@@ -66,7 +69,7 @@ void TaskWitness::on_view(const ViewPointer& view) {
     witnesses_.push_back(view->get_members()[(rank + offset) % view->get_size()].id);
   if (has_lost_member && loss_steps_.size() > kLossCountBeforeAnnouncements) {
     const std::lock_guard guard(mutex_);
-    next_start_time_ = std::chrono::steady_clock::now() + kPublicationDelay;
+    next_start_time_ = last_loss_time_ + kPublicationDelay;
   }
   update_announced_step();
 }
@@ -110,15 +113,16 @@ std::uint64_t TaskWitness::on_call_begin(const ApplicationCall& call) {
   RunningTask task{call.get_step(), call.describe_call(application_, true)};
   std::unique_lock guard(mutex_);
   const std::uint64_t serial = ++last_serial_;
-  waiting_tasks_[serial].reset();
-  const auto start_time = next_start_time_;
-  guard.unlock();
-  std::this_thread::sleep_until(start_time);
-  host_.get_event_loop().post([this, serial, task = std::move(task)] { announce_task(serial, task); });
-  guard.lock();
-  confirmation_.wait_for(guard, kAnnouncementTimeout, [&] { return waiting_tasks_.at(serial).has_value(); });
-  if (const std::string refusal = waiting_tasks_.extract(serial).mapped().value_or(""); !refusal.empty())
-    throw Error(refusal);
+  TimePoint start_time = next_start_time_;
+  do {
+    waiting_tasks_[serial].reset();
+    guard.unlock();
+    std::this_thread::sleep_until(start_time);
+    host_.get_event_loop().post([this, serial, task] { announce_task(serial, task); });
+    guard.lock();
+    confirmation_.wait_for(guard, kAnnouncementTimeout, [&] { return waiting_tasks_.at(serial).has_value(); });
+    start_time = waiting_tasks_.extract(serial).mapped().value_or(TimePoint{});
+  } while (start_time != TimePoint{});
   return serial;
 }
 
@@ -127,18 +131,23 @@ void TaskWitness::on_call_end(std::uint64_t serial) {
 }
 
 void TaskWitness::announce_task(std::uint64_t serial, const RunningTask& task) {
-  if (const auto failure = task.description.empty() ? std::nullopt : read_log_().find_step_failure();
-      failure && failure->step <= task.step)
-    return release_task(serial, failure->reason);
+  const Duration delay = task.description.empty() ? Duration{} : read_log_().compute_retry_delay(task.description);
+  if (const TimePoint retry_time = last_loss_time_ + delay; std::chrono::steady_clock::now() < retry_time) {
+    host_.get_process().log(LogLevel::kWarning,
+                            fmt::format("{} is delayed by {} s, because several nodes were lost while they ran it",
+                                        task.description, to_seconds(delay)));
+    last_retry_time_ = std::max(last_retry_time_, retry_time);
+    return release_task(serial, retry_time);
+  }
   // The end goes to the same members, even in a later epoch.
   const std::vector<NodeId>& recipients = recipients_.try_emplace(serial, witnesses_).first->second;
   node_.get_messenger().send_to_all(recipients, Announcement{serial, task});
   if (task.description.empty()) recipients_.erase(serial);
 }
 
-void TaskWitness::release_task(std::uint64_t serial, std::string refusal) {
+void TaskWitness::release_task(std::uint64_t serial, TimePoint retry_time) {
   const std::lock_guard guard(mutex_);
-  if (const auto task = waiting_tasks_.find(serial); task != waiting_tasks_.end()) task->second = std::move(refusal);
+  if (const auto task = waiting_tasks_.find(serial); task != waiting_tasks_.end()) task->second = retry_time;
   confirmation_.notify_all();
 }
 

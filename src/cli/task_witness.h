@@ -27,6 +27,8 @@ class TaskWitness final : private CallListener {
 
   void on_view(const ViewPointer& view);
   void on_commit();
+  /// True while a worker waits for IncidentLog::compute_retry_delay.
+  [[nodiscard]] bool is_delaying_task() const { return std::chrono::steady_clock::now() < last_retry_time_; }
 
  private:
   struct Announcement;
@@ -42,8 +44,8 @@ class TaskWitness final : private CallListener {
   void on_call_end(std::uint64_t serial) override;
 
   void announce_task(std::uint64_t serial, const RunningTask& task);
-  /// With `refusal`, the task fails instead of running.
-  void release_task(std::uint64_t serial, std::string refusal);
+  /// With a `retry_time`, the task is announced again at that time instead of running.
+  void release_task(std::uint64_t serial, TimePoint retry_time);
   void publish_tasks_of(const Member& lost_member, const IncidentLog& log);
   void update_announced_step();
 
@@ -56,14 +58,16 @@ class TaskWitness final : private CallListener {
   std::map<std::uint64_t, std::vector<NodeId>> recipients_;  ///< By the serial of a running task of this node.
   /// For each epoch that followed a loss, the last step that had begun here. Dropped a few commits after it.
   std::vector<Step> loss_steps_;
+  TimePoint last_loss_time_;
+  TimePoint last_retry_time_;
   std::map<NodeId, std::map<std::uint64_t, RunningTask>> running_tasks_;  ///< By node and serial.
 
   std::atomic<Step> last_announced_step_;
   std::mutex mutex_;
   std::condition_variable confirmation_;
   std::uint64_t last_serial_ = 0;
-  /// The tasks that wait to run, by serial. Their value becomes the `refusal` of release_task.
-  std::map<std::uint64_t, std::optional<std::string>> waiting_tasks_;
+  /// The tasks that wait to run, by serial. Their value becomes the `retry_time` of release_task.
+  std::map<std::uint64_t, std::optional<TimePoint>> waiting_tasks_;
   std::chrono::steady_clock::time_point next_start_time_;
 };
 

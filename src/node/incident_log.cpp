@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "consensus/replicated_state.h"
@@ -17,6 +18,9 @@ constexpr double kTimeoutFactorPerRepetition = 8;
 /// If the tasks of many nodes are long, the number that restart grows only with the logarithm of the task time.
 constexpr double kTimeoutFactorPerOtherTask = 2;
 constexpr double kMaxTimeoutSeconds = 1e9;
+constexpr double kMinRetryDelaySeconds = 15;
+constexpr double kRetryDelayFactorPerLoss = 4;
+constexpr double kMaxRetryDelaySeconds = 3600;
 
 }  // namespace
 
@@ -93,14 +97,16 @@ std::optional<StepFailure> IncidentLog::find_step_failure() const {
                                                   crash->format_message(), crashes.size())};
     }
   }
-  for (const Incident& loss : incidents_) {
-    if (loss.kind != Incident::Kind::kLoss || !is_open(loss)) continue;
-    for (const Incident& other : incidents_) {
-      if (other.kind == loss.kind && other.node_id != loss.node_id && other.has_same_task(loss))
-        return StepFailure{loss.step, fmt::format("{} and on {}", loss.format_message(), other.node_name)};
-    }
-  }
   return std::nullopt;
+}
+
+Duration IncidentLog::compute_retry_delay(const std::string& task) const {
+  const auto loss_count = std::ranges::count_if(incidents_, [&](const Incident& incident) {
+    return incident.kind == Incident::Kind::kLoss && is_open(incident) && incident.task == task;
+  });
+  if (loss_count < 2) return {};
+  return from_seconds(
+      std::min(kMinRetryDelaySeconds * std::pow(kRetryDelayFactorPerLoss, loss_count - 2), kMaxRetryDelaySeconds));
 }
 
 Duration IncidentLog::compute_timeout(const Incident& overdue, Duration base_timeout) const {
@@ -147,7 +153,7 @@ bool IncidentLog::is_short_of_memory(const std::string& node_name) const {
 const Incident* IncidentLog::find_repetition(const Incident& incident) const {
   const auto found = std::ranges::find_if(incidents_, [&](const Incident& other) {
     return other.node_name != incident.node_name && other.is_crash() == incident.is_crash() &&
-           other.has_same_task(incident);
+           other.kind != Incident::Kind::kLoss && other.has_same_task(incident);
   });
   return found != incidents_.end() ? &*found : nullptr;
 }

@@ -95,6 +95,24 @@ TEST_F(IncidentLogTest, NodeExitsAfterItsSecondHangButNotAfterLongTasks) {
   EXPECT_FALSE(read_log(4).should_node_exit(second, 0s));
 }
 
+TEST_F(IncidentLogTest, LossOfAnotherNodeIsNoEvidenceOfALongTask) {
+  add_incident(IncidentKind::kTimeout, 1, "a");
+  add_incident(IncidentKind::kLoss, 2, "a");
+  const Incident second = add_incident(IncidentKind::kTimeout, 1, "b");
+  EXPECT_TRUE(read_log(5).should_node_exit(second, 0s));
+}
+
+TEST_F(IncidentLogTest, LossesDelayATaskAndNeverFailTheRun) {
+  std::uint64_t node_number = 0;
+  for (const Duration expected_delay : {0s, 15s, 60s, 240s, 960s, 3600s, 3600s}) {
+    add_incident(IncidentKind::kLoss, ++node_number, "a");
+    EXPECT_EQ(read_log(10).compute_retry_delay("a"), expected_delay);
+    EXPECT_FALSE(read_log(10).find_step_failure());
+  }
+  EXPECT_EQ(read_log(10).compute_retry_delay("b"), 0s);
+  EXPECT_EQ(read_log(10, Step{5}).compute_retry_delay("a"), 0s);
+}
+
 TEST_F(IncidentLogTest, DrainingMemberDoesNotReplaceAFaultyNode) {
   const Incident crash = add_incident(IncidentKind::kCrash, 1, "a");
   EXPECT_TRUE(read_log(4).should_node_exit(crash, 0s));
