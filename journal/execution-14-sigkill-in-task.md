@@ -10,6 +10,6 @@ lost member as incidents. One task on two lost nodes is [delayed](execution-e-ki
 **Rejected.** Announcing from the first loss: it would slow every ordinary recovery, and two kills during one long task, which a run must survive, would fail it.
 
 **Limits.** Three deaths can take all copies of a patch, because its holders run it again. The run then pauses with a warning that names the task, and the
-disks are intact. Only tasks are announced, not the other callbacks.
+disks are intact. See also [the other callbacks](execution-f-sigkill-in-callback.md).
 
-**Test.** `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes`. `test_callback_that_causes_sigkill_is_named` is expected to fail.
+**Test.** `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes`.

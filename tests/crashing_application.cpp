@@ -2,6 +2,7 @@
 //   NUDGE_TEST_FAILURE   what fail_if_selected does.
 //   NUDGE_TEST_CALLBACK  a function of the core API, which fails in every patch. By default a mesh kernel fails in one.
 //                        "borrowed_task" fails only on a copy of a patch, and "any_task" in every step.
+//   NUDGE_TEST_PATCH     a patch id. build_stage and finish_stage then fail only in that patch.
 //   NUDGE_TEST_MARKER    a path. Only the first execution fails, and creates it.
 #include <nudge/main.h>
 #include <nudge/mesh.h>
@@ -96,7 +97,7 @@ class CountingApplication final : public nudge::Application {
   }
   void build_stage(const nudge::StageInfo& stage, nudge::StageBuilder& builder) const override {
     builder.add_task(0).writes(0);
-    if (callback_ == "build_stage" && stage.step == kFailingStep) fail_if_selected();
+    if (callback_ == "build_stage" && is_failing_stage(stage)) fail_if_selected();
   }
   void run_task(nudge::TaskContext& task) const override {
     const std::uint64_t count = ++nudge::view_as<std::uint64_t>(task.write_block(0))[0];
@@ -107,11 +108,16 @@ class CountingApplication final : public nudge::Application {
     }
   }
   void finish_stage(nudge::StageOutcome& outcome) const override {
-    if (callback_ == "finish_stage" && outcome.get_stage().step == kFailingStep) fail_if_selected();
+    if (callback_ == "finish_stage" && is_failing_stage(outcome.get_stage())) fail_if_selected();
     outcome.end_step();
   }
 
  private:
+  [[nodiscard]] bool is_failing_stage(const nudge::StageInfo& stage) const {
+    return stage.step == kFailingStep && (patch_.empty() || patch_ == std::to_string(stage.patch.value));
+  }
+
+  std::string patch_ = read_variable("NUDGE_TEST_PATCH");
   std::string callback_ = read_variable("NUDGE_TEST_CALLBACK");
 };
 

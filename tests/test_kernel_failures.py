@@ -234,12 +234,20 @@ def test_kills_during_one_correct_task_do_not_fail_the_run(start_failing: Starte
     assert run.wait_for_exit() == expected_lines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tasks are announced to other nodes before they run")
 def test_callback_that_causes_sigkill_is_named(start_failing: Starter, data_directory: Path) -> None:
     run = start_failing("sigkill", APPLICATION, "run", "--nodes", 4, "--data-dir", data_directory,
                         callback="finish_stage")
     run.wait_for_output(lambda: re.search("paused at|error: ", run.read_stderr()) is not None, "the run halts")
-    assert "finish_stage" in run.read_stderr()
+    assert re.search(r"was killed during finish_stage of patch \d+ in step 4", run.read_stderr())
+
+
+@pytest.mark.parametrize("callback", ["build_stage", "finish_stage"])
+def test_other_nodes_name_a_callback_that_causes_sigkill(callback: str, start_failing: Starter, data_directory: Path,
+                                                         monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("NUDGE_TEST_PATCH", "0")
+    run = start_failing("sigkill", APPLICATION, "run", "--nodes", 10, "--policy", "none", "--data-dir", data_directory,
+                        callback=callback)
+    run.wait_for_stderr(f"{callback} of patch 0 in step 4 was running when its node was lost")
 
 
 def test_progress_rate_does_not_rise_at_a_stop_during_a_hung_task(start_failing: Starter, data_directory: Path) -> None:

@@ -109,7 +109,8 @@ std::string LocalNode::describe_exit() const {
   if (const std::optional<int> code = get_exit_code())
     return fmt::format("{} exited with code {}: {}", name, *code, message);
   const int signal_number = WTERMSIG(wait_status.value());
-  if (is_killed()) return fmt::format("{} was killed", name);
+  if (is_killed())
+    return fmt::format("{} was killed{}{}", name, last_calls.empty() ? "" : " during ", fmt::join(last_calls, ", "));
   return fmt::format("{} died of signal {} ({}): {}", name, signal_number, strsignal(signal_number), message);
 }
 
@@ -146,6 +147,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool is_copie
     // Not part of the node's argv, which may be run again when the run exists.
     std::vector<std::string> argv = node.argv;
     if (is_new_run) argv.emplace_back("--new-run");
+    argv.push_back(fmt::format("--call-table-descriptor={}", call_table_.get_descriptor()));
     capture_error([&] { unshare_file(node.data_directory / kStderrFileName); });
     node.pid = spawn_process(std::move(argv), node.data_directory / kStderrFileName);
   }
@@ -193,6 +195,7 @@ std::vector<const LocalNode*> LocalCluster::reap_nodes() {
     int status = 0;
     if (node.wait_status || waitpid(node.pid, &status, WNOHANG) != node.pid) continue;
     node.wait_status = status;
+    if (node.is_killed()) node.last_calls = call_table_.list_calls(node.pid);
     ended_nodes.push_back(&node);
   }
   return ended_nodes;

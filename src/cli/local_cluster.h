@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "cli/addresses.h"
+#include "cli/call_table.h"
 #include "cli/node_config.h"
 
 namespace nudge {
@@ -23,8 +24,9 @@ struct LocalNode {
   Address address;
   std::vector<std::string> argv;
   pid_t pid = 0;
-  std::optional<int> wait_status;    ///< Set once the process has ended.
-  std::streamoff stderr_offset = 0;  ///< Up to which its warnings have been read.
+  std::optional<int> wait_status;       ///< Set once the process has ended.
+  std::streamoff stderr_offset = 0;     ///< Up to which its warnings have been read.
+  std::vector<std::string> last_calls;  ///< The calls of the application during which it was killed.
 
   [[nodiscard]] std::optional<int> get_exit_code() const;
   [[nodiscard]] bool is_killed() const;
@@ -59,6 +61,7 @@ class LocalCluster {
  private:
   void write_cluster_file(const std::filesystem::path& path) const;
 
+  CallTable call_table_;
   std::vector<LocalNode> nodes_;
   std::mutex reap_mutex_;  ///< Keeps send_signal from using the id of a reaped process.
   std::deque<PortReservation> ports_;

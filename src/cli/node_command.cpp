@@ -6,6 +6,7 @@
 
 #include "cli/addresses.h"
 #include "cli/archive_directory.h"
+#include "cli/call_table.h"
 #include "cli/commands.h"
 #include "cli/crash_report.h"
 #include "cli/fault_monitor.h"
@@ -76,6 +77,7 @@ void bind_options(CLI::App& command, NodeConfig& config) {
   command.add_flag("--drain", config.is_draining, "Hand this directory's copies to the other nodes, then exit");
   command.add_flag("--new-run", config.is_new_run, "No directory holds a run, so a majority of --nodes may found one");
   command.add_flag("--in-local-cluster", config.is_in_local_cluster)->group("");
+  command.add_option("--call-table-descriptor", config.call_table_descriptor)->group("");
   add_process_options(command, config.process);
   command.add_option("--first-core", config.first_core, "The index of the first core for --pin")
       ->check(require_integer(0))
@@ -293,6 +295,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   ignore_broken_pipes();
   ProcessState state;
   NodeConfig config = arguments;
+  CallTable::record_calls_in(config.call_table_descriptor);
   config.is_new_run &= !state.is_reexecuted;
   std::this_thread::sleep_for(std::exchange(state.rejoin_delay, {}));
   const std::string secret = read_secret_file(config.secret_file);

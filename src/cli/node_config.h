@@ -45,6 +45,7 @@ struct NodeConfig {
   bool is_draining = false;
   bool is_new_run = false;
   bool is_in_local_cluster = false;  ///< `run` has started this node.
+  int call_table_descriptor = -1;    ///< See CallTable.
 };
 
 /// n00, n01 and so on.

@@ -108,8 +108,9 @@ void TaskWitness::publish_tasks_of(const Member& lost_member, const IncidentLog&
 }
 
 std::uint64_t TaskWitness::on_call_begin(const ApplicationCall& call) {
-  // The other calls may hold the node lock, which the announcement needs.
-  if (call.backup == nullptr || call.get_step() > last_announced_step_.load()) return 0;
+  // The announcement needs the node lock.
+  if (host_.get_event_loop().get_lock().is_held_by_this_thread() || call.get_step() > last_announced_step_.load())
+    return 0;
   RunningTask task{call.get_step(), call.describe_call(application_, true)};
   std::unique_lock guard(mutex_);
   const std::uint64_t serial = ++last_serial_;

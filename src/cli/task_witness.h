@@ -1,4 +1,4 @@
-// Finds the task that ends its node without a report, as one that causes SIGKILL does.
+// Finds the task or other callback that ends its node without a report, as one that causes SIGKILL does.
 #pragma once
 
 #include <atomic>

@@ -55,6 +55,8 @@ class CallScope {
 
   /// For all threads. `listener` may be null, and must outlive the calls that begin while it is set.
   static void set_listener(CallListener* listener);
+  /// `record_call` gets each call when it begins, and null when it ends. Set it before any thread makes a call.
+  static void set_recorder(void (*record_call)(const ApplicationCall*));
 
  private:
   CallSlot& slot_;

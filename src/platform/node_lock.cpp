@@ -8,7 +8,7 @@ bool NodeLock::try_lock_polling() {
   if (try_lock()) return true;
   const TimePoint deadline = std::chrono::steady_clock::now() + max_spin_time_;
   while (std::chrono::steady_clock::now() < deadline) {
-    if (!is_locked_.load(std::memory_order_relaxed) && try_lock()) return true;
+    if (holder_.load(std::memory_order_relaxed) == std::thread::id() && try_lock()) return true;
   }
   return false;
 }
@@ -16,19 +16,19 @@ bool NodeLock::try_lock_polling() {
 void NodeLock::lock() {
   if (try_lock_polling()) return;
   mutex_.lock();
-  is_locked_.store(true, std::memory_order_relaxed);
+  holder_.store(std::this_thread::get_id(), std::memory_order_relaxed);
 }
 
 bool NodeLock::try_lock() {
   if (!mutex_.try_lock()) return false;
-  is_locked_.store(true, std::memory_order_relaxed);
+  holder_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   return true;
 }
 
 void NodeLock::unlock() {
   const absl::InlinedVector<Waker*, 8> wakers(pending_wakers_.begin(), pending_wakers_.end());
   pending_wakers_.clear();
-  is_locked_.store(false, std::memory_order_relaxed);
+  holder_.store(std::thread::id(), std::memory_order_relaxed);
   mutex_.unlock();
   for (Waker* waker : wakers) waker->wake();
 }

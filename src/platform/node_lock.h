@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "base/ids.h"
@@ -31,13 +32,16 @@ class NodeLock {
   /// Polls for the spin time, and does not sleep.
   [[nodiscard]] bool try_lock_polling();
   void unlock();
+  [[nodiscard]] bool is_held_by_this_thread() const {
+    return holder_.load(std::memory_order_relaxed) == std::this_thread::get_id();
+  }
   /// Under the lock. Calls `waker.wake()` once, after the next unlock.
   void wake_after_unlock(Waker& waker) { pending_wakers_.push_back(&waker); }
   [[nodiscard]] bool has_pending_wake_ups() const { return !pending_wakers_.empty(); }
 
  private:
   std::mutex mutex_;
-  std::atomic<bool> is_locked_ = false;  ///< A hint that pollers can read without writing to the mutex.
+  std::atomic<std::thread::id> holder_;  ///< Pollers can read it without writing to the mutex.
   Duration max_spin_time_{};
   std::vector<Waker*> pending_wakers_;
 };

@@ -1,14 +1,13 @@
 #include "transport/shared_arena.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 
 #include "base/check.h"
+#include "platform/memory_file.h"
 
 namespace nudge {
 namespace {
@@ -51,13 +50,8 @@ void ArenaWriter::close_descriptor() {
 }
 
 bool ArenaWriter::create_arena() {
-  // Beyond this limit, ftruncate would raise SIGXFSZ.
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < kArenaBytes) return false;
-  const int descriptor = memfd_create("nudge-link", MFD_CLOEXEC | MFD_ALLOW_SEALING);
-  if (descriptor < 0) return false;
-  descriptor_ = descriptor;
-  if (ftruncate(descriptor, kArenaBytes) == 0 && fcntl(descriptor, F_ADD_SEALS, F_SEAL_SHRINK) == 0)
-    mapping_ = map_arena(descriptor);
+  descriptor_ = create_memory_file("nudge-link", kArenaBytes, MFD_CLOEXEC);
+  if (descriptor_) mapping_ = map_arena(*descriptor_);
   if (!mapping_) close_descriptor();
   return mapping_ != nullptr;
 }
