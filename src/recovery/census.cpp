@@ -125,20 +125,24 @@ void Census::report_records(CensusReport report) {
   // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
   const RecordFilter filter{first_final_step_ == final_step,
                             find_archive_range(context_.application, tree_.rank, view_->get_size())};
-  loader_.list_records(
-      base_step_, filter, [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
-        if (view != view_) return;
-        const Member& self = view->get_members()[tree_.rank];
-        for (const RecordSummary& record : records) {
-          const ActivationId id{record.patch, base_step_ + 1};
-          const std::uint64_t rank = record.copy_index + (self.is_active() ? 0 : kDrainingRankOffset);
-          report.entries.push_back({{id, record.token, record.hash}, self.id, Evidence::kRecord, rank});
-        }
-        add_report(std::move(report));
-      });
+  loader_.list_records(base_step_, filter,
+                       [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
+                         if (view != view_) return;
+                         const Member& self = view->get_members()[tree_.rank];
+                         for (const RecordSummary& record : records) {
+                           const ActivationId id{record.patch, base_step_ + 1};
+                           const std::uint64_t rank = record.copy_index + (self.is_active() ? 0 : kDrainingRankOffset);
+                           report.entries.push_back(
+                               {{id, record.token, record.hash}, self.id, Evidence::kRecord, rank, record.size_bytes});
+                         }
+                         add_report(std::move(report));
+                       });
 }
 
 void Census::add_report(CensusReport report) {
+  const std::uint64_t budget_bytes = context_.memory_budget_bytes;
+  report.spare_bytes[context_.messenger.get_self()] =
+      budget_bytes - std::min(budget_bytes, engine_.get_table().get_live_bytes());
   reports_.set_own_report({}, std::move(report));
   reports_.forward_reports();
 }

@@ -24,7 +24,8 @@ struct CensusEntry {
   Evidence evidence = Evidence::kState;
   /// Ranks equal evidence, lowest first. For kInitial it is the patch's index.
   std::uint64_t rank = 0;
-  NUDGE_FIELDS(summary, holder, evidence, rank)
+  std::uint64_t size_bytes = 0;  ///< Of the record. Zero for other evidence.
+  NUDGE_FIELDS(summary, holder, evidence, rank, size_bytes)
 };
 
 /// Up the tree, once per member, for its subtree. It omits the activations that their owners hold.
@@ -33,13 +34,15 @@ struct CensusReport {
   Step newest_step;  ///< Of any activation. Zero when a run starts or resumes.
   std::vector<CensusEntry> entries;
   TrialResult trial;
-  NUDGE_FIELDS(table, newest_step, entries, trial)
+  std::map<NodeId, std::uint64_t> spare_bytes;  ///< What each member's patches leave of its memory budget.
+  NUDGE_FIELDS(table, newest_step, entries, trial, spare_bytes)
 
   void merge_result(const CensusReport& other) {
     if (other.table.is_newer_than(table)) table = other.table;
     newest_step = std::max(newest_step, other.newest_step);
     entries.insert(entries.end(), other.entries.begin(), other.entries.end());
     trial.merge_result(other.trial);
+    spare_bytes.insert(other.spare_bytes.begin(), other.spare_bytes.end());
   }
 };
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "recovery/budget_placement.h"
+
 namespace nudge {
 namespace {
 
@@ -80,7 +82,7 @@ CensusResult recover_tiles(const PlannerContext& context, Step base_step, Census
     return std::tuple(entry.summary.id.patch, entry.evidence, entry.rank, entry.holder);
   });
   const Step first_step = base_step + 1;
-  CensusResult result{std::move(report.table), report.newest_step != Step{}};
+  CensusResult result{report.table, report.newest_step != Step{}};
   TileTable& table = result.table;
   if (table.maps.empty()) {
     table.maps.emplace(first_step, report.entries.empty()
@@ -92,6 +94,7 @@ CensusResult recover_tiles(const PlannerContext& context, Step base_step, Census
   // Until they get this table, the members start no step after newest_step.
   table.last_step = std::max({first_step, report.newest_step + 1, table.maps.rbegin()->first});
   replace_lost_owners(application, view, report.entries, table);
+  apply_memory_budgets(context, report, table);
 
   for (const CensusEntry& entry : report.entries) {
     const NodeId owner = table.get_map(first_step).find_owner(application, entry.summary.id.patch);

@@ -118,7 +118,8 @@ std::vector<ListedRecord> StepCatalog::list_records(const std::function<bool(Nod
   for (const auto& [record, file] : entries_) {
     if (is_listed && !is_listed(file->id.writer)) continue;
     if (!records.empty() && records.back().summary.patch == record.patch) continue;
-    records.push_back({{record.patch, record.token, record.hash, file->copy_index}, sum_block_sizes(record)});
+    const std::uint64_t size_bytes = sum_block_sizes(record);
+    records.push_back({{record.patch, record.token, record.hash, file->copy_index, size_bytes}, size_bytes});
   }
   return records;
 }

@@ -21,6 +21,7 @@ struct RecordSummary {
   Hash128 hash;
   /// 0 on the disk of the node that computed the record, and higher on other copies. The lowest is read.
   std::uint8_t copy_index = 0;
+  std::uint64_t size_bytes = 0;  ///< Of the blocks, for the census. Not encoded.
   NUDGE_FIELDS(patch, token, hash, copy_index)
 };
 

@@ -1,0 +1,13 @@
+// Keeps the patches that a census places within the members' memory budgets.
+#pragma once
+
+#include "balancing/planner.h"
+#include "recovery/census_messages.h"
+
+namespace nudge {
+
+/// Corrects `table` for the patches of `report`, whose entries are sorted by patch. A patch that has no member as its
+/// owner in `report.table`, and does not fit its new owner, goes to a member on which it fits, if there is one.
+void apply_memory_budgets(const PlannerContext& context, const CensusReport& report, TileTable& table);
+
+}  // namespace nudge
