@@ -8,6 +8,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,7 +16,7 @@ import pytest
 import nudge
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S,
                              BackgroundProcess, LocalCluster, ProcessGroup, compute_reference, export_reference,
-                             get_status, read_peak_memory_bytes, run_nudge, run_program, wait_until)
+                             export_step, get_status, read_peak_memory_bytes, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
 
 StartCluster = Callable[..., LocalCluster]
@@ -354,7 +355,6 @@ def test_watch_reads_all_steps_after_its_callback_stops_the_run(start_cluster: S
     assert result.stdout.splitlines() == cluster.run.wait_for_exit(EXIT_RESUMABLE)
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a read connects to all members at once")
 def test_library_reads_from_more_nodes_than_its_hard_descriptor_limit(start_cluster: StartCluster) -> None:
     node_count = 32
     cluster = start_cluster(node_count)
@@ -362,9 +362,19 @@ def test_library_reads_from_more_nodes_than_its_hard_descriptor_limit(start_clus
     argv = ["prlimit", f"--nofile={node_count // 2}", BINARY_DIRECTORY / "repeated_reader", cluster.nodes[0]["address"],
             cluster.directory / "secret"]
     result = subprocess.run(argv, input="1\n", text=True, capture_output=True, timeout=TIMEOUT_S, check=False)
-    if "did not answer" in result.stderr:
-        raise ConnectionError(result.stderr)
     assert result.returncode == 0 and int(result.stdout) > 0, result.stderr
+
+
+def test_commands_reach_more_nodes_than_their_hard_descriptor_limit(start_cluster: StartCluster,
+                                                                    tmp_path: Path) -> None:
+    node_count = 24
+    cluster = start_cluster(node_count)
+    cluster.run.wait_for_lines(1)
+    location = cluster.get_connect_arguments(0)
+    run_limited = partial(run_program, "/usr/bin/env", "prlimit", "--nofile=20", NUDGE)
+    run_limited("export", *location, "--step", 1, "--output", tmp_path / "step.raw")
+    assert (tmp_path / "step.raw").read_bytes() == export_step(1, tmp_path / "expected.raw", *location)
+    assert "is missing" not in run_limited("trace", *location, "--output", tmp_path / "trace.json").stderr
 
 
 def test_library_raises_its_descriptor_limit(start_cluster: StartCluster) -> None:

@@ -136,6 +136,11 @@ void Cluster::refresh_addresses() {
   }
 }
 
+void Cluster::begin_session(const Address& address) {
+  session_address_ = address;
+  connection_->begin_session(address);
+}
+
 void Cluster::end_session() {
   if (session_address_) end_poll_session(*session_address_);
   for (const Address& address : std::exchange(renewed_addresses_, {})) connection_->end_session(address);
@@ -353,7 +358,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   }
   failure_count_ = 0;
   has_had_contact_ = true;
-  session_address_ = address;
+  begin_session(address);
   refresh_members(address, reply->epoch);
   if (pin_.get_tag() != cached_tag_) write_cache();
   // The backups do not see the polls.
@@ -412,7 +417,7 @@ std::optional<CommandReply> Cluster::send_command(const CommandRequest& command)
   // A stop opens a session, and a client has only one.
   if (command.kind == CommandKind::kStop && session_address_) addresses_.move_to_front(*session_address_);
   std::optional<CommandReply> reply = connection_->call(addresses_.front(), command, kQueryTimeout);
-  if (reply && command.kind == CommandKind::kStop) session_address_ = addresses_.front();
+  if (reply && command.kind == CommandKind::kStop) begin_session(addresses_.front());
   if (reply && !reply->error.empty()) throw Error(reply->error);
   if (!reply) addresses_.rotate_addresses(1);
   return reply;

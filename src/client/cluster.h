@@ -93,6 +93,8 @@ class Cluster {
  private:
   static constexpr Duration kPollTimeout = kMaxPollTime + std::chrono::seconds(1);
 
+  void begin_session(const Address& address);
+
   /// Throws Error if the directories hold another run than the pinned one.
   [[nodiscard]] StoredCluster open_directories();
   /// As StoredCluster::read_commits, and throws Error if another run replaces the directories meanwhile.

@@ -24,8 +24,9 @@ ClientConnection::ClientConnection(const std::string& secret, RunPin* pin)
     : pin_(pin),
       host_({.secret = secret}),
       messenger_(host_.get_event_loop(), host_.get_network(), host_.get_process()),
-      reader_(host_.get_event_loop(), messenger_) {
-  // A read connects to every member.
+      link_pool_(host_.get_event_loop(), host_.get_network(), compute_link_capacity),
+      reader_(host_.get_event_loop(), messenger_, &link_pool_) {
+  // A read asks every member, and is faster if their links stay open.
   raise_descriptor_limit();
   subscribe_reply<StatusReply>();
   subscribe_reply<CommitsReply>();
@@ -76,11 +77,20 @@ void ClientConnection::throw_if_refused(std::size_t min_count) {
               detail);
 }
 
+void ClientConnection::begin_session(const Address& address) {
+  const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
+  session_link_ = link_pool_.acquire_link(address);
+}
+
 void ClientConnection::renew_session(const Address& address) {
   host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionRenewal{true}); });
 }
 
 void ClientConnection::end_session(const Address& address) {
+  {
+    const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
+    if (session_link_ && *session_link_ == address) session_link_.reset();
+  }
   host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionEnd{}); });
 }
 
@@ -119,15 +129,40 @@ void ClientConnection::record_link_failure(NodeId peer, Address address, LinkFai
   call_finished_.notify_one();
 }
 
+std::vector<Address> ClientConnection::reserve_links(std::span<const Address> addresses) {
+  const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
+  std::vector<LinkPool::Lease> links;
+  for (const Address& address : addresses) {
+    LinkPool::Lease link = link_pool_.acquire_link(address);
+    if (!link) break;
+    links.push_back(std::move(link));
+  }
+  return {addresses.begin(), addresses.begin() + std::ssize(links)};
+}
+
 std::vector<std::any> ClientConnection::exchange_messages(const std::vector<Address>& addresses,
-                                                          std::function<void(const Address&, std::uint64_t)> send,
-                                                          Duration timeout,
+                                                          const SendFunction& send, Duration timeout,
                                                           const std::function<bool(const std::any&)>& is_sufficient) {
+  std::vector<std::any> replies;
+  for (bool is_finished = false; !is_finished && replies.size() < addresses.size();) {
+    const std::vector<Address> batch = reserve_links(std::span(addresses).subspan(replies.size()));
+    for (std::any& reply : exchange_batch(batch, send, timeout, is_sufficient)) {
+      is_finished |= reply.has_value() && is_sufficient(reply);
+      replies.push_back(std::move(reply));
+    }
+  }
+  replies.resize(addresses.size());
+  return replies;
+}
+
+std::vector<std::any> ClientConnection::exchange_batch(const std::vector<Address>& addresses, const SendFunction& send,
+                                                       Duration timeout,
+                                                       const std::function<bool(const std::any&)>& is_sufficient) {
   std::unique_lock lock(mutex_);
   const std::uint64_t first_id = last_request_id_ + 1;
   for (const Address& address : addresses) pending_calls_[++last_request_id_] = {address};
   lock.unlock();
-  host_.get_event_loop().post([addresses, first_id, send = std::move(send)] {
+  host_.get_event_loop().post([addresses, first_id, send] {
     for (std::size_t index = 0; index < addresses.size(); ++index) send(addresses[index], first_id + index);
   });
   lock.lock();

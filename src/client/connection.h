@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -64,6 +65,8 @@ class ClientConnection {
   [[nodiscard]] std::string get_last_failure();
   /// Throws Error if no node has ever answered, and at least `min_count` addresses have refused the handshake.
   void throw_if_refused(std::size_t min_count);
+  /// Keeps the link to `address`, which has just answered, open until end_session or the next call of this method.
+  void begin_session(const Address& address);
   /// May be called on the event loop.
   void renew_session(const Address& address);
   void end_session(const Address& address);
@@ -72,6 +75,8 @@ class ClientConnection {
                  const ClusterReader::RecordConsumer& consume_record, const RecordSelection& selection);
 
  private:
+  using SendFunction = std::function<void(const Address&, std::uint64_t request_id)>;
+
   struct PendingCall {
     Address address;
     std::any reply;
@@ -95,15 +100,21 @@ class ClientConnection {
   template <typename Reply>
   void subscribe_reply();
   void record_link_failure(NodeId peer, Address address, LinkFailure failure, const std::string& detail);
-  std::vector<std::any> exchange_messages(const std::vector<Address>& addresses,
-                                          std::function<void(const Address&, std::uint64_t)> send, Duration timeout,
-                                          const std::function<bool(const std::any&)>& is_sufficient);
+  /// Asks as many addresses at a time as the LinkPool allows.
+  std::vector<std::any> exchange_messages(const std::vector<Address>& addresses, const SendFunction& send,
+                                          Duration timeout, const std::function<bool(const std::any&)>& is_sufficient);
+  std::vector<std::any> exchange_batch(const std::vector<Address>& addresses, const SendFunction& send,
+                                       Duration timeout, const std::function<bool(const std::any&)>& is_sufficient);
+  /// Returns the longest prefix of `addresses` whose links fit the LinkPool together.
+  std::vector<Address> reserve_links(std::span<const Address> addresses);
   /// Of the links on which a pending call awaits its reply.
   [[nodiscard]] TimePoint find_last_receive_time();
 
   RunPin* pin_;
   Host host_;
   Messenger messenger_;
+  LinkPool link_pool_;
+  LinkPool::Lease session_link_;
   ClusterReader reader_;
   std::mutex mutex_;
   std::condition_variable call_finished_;

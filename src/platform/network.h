@@ -84,6 +84,8 @@ class Network {
   }
   /// Closes the link to an evicted peer and drops what is queued, without on_link_failure.
   virtual void disconnect(NodeId peer) = 0;
+  /// The same for a client's link of send_to_address. See LinkPool.
+  virtual void disconnect_address(const Address& /*address*/) {}
   /// Opens the links to `peers`, which are sorted, and keeps them open while they are idle. Replaces the previous set.
   /// After a failure, only a send or another call opens a link again.
   virtual void set_persistent_peers(const std::vector<NodeId>& /*peers*/) {}

@@ -1,6 +1,7 @@
 #include "storage/cluster_reader.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <set>
 
@@ -26,8 +27,11 @@ constexpr double kMinBytesPerSecond = 5e6;
 /// record.
 class ClusterReader::Implementation {
  public:
-  Implementation(Clock& clock, Messenger& messenger)
-      : clock_(clock), messenger_(messenger), timeout_timer_(clock, [this] { expire_requests(); }) {
+  Implementation(Clock& clock, Messenger& messenger, LinkPool* link_pool)
+      : clock_(clock),
+        messenger_(messenger),
+        link_pool_(link_pool),
+        timeout_timer_(clock, [this] { expire_requests(); }) {
     messenger.subscribe<ListReply>([this](NodeId, const ListReply& reply) { receive_listing(reply); });
     messenger.subscribe<RecordsReply>([this](NodeId, RecordsReply reply) { receive_records(std::move(reply)); });
     messenger.add_link_failure_handler(
@@ -46,12 +50,14 @@ class ClusterReader::Implementation {
     read_ = std::make_unique<StepRead>(
         StepRead{commit, std::move(consume_record), std::move(on_completion), selection, run});
     for (const Address& address : addresses) request_listing(address, read_->asked_addresses.size() < kReplicaCount);
+    send_list_requests();
     timeout_timer_.start(1s);
   }
 
  private:
   struct Request {
     Address address;
+    LinkPool::Lease link;
     TimePoint deadline;
     std::vector<PatchId> patches;  ///< Empty for a listing.
     bool needs_member_addresses = false;
@@ -70,6 +76,7 @@ class ClusterReader::Implementation {
     RecordSelection selection;
     RunTag run;
     std::set<Address> asked_addresses;
+    std::deque<std::pair<Address, bool>> unsent_listings;  ///< With ListRecords::needs_member_addresses.
     std::map<Address, std::string> failures;
     std::map<Address, std::uint8_t> reset_counts;  ///< Since the node's last record.
     std::map<std::uint64_t, Request> requests;
@@ -82,13 +89,25 @@ class ClusterReader::Implementation {
   };
 
   void request_listing(const Address& address, bool needs_member_addresses) {
-    if (read_->asked_addresses.insert(address).second) send_list_request(address, needs_member_addresses);
+    if (read_->asked_addresses.insert(address).second)
+      read_->unsent_listings.emplace_back(address, needs_member_addresses);
   }
 
-  void send_list_request(const Address& address, bool needs_member_addresses) {
-    read_->requests[++last_request_id_] = {address, clock_.get_time() + kMinRequestTimeout, {}, needs_member_addresses};
-    messenger_.send_to_address(address, ListRecords{last_request_id_, read_->commit.step, needs_member_addresses,
-                                                    read_->run, read_->reset_counts[address]});
+  /// Null if the request must wait until another has ended.
+  [[nodiscard]] LinkPool::Lease acquire_link(const Address& address) {
+    return link_pool_ != nullptr ? link_pool_->acquire_link(address) : std::make_shared<const Address>(address);
+  }
+
+  void send_list_requests() {
+    for (auto& listings = read_->unsent_listings; !listings.empty(); listings.pop_front()) {
+      const auto& [address, needs_member_addresses] = listings.front();
+      LinkPool::Lease link = acquire_link(address);
+      if (!link) return;
+      read_->requests[++last_request_id_] = {
+          address, std::move(link), clock_.get_time() + kMinRequestTimeout, {}, needs_member_addresses};
+      messenger_.send_to_address(address, ListRecords{last_request_id_, read_->commit.step, needs_member_addresses,
+                                                      read_->run, read_->reset_counts[address]});
+    }
   }
 
   void receive_listing(const ListReply& reply) {
@@ -165,7 +184,7 @@ class ClusterReader::Implementation {
     for (const std::uint64_t id : list_request_ids(address)) {
       const bool is_listing = read_->requests.at(id).patches.empty();
       const Request request = end_request(id);
-      if (is_listing) send_list_request(address, request.needs_member_addresses);
+      if (is_listing) read_->unsent_listings.emplace_back(address, request.needs_member_addresses);
       for (const PatchId patch : request.patches) read_->entries.at(patch).holders.push_back(holder);
     }
     advance_read();
@@ -192,6 +211,7 @@ class ClusterReader::Implementation {
       if (read_->entries.empty()) return finish_read("");
       request_window();
     }
+    send_list_requests();
     if (!read_->requests.empty()) return;
     read_->has_progress && read_->has_link_failure ? repeat_listing() : finish_read(describe_failure());
   }
@@ -217,10 +237,11 @@ class ClusterReader::Implementation {
                                                 std::move(former->on_completion), former->selection, former->run});
     read_->last_patch = former->last_patch;
     for (const Address& address : former->asked_addresses) request_listing(address, true);
+    send_list_requests();
   }
 
   void request_window() {
-    std::map<Address, std::vector<PatchId>> patches_by_holder;
+    std::map<Address, Request> requests_by_holder;
     std::uint64_t window_bytes = 0;
     for (auto& [patch, entry] : read_->entries) {
       if (window_bytes >= kReadWindowBytes) break;
@@ -228,16 +249,23 @@ class ClusterReader::Implementation {
       if (entry.is_requested || entry.record) continue;
       std::erase_if(entry.holders, [this](const Address* holder) { return read_->failures.contains(*holder); });
       if (entry.holders.empty()) continue;
+      const Address& holder = *entry.holders.back();
+      if (!requests_by_holder.contains(holder)) {
+        LinkPool::Lease link = acquire_link(holder);
+        if (!link) break;
+        requests_by_holder[holder] = {holder, std::move(link)};
+      }
       entry.is_requested = true;
-      patches_by_holder[*entry.holders.back()].push_back(patch);
+      requests_by_holder[holder].patches.push_back(patch);
       entry.holders.pop_back();
     }
     const TimePoint deadline =
         clock_.get_time() + kMinRequestTimeout + from_seconds(static_cast<double>(window_bytes) / kMinBytesPerSecond);
-    for (auto& [address, patches] : patches_by_holder) {
-      messenger_.send_to_address(address,
-                                 ReadRecords{++last_request_id_, read_->commit.step, patches, read_->selection.blocks});
-      read_->requests[last_request_id_] = {address, deadline, std::move(patches)};
+    for (auto& [address, request] : requests_by_holder) {
+      messenger_.send_to_address(address, ReadRecords{++last_request_id_, read_->commit.step, request.patches,
+                                                      read_->selection.blocks, read_->reset_counts[address]});
+      request.deadline = deadline;
+      read_->requests[last_request_id_] = std::move(request);
     }
   }
 
@@ -262,13 +290,14 @@ class ClusterReader::Implementation {
 
   Clock& clock_;
   Messenger& messenger_;
+  LinkPool* link_pool_;
   Timer timeout_timer_;
   std::unique_ptr<StepRead> read_;
   std::uint64_t last_request_id_ = 0;
 };
 
-ClusterReader::ClusterReader(Clock& clock, Messenger& messenger)
-    : implementation_(std::make_unique<Implementation>(clock, messenger)) {}
+ClusterReader::ClusterReader(Clock& clock, Messenger& messenger, LinkPool* link_pool)
+    : implementation_(std::make_unique<Implementation>(clock, messenger, link_pool)) {}
 
 ClusterReader::~ClusterReader() = default;
 

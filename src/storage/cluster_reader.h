@@ -9,6 +9,7 @@
 
 #include "storage/record_selection.h"
 #include "storage/storage.h"
+#include "transport/link_pool.h"
 
 namespace nudge {
 
@@ -19,7 +20,8 @@ class ClusterReader {
   /// `error` is empty on success. It says so if retention dropped the step, and names the records that are lost.
   using CompletionCallback = std::function<void(const std::string& error)>;
 
-  ClusterReader(Clock& clock, Messenger& messenger);
+  /// Without a `link_pool`, which must outlive the reader, a read connects to all members at once.
+  ClusterReader(Clock& clock, Messenger& messenger, LinkPool* link_pool = nullptr);
   ~ClusterReader();
 
   /// Passes the verified records of the step in patch order, with all chunk data, and holds a bounded number of bytes.

@@ -22,6 +22,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
+  void disconnect_address(const Address& address) override { links_.disconnect_address(address); }
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
   void probe_link(NodeId id) override;
 

@@ -105,6 +105,10 @@ class LinkTable final : public TcpNetwork {
     while (links_by_peer_.contains(peer)) remove_link(*links_by_peer_[peer].back());
   }
 
+  void disconnect_address(const Address& address) override {
+    if (const auto link = links_by_address_.find(address); link != links_by_address_.end()) remove_link(*link->second);
+  }
+
   void set_persistent_peers(const std::vector<NodeId>& peers) override {
     persistent_peers_ = peers;
     for (const NodeId peer : peers) open_link(peer);
