@@ -68,6 +68,7 @@ class Borrower::CopyJob final : public Job {
     result.cpu_time = cpu_time;
     if (result.error) return false;
     result.effects.blocks = recorder_.extract_effects(*execution_, work.task.index);
+    recorder_ = {};  // Otherwise each worker keeps three times its largest output.
     result.effects_hash = result.effects.compute_hash();
     if (work.patch->poison) result.effects = {};
     return false;

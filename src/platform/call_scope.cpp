@@ -1,12 +1,12 @@
 #include "platform/call_scope.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
 
-#include <array>
 #include <csignal>
 #include <exception>
-#include <memory>
 #include <mutex>
+#include <new>
 #include <thread>
 #include <vector>
 
@@ -16,7 +16,15 @@
 namespace nudge {
 namespace {
 
-using SignalStack = std::array<std::byte, std::size_t{128} << 10U>;
+constexpr std::size_t kSignalStackBytes = std::size_t{128} << 10U;
+
+/// Not on the heap, whose huge pages would make it resident.
+void* map_signal_stack() {
+  void* stack =
+      mmap(nullptr, kSignalStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  if (stack == MAP_FAILED) throw std::bad_alloc();
+  return stack;
+}
 
 thread_local CallSlot* current_slot = nullptr;
 std::atomic<CallListener*> call_listener = nullptr;
@@ -27,7 +35,7 @@ std::vector<CallSlot*> slot_list;
 class SlotRegistration {
  public:
   SlotRegistration() {
-    const stack_t stack{.ss_sp = signal_stack_->data(), .ss_flags = 0, .ss_size = signal_stack_->size()};
+    const stack_t stack{.ss_sp = signal_stack_, .ss_flags = 0, .ss_size = kSignalStackBytes};
     const std::lock_guard guard(slot_list_mutex);
     slot_list.push_back(&slot_);
     sigaltstack(&stack, &previous_stack_);
@@ -38,6 +46,7 @@ class SlotRegistration {
   ~SlotRegistration() {
     current_slot = nullptr;
     sigaltstack(&previous_stack_, nullptr);
+    munmap(signal_stack_, kSignalStackBytes);
     const std::lock_guard guard(slot_list_mutex);
     std::erase(slot_list, &slot_);
   }
@@ -46,8 +55,7 @@ class SlotRegistration {
 
  private:
   CallSlot slot_;
-  /// Uninitialized, so that it is not resident.
-  std::unique_ptr<SignalStack> signal_stack_ = std::make_unique_for_overwrite<SignalStack>();
+  void* signal_stack_ = map_signal_stack();
   stack_t previous_stack_{};
 };
 
