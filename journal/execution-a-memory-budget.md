@@ -11,7 +11,15 @@ recovery is bounded by the [backlog](execution-8-early-messages.md).
 
 **Cost.** One more survey round per layout change. If all nodes exceed their budgets, only loans balance the load.
 
-**Limits.** A failure, and a drain whose tiles fit nowhere, still place them, since the run could not continue otherwise. The root has no sizes after a failure.
+**Failures and resumes** gave patches to the holders of their records, because the root had no sizes. A resume of 3 nodes' data on 8 nodes showed the same.
+The census now carries each record's size and each member's spare budget, and `apply_memory_budgets` moves a patch that does not fit to a member where it does.
+That costs 8 bytes per entry and 16 per member in the census, and one transfer per such patch.
 
-**Tests.** `PolicyTest.MovesNothingToNodesWithoutMemoryToSpare`, which now starts compact, and `TileMovesTest.DrainedTilesGoToTheNodesThatHaveMemory`.
+**Limits.** A patch that fits nowhere is still placed, since the run could not continue otherwise. A member's spare budget omits the patches that are still on their way to it.
+
+**Still open.** The first placement deals equal counts, because a size is unknown until the initializer has returned. A fix would run every initializer twice,
+and was not attempted. `test_first_placement_respects_the_memory_budget` is expected to fail.
+
+**Tests.** `test_failure_respects_the_memory_budget`, `test_resume_on_more_nodes_respects_the_memory_budget`,
+`PolicyTest.MovesNothingToNodesWithoutMemoryToSpare`, which now starts compact, and `TileMovesTest.DrainedTilesGoToTheNodesThatHaveMemory`.
 `test_nodes_get_no_patches_beyond_the_memory_budget` again requires no migration at 1 MiB.
