@@ -1,4 +1,4 @@
-"""Another run replaces the directory that a client is watching."""
+"""The run or the secret is replaced in a directory that a client is watching."""
 
 import pickle
 import time
@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 import nudge
-from cluster_harness import NUDGE
-from test_run_key import run_workload
+from cluster_harness import ENDLESS_STEP_COUNT, NUDGE, ProcessGroup, get_status
+from test_run_key import NodeLauncher, kill_nodes, run_workload
 
 
 def replace_run(directory: Path) -> None:
@@ -38,3 +38,16 @@ def test_watch_with_backlog_detects_another_run(data_directory: Path) -> None:
     time.sleep(0.5)  # kDirectoryCheckInterval
     with pytest.raises(nudge.NudgeError, match="now holds another run"):
         next(steps)
+
+
+def test_watch_follows_resume_with_another_secret(processes: ProcessGroup, tmp_path: Path) -> None:
+    launcher = NodeLauncher(processes, tmp_path)
+    nodes = launcher.start_nodes("data", "--scale", 3, "--steps", ENDLESS_STEP_COUNT)
+    launcher.start_watch().process.kill()
+    watch = processes.start_nudge("watch", "--data-dir", tmp_path / "data")
+    watch.wait_for_lines(1)
+    kill_nodes(nodes)
+    step = get_status("--data-dir", tmp_path / "data")["committed_step"]
+    launcher.secret_file.write_text("the secret of the second invocation\n")
+    launcher.start_nodes("data")
+    watch.wait_for_lines(step + 20)

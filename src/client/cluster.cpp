@@ -131,9 +131,21 @@ void Cluster::refresh_addresses() {
   if (!is_in_use_) addresses_ = {};
   for (const Address& address : use.endpoints.addresses) addresses_.add_address(address);
   pin_.set_configured_addresses(use.endpoints.addresses);
-  if (!connection_ && !addresses_.empty()) {
-    connection_ = std::make_unique<ClientConnection>(read_secret_file(use.endpoints.secret_file), &pin_);
+  // The nodes of a directory may resume with another secret.
+  if (use.endpoints.addresses.empty() || (connection_ && !location_.addresses.empty())) return;
+  std::string secret;
+  try {
+    secret = read_secret_file(use.endpoints.secret_file);
+  } catch (const Error&) {
+    if (!connection_) throw;
+    return;
   }
+  if (connection_ && secret == secret_) return;
+  // Running nodes keep the secret that they have read at their start.
+  if (connection_ && !connection_->query_run_tags(addresses_.select_range(0, kQueryWidth), kContactTimeout).empty())
+    return;
+  connection_ = std::make_unique<ClientConnection>(secret, &pin_);
+  secret_ = std::move(secret);
 }
 
 void Cluster::begin_session(const Address& address) {

@@ -141,6 +141,7 @@ class Cluster {
   RunPin pin_;
   RunTag cached_tag_;                             ///< The last one that was read from or written to the client cache.
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
+  std::string secret_;                            ///< Of connection_.
   AddressList addresses_;
   std::optional<Address> session_address_;
   std::vector<Address> backup_addresses_;  ///< The members that also get renewals, in case that node fails.

@@ -7,6 +7,8 @@
 namespace nudge {
 namespace {
 
+constexpr Duration kSlowReadTimeout = std::chrono::seconds(30);
+
 /// Wraps an Error of the consumer of records, which is no reason to try another source.
 struct ConsumerFailure : std::nested_exception {};
 
@@ -86,8 +88,11 @@ std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes
 
 std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t max_count) {
   for (const Address& address : addresses_.get_addresses()) {
-    auto reply =
-        connection_->call(address, CommitsRequest{.first_step = first_step, .max_count = max_count}, kPollTimeout);
+    const CommitsRequest request{.first_step = first_step, .max_count = max_count};
+    auto reply = connection_->call(address, request, kPollTimeout);
+    // A node that answers from memory may be reading the commits behind slow syncs.
+    if (!reply && connection_->call(address, StatusRequest{}, kPollTimeout))
+      reply = connection_->call(address, request, kSlowReadTimeout);
     if (!reply) continue;
     if (address != session_address_) end_poll_session(address);
     if (!reply->commits.empty()) return std::move(reply->commits);
