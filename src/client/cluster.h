@@ -80,8 +80,16 @@ class Cluster {
     std::vector<Address> addresses;
     addresses.reserve(members.size());
     for (const Member& member : members) addresses.push_back(member.address);
+    return call_nodes(addresses, request, timeout);
+  }
+  /// As call_members, for any `addresses`.
+  template <typename Request>
+  std::vector<std::optional<typename Request::Reply>> call_nodes(const std::vector<Address>& addresses,
+                                                                 const Request& request, Duration timeout) {
+    if (addresses.empty()) return {};
     return connection_->call_all(addresses, request, timeout, [](const auto&) { return false; });
   }
+  [[nodiscard]] std::vector<Address> get_addresses() const { return addresses_.get_addresses(); }
 
   /// True if no process uses the directories, and this client knows no other node that may continue the run.
   [[nodiscard]] bool is_stopped();

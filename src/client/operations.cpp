@@ -17,6 +17,8 @@ constexpr Duration kFirstContactTimeout = 10s;
 constexpr Duration kConsumerUpdateInterval = 500ms;
 constexpr Duration kFinalPositionTimeout = 10s;
 constexpr std::size_t kMaxDrainQueryCount = 8;
+constexpr Duration kLogHeadTimeout = 2s;
+constexpr std::size_t kMaxLogHeadQueryCount = 8;
 
 void check_deadline(TimePoint deadline, const RunStatus& status) {
   if (std::chrono::steady_clock::now() <= deadline) return;
@@ -54,6 +56,17 @@ auto track_outcome(const Operation& operation) {
   }
 }
 
+/// The latest among the logs of the nodes that answer at `addresses`.
+std::optional<LogHead> query_log_head(Cluster& cluster, const std::vector<Address>& addresses) {
+  std::optional<LogHead> head;
+  for (std::optional<StatusReply>& reply :
+       cluster.call_nodes(addresses, StatusRequest{.needs_log_head = true}, kLogHeadTimeout)) {
+    if (reply && reply->log_head && (!head || head->position < reply->log_head->position))
+      head = std::move(reply->log_head);
+  }
+  return head;
+}
+
 /// Makes the nodes exit, since they cannot log a stop. `reply` is their most current status. Returns the last one.
 RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
@@ -64,6 +77,9 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
   while (!has_ended(reply.status.state)) {
     check_deadline(deadline, reply.status);
     for (const DiskId disk : cluster.broadcast_command({.kind = CommandKind::kExitNode})) remaining_disks.erase(disk);
+    // A resume and the archive include the commits that the paused nodes have logged, but cannot acknowledge.
+    if (const std::optional<LogHead> head = query_log_head(cluster, cluster.get_addresses()))
+      reply.status.committed_step = std::max(reply.status.committed_step, head->committed_step);
     std::this_thread::sleep_for(200ms);
     std::optional<StatusReply> current = cluster.query_nodes(0);
     if (current) {
@@ -150,6 +166,22 @@ class PositionRecorder {
   bool is_logged_ = true;
   TimePoint send_time_ = std::chrono::steady_clock::now();
 };
+
+/// Advances the consumers of `reply` to the positions that are logged but not applied yet. Those would take effect
+/// under a reader that starts before them.
+void apply_pending_positions(Cluster& cluster, StatusReply& reply) {
+  std::vector<Address> addresses;
+  for (const Member& member : reply.members) {
+    if (addresses.size() < kMaxLogHeadQueryCount || member.name == reply.status.coordinator)
+      addresses.push_back(member.address);
+  }
+  const std::optional<LogHead> head = query_log_head(cluster, addresses);
+  if (!head) return;
+  for (const auto& [name, position] : list_consumers(head->variables)) {
+    if (const auto entry = reply.consumers.find(name); entry != reply.consumers.end())
+      entry->second = std::max(entry->second, position);
+  }
+}
 
 Step find_first_unread_step(const StatusReply& reply, const std::string& consumer) {
   const auto position = reply.consumers.find(consumer);
@@ -295,7 +327,8 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   bool needs_registration = false;
   if (!options.consumer.empty()) {
     check_consumer_name(options.consumer);
-    const StatusReply reply = wait_for_current_status(cluster, options);
+    StatusReply reply = wait_for_current_status(cluster, options);
+    apply_pending_positions(cluster, reply);
     next_step = options.first_step.value_or(find_first_unread_step(reply, options.consumer));
     needs_registration = !register_consumer(cluster, options.consumer, next_step, reply);
   }

@@ -53,11 +53,12 @@ struct StatusReply {
   Buffer shared_options;            ///< See ClientService.
   DiskId disk_id;                   ///< Of the answering node.
   std::vector<DiskId> voter_disks;  ///< From the node's disk. Empty after its first view.
+  std::optional<LogHead> log_head;  ///< Only if requested.
   RunTag run;
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
                copies_verified_within_s, copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks,
                totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, voter_disks,
-               run)
+               log_head, run)
 };
 
 struct StatusRequest {
@@ -65,8 +66,9 @@ struct StatusRequest {
   using Reply = StatusReply;
   std::uint64_t request_id = 0;
   std::uint64_t max_member_count = 0;
+  bool needs_log_head = false;
   RunTag run;
-  NUDGE_FIELDS(request_id, max_member_count, run)
+  NUDGE_FIELDS(request_id, max_member_count, needs_log_head, run)
 };
 
 struct CommitsReply {

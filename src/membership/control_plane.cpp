@@ -67,6 +67,10 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!state_ || state_->epoch == Epoch{}) return {directory_guard_.get_key_hash()};
     return {directory_guard_.get_key_hash(), state_->run_id, find_campaign_id(state_->variables)};
   }
+  [[nodiscard]] std::optional<LogHead> build_log_head() const override {
+    const std::optional<ReplicatedState> head = replica_.build_latest_state(state_);
+    return head ? std::optional(LogHead{head->position, head->committed_step, head->variables}) : std::nullopt;
+  }
   [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }
 

@@ -13,6 +13,7 @@
 #include "base/history_health.h"
 #include "collective/view.h"
 #include "consensus/command.h"
+#include "consensus/log_entry.h"
 #include "consensus/run_key.h"
 #include "consensus/stored_settings.h"
 #include "membership/start_sources.h"
@@ -98,6 +99,13 @@ struct ExitHooks {
   bool may_have_missed_end = false;  ///< The process was executed again, and the invocation may have ended meanwhile.
 };
 
+struct LogHead {
+  LogPosition position;
+  Step committed_step;
+  std::map<std::string, std::string> variables;
+  NUDGE_FIELDS(position, committed_step, variables)
+};
+
 /// Called in log order, never from inside a ControlPlane method.
 class ControlObserver {
  public:
@@ -128,6 +136,8 @@ class ControlPlane {
   [[nodiscard]] virtual const RunIdentity& get_run_identity() const = 0;
   /// The run id is zero until this node has the state of a cluster.
   [[nodiscard]] virtual RunTag get_run_tag() const = 0;
+  /// Includes the entries of this node's log that are not acknowledged yet. Nothing if it has seen no epoch.
+  [[nodiscard]] virtual std::optional<LogHead> build_log_head() const = 0;
   /// Never kRunning on a node that has lost contact with the coordinator.
   [[nodiscard]] virtual RunStatus get_status() const = 0;
   /// False while the log can't acknowledge entries, as far as this node knows. The status hides that after the end.

@@ -54,6 +54,7 @@ class StorageCluster::TestNode final : public ControlPlane {
   [[nodiscard]] const RunSettings& get_settings() const override { return log_.settings; }
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
   [[nodiscard]] RunTag get_run_tag() const override { return {}; }
+  [[nodiscard]] std::optional<LogHead> build_log_head() const override { return {}; }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
   [[nodiscard]] HistoryHealth get_history_health() const override { return {}; }
   [[nodiscard]] std::optional<TimePoint> get_history_verification_time() const override {

@@ -1,0 +1,73 @@
+"""Clients of nodes whose syncs are delayed."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+import nudge
+from blocked_syncs import install_sync_blocker
+from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, LocalCluster, ProcessGroup,
+                             run_nudge)
+
+
+@pytest.fixture
+def blocking_link(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    return install_sync_blocker(tmp_path, monkeypatch)
+
+
+def test_series_waits_for_commits_behind_slow_syncs(processes: ProcessGroup, data_directory: Path, tmp_path: Path,
+                                                    blocking_link: Path) -> None:
+    workload = tmp_path / "fast.toml"
+    workload.write_text('[mesh]\npatches_per_node = 4\npatch_cells = 4\nfields = 1\n[steps]\nstages = 1\n'
+                        'dt_reduction = "lagged"\n[cost]\nmin_ms = 0.01\nmax_ms = 0.02\n')
+    cluster = LocalCluster(processes, data_directory, workload, 3, "--scale", 1, "--steps", ENDLESS_STEP_COUNT,
+                           "--keep-last", 1, "--commit-interval", 10)
+    # A node caches only one of the closed files.
+    cluster.run.wait_for_output(lambda: len({path.name.split(".")[0] for path in data_directory.glob("n00/commits-*")})
+                                >= 3, "2 commit files are closed")
+    cluster.run.wait_for_more_lines(20)
+    blocking_link.symlink_to(data_directory)
+    series = processes.start_nudge("series", *cluster.get_connect_arguments())
+    # Longer than one poll of each node.
+    time.sleep(8)
+    blocking_link.unlink()
+    steps = [int(row.split(",")[0]) for row in series.wait_for_exit()[1:]]
+    assert steps == list(range(1, steps[-1] + 1))
+
+
+def test_restarted_consumer_starts_after_its_pending_position(processes: ProcessGroup, data_directory: Path,
+                                                              blocking_link: Path) -> None:
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 5, "--keep-last", 1, "--consumer", "analysis",
+              "--data-dir", data_directory)
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT,
+                           "--commit-interval", ENDLESS_STEP_COUNT)
+    cluster.wait_for_status(state="running", min_copies=3)
+    client = nudge.Client(data_directory, program=NUDGE)
+    steps = client.watch_steps(consumer="analysis")
+    assert next(steps).step == 1
+    time.sleep(0.5)  # kConsumerUpdateInterval
+    blocking_link.symlink_to("control.log")
+    assert next(steps).step == 2
+    steps.close()
+    steps = client.watch_steps(consumer="analysis")
+    step = next(steps).step
+    blocking_link.unlink()
+    cluster.stop_run()
+    assert list(client.read_patches(step))
+    steps.close()
+
+
+def test_stop_of_paused_run_names_the_step_of_the_resume(processes: ProcessGroup, data_directory: Path,
+                                                         blocking_link: Path) -> None:
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)
+    cluster.run.wait_for_lines(10)
+    index = cluster.find_coordinator()
+    blocking_link.symlink_to(f"n{index:02}/control.log")
+    # The other voters log commits that the coordinator cannot acknowledge.
+    time.sleep(1)
+    cluster.kill_nodes(index)
+    blocking_link.unlink()
+    message = run_nudge("stop", *cluster.get_connect_arguments()).stderr
+    cluster.run.wait_for_exit(EXIT_RESUMABLE)
+    assert message == f"stopped at step {cluster.get_status()['committed_step']}\n"
