@@ -125,6 +125,9 @@ def test_copy_finishes_with_its_own_archive(data_directory, archive, tmp_path):
     run_steps(tmp_path / "next-job", 22, "--archive", archive)
     remove_steps(archive, 12)
     assert "no intact copy of the kept step 12." in run_steps(tmp_path / "next-job", 22, expected_code=1)
+    archive.rename(tmp_path / "moved")
+    error = run_steps(tmp_path / "next-job", 23, "--archive", tmp_path / "moved", expected_code=1)
+    assert "no intact copy of the kept step 12." in error
 
 
 def test_moved_archive_must_have_its_earlier_steps(data_directory, archive, tmp_path):

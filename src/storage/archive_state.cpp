@@ -1,6 +1,5 @@
 #include "storage/archive_state.h"
 
-#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "consensus/stored_settings.h"
@@ -16,7 +15,7 @@ std::string format_archive_state(const ArchiveState& state) {
                         {"marked_step", state.marked_step.value},
                         {"completed_epoch", state.completed_epoch.value},
                         {"failures", state.failures},
-                        {"is_replacement", state.is_replacement}}
+                        {"former_archive_step", state.former_archive_step.value}}
       .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
@@ -32,7 +31,7 @@ ArchiveState parse_archive_state(const Variables& variables) {
       json.at("marked_step").get_to(state.marked_step.value);
       json.at("completed_epoch").get_to(state.completed_epoch.value);
       json.at("failures").get_to(state.failures);
-      state.is_replacement = json.value("is_replacement", false);
+      state.former_archive_step = {json.value("former_archive_step", std::uint64_t{0})};
     } catch (const nlohmann::json::exception& error) {
       throw_error("the control variable {} is malformed: {}", kArchiveVariable, error.what());
     }
@@ -58,11 +57,8 @@ std::vector<std::string> list_archive_warnings(const ArchiveState& state) {
 }
 
 std::string describe_final_loss(std::vector<Step> lost_steps, Step last_step, const Variables& variables) {
-  const auto entry = variables.find(kFormerArchiveStepVariable);
-  if (entry != variables.end() && parse_archive_state(variables).is_replacement) {
-    const Step former_archive_step{std::strtoull(entry->second.c_str(), nullptr, 10)};
-    std::erase_if(lost_steps, [&](Step step) { return step <= former_archive_step; });
-  }
+  const Step former_archive_step = parse_archive_state(variables).former_archive_step;
+  std::erase_if(lost_steps, [&](Step step) { return step <= former_archive_step; });
   if (lost_steps.empty()) return "";
   return fmt::format(
       "the run has finished at step {}, but the --archive directory {} has no intact copy of the kept {}. Mount the "

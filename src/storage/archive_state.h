@@ -21,7 +21,8 @@ struct ArchiveState {
   /// The last epoch in which the run had ended, and the root found all kept steps of the nodes' disks in the archive.
   Epoch completed_epoch;
   std::vector<std::string> failures;  ///< The current ones, as warnings.
-  bool is_replacement = false;        ///< The directory was empty although the run had used an archive.
+  /// The kept steps up to it were released to a former --archive before this directory was claimed.
+  Step former_archive_step;
 
   friend bool operator==(const ArchiveState&, const ArchiveState&) = default;
 };

@@ -1,5 +1,8 @@
 #include "storage/archive_validator.h"
 
+#include <cstdlib>
+
+#include "consensus/stored_settings.h"
 #include "storage/archive_owner.h"
 
 namespace nudge {
@@ -39,7 +42,11 @@ void ArchiveValidator::create_identity(Step released_step, const std::function<v
     });
   };
   if (!state_.is_claimed) return write_identity({}, check_visibility);
-  write_mark(released_step, [=, this] { write_identity({{kReplacementVariable, "true"}}, check_visibility); });
+  // The file keeps its own copy of the step, because a later move of this directory raises the one in the log.
+  const Variables variables{
+      {kReplacementVariable, "true"},
+      {kFormerArchiveStepVariable, get_setting(context_.control.get_variables(), kFormerArchiveStepVariable)}};
+  write_mark(released_step, [=, this] { write_identity(variables, check_visibility); });
 }
 
 void ArchiveValidator::report_unmounted(const ArchiveResult& probe) {
@@ -51,6 +58,8 @@ void ArchiveValidator::validate_directory(Step released_step, const std::functio
     if (error) return on_error_({fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())});
     const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
     const bool is_replacement = !owner || owner->variables.contains(kReplacementVariable);
+    const std::string former_step = owner ? get_setting(owner->variables, kFormerArchiveStepVariable) : "";
+    state_.former_archive_step = {std::strtoull(former_step.c_str(), nullptr, 10)};
     const auto on_valid = [=, this] { update_mark(released_step, is_replacement, callback); };
     if (owner && find_manifest_key(*owner)) return check_owner(*owner, on_valid);
     if (!owner) context_.log(LogLevel::kWarning, "the archive file {} is corrupt", kArchiveIdentityName);
@@ -74,7 +83,6 @@ void ArchiveValidator::check_manifest_owner(const std::function<void()>& callbac
 
 void ArchiveValidator::update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback) {
   state_.is_claimed = true;
-  state_.is_replacement = is_replacement;
   test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
     is_unconfirmed_ = has_mark;
     if (released_step == Step{}) return callback();
