@@ -1,5 +1,6 @@
 """A second job resumes from the archive of a cluster that still runs, so that both write to it."""
 
+import signal
 from pathlib import Path
 
 import pytest
@@ -71,3 +72,38 @@ def test_delayed_job_does_not_replace_an_archived_step(processes: ProcessGroup, 
     run_steps(tmp_path / "third", 12, "--archive", archive)
     assert check_history(12, "--data-dir", tmp_path / "third") == list(range(1, 13))
     run_nudge("verify", "--archive", archive)
+
+
+def test_job_that_falls_behind_during_a_write_adds_no_step(processes: ProcessGroup, archive: Path,
+                                                           tmp_path: Path) -> None:
+    run_steps(tmp_path / "first", 4, "--archive", archive, "--consumer", "reader")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        blocking_link = install_sync_blocker(tmp_path, monkeypatch)
+        blocking_link.symlink_to("step-0000000008/")
+        first = LocalCluster(processes, tmp_path / "first", SMALL_WORKLOAD, 3, "--steps", 8)
+    wait_until((archive / "step-0000000008").exists, "the first job writes its parts")
+    run_steps(tmp_path / "second", 12, "--archive", archive)
+    blocking_link.unlink()
+    first.run.wait_for_exit(1)
+    assert "another job has continued the run" in first.run.read_stderr()
+    assert not get_manifest_path(archive, 8).exists()
+
+
+def test_job_that_is_behind_does_not_restore_a_removed_consumer(processes: ProcessGroup, archive: Path,
+                                                                tmp_path: Path) -> None:
+    run_steps(tmp_path / "first", 4, "--archive", archive, "--consumer", "reader")
+    first = LocalCluster(processes, tmp_path / "first", SMALL_WORKLOAD, 3, "--steps", 200, "--cost-scale", 50)
+    first.run.wait_for_lines(5)
+    for index in range(3):
+        first.signal_node(index, signal.SIGSTOP)
+    second = LocalCluster(processes, tmp_path / "second", SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT,
+                          "--cost-scale", 0, "--archive", archive)
+    second.run.wait_for_lines(201)
+    run_nudge("remove-consumer", "reader", "--data-dir", second.directory)
+    second.stop_run()
+    for index in range(3):
+        first.signal_node(index, signal.SIGCONT)
+    first.run.wait_for_more_lines(3)
+    first.run.process.terminate()
+    first.run.wait_for_exit(1)
+    assert get_status("--archive", archive)["consumers"] == {}

@@ -104,12 +104,14 @@ void ConsumerArchiver::sync_file(const std::string& file_name, std::optional<Ste
   const NodeId delegate = mounts_.get_delegate();
   const auto update_file = [=, this](std::error_code error, const Buffer& file) {
     if (mounts_.get_delegate() != delegate) return sync_file(file_name, position, callback);
-    if (!position) {
-      return error == std::errc::no_such_file_or_directory ? callback({}) : mounts_.remove_file(file_name, callback);
-    }
-    const Buffer content = encode_position(context_.control.get_run_identity(), *position);
-    if (!error && file == content) return callback({});
-    mounts_.replace_file(file_name, {content}, callback);
+    const Buffer content = position ? encode_position(context_.control.get_run_identity(), *position) : Buffer{};
+    if (position ? !error && file == content : error == std::errc::no_such_file_or_directory) return callback({});
+    mounts_.find_newest_step([=, this](std::error_code listing_error, Step newest_step) {
+      if (mounts_.get_delegate() != delegate) return sync_file(file_name, position, callback);
+      // A job that is ahead of this cluster has the current consumers.
+      if (listing_error || newest_step > context_.committed_step) return callback(listing_error);
+      position ? mounts_.replace_file(file_name, {content}, callback) : mounts_.remove_file(file_name, callback);
+    });
   };
   // Without the identity file, the delegate's directory is an empty mount point.
   mounts_.read_file(kArchiveIdentityName, 0, 1, [=, this](std::error_code error, const Buffer&) {
