@@ -11,6 +11,8 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxNamedMountCount = 4;
+/// Bounds the share of the time that listings take, whatever the size of the directory.
+constexpr Duration kListingLifetimePerEntry = std::chrono::microseconds(50);
 
 }  // namespace
 
@@ -111,12 +113,15 @@ void ArchiveMounts::read_owner_manifest(Disk::ReadCallback callback) {
 }
 
 void ArchiveMounts::find_newest_step(const std::function<void(std::error_code, Step)>& callback) {
-  send_file_request({FileRequest::Kind::kReadEntryNames}, [callback](std::error_code error, const Buffer& names) {
+  const TimePoint now = context_.platform.clock.get_time();
+  if (now < listing_expiry_time_) return callback({}, newest_listed_step_);
+  send_file_request({FileRequest::Kind::kReadEntryNames}, [=, this](std::error_code error, const Buffer& names) {
     const std::string text(reinterpret_cast<const char*>(names.get_bytes().data()), names.size());
-    Step newest_step;
+    newest_listed_step_ = {};
     for (const auto name : absl::StrSplit(text, '\0'))
-      newest_step = std::max(newest_step, parse_manifest_name(std::string(name)).value_or(Step{}));
-    callback(error, newest_step);
+      newest_listed_step_ = std::max(newest_listed_step_, parse_manifest_name(std::string(name)).value_or(Step{}));
+    listing_expiry_time_ = now + kListingLifetimePerEntry * std::ranges::count(text, '\0');
+    callback(error, newest_listed_step_);
   });
 }
 

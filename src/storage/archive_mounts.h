@@ -39,7 +39,8 @@ class ArchiveMounts {
   /// Passes the encoded result of find_owner_manifest, or no bytes. Blocks the delegate, so it is only for a directory
   /// without a usable identity file.
   void read_owner_manifest(Disk::ReadCallback callback);
-  /// Passes the newest step that has a manifest, or zero.
+  /// Passes the newest step that has a manifest, or zero. The result for a large directory may be seconds old, and
+  /// `callback` may then run inside the call.
   void find_newest_step(const std::function<void(std::error_code, Step)>& callback);
   void remove_file(
       const std::string& name, const Disk::WriteCallback& callback = [](std::error_code) {});
@@ -58,6 +59,8 @@ class ArchiveMounts {
   void probe_write_access(const Disk::WriteCallback& callback);
 
   StorageContext& context_;
+  Step newest_listed_step_;
+  TimePoint listing_expiry_time_;
   const ReplicaStore& store_;
   TreeWave<ArchiveRequest, ArchiveResult, create_traits(StorageMessage::kArchiveWave)> wave_;
   bool has_seen_identity_ = false;

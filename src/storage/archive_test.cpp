@@ -93,6 +93,26 @@ TEST(Archive, HangingArchiveFailsFinishedRun) {
               HasSubstr("cannot archive step 3: cannot read run.identity: Connection timed out"));
 }
 
+TEST(Archive, BacklogAtTheEndTakesFewReadsPerStep) {
+  constexpr std::uint64_t kStepCount = 200;
+  StorageCluster cluster(3, kLayout, {.keep_every = 1}, true);
+  ASSERT_TRUE(cluster.commit_steps(1));
+  cluster.get_simulator().run_for(5s);
+  for (std::size_t index = 0; index < 3; ++index) cluster.get_machine(index).set_mount_state(MountState::kReadOnly);
+  ASSERT_TRUE(cluster.commit_steps(kStepCount - 1));
+  for (std::size_t index = 0; index < 3; ++index) cluster.get_machine(index).set_mount_state(MountState::kMounted);
+  std::uint64_t manifest_read_count = 0;
+  cluster.get_simulator().get_archive().intercept_read = [&](const std::string& name, std::uint64_t) {
+    manifest_read_count += parse_manifest_name(name) ? 1 : 0;
+    return std::error_code();
+  };
+  ASSERT_TRUE(cluster.finish_run());
+  EXPECT_LT(manifest_read_count, 20 * kStepCount);
+  std::vector<Step> expected_steps;
+  for (Step step{1}; step.value <= kStepCount; ++step.value) expected_steps.push_back(step);
+  expect_archive_holds(cluster, expected_steps);
+}
+
 TEST(Archive, CatchesUpAfterHang) {
   StorageCluster cluster(3, kLayout, kSettings, true);
   ASSERT_TRUE(cluster.commit_steps(3));
