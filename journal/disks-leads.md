@@ -13,7 +13,7 @@ scenario, lost a second machine or disk in most, also before the first commit, a
 | A short read error on a spill file restarted its node. | Found by seed 2600. The read is repeated for 15 s first. Test: `SpilledMessages.ShortReadErrorsRestartNoNode`. |
 | A voter restarted while 2 of 5 had failed disks, and the run stayed paused although 3 disks worked. | Found by seed 807. The failed voters still answered, so the coordinator stayed in office without a majority that could sync. It now restarts after 30 s, and the log restarts from the 3 disks. Test: `BrokenVoterDiskTest`. |
 | A discarded segment on a hung disk kept `min_copies` at 0. | Found by seed 960. It now leaves the index at once. Test: `DiskFault.DiscardedSegmentOnAHungDiskNeedsNoCopies`. Other superseded batches that only a broken disk holds would have the same effect until its node is stopped; no seed has shown that. |
-| Seed 201 executed tasks for an hour without a commit, after one node died and with a slow node that lent many. | Not explained. It did not depend on the hung disk. The seed passes since later changes, and 5,000 seeds did not show it again. |
+| Seed 201 executed tasks for an hour without a commit, after one node died and with a slow node that lent many. | Not explained. It did not depend on the hung disk. The seed passes since later changes, and 5,000 seeds did not show it again. Nor did the seeds 101 to 1,100 on later code. |
 | A freeze of all nodes for 17 s gives a false warning of a stalled disk. | Seen by a model tester of membership. The operation that the freeze interrupted looked overdue. A stall must now last for two polls. No test. |
 | A disk that hangs 3 s before a stop gives no warning. | Seen by the same tester, not changed. The disk is not stalled yet, and a stop does not wait for repair. |
 | A slow disk and 2 killed nodes of 5 stall the run for 60 to 80 s, and the reason blames the disk of a dead node. | Seen by the same tester. [Reproduced and fixed](members-1-slow-fifth-voter.md). |

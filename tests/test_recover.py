@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -97,6 +98,13 @@ def restore_backup(backup: Path, directory: Path, method: str) -> None:
             os.utime(target, ns=(path.stat().st_atime_ns, path.stat().st_mtime_ns))
 
 
+def restore_only_directory(backup: Path, cluster_directory: Path, method: str) -> None:
+    """Restores n00, and deletes the directories of the other 2 nodes."""
+    for name in "n01", "n02":
+        shutil.rmtree(cluster_directory / name)
+    restore_backup(backup, cluster_directory / "n00", method)
+
+
 RESTORE_METHODS = ["new_directory", "all_files", "with_times", "changed_files", "hard_links", "log_files"]
 
 
@@ -106,9 +114,51 @@ def test_run_does_not_recover_from_a_backup(start_cluster: Callable[..., LocalCl
     run_to_step(data_directory, 5)
     create_backup(data_directory / "n00", tmp_path / "backup", method)
     run_to_step(data_directory, 10)
-    for name in "n01", "n02":
-        shutil.rmtree(data_directory / name)
-    restore_backup(tmp_path / "backup", data_directory / "n00", method)
+    restore_only_directory(tmp_path / "backup", data_directory, method)
+    expect_lost_quorum(start_cluster(3))
+
+
+def test_run_does_not_recover_from_a_hard_linked_snapshot_without_a_stamp(start_cluster: Callable[..., LocalCluster],
+                                                                          data_directory: Path, tmp_path: Path) -> None:
+    run_to_step(data_directory, 5)
+    for path in data_directory.glob("n00/control.stamp*"):
+        path.unlink()
+    create_backup(data_directory / "n00", tmp_path / "backup", "hard_links")
+    run_to_step(data_directory, 10)
+    restore_only_directory(tmp_path / "backup", data_directory, "hard_links")
+    expect_lost_quorum(start_cluster(3))
+
+
+def suspend_first_node(cluster: LocalCluster) -> dict[str, int]:
+    """Returns the modification times of its stamp files."""
+    cluster.signal_node(0, signal.SIGSTOP)
+    threads = Path(f"/proc/{cluster.nodes[0]['pid']}/task")
+    wait_until(lambda: all("T (stopped)" in path.read_text() for path in threads.glob("*/status")),
+               "all threads have stopped")
+    return {path.name: path.stat().st_mtime_ns for path in cluster.directory.glob("n00/control.stamp*")}
+
+
+@pytest.mark.parametrize("method", ["hard_links", pytest.param("with_times", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only change times reveal it, and they also follow `cp -al`"))])
+def test_run_does_not_recover_from_a_backup_with_the_newest_stamp(start_cluster: Callable[..., LocalCluster],
+                                                                  tmp_path: Path, method: str) -> None:
+    cluster = start_cluster(3)
+    backup = tmp_path / "backup"
+
+    def back_up_and_commit_under_one_stamp() -> bool:
+        shutil.rmtree(backup, ignore_errors=True)
+        stamp_times = suspend_first_node(cluster)
+        create_backup(cluster.directory / "n00", backup, method)
+        cluster.signal_node(0, signal.SIGCONT)
+        cluster.run.wait_for_more_lines(30)
+        return suspend_first_node(cluster) == stamp_times and len(stamp_times) == 2
+
+    wait_until(lambda: list(cluster.directory.glob("n00/commits-*.log")), "n00 has a commit file")
+    wait_until(back_up_and_commit_under_one_stamp, "the backup has the newest stamp")
+    cluster.kill_nodes(0, 1, 2)
+    cluster.run.process.kill()
+    cluster.run.wait_for_exit(-signal.SIGKILL)
+    restore_only_directory(backup, cluster.directory, method)
     expect_lost_quorum(start_cluster(3))
 
 
@@ -119,9 +169,7 @@ def test_recovery_mark_in_a_backup_is_ignored(start_cluster: Callable[..., Local
     run_recover(data_directory / "n00")
     create_backup(data_directory / "n00", tmp_path / "backup", method)
     run_to_step(data_directory, 10)
-    for name in "n01", "n02":
-        shutil.rmtree(data_directory / name)
-    restore_backup(tmp_path / "backup", data_directory / "n00", method)
+    restore_only_directory(tmp_path / "backup", data_directory, method)
     cluster = start_cluster(3)
     expect_lost_quorum(cluster)
 

@@ -1,5 +1,6 @@
 #include "consensus/directory_stamp.h"
 
+#include "consensus/disk_label.h"
 #include "consensus/log_file.h"
 #include "consensus/record_file.h"
 #include "platform/file_origin.h"
@@ -9,6 +10,8 @@ namespace nudge {
 DirectoryStamp::DirectoryStamp(Disk& disk, std::string name) : disk_(disk), name_(std::move(name)) {
   const std::optional<FileMetadata> directory = disk.read_metadata(".");
   if (!directory) return;
+  const char* covered_name = name_ == kLogStampName ? kControlLogFileName : kLabelFileName;
+  if (disk.read_metadata(covered_name).value_or(FileMetadata{}).is_superseded) provenance_ = Provenance::kOverwritten;
   const RecordFile file = read_record_file(disk, name_);
   if (file.payloads.empty()) return;
   const auto stored = decode_payload<Contents>(name_, file.payloads.front());

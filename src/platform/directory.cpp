@@ -208,6 +208,8 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   files_.erase(name);
   const std::filesystem::path path = directory_ / name;
   invalidate_anchor(path);
+  const bool is_in_snapshot = access_ == FileAccess::kPrivate && has_other_hard_link(path);
+  const FileHandle former_file = is_in_snapshot ? FileHandle(path, O_RDONLY) : FileHandle();
   // Unique, because several nodes may replace one file of the archive.
   const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
   const std::filesystem::path temporary_path = directory_ / temporary_name;
@@ -222,6 +224,7 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
     throw;
   }
   sync_path(path.parent_path());
+  if (is_in_snapshot) mark_file_as_superseded(former_file.get_descriptor());
 }
 
 void DirectoryWriter::remove_file(const std::string& name) {

@@ -42,6 +42,7 @@ struct FileMetadata {
   std::uint64_t inode = 0;
   /// Differs once the file was created again or written. Without birth times, also after a change of its attributes.
   std::uint64_t version = 0;
+  bool is_superseded = false;  ///< A hard link of the file has been replaced by a later version.
 };
 
 struct FileSystemInfo {

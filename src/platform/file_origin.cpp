@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdint>
@@ -14,6 +15,7 @@ namespace nudge {
 namespace {
 
 constexpr const char* kBirthTimeAttribute = "user.nudge.birth_time";
+constexpr const char* kSupersededAttribute = "user.nudge.superseded";
 
 std::optional<std::int64_t> read_birth_time_ns(int descriptor, const char* path) {
   struct statx status {};
@@ -27,6 +29,10 @@ std::optional<std::int64_t> read_birth_time_ns(int descriptor, const char* path)
 void mark_file_as_original(int descriptor) {
   if (const std::optional<std::int64_t> time_ns = read_birth_time_ns(descriptor, ""))
     ::fsetxattr(descriptor, kBirthTimeAttribute, &*time_ns, sizeof *time_ns, 0);
+}
+
+void mark_file_as_superseded(int descriptor) {
+  if (::fsetxattr(descriptor, kSupersededAttribute, "1", 1, 0) == 0) ::fsync(descriptor);
 }
 
 bool is_copied_file(const std::filesystem::path& path) {
@@ -45,7 +51,8 @@ std::optional<FileMetadata> read_file_metadata(const std::filesystem::path& path
   const std::int64_t creation_time_ns =
       read_birth_time_ns(AT_FDCWD, path.c_str()).value_or(to_nanoseconds(status.st_ctim));
   return FileMetadata{status.st_ino,
-                      mix_bits(creation_time_ns) ^ static_cast<std::uint64_t>(to_nanoseconds(status.st_mtim))};
+                      mix_bits(creation_time_ns) ^ static_cast<std::uint64_t>(to_nanoseconds(status.st_mtim)),
+                      ::getxattr(path.c_str(), kSupersededAttribute, nullptr, 0) > 0};
 }
 
 }  // namespace nudge

@@ -15,6 +15,9 @@ inline constexpr const char* kAnchorInfix = "-anchor-";
 /// Has no effect on a file system without birth times or user attributes.
 void mark_file_as_original(int descriptor);
 
+/// Sets FileMetadata::is_superseded durably. Has no effect on a file system without user attributes.
+void mark_file_as_superseded(int descriptor);
+
 /// True if the file was never marked, or has the mark of another. False if it is missing or the file system can't tell.
 [[nodiscard]] bool is_copied_file(const std::filesystem::path& path);
 
