@@ -21,6 +21,13 @@ struct ResultsProbe {
 
 Buffer copy_doubles(const std::vector<double>& values) { return Buffer::copy_from(as_bytes(std::span(values))); }
 
+/// Results may arrive in any order.
+void send_results(Messenger& messenger, const std::vector<NodeId>& destinations, const ResultsMessage& message) {
+  if (destinations.empty()) return;
+  const EncodedMessage encoded(message);
+  for (const NodeId id : destinations) messenger.send(id, encoded, encoded.select_lane());
+}
+
 }  // namespace
 
 Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spill_files,
@@ -32,7 +39,8 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spi
           {.on_root_update = [this](ReductionKey) { resolve_complete_reductions(); },
            .accept_report = [this](ReductionKey key, NodeId, const Report&) { return is_open(key); },
            .may_forward = [this](ReductionKey key) { return !tree_.parent || callbacks_.is_locally_complete(key); },
-           .merge_reports = std::bind_front(&Reducer::merge_reports, this)},
+           .merge_reports = std::bind_front(&Reducer::merge_reports, this),
+           .has_large_reports = true},
           &platform.clock),
       step_results_(spill_files, base_resident_bytes, callbacks_.on_load) {
   messenger.subscribe<ResultsProbe>([this, &spill_files](NodeId source, ResultsProbe probe) {
@@ -51,7 +59,10 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spi
 
 void Reducer::on_view(const View& view) {
   tree_ = find_tree_position(view, messenger_.get_self());
-  own_reports_.clear();
+  for (auto& [key, own] : own_reports_) {
+    own.is_reported = false;
+    own.report.loads = {};
+  }
   reports_.on_view();
   reported_load_position_ = spread_load_position_ = {view.get_base_step(), true};
   loads_.assign(tree_.parent ? 0 : view.get_size(), {});
@@ -64,8 +75,8 @@ void Reducer::on_view(const View& view) {
   missing_reply_count_ = 0;
   send_spilled_results();
   if (known.results.empty()) return;
-  messenger_.send_to_all(tree_.children, known);
-  if (tree_.parent) messenger_.send(*tree_.parent, known);
+  send_results(messenger_, tree_.children, known);
+  if (tree_.parent) send_results(messenger_, {*tree_.parent}, known);
 }
 
 void Reducer::send_spilled_results() {
@@ -183,7 +194,7 @@ void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector
   std::vector<NodeId> neighbors = list_neighbors();
   std::erase(neighbors, source);
   const ResultsMessage message{std::move(results), std::move(loads)};
-  messenger_.send_to_all(neighbors, message);
+  send_results(messenger_, neighbors, message);
   for (const ResolvedReduction& result : message.results) store_result(result);
   if (!message.loads.empty()) callbacks_.on_loads(message.loads);
   callbacks_.on_results();

@@ -23,8 +23,8 @@ struct ResolvedReduction {
 };
 
 /// Tokens decide when a reduction is complete. When a node forwards its partial result affects only the speed.
-/// Partial results are dropped in a new epoch, and the holders contribute again. Results are kept until no uncommitted
-/// step can await them. Those with Lifetime::kStep may be spilled.
+/// In a new epoch a node drops its children's partial results, and reports its own again. Results are kept until no
+/// uncommitted step can await them. Those with Lifetime::kStep may be spilled.
 class Reducer {
  public:
   struct Callbacks {
@@ -51,6 +51,8 @@ class Reducer {
   void add_contribution(const Contribution& contribution, const Token& token);
   /// Call when is_locally_complete may have become true.
   void forward_partials();
+  /// True if this node has contributed to a reduction whose result it does not know.
+  [[nodiscard]] bool has_open_contributions() const { return !own_reports_.empty(); }
   /// Null if the result is unknown or spilled.
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const;
   [[nodiscard]] bool has_result(ReductionKey key) const {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "collective/tree.h"
-#include "transport/messenger.h"
+#include "transport/encoded_message.h"
 
 namespace nudge {
 
@@ -31,6 +31,8 @@ class TreeAggregator {
     std::function<bool(const Key&)> may_forward;
     /// Optional if `Report` has merge_result(Report).
     std::function<Report(const Key&, const Reports&)> merge_reports;
+    /// Large messages leave the control lane, so other rounds and messages may overtake them.
+    bool has_large_reports = false;
   };
 
   /// `tree` is this node's position in the current view, and must stay valid. Pass `clock` if members without patches
@@ -41,8 +43,10 @@ class TreeAggregator {
     if (clock != nullptr) timer_.emplace(*clock, [this] { forward_reports(); });
     messenger.subscribe<Message>([this](NodeId child, Message message) {
       for (auto& [key, report] : message.reports) {
+        if (is_superseded(key, child, message.sequence)) continue;
         if (!callbacks_.accept_report || callbacks_.accept_report(key, child, report)) {
           store_report(key, child, std::move(report));
+          rounds_[key].sequences[child] = message.sequence;
         }
       }
       forward_reports();
@@ -65,9 +69,11 @@ class TreeAggregator {
     }
     if (due_keys.empty()) return;
     if (!tree_.parent) return static_cast<void>(std::ranges::for_each(due_keys, std::ref(callbacks_.on_root_update)));
-    Message message;
+    Message message{.sequence = ++sequence_};
     for (const Key& key : due_keys) message.reports.emplace_back(key, merge_reports(key));
-    messenger_.send(*tree_.parent, message);
+    if (!callbacks_.has_large_reports) return messenger_.send(*tree_.parent, message);
+    const EncodedMessage encoded(message);
+    messenger_.send(*tree_.parent, encoded, encoded.select_lane());
   }
 
   [[nodiscard]] auto list_keys() const { return std::views::keys(rounds_); }
@@ -108,13 +114,22 @@ class TreeAggregator {
   struct Message {
     static constexpr MessageTraits kTraits = kReportTraits;
     std::vector<std::pair<Key, Report>> reports;
-    NUDGE_FIELDS(reports)
+    std::uint64_t sequence = 0;
+    NUDGE_FIELDS(reports, sequence)
   };
   struct Round {
     Reports reports;
+    std::map<NodeId, std::uint64_t> sequences;  ///< Of the message that had each child's report.
     TimePoint timeout_time;
     bool has_changed = false;
   };
+
+  [[nodiscard]] bool is_superseded(const Key& key, NodeId child, std::uint64_t sequence) const {
+    const auto round = rounds_.find(key);
+    if (round == rounds_.end()) return false;
+    const auto found = round->second.sequences.find(child);
+    return found != round->second.sequences.end() && found->second > sequence;
+  }
 
   void store_report(const Key& key, NodeId source, Report report) {
     if (timer_) silent_sources_.erase(source);
@@ -148,6 +163,7 @@ class TreeAggregator {
   std::optional<Timer> timer_;
   std::map<Key, Round> rounds_;
   std::set<NodeId> silent_sources_;
+  std::uint64_t sequence_ = 0;
 };
 
 }  // namespace nudge

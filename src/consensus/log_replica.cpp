@@ -70,8 +70,7 @@ void LogReplica::promise_generation(Generation generation) {
 
 void LogReplica::retire_if_removed(const ReplicatedState& state) {
   if (get_server() == nullptr || core_->is_leader()) return;
-  const LogPosition position{generation_, core_->find_term(core_->get_last_index()), core_->get_last_index()};
-  if (state.position < position) return;
+  if (state.position < get_head_position()) return;
   if (state.position.generation == generation_ && find_server(state.configuration, messenger_.get_self()) != nullptr)
     return;
   is_retired_ = true;
@@ -238,6 +237,23 @@ std::optional<ReplicatedState> LogReplica::build_latest_state(
   if (acknowledged) consider_state(*acknowledged);
   if (core_ && core_->get_last_index() > 0) consider_state(build_head_state());
   return latest && latest->epoch != Epoch{} ? latest : std::nullopt;
+}
+
+std::optional<ReplicatedState> LogReplica::get_latest_summary(const std::optional<ReplicatedState>& acknowledged) {
+  LogPosition position = former_log_ ? former_log_->position : LogPosition{};
+  if (acknowledged) position = std::max(position, acknowledged->position);
+  if (core_ && core_->get_last_index() > 0) position = std::max(position, get_head_position());
+  if (latest_summary_ && latest_summary_->position == position) return latest_summary_;
+  latest_summary_ = build_latest_state(acknowledged);
+  if (latest_summary_) {
+    latest_summary_->recent_commits.clear();
+    latest_summary_->variables.clear();
+  }
+  return latest_summary_;
+}
+
+LogPosition LogReplica::get_head_position() const {
+  return {generation_, core_->find_term(core_->get_last_index()), core_->get_last_index()};
 }
 
 Step LogReplica::get_common_history_step() const {

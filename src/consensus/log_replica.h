@@ -65,6 +65,8 @@ class LogReplica {
   /// The latest of the former log, the server's log and `acknowledged`, committed or not.
   [[nodiscard]] std::optional<ReplicatedState> build_latest_state(
       const std::optional<ReplicatedState>& acknowledged) const;
+  /// The same without commits and variables, which may be large. Built again only after a change.
+  [[nodiscard]] std::optional<ReplicatedState> get_latest_summary(const std::optional<ReplicatedState>& acknowledged);
   /// On the leader: the step up to which every voter has synced its history.
   [[nodiscard]] Step get_common_history_step() const;
   /// On the leader: true if a majority of the voters has answered a message that was sent after `time`.
@@ -87,6 +89,7 @@ class LogReplica {
   void send_message(NodeId destination, RaftMessage message);
   /// Without `first_index`, replaces the whole file.
   void persist_log(std::optional<LogIndex> first_index);
+  [[nodiscard]] LogPosition get_head_position() const;
   [[nodiscard]] Duration get_election_delay(NodeId failed_leader) const;
 
   Platform platform_;
@@ -106,6 +109,7 @@ class LogReplica {
   Generation generation_;
   Generation promised_generation_;
   std::map<NodeId, PeerProgress> peers_;
+  std::optional<ReplicatedState> latest_summary_;
 
   TimePoint scheduled_deadline_;
   Timer raft_timer_;

@@ -52,9 +52,6 @@ void Engine::on_view(const ViewPointer& view) {
   reducer_.on_view(*view);
   router_.on_view(view);
   window_.set_gate(router_.get_known_step());
-  for (const auto& [key, contributions] : retained_contributions_) {
-    for (const auto& [contribution, token] : contributions) reducer_.add_contribution(contribution, token);
-  }
   schedule_effects();
 }
 
@@ -70,7 +67,6 @@ void Engine::on_commit(const CommitRecord& commit) {
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
   core_.drop_steps_through(commit.step);
-  std::erase_if(retained_contributions_, [&](const auto& entry) { return entry.first.step <= commit.step; });
   open_window();
   report_step_failure_if_due();
 }
@@ -128,10 +124,7 @@ void Engine::apply_effects() {
   const bool has_progress = !effects.contributions.empty() || !effects.step_work.empty();
   for (const auto& [step, reason] : effects.failures) fail_step(step, reason);
   for (const auto& [step, work] : effects.step_work) window_.add_step_work(step, *work);
-  for (auto& [contribution, token] : effects.contributions) {
-    reducer_.add_contribution(contribution, token);
-    retained_contributions_[contribution.key].emplace_back(std::move(contribution), token);
-  }
+  for (const auto& [contribution, token] : effects.contributions) reducer_.add_contribution(contribution, token);
   for (auto& [message, sender, is_deferrable] : effects.messages) {
     const Step step = message.destination.step;
     const std::uint64_t size_bytes = message.payload.size();
@@ -155,7 +148,7 @@ void Engine::wake_workers() {
 
 void Engine::flush_messages(bool has_idle_worker, bool is_packing) {
   router_.set_idle(has_idle_worker);
-  router_.set_open_reduction(!retained_contributions_.empty());
+  router_.set_open_reduction(reducer_.has_open_contributions());
   router_.begin_stage(core_.get_effects().newest_stage);
   if (is_packing) return;
   if (!has_idle_worker && kLateFlushesPerStage * unflushed_late_visit_count_ < core_.get_table().get_live().size()) {
@@ -202,7 +195,6 @@ bool Engine::deliver_message(PatchMessage& message) {
 }
 
 void Engine::deliver_results() {
-  std::erase_if(retained_contributions_, [this](const auto& entry) { return reducer_.has_result(entry.first); });
   core_.deliver_results();
   wake_workers();
   router_.flush_all();

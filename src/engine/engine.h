@@ -115,8 +115,6 @@ class Engine final : private EngineQueries {
   StepWindow window_;
   TaskLender* lender_ = nullptr;
   LoadSampler sampler_;
-  /// Until their result is known. A new epoch then spreads that instead.
-  std::map<ReductionKey, std::vector<std::pair<Contribution, Token>>> retained_contributions_;
   std::optional<StepFailure> step_failure_;
   std::size_t unflushed_late_visit_count_ = 0;
   bool is_recovering_ = true;

@@ -62,7 +62,7 @@ void JoinClient::save_label(std::function<void(bool)> callback) {
 
 void JoinClient::request_admission(bool is_urgent) {
   if (!tree_.find_settings_conflict().empty()) {
-    const std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
+    const std::optional<ReplicatedState> latest = replica_.get_latest_summary(state_);
     if (latest && latest->outcome != Outcome::kNone) requests_.send_request({.ended_log_position = latest->position});
     return;
   }
@@ -81,7 +81,7 @@ void JoinClient::request_admission(bool is_urgent) {
   if (!is_urgent && now < next_request_time_) return;
   const std::size_t node_count = std::max(options_.expected_node_count, state_ ? state_->member_count : 0);
   next_request_time_ = now + options_.timeouts.get_join_interval(node_count) - options_.timeouts.tick / 2;
-  JoinRequest request = build_request(replica_.build_latest_state(state_));
+  JoinRequest request = build_request(replica_.get_latest_summary(state_));
   if (route.has_coordinator()) {
     request.log.reset();
   } else {

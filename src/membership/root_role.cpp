@@ -16,7 +16,7 @@ RootRole::RootRole(const Platform& platform, Messenger& messenger, const Control
       feed_(feed),
       state_(state),
       bootstrapper_(platform, messenger, options, joiners_, history,
-                    [this] { return replica_.build_latest_state(state_).has_value(); }),
+                    [this] { return replica_.get_latest_summary(state_).has_value(); }),
       bootstrap_timer_(platform.clock, [this] { update_announcement(); }) {
   messenger.subscribe<ProbeReply>([this](NodeId source, ProbeReply /*message*/) {
     if (coordinator_) coordinator_->handle_probe_reply(source);
@@ -61,7 +61,7 @@ void RootRole::handle_request(Request request) {
 
 /// A root that has missed the end of its invocation must not refuse the settings of the next one.
 void RootRole::hand_over_if_stale(const LogPosition& ended_log_position) {
-  const std::optional<ReplicatedState> latest = replica_.build_latest_state(state_);
+  const std::optional<ReplicatedState> latest = replica_.get_latest_summary(state_);
   if (latest && latest->outcome == Outcome::kNone && latest->position < ended_log_position)
     tree_.lower_root_rank(HandoverCause::kEarlierInvocation);
 }

@@ -11,11 +11,11 @@ bool CheckpointTracker::apply_commit(Step step) {
 }
 
 bool CheckpointTracker::apply_variables(const std::map<std::string, std::string>& variables) {
-  const CommitRecord checkpoint = parse_checkpoint(variables).value_or(CommitRecord{});
-  if (std::max(checkpoint.step, committed_step_) < checkpoint_step_) return restart_node();
-  if (checkpoint.step > checkpoint_step_ && checkpoint.previous_step == committed_step_) {
-    checkpoint_step_ = checkpoint.step;
-    on_checkpoint_(checkpoint);
+  const auto [step, previous_step] = parse_checkpoint_steps(variables);
+  if (std::max(step, committed_step_) < checkpoint_step_) return restart_node();
+  if (step > checkpoint_step_ && previous_step == committed_step_) {
+    checkpoint_step_ = step;
+    on_checkpoint_(parse_checkpoint(variables).value_or(CommitRecord{}));
   }
   return true;
 }

@@ -3,6 +3,15 @@
 #include <absl/strings/escaping.h>
 
 namespace nudge {
+namespace {
+
+BufferChain decode_base64(absl::string_view text) {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) throw_error("the control variable {} is malformed", kCheckpointVariable);
+  return {Buffer::copy_from(std::as_bytes(std::span(bytes)))};
+}
+
+}  // namespace
 
 StoredSteps::StoredSteps(const RunSettings& settings, std::uint64_t max_interval)
     : final_step_(settings.final_step), commit_interval_(settings.commit_interval) {
@@ -25,9 +34,19 @@ std::string format_checkpoint(const CommitRecord& checkpoint) {
 std::optional<CommitRecord> parse_checkpoint(const std::map<std::string, std::string>& variables) {
   const auto found = variables.find(kCheckpointVariable);
   if (found == variables.end()) return std::nullopt;
-  std::string bytes;
-  if (!absl::Base64Unescape(found->second, &bytes)) throw_error("the control variable {} is malformed", found->first);
-  return decode<CommitRecord>({Buffer::copy_from(std::as_bytes(std::span(bytes)))});
+  return decode<CommitRecord>(decode_base64(found->second));
+}
+
+std::pair<Step, Step> parse_checkpoint_steps(const std::map<std::string, std::string>& variables) {
+  // These encode 18 bytes, of which the first two fields of a CommitRecord take 16.
+  constexpr std::size_t kPrefixCharacterCount = 24;
+  std::pair<Step, Step> steps;
+  const auto found = variables.find(kCheckpointVariable);
+  if (found == variables.end()) return steps;
+  const BufferChain prefix = decode_base64(found->second.substr(0, kPrefixCharacterCount));
+  Decoder decoder(prefix);
+  decoder(steps);
+  return steps;
 }
 
 }  // namespace nudge

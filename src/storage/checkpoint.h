@@ -37,6 +37,8 @@ class StoredSteps {
 };
 
 [[nodiscard]] std::string format_checkpoint(const CommitRecord& checkpoint);
+/// The `step` and `previous_step` of parse_checkpoint, or zeros, in constant time.
+[[nodiscard]] std::pair<Step, Step> parse_checkpoint_steps(const std::map<std::string, std::string>& variables);
 /// Returns nothing if the variable is not set. Throws Error if it is malformed.
 [[nodiscard]] std::optional<CommitRecord> parse_checkpoint(const std::map<std::string, std::string>& variables);
 

@@ -34,7 +34,8 @@ CommitReporter::CommitReporter(StorageContext& context, std::function<void(const
       validator_(context, [this] { propose_complete_steps(); }),
       reports_(context.messenger, context.tree,
                {.on_root_update = std::bind_front(&CommitReporter::validate_step, this),
-                .accept_report = std::bind_front(&CommitReporter::accept_report, this)},
+                .accept_report = std::bind_front(&CommitReporter::accept_report, this),
+                .has_large_reports = true},
                &context.platform.clock, kChildReportTimeout) {}
 
 void CommitReporter::on_view() {

@@ -5,14 +5,12 @@
 #include <chrono>
 #include <map>
 
-#include "transport/messenger.h"
+#include "transport/encoded_message.h"
 
 namespace nudge {
 
-inline constexpr std::size_t kMinLargeMessageBytes = kMaxFrameDataBytes;
-
 /// A large message takes a lower lane, followed by a marker that the receiver returns in the control lane. Until then
-/// the later messages to that peer take the lower lane too, so all stay in order. Both ends need an instance.
+/// the later messages to that peer take the lower lane too, so none overtakes it. Both ends need an instance.
 /// See journal/large-log-entries.md.
 template <Protocol kProtocol, std::uint8_t kMarkerIndex>
 class LargeMessageSender {
@@ -27,8 +25,8 @@ class LargeMessageSender {
   template <typename Message>
   bool send_to_all(const std::vector<NodeId>& destinations, const Message& message) {
     if (destinations.empty()) return false;
-    const EncodedMessage<Message> encoded{encode(message)};
-    const bool is_large = get_size_bytes(encoded.bytes) >= kMinLargeMessageBytes;
+    const EncodedMessage encoded(message);
+    const bool is_large = encoded.is_large();
     if (is_large) {
       const TimePoint expiry_time = clock_.get_time() - kTransferLifetime;
       std::erase_if(transfers_, [&](const auto& entry) { return entry.second.marker_time < expiry_time; });
@@ -38,7 +36,7 @@ class LargeMessageSender {
         messenger_.send(id, encoded);
         continue;
       }
-      messenger_.send(id, encoded, Marker::kTraits.lane);
+      messenger_.send(id, encoded, kLane);
       Transfer& transfer = transfers_[id];
       transfer.last_sequence = ++sequence_;
       if (is_large) transfer.large_sequences[Message::kTraits.get_type()] = sequence_;
@@ -61,24 +59,17 @@ class LargeMessageSender {
   }
 
  private:
+  static constexpr Lane kLane = Lane::kMigration;
   /// A link failure may lose a marker or its reply.
   static constexpr Duration kMarkerTimeout = std::chrono::milliseconds(250);
   /// For a peer that no longer gets markers, because it is gone.
   static constexpr Duration kTransferLifetime = std::chrono::minutes(10);
 
   struct Marker {
-    static constexpr MessageTraits kTraits{kProtocol, kMarkerIndex, Lane::kMigration, MessageScope::kAlways};
+    static constexpr MessageTraits kTraits{kProtocol, kMarkerIndex, Lane::kControl, MessageScope::kAlways};
     std::uint64_t sequence = 0;
     bool is_reply = false;
     NUDGE_FIELDS(sequence, is_reply)
-  };
-  template <typename Message>
-  struct EncodedMessage {
-    static constexpr MessageTraits kTraits = Message::kTraits;
-    BufferChain bytes;
-    void save(Encoder& encoder) const {
-      for (const Buffer& piece : bytes) encoder.write_buffer(piece);
-    }
   };
   struct Transfer {
     std::uint64_t last_sequence = 0;
@@ -88,11 +79,11 @@ class LargeMessageSender {
 
   void send_marker(NodeId peer, Transfer& transfer) {
     transfer.marker_time = clock_.get_time();
-    messenger_.send(peer, Marker{transfer.last_sequence});
+    messenger_.send(peer, Marker{transfer.last_sequence}, kLane);
   }
 
   void receive_marker(NodeId source, Marker marker) {
-    if (!marker.is_reply) return messenger_.send(source, Marker{marker.sequence, true}, Lane::kControl);
+    if (!marker.is_reply) return messenger_.send(source, Marker{marker.sequence, true});
     const auto found = transfers_.find(source);
     if (found == transfers_.end()) return;
     std::erase_if(found->second.large_sequences, [&](const auto& entry) { return entry.second <= marker.sequence; });

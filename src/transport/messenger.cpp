@@ -124,6 +124,11 @@ void Messenger::send_payload(NodeId destination, Lane lane, const MessageTraits&
   ++send_surpluses_[type >> 8U];
   if (is_blocked(destination, traits)) return;
   send_held_messages(destination);
+  if (destination != self_ && traits.lane == Lane::kControl && lane != Lane::kControl) {
+    // It is large or waits behind a large one, so its delay is no sign of a slow link.
+    payload.insert(payload.begin(), flatten_chain(encode(MessageTimes{})));
+    return network_.send(destination, lane, type, std::move(payload));
+  }
   if (destination != self_) return transmit_payload(destination, lane, type, std::move(payload));
   loopback_.push_back({self_, type, std::move(payload)});
   loopback_timer_.start_unless_pending(Duration::zero());
