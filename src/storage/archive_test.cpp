@@ -201,6 +201,30 @@ TEST(Archive, NewClusterReadsBaseStepByHomeRange) {
   expect_archive_holds(second, {{4}, {6}, {8}, {9}});
 }
 
+TEST(Archive, OneReadErrorAfterTheFinalStepIsNoLoss) {
+  StorageCluster first(3, kLayout, kSettings, true);
+  ASSERT_TRUE(first.commit_steps(6));
+  ASSERT_TRUE(first.finish_run());
+  for (int failing_read_index = 0, read_count = 1; failing_read_index < read_count; ++failing_read_index) {
+    StorageCluster second(3, kLayout, kSettings, true);
+    Volume& archive = second.get_simulator().get_archive();
+    archive.files = first.get_simulator().get_archive().files;
+    second.update_log([&](SharedLog& log) {
+      log.settings.final_step = {6};
+      log.commits = first.get_log().commits;
+      log.variables = find_archived_run(second.get_archive()).value_or(ArchivedRun{}).variables;
+    });
+    read_count = 0;
+    archive.intercept_read = [&](const std::string& name, std::uint64_t) {
+      const bool is_failing = parse_manifest_name(name) && read_count++ == failing_read_index;
+      return is_failing ? std::make_error_code(std::errc::io_error) : std::error_code();
+    };
+    second.start_epoch();
+    ASSERT_TRUE(second.finish_run());
+    EXPECT_TRUE(parse_archive_state(second.get_log().variables).lost_steps.is_empty()) << failing_read_index;
+  }
+}
+
 TEST(Archive, ReadThroughPeersWhoseMountsHangTimesOut) {
   StorageCluster cluster(3, kLayout, kSettings, true);
   ASSERT_TRUE(cluster.commit_steps(4));

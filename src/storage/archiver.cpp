@@ -138,7 +138,7 @@ void Archiver::start_next_job() {
   if (progress_.end_time && progress_.incomplete_steps.empty() &&
       state_.completed_epoch != context_.view->get_epoch()) {
     if (context_.committed_step < context_.control.get_settings().final_step) return complete_archive();
-    return progress_.is_final_audit ? verify_final_step([this] { complete_archive(); }) : start_final_audit();
+    return progress_.is_final_audit ? verify_final_step([this] { finish_final_audit(); }) : start_final_audit();
   }
   if (!progress_.error.empty()) {
     clear_error();
@@ -308,6 +308,17 @@ void Archiver::verify_final_step(const std::function<void()>& callback) {
     state_.lost_steps = StepSet(progress_.lost_steps);
     callback();
   });
+}
+
+void Archiver::finish_final_audit() {
+  const bool has_loss = progress_.lost_steps.upper_bound(state_.former_archive_step) != progress_.lost_steps.end();
+  if (!has_loss || ++progress_.final_audit_count >= kMinFinalAttemptCount) return complete_archive();
+  // The cause may be a transient read error, or the delegate's mount.
+  progress_.is_final_audit = false;
+  progress_.awaits_retry = true;
+  mounts_.rotate_delegate();
+  schedule_probe(kArchiveRetryInterval);
+  finish_job();
 }
 
 void Archiver::complete_archive() {

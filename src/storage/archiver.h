@@ -50,7 +50,8 @@ class Archiver {
     std::string error;                   ///< Of the last failed job, until there is progress.
     std::uint32_t failure_count = 0;     ///< Since the last progress, or the end of the run.
     std::optional<TimePoint> end_time;
-    bool is_final_audit = false;  ///< After the final step, one audit covers every part of every kept step.
+    std::uint32_t final_audit_count = 0;  ///< Of those that have found a lost step.
+    bool is_final_audit = false;          ///< After the final step, one audit covers every part of every kept step.
   };
 
   // The jobs.
@@ -63,6 +64,7 @@ class Archiver {
   void start_final_audit();
   /// No other job reads the final step back if it was released before this invocation.
   void verify_final_step(const std::function<void()>& callback);
+  void finish_final_audit();
   void complete_archive();
   void write_outcome(const std::function<void()>& callback);
 
