@@ -1,0 +1,21 @@
+# Leads about the archive and `prune`
+
+A model tester named these without reproducing them.
+
+| lead | verdict |
+|---|---|
+| `PeerArchiveReader` waits for ever for a peer whose mount hangs. | Refuted. The peer reads through its `TimeoutDisk`, and answers with an error after 60 s, and at once thereafter. The next peer is then asked. Test: `Archive.ReadThroughPeersWhoseMountsHangTimesOut`. |
+| `status` shows the stored `finished` while a resume loads its application. | True by the code, and left. It is the state of the last invocation, and the new one may still be refused. The lock does not tell a start from an exit or a `prune`, for which `finished` is right. Its effect on [consumers](deletion-a-consumer-during-resume.md) is fixed. |
+| An output makes a claimed archive foreign. | [Fixed](identity-j-output-before-first-archived-step.md). |
+| One `prune` took 100 s. | Not reproduced. Pruning 1,485 of 1,500 archived steps took 1.6 s at a load average of 40. |
+| `cp -al` of a live cluster shares `node.log` and `stderr.log`. | True by the code, and left. The snapshot's logs grow until either side starts a node, which copies them first. No step or state is read from them. |
+
+## Random operator sequences
+
+`tests/test_operator_sequences.py` runs 12 seeded operations on real processes. After each, it compares `list-steps`, `verify`, `watch`,
+`export` and `status` with a model, and checks that no other run or backup has changed. All 4 default seeds fail at 48feb99: two on
+a `--from` run whose archive is unconfirmed, and two on pruned steps that are still listed.
+
+Seeds 0 to 109 of its first version found no bug. Three of its expectations were too strict, each in the safe direction: a new
+`--keep-every` also archives earlier multiples that the nodes still hold, `prune` on one non-voter's directory may know fewer commits
+and delete less, and `list-steps` still names the steps of an archive after `--reset archive`.
