@@ -6,4 +6,7 @@
 
 **Fix.** It asks the nodes for the heads of their logs, and returns the step of the latest.
 
+**Open.** A remote `watch` does not learn of such a stop. No fix has been attempted, and
+`test_remote_watch_ends_with_the_stop_of_a_paused_run` is expected to fail.
+
 **Test.** `test_stop_of_paused_run_names_the_step_of_the_resume`.

@@ -74,6 +74,20 @@ def test_stop_through_all_directories_ends_the_last_node(start_cluster):
     cluster.stop_run()
 
 
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="paused nodes exit without telling their clients")
+def test_remote_watch_ends_with_the_stop_of_a_paused_run(start_cluster, processes):
+    cluster = start_cluster(3)
+    watch = processes.start_nudge("watch", *cluster.get_connect_arguments(), "--timeout", 10)
+    watch.wait_for_lines(1)
+    cluster.kill_nodes(2)
+    cluster.wait_for_status(state="paused")
+    cluster.stop_run()
+    wait_until(lambda: watch.process.poll() is not None, "the watch has exited")
+    if "cannot reach the cluster" in watch.read_stderr():
+        raise ConnectionError(watch.read_stderr())
+    watch.wait_for_exit()
+
+
 def test_position_is_recorded_after_the_serving_node_dies(start_cluster):
     cluster = start_cluster(4, "--consumer", "spectra")
     cluster.run.wait_for_lines(200)

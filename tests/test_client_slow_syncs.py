@@ -7,8 +7,8 @@ import pytest
 
 import nudge
 from blocked_syncs import install_sync_blocker
-from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, LocalCluster, ProcessGroup,
-                             run_nudge)
+from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster,
+                             ProcessGroup, run_nudge)
 
 
 @pytest.fixture
@@ -71,3 +71,20 @@ def test_stop_of_paused_run_names_the_step_of_the_resume(processes: ProcessGroup
     message = run_nudge("stop", *cluster.get_connect_arguments()).stderr
     cluster.run.wait_for_exit(EXIT_RESUMABLE)
     assert message == f"stopped at step {cluster.get_status()['committed_step']}\n"
+
+
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="a node reads records behind its pending syncs")
+def test_export_waits_for_records_behind_slow_syncs(processes: ProcessGroup, data_directory: Path, tmp_path: Path,
+                                                    blocking_link: Path) -> None:
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)
+    cluster.run.wait_for_lines(100)
+    blocking_link.symlink_to(data_directory)
+    time.sleep(1)
+    export = processes.start_nudge("export", *cluster.get_connect_arguments(), "--step", 1, "--output",
+                                   tmp_path / "step.raw")
+    # Longer than the timeout of a request for records.
+    time.sleep(15)
+    blocking_link.unlink()
+    if export.process.wait(TIMEOUT_S) != 0 and "timeout" in export.read_stderr():
+        raise TimeoutError(export.read_stderr())
+    export.wait_for_exit()
