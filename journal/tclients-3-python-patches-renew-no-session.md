@@ -4,7 +4,7 @@
 
 **Cause.** The `watch` process had the session and was blocked on stdin. The patches came from an `export` process without a session.
 
-**Fix.** The package sets the modification time of the client cache for each patch that it yields, and `export` does so too. While
+**Fix.** The package sets the modification time of a file beside the client cache for each patch that it yields, and `export` does so too. While
 `watch` awaits an acknowledgement, it renews its session whenever that time has changed. A stuck consumer still expires.
 
 **Rejected.** A session for `export` would end with that process, while the last patches are still in the pipe.

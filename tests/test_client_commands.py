@@ -66,6 +66,21 @@ def test_stop_through_a_minority_has_an_unknown_outcome(start_cluster, tmp_path,
     assert "may be running" in run_nudge("stop", *location, expected_code=EXIT_RESUMABLE).stderr
 
 
+def test_stop_through_directories_is_unknown_if_only_a_former_member_answers(start_cluster, processes):
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(10)
+    cluster.kill_nodes(2)
+    added_node = processes.start_nudge("node", SMALL_WORKLOAD, "--listen", processes.reserve_address(), "--join",
+                                       cluster.nodes[0]["address"], "--data-dir", cluster.directory / "added",
+                                       "--secret-file", cluster.directory / "secret")
+    cluster.run.wait_for_more_lines(50)
+    added_node.process.send_signal(signal.SIGSTOP)
+    for index in (0, 1):
+        cluster.signal_node(index, signal.SIGSTOP)
+    cluster.restart_node(2).wait_for_stderr("paused")
+    assert "may be running" in run_nudge("stop", "--data-dir", cluster.directory, expected_code=EXIT_RESUMABLE).stderr
+
+
 def test_stop_through_all_directories_ends_the_last_node(start_cluster):
     cluster = start_cluster(3)
     cluster.run.wait_for_lines(10)

@@ -7,6 +7,7 @@ import shutil
 import tempfile
 import weakref
 from collections.abc import Iterator
+from pathlib import Path
 
 
 class ClientCache:
@@ -40,8 +41,8 @@ class ClientCache:
 
     def report_progress(self) -> None:
         """Makes a `watch` that awaits an acknowledgement renew its session."""
-        with contextlib.suppress(FileNotFoundError):
-            os.utime(self.path)
+        with contextlib.suppress(OSError):
+            Path(self.path + ".progress").touch()
 
 
 def _try_lock(descriptor: int, operation: int) -> bool:

@@ -1,8 +1,9 @@
 #include "client/client_cache.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
-#include <utime.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -13,6 +14,12 @@ namespace nudge {
 namespace {
 
 constexpr const char* kClientCacheVariable = "NUDGE_CLIENT_CACHE";
+
+/// Empty without the variable.
+std::string get_progress_path() {
+  const char* path = std::getenv(kClientCacheVariable);
+  return path != nullptr ? fmt::format("{}.progress", path) : "";
+}
 
 }  // namespace
 
@@ -45,13 +52,15 @@ void write_client_cache(const ClientCache& cache) {
 }
 
 void report_reader_progress() {
-  if (const char* path = std::getenv(kClientCacheVariable)) ::utime(path, nullptr);
+  const int descriptor = ::open(get_progress_path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor < 0) return;
+  ::futimens(descriptor, nullptr);
+  ::close(descriptor);
 }
 
 std::filesystem::file_time_type get_reader_progress_time() {
-  const char* path = std::getenv(kClientCacheVariable);
   std::error_code ignored_error;
-  return std::filesystem::last_write_time(path != nullptr ? path : "", ignored_error);
+  return std::filesystem::last_write_time(get_progress_path(), ignored_error);
 }
 
 }  // namespace nudge

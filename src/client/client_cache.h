@@ -18,7 +18,7 @@ struct ClientCache {
 [[nodiscard]] ClientCache read_client_cache();
 /// Replaces that file atomically. Does nothing without the variable, and ignores I/O errors.
 void write_client_cache(const ClientCache& cache);
-/// Sets the modification time of that file, which tells a `watch` that another process is reading patches.
+/// Sets the modification time of that path plus ".progress", which tells a `watch` that another process reads patches.
 void report_reader_progress();
 /// That time. Constant without the file.
 [[nodiscard]] std::filesystem::file_time_type get_reader_progress_time();

@@ -232,6 +232,7 @@ ClientService::Session& ClientService::renew_session(NodeId client) {
 }
 
 void ClientService::receive_renewal(NodeId source, const SessionRenewal& renewal) {
+  if (renewal.run.conflicts_with(node_.get_control().get_run_tag())) return;
   if (!renewal.is_from_reader && !sessions_.contains(source)) return;
   renew_session(source).is_reader = renewal.is_from_reader;
   if (renewal.is_from_reader) announce_readers();

@@ -105,10 +105,12 @@ void Cluster::write_cache() {
   write_client_cache({cached_tag_, addresses_.get_addresses()});
 }
 
-bool Cluster::has_voter_directories() {
+bool Cluster::has_voter_directories(const std::set<DiskId>& known_disks) {
   if (location_.directories.empty()) return false;
   const StoredCluster stored = open_directories();
-  return stored.has_run() && !stored.get_run().servers.empty() && !stored.lacks_voter_majority();
+  return stored.has_run() && !stored.get_run().servers.empty() && !stored.lacks_voter_majority() &&
+         std::ranges::all_of(stored.get_run().servers,
+                             [&](const Server& server) { return known_disks.contains(server.disk); });
 }
 
 bool Cluster::are_directories_current() {

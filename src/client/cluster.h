@@ -93,8 +93,8 @@ class Cluster {
 
   /// True if no process uses the directories, and this client knows no other node that may continue the run.
   [[nodiscard]] bool is_stopped();
-  /// True if the directories include those of a majority of the run's voters.
-  [[nodiscard]] bool has_voter_directories();
+  /// True if the directories include those of a majority of the run's voters, which are all among `known_disks`.
+  [[nodiscard]] bool has_voter_directories(const std::set<DiskId>& known_disks);
   [[nodiscard]] bool has_had_contact() const { return has_had_contact_; }
   [[nodiscard]] std::string describe_unreachability();
 

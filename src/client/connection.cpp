@@ -83,7 +83,9 @@ void ClientConnection::begin_session(const Address& address) {
 }
 
 void ClientConnection::renew_session(const Address& address) {
-  host_.get_event_loop().post([this, address] { messenger_.send_to_address(address, SessionRenewal{true}); });
+  host_.get_event_loop().post([this, address, run = get_pinned_tag()] {
+    messenger_.send_to_address(address, SessionRenewal{true, run});
+  });
 }
 
 void ClientConnection::end_session(const Address& address) {

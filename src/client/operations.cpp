@@ -73,7 +73,8 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
   const bool has_coordinator = !is_possibly_stale(reply);
   std::set<DiskId> remaining_disks(reply.voter_disks.begin(), reply.voter_disks.end());
   for (const Member& member : reply.members) remaining_disks.insert(member.disk);
-  const std::size_t known_count = remaining_disks.size();
+  const std::set<DiskId> known_disks = remaining_disks;
+  const std::size_t known_count = known_disks.size();
   while (!has_ended(reply.status.state)) {
     check_deadline(deadline, reply.status);
     for (const DiskId disk : cluster.broadcast_command({.kind = CommandKind::kExitNode})) remaining_disks.erase(disk);
@@ -92,7 +93,8 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
       throw_error("the nodes that answered have stopped, but had never joined a run. Other nodes may be running");
     // A majority may have admitted new nodes in place of the stopped ones.
     const std::size_t stopped_count = known_count - remaining_disks.size();
-    if (remaining_disks.size() < kMinNodeCount && (2 * stopped_count > known_count || cluster.has_voter_directories()))
+    if (remaining_disks.size() < kMinNodeCount &&
+        (2 * stopped_count > known_count || cluster.has_voter_directories(known_disks)))
       break;
     throw_error("{} of {} known nodes have stopped. The others do not answer, and may be running", stopped_count,
                 known_count);

@@ -111,7 +111,8 @@ struct CommandReply {
 struct SessionRenewal {
   static constexpr MessageTraits kTraits = make_client_traits(24);
   bool is_from_reader = false;
-  NUDGE_FIELDS(is_from_reader)
+  RunTag run;
+  NUDGE_FIELDS(is_from_reader, run)
 };
 
 /// From a node that is ready to exit. Answered with SessionRenewal, and with SessionEnd once no reader remains.
