@@ -36,7 +36,8 @@ fi
 report_end() {
   local ended_file step
   ended_file=$data_directory/$(printf n%02d "$SLURM_PROCID")/ended
-  ((SLURM_NODEID < 7 && SLURM_LOCALID == 0)) && [[ -s $ended_file ]] && touch "$control_directory/ended" || return 0
+  # At most 7 tasks continue, which bounds the requests to Slurm's controller.
+  [[ -s $ended_file ]] && mkdir "$control_directory/ended-$((SLURM_PROCID % 7))" 2>/dev/null || return 0
   for _ in {1..30}; do
     has_control_file acknowledged && return 0
     sleep 0.1
@@ -68,6 +69,9 @@ mkdir -p "$control_directory"
   echo report_end
 } >"$control_directory/epilog"
 chmod +x "$control_directory/epilog"
+# Nodes that stop without a quorum write `ended` only after all have ceased to update this file.
+NUDGE_HEARTBEAT_FILE=$(realpath "$control_directory")/heartbeat
+export NUDGE_HEARTBEAT_FILE
 
 # The run survives the death of a node or a task, so Slurm must not end the others. Without SLURM_PTY_PORT, srun
 # cancels all tasks when a host that has rebooted resets its I/O connection.

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -140,25 +141,34 @@ def get_job_id(slurm: SlurmCluster) -> str:
     return slurm.run_command("squeue", "--noheader", "--format=%A")
 
 
+def query_third_node(slurm: SlurmCluster, directory: Path, job_id: str) -> dict:
+    data_directory = directory / "scratch" / f"nudge-{job_id}-0" / "n02"
+    return json.loads(slurm.run_command(NUDGE, "status", "--json", "--data-dir", data_directory))
+
+
+def stop_and_wait_for_requeue(slurm: SlurmCluster, job_id: str) -> None:
+    slurm.run_command("scancel", "--signal=USR1", job_id)
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+
+
 def check_stop_requeues_job(slurm: SlurmCluster, directory: Path, node_count: int) -> None:
     """Waits until `node_count` nodes commit without the others, and stops them as the time limit would."""
     job_id = get_job_id(slurm)
-    location = ["--data-dir", directory / "scratch" / f"nudge-{job_id}-0" / "n02"]
 
     def get_node_status() -> dict:
-        return json.loads(slurm.run_command(NUDGE, "status", "--json", *location))
+        return query_third_node(slurm, directory, job_id)
 
     wait_until(lambda: len(get_node_status()["nodes"]) == node_count, f"{node_count} nodes remain")
     step = get_node_status()["committed_step"]
     wait_until(lambda: get_node_status()["committed_step"] > step + 20, "the other nodes commit further steps")
-    slurm.run_command("scancel", "--signal=USR1", job_id)
-    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+    stop_and_wait_for_requeue(slurm, job_id)
     assert get_status("--archive", directory / "archive")["committed_step"] == get_node_status()["committed_step"]
 
 
-def test_job_with_a_frozen_task_is_requeued(slurm: SlurmCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("rank", [0, 4])
+def test_job_with_a_frozen_task_is_requeued(slurm: SlurmCluster, tmp_path: Path, rank: int) -> None:
     start_campaign(slurm, tmp_path, NUDGE, "--ntasks=5")
-    os.kill(list_task_pids(slurm, get_job_id(slurm))[4], signal.SIGSTOP)
+    os.kill(list_task_pids(slurm, get_job_id(slurm))[rank], signal.SIGSTOP)
     check_stop_requeues_job(slurm, tmp_path, 4)
 
 
@@ -172,17 +182,49 @@ def test_job_survives_a_host_that_resets_its_connections(four_hosts: SlurmCluste
     check_stop_requeues_job(four_hosts, tmp_path, 3)
 
 
-def test_job_is_requeued_without_the_host_of_its_script(four_hosts: SlurmCluster, tmp_path: Path) -> None:
-    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
-    pids = four_hosts.list_host_pids(0)
+def fail_host(slurm: SlurmCluster, host_index: int) -> None:
+    """As a power loss: no connection is reset."""
+    pids = slurm.list_host_pids(host_index)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
         if signal_number == signal.SIGSTOP:
-            four_hosts.network.hosts[0].run_ip_commands("link set eth0 down")
-    four_hosts.run_command("scontrol", "update", "NodeName=h0", "State=DOWN", "Reason=failure")
+            slurm.network.hosts[host_index].run_ip_commands("link set eth0 down")
+    slurm.run_command("scontrol", "update", f"NodeName=h{host_index}", "State=DOWN", "Reason=failure")
+
+
+def test_job_is_requeued_without_the_host_of_its_script(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
+    fail_host(four_hosts, 0)
     check_stop_requeues_job(four_hosts, tmp_path, 3)
+
+
+@pytest.mark.parametrize("host_index", [0, 1])
+def test_paused_job_is_requeued(four_hosts: SlurmCluster, tmp_path: Path, host_index: int) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3")
+    job_id = get_job_id(four_hosts)
+    fail_host(four_hosts, host_index)
+    wait_until(lambda: query_third_node(four_hosts, tmp_path, job_id)["state"] == "paused", "the run is paused")
+    step = query_third_node(four_hosts, tmp_path, job_id)["committed_step"]
+    stop_and_wait_for_requeue(four_hosts, job_id)
+    assert get_status("--archive", tmp_path / "archive")["committed_step"] >= step
+
+
+def test_paused_node_reports_the_end_only_after_the_last_heartbeat(slurm: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(slurm, tmp_path, NUDGE, "--ntasks=3")
+    job_id = get_job_id(slurm)
+    os.kill(list_task_pids(slurm, job_id)[0], signal.SIGSTOP)
+    wait_until(lambda: query_third_node(slurm, tmp_path, job_id)["state"] == "paused", "the run is paused")
+    slurm.run_command("scancel", "--signal=USR1", job_id)
+    heartbeat_file = tmp_path / f"job-{job_id}-0" / "heartbeat"
+    wait_until(heartbeat_file.exists, "the stopping nodes update the heartbeat")
+    # As a node whose contribution takes twice the heartbeat's timeout.
+    for second in range(40):
+        heartbeat_file.write_text(str(second))
+        time.sleep(1)
+    assert not list(tmp_path.glob("scratch/*/*/ended"))
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
 
 
 def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, processes: ProcessGroup,

@@ -29,6 +29,7 @@
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "platform/process_tuning.h"
+#include "storage/archive_format.h"
 #include "transport/listener.h"
 
 namespace nudge {
@@ -280,15 +281,31 @@ void choose_batch_scale(NodeConfig& config, const Workload& workload, const Appl
 constexpr Duration kEndedFileTimeout = std::chrono::seconds(10);
 
 /// A failing disk changes no exit code here, since the other nodes write the file too.
-void write_ended_file(const NodeConfig& config, const RunStatus& status) {
+void write_ended_file(const NodeConfig& config, const std::function<Step()>& get_step) {
   try {
     call_with_timeout(config.data_directory, kEndedFileTimeout,
-                      [path = config.data_directory / kEndedFileName, step = status.committed_step] {
-                        write_text_file(path, fmt::format("{}\n", step));
+                      [path = config.data_directory / kEndedFileName, get_step] {
+                        write_text_file(path, fmt::format("{}\n", get_step()));
                       });
   } catch (const std::exception& error) {
     print_to_stderr("{}{}\n", kWarningPrefix, error.what());
   }
+}
+
+/// Lets the job script cancel the remaining tasks, once the archive needs no more nodes.
+void report_job_end(const NodeConfig& config, ProcessState& state) {
+  if (state.end_status && state.is_archive_settled) {
+    return write_ended_file(config, [step = state.end_status->committed_step] { return step; });
+  }
+  // These signals may have reached only this node, and the other nodes may continue.
+  const bool is_stopped_alone = state.stop_reason == describe_stop_signal(config.name, SIGTERM) ||
+                                state.stop_reason == describe_stop_signal(config.name, SIGINT);
+  if (!state.end_status && (!state.stop_reason || is_stopped_alone)) return;
+  if (!state.stop_heartbeat.wait_for_other_nodes()) return;
+  write_ended_file(config, [directory = config.run.archive_directory] {
+    const std::vector<Step> steps = list_archived_steps(*open_directory_read_only(directory));
+    return steps.empty() ? Step{} : steps.back();
+  });
 }
 
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
@@ -358,7 +375,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
     contribute_to_archive(config.run.archive_directory, config.data_directory);
   }
-  if (is_slurm_task() && state.end_status && state.is_archive_settled) write_ended_file(config, *state.end_status);
+  if (is_slurm_task()) report_job_end(config, state);
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
   // The control plane ends a node before the run ends only when it is drained.
   if (!state.end_status && outcome.exit_code == ExitCode::kFinished) {

@@ -74,6 +74,7 @@ void NodeSupervisor::on_status_change() {
   const RunStatus status = node_.get_control().get_status();
   if (has_ended(status.state) && (!end_status_ || status.state == RunState::kFailed)) {
     state_.end_status = end_status_ = status;
+    state_.stop_heartbeat.start_updates();
     if (state_.end_totals.step_count == 0) state_.end_totals = telemetry_.get_totals();
   }
   const std::string summary = fmt::format("{} {}", static_cast<int>(status.state), status.reason);
@@ -83,6 +84,7 @@ void NodeSupervisor::on_status_change() {
 
 void NodeSupervisor::request_stop(const std::string& reason) {
   if (!state_.stop_reason) state_.stop_reason = reason;
+  state_.stop_heartbeat.start_updates();
   node_.get_control().request_exit(reason);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "cli/stop_heartbeat.h"
 #include "cli/stop_signal.h"
 #include "membership/control_plane.h"
 #include "node/incident_log.h"
@@ -32,6 +33,7 @@ struct ProcessState : ImageState {
 
   bool is_reexecuted = false;  ///< Until the first view of this process image.
   StopSignalLatch signal_latch;
+  StopHeartbeat stop_heartbeat;            ///< Runs once stop_reason or end_status is set.
   std::optional<std::string> stop_reason;  ///< Set once a signal or the wall time has asked for a stop.
   /// The end of the run as an incarnation has seen it, and that incarnation's measurements.
   std::optional<RunStatus> end_status;
