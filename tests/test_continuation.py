@@ -58,6 +58,14 @@ def test_the_same_command_resumes_without_the_source(source, tmp_path, data_dire
     assert "started from step 10 of" in run_program(*command, "--from-step", 9, expected_code=1).stderr
 
 
+def test_the_last_step_of_a_data_directory_may_be_only_archived(tmp_path):
+    for name in ("first", "second"):
+        run_program(PROGRAM, "run", "--nodes", 3, "--steps", 4, "--data-dir", tmp_path / name, "--archive",
+                    tmp_path / "archive")
+    output = run_program(PROGRAM, "reference", "--from", tmp_path / "second", "--steps", 6).stdout
+    assert output == run_program(PROGRAM, "reference", "--steps", 6).stdout
+
+
 def test_state_matches_by_name_and_new_state_is_initialized(source, tmp_path, data_directory):
     arguments = [write_input(tmp_path / "input.toml", is_extended=True), "--from", source / "cluster", "--steps", 14]
     output = run_program(PROGRAM, "run", *arguments, "--nodes", 3, "--data-dir", data_directory).stdout

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (NUDGE, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference, get_status,
-                             run_nudge, wait_until)
+from cluster_harness import (ENDLESS_STEP_COUNT, NUDGE, SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference,
+                             get_status, run_nudge, wait_until)
 
 # One --archive setting that each node resolves in its own working directory, as a mount point on its own host.
 MOUNTED_ARCHIVE = "--archive", "/proc/self/cwd/mount/archive"
@@ -29,7 +29,7 @@ class Job:
         host_directory = self.directory.parent
         if mount != "shared":
             host_directory /= f"host{index}"
-            host_directory.mkdir()
+            host_directory.mkdir(exist_ok=True)
         if mount == "unwritable":
             (host_directory / "mount").touch()
         if mount == "unreadable":
@@ -39,6 +39,10 @@ class Job:
             ",".join(self.addresses), "--nodes", len(self.addresses), "--name", f"n{index:02}", "--data-dir",
             self.directory / f"n{index:02}", "--secret-file", self.secret_file, "--cost-scale", 0, *options))
         return self.nodes[-1]
+
+    def kill_node(self, index: int) -> None:
+        self.nodes[index].process.kill()
+        self.nodes[index].process.wait()
 
     def wait_for_success(self):
         for node in self.nodes:
@@ -126,6 +130,73 @@ def test_from_applies_although_the_first_node_omits_it(processes, tmp_path):
         job.start_node(index, "--from", tmp_path / "source")
     job.wait_for_success()
     assert get_status("--data-dir", job.directory)["origin"]["step"] == 6
+
+
+def test_own_source_directory_may_lack_the_commit(processes: ProcessGroup, tmp_path: Path) -> None:
+    source = tmp_path / "source"
+    run_steps(source, 4)
+    shutil.copytree(source, tmp_path / "earlier")
+    run_steps(source, 6)
+    # As on non-voters after a power loss: the records are stored, and the last commits are not.
+    for name in ("n00", "n01"):
+        for path in (source / name).glob("*.segment"):
+            shutil.copy(path, tmp_path / "earlier" / name)
+    for path in (source / "n02").glob("*.segment"):
+        path.unlink()
+
+    def start_job(step: int) -> Job:
+        job = Job(processes, tmp_path / f"from{step}", 3)
+        for index, directory in enumerate([tmp_path / "earlier/n00", tmp_path / "earlier/n01", source / "n02"]):
+            job.start_node(index, "--from", directory, "--from-step", step)
+        return job
+
+    start_job(6).wait_for_success()
+    assert run_nudge("watch", "--data-dir", tmp_path / "from6").stdout.splitlines() == compute_reference(
+        SMALL_WORKLOAD, 3)
+    start_job(7).wait_for_refusal("step 7 is not committed")
+
+
+def test_empty_node_with_from_inherits_the_step_count(processes: ProcessGroup, tmp_path: Path) -> None:
+    run_steps(tmp_path / "source", 12)
+    job = Job(processes, tmp_path / "continued", 3)
+    for index in range(3):
+        job.start_node(index, "--from", tmp_path / "source", "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2)
+    processes.start_nudge("watch", "--connect", job.addresses[0], "--secret-file", job.secret_file).wait_for_lines(14)
+    job.kill_node(2)
+    shutil.rmtree(job.directory / "n02")
+    job.start_node(2, "--from", tmp_path / "source").wait_for_stderr("n02: running")
+
+
+def start_from_local_disks(processes: ProcessGroup, directory: Path) -> Job:
+    """Each node has its source under a path that exists only on its host. The new run commits no step."""
+    run_steps(directory / "source", 3)
+    job = Job(processes, directory / "continued", 3)
+    for index in range(3):
+        (directory / f"host{index}").mkdir()
+        (directory / f"source/n{index:02}").rename(directory / f"host{index}/source{index}")
+        job.start_node(index, "--from", f"/proc/self/cwd/source{index}", "--steps", ENDLESS_STEP_COUNT,
+                       "--commit-interval", ENDLESS_STEP_COUNT, mount="absent")
+    for index, node in enumerate(job.nodes):
+        node.wait_for_stderr(f"n{index:02}: running")
+        wait_until(lambda: list((job.directory / f"n{index:02}").glob("commits-*")), "the node has stored the run")
+    return job
+
+
+@pytest.mark.parametrize("is_host_replaced", [False, True])
+def test_resume_without_from_uses_each_nodes_source(processes: ProcessGroup, tmp_path: Path,
+                                                    is_host_replaced: bool) -> None:
+    job = start_from_local_disks(processes, tmp_path)
+    for index in range(3):
+        job.kill_node(index)
+    if is_host_replaced:
+        shutil.rmtree(tmp_path / "host2")
+        shutil.rmtree(job.directory / "n02")
+    for index in range(3):
+        job.start_node(index, "--steps", 6, "--commit-interval", 1, mount="absent")
+    del job.nodes[:3]
+    job.wait_for_success()
+    assert run_nudge("watch", "--data-dir", job.directory).stdout.splitlines() == compute_reference(
+        SMALL_WORKLOAD, 3, 6)
 
 
 def test_different_origins_are_refused_on_all_nodes(processes, tmp_path):

@@ -1,8 +1,10 @@
 #include "cli/source_options.h"
 
+#include <fstream>
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "client/cluster.h"
 
 namespace nudge {
@@ -10,6 +12,8 @@ namespace {
 
 /// How long a node without a run and without a readable source looks for a node that has the run.
 constexpr Duration kRunSearchTimeout = std::chrono::seconds(10);
+/// A node's own --from directories, each followed by a null byte. The run records only those of its founder.
+constexpr const char* kSourceFileName = "source-directories";
 
 std::string normalize_directory(const std::string& directory) {
   if (directory.empty()) return directory;
@@ -82,6 +86,30 @@ bool wait_for_existing_run(const NodeConfig& config) {
   return false;
 }
 
+void attach_new_workload(SourceRun& source, WorkloadOptions& workload_options,
+                         const ApplicationFactory& create_application) {
+  if (!workload_options.scale) workload_options.scale = find_scale(source.get_identity());
+  const Workload workload = load_workload(workload_options, 1, create_application);
+  source.attach_workload(workload);
+  if (workload.final_step <= source.get_origin().step) {
+    throw_error("the run would start from {} and end at step {}. Step numbers continue, so give a larger --steps",
+                describe_run_origin(source.get_origin()), workload.final_step);
+  }
+}
+
+void write_source_file(const std::filesystem::path& path, const SourceOptions& options) {
+  std::string text;
+  for (const std::filesystem::path& directory : options.directories) text += directory.string() + '\0';
+  write_text_file(path, text);
+}
+
+std::vector<std::filesystem::path> read_source_file(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> directories;
+  std::ifstream file(path);
+  for (std::string directory; std::getline(file, directory, '\0');) directories.emplace_back(directory);
+  return directories;
+}
+
 }  // namespace
 
 void add_source_options(CLI::App& command, SourceOptions& options) {
@@ -110,13 +138,8 @@ void check_source_is_separate(const RunOptions& options, const std::filesystem::
 std::unique_ptr<SourceRun> open_source_run(const SourceOptions& options, WorkloadOptions& workload_options,
                                            const ApplicationFactory& create_application) {
   auto source = std::make_unique<SourceRun>(options);
-  if (!workload_options.scale) workload_options.scale = find_scale(source->get_identity());
-  const Workload workload = load_workload(workload_options, 1, create_application);
-  source->attach_workload(workload);
-  if (workload.final_step <= source->get_origin().step) {
-    throw_error("the run would start from {} and end at step {}. Step numbers continue, so give a larger --steps",
-                describe_run_origin(source->get_origin()), workload.final_step);
-  }
+  source->check_has_commit();
+  attach_new_workload(*source, workload_options, create_application);
   return source;
 }
 
@@ -133,15 +156,27 @@ void prepare_run_source(const std::filesystem::path& data_directory, RunOptions&
 
 std::optional<RunOrigin> prepare_node_source(NodeConfig& config, const std::filesystem::path& archive_directory,
                                              const ApplicationFactory& create_application) {
-  if (!check_stored_origin(config.data_directory, archive_directory, config.run)) return std::nullopt;
+  SourceOptions& options = config.run.source;
+  const std::filesystem::path source_file = config.data_directory / kSourceFileName;
+  if (!check_stored_origin(config.data_directory, archive_directory, config.run)) {
+    if (!options.directories.empty() || !std::filesystem::exists(source_file)) return std::nullopt;
+    const Variables variables = find_stored_variables(config.data_directory).value_or(Variables{});
+    if (!variables.contains(kOriginVariable)) std::filesystem::remove(source_file);
+    options.directories = read_source_file(source_file);
+    return std::nullopt;
+  }
+  RunOrigin origin;
   try {
-    std::ignore = SourceRun(config.run.source);
+    SourceRun source(options);
+    attach_new_workload(source, config.run.workload, create_application);
+    origin = source.get_origin();
   } catch (const Error&) {
-    // A node with an empty disk may join with the run's command line after the source is gone.
+    // A node with an empty disk may join with the command line of a resume, which needs neither a source nor --steps.
     if (wait_for_existing_run(config)) return std::nullopt;
     throw;
   }
-  return open_source_run(config.run.source, config.run.workload, create_application)->get_origin();
+  write_source_file(source_file, options);
+  return origin;
 }
 
 }  // namespace nudge

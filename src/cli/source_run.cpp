@@ -1,5 +1,7 @@
 #include "cli/source_run.h"
 
+#include <charconv>
+
 #include "base/history_gap.h"
 #include "client/protocol.h"
 #include "graph/application_call.h"
@@ -35,26 +37,47 @@ void convert_commit(const Continuation& continuation, CommitRecord& commit) {
   }
 }
 
-/// Also opens the source's own archive if its nodes do not hold the step.
-StoredCluster open_source_directories(const SourceOptions& options) {
-  StoredCluster stored(options.directories);
-  const StoredRun& run = stored.get_run();
-  if (stored.has_archive() || !options.step || stored.is_saved_on_nodes({*options.step})) return stored;
-  const std::optional<std::filesystem::path> archive_directory = find_run_archive(run.variables, run.identity);
-  if (!archive_directory) return stored;
-  std::vector<std::filesystem::path> directories = options.directories;
-  directories.push_back(*archive_directory);
-  return StoredCluster(directories);
+/// The inverse of format_hex.
+Hash128 parse_digest(std::string_view text) {
+  Hash128 digest;
+  const char* middle = text.data() + text.size() / 2;
+  std::from_chars(text.data(), middle, digest.high, 16);
+  std::from_chars(middle, text.data() + text.size(), digest.low, 16);
+  return digest;
 }
 
 }  // namespace
 
-SourceRun::SourceRun(const SourceOptions& options) : stored_(open_source_directories(options)) {
-  const Step step{options.step.value_or(stored_.get_run().committed_step.value)};
+SourceRun::SourceRun(const SourceOptions& options, const std::string& recorded_digest)
+    : stored_(std::make_unique<StoredCluster>(options.directories)), is_one_node_(stored_->is_one_node()) {
+  const Step step{options.step.value_or(stored_->get_run().committed_step.value)};
   if (step == Step{}) throw_error("--from {} has no committed step", options.directories.front().string());
-  commit_ = stored_.read_commit(step);
-  stored_.check_is_saved(step);
+  add_own_archive(options, step);
+  commit_.step = step;
+  if (is_one_node_ && !has_commit()) {
+    commit_.digest = parse_digest(recorded_digest);
+    origin_ = {options.directories, step, recorded_digest};
+    return;
+  }
+  commit_ = stored_->read_commit(step);
+  if (!is_one_node_ || step <= stored_->get_node_step()) stored_->check_is_saved(step);
   origin_ = {options.directories, step, format_hex(commit_.digest)};
+}
+
+/// Unless the nodes hold `step`. The directory of one node may be stale, and list a step that the others have deleted.
+void SourceRun::add_own_archive(const SourceOptions& options, Step step) {
+  const StoredRun& run = stored_->get_run();
+  const bool is_on_nodes = stored_->is_saved_on_nodes(step);
+  if (stored_->has_archive() || (is_on_nodes && !is_one_node_)) return;
+  try {
+    const std::optional<std::filesystem::path> archive_directory = find_run_archive(run.variables, run.identity);
+    if (!archive_directory) return;
+    std::vector<std::filesystem::path> directories = options.directories;
+    directories.push_back(*archive_directory);
+    stored_ = std::make_unique<StoredCluster>(directories);
+  } catch (const Error&) {
+    if (!is_one_node_ || (!is_on_nodes && step <= run.committed_step)) throw;
+  }
 }
 
 void SourceRun::attach_workload(const Workload& workload) {
@@ -64,6 +87,7 @@ void SourceRun::attach_workload(const Workload& workload) {
       throw_error("it has --scale {}, not {}", scale, workload.scale);
     }
     continuation_ = application_->plan_continuation(extract_configuration(get_identity()));
+    if (!has_commit()) return;
     read_commits(origin_.step + 1 - std::min(origin_.step.value, kMaxReductionLag), [](const CommitRecord& commit) {
       if (is_history_gap(commit)) throw_error("it lacks the last reductions: {}", describe_history_gap(commit));
       return true;
@@ -74,17 +98,17 @@ void SourceRun::attach_workload(const Workload& workload) {
 }
 
 void SourceRun::read_commits(Step first_step, const CommitConsumer& consume_commit) const {
-  stored_.read_commits(first_step, [&](CommitRecord commit) {
+  stored_->read_commits(first_step, [&](CommitRecord commit) {
     convert_commit(continuation_, commit);
     return consume_commit(commit) && commit.step < origin_.step;
   });
 }
 
 std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
-  const auto step = std::make_shared<const OfflineStep>(stored_.open_step(commit_, range));
+  const auto step = std::make_shared<const OfflineStep>(stored_->open_step(commit_, range));
   std::vector<ListedRecord> records = step->list_records();
   std::erase_if(records, [&](const ListedRecord& record) {
-    return record.summary.patch < range.first || record.summary.patch > range.last;
+    return !is_one_node_ && (record.summary.patch < range.first || record.summary.patch > range.last);
   });
   for (const ListedRecord& record : records) {
     check_initial_patch_count(*application_, record.summary);
@@ -94,9 +118,8 @@ std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
 }
 
 std::vector<RecordSummary> SourceRun::list_share(std::optional<PatchRange> share) {
-  if (stored_.is_one_node()) share = kAllPatches;
-  if (!share) return {};
-  std::vector<RecordSummary> records = list_summaries(list_range(*share));
+  if (!share && !is_one_node_) return {};
+  std::vector<RecordSummary> records = list_summaries(list_range(share.value_or(kAllPatches)));
   for (RecordSummary& record : records)
     record.token = compute_continued_token(record.token, record.hash, commit_.digest);
   return records;
@@ -139,7 +162,7 @@ std::unique_ptr<SourceRun> NodeSource::open_source(const std::optional<RunOrigin
   SourceOptions options = options_;
   if (origin) options.step = origin->step.value;
   if (origin && options.directories.empty()) options.directories = origin->directories;
-  auto source = std::make_unique<SourceRun>(options);
+  auto source = std::make_unique<SourceRun>(options, origin ? origin->digest : "");
   if (origin && !origin->has_same_state(source->get_origin())) {
     throw_error("{} has the digest {}, but the run started from {}", describe_run_origin(source->get_origin()),
                 source->get_origin().digest, origin->digest);
@@ -152,6 +175,7 @@ std::optional<ArchivedRun> NodeSource::open_origin(const Variables& variables) {
   const std::optional<RunOrigin> recorded_origin = find_run_origin(variables);
   if (!recorded_origin && options_.directories.empty()) return std::nullopt;
   const std::shared_ptr<const SourceRun> source = open_source(recorded_origin);
+  source->check_has_commit();
   const Step step = source->get_origin().step;
   ArchivedRun run{identity_, step};
   run.variables[kOriginVariable] = format_run_origin(source->get_origin(), source->get_identity(), identity_);
@@ -169,6 +193,8 @@ std::optional<ArchivedRun> NodeSource::open_origin(const Variables& variables) {
 
 std::vector<RecordSummary> NodeSource::list_records(const RunOrigin& origin, const std::optional<PatchRange>& share) {
   const std::lock_guard lock(mutex_);
+  // The recorded directories may be on the local disk of another host.
+  if (!source_ && options_.directories.empty() && !find_stored_identity(origin.directories)) return {};
   if (!source_) source_ = open_source(origin);
   return source_->list_share(share);
 }

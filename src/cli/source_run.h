@@ -12,11 +12,16 @@ namespace nudge {
 /// Never writes to the source. The methods block and throw Error. Only convert_record is thread-safe.
 class SourceRun {
  public:
-  /// Without `options.step`, selects the last step. Throws Error if the step is not saved.
-  explicit SourceRun(const SourceOptions& options);
+  /// Without `options.step`, selects the last step. Throws Error if the step is not saved. The directory of one node
+  /// may have records of the step without its commit, since non-voters store commits late. The origin's digest is
+  /// then `recorded_digest`, with which the census compares the records of all nodes.
+  explicit SourceRun(const SourceOptions& options, const std::string& recorded_digest = {});
+
+  /// Throws Error if the directories lack the commit of the origin. read_commits and list_all_records need it.
+  void check_has_commit() const { std::ignore = stored_->read_commit(origin_.step); }
 
   [[nodiscard]] const RunOrigin& get_origin() const { return origin_; }
-  [[nodiscard]] const RunIdentity& get_identity() const { return stored_.get_run().identity; }
+  [[nodiscard]] const RunIdentity& get_identity() const { return stored_->get_run().identity; }
 
   /// Precedes the methods below. Throws Error if `workload` cannot continue from this state.
   void attach_workload(const Workload& workload);
@@ -32,8 +37,11 @@ class SourceRun {
 
  private:
   [[nodiscard]] std::vector<ListedRecord> list_range(const PatchRange& range);
+  void add_own_archive(const SourceOptions& options, Step step);
+  [[nodiscard]] bool has_commit() const { return commit_.step <= stored_->get_run().committed_step; }
 
-  StoredCluster stored_;
+  std::unique_ptr<StoredCluster> stored_;
+  bool is_one_node_;  ///< Of the given directories, without the archive that add_own_archive adds.
   CommitRecord commit_;
   RunOrigin origin_;
   std::shared_ptr<const Application> application_;
@@ -45,7 +53,7 @@ class SourceRun {
 /// A node's access to the source. It opens it on first use, since a run with its own commits no longer needs it.
 class NodeSource final : public OriginSource {
  public:
-  /// Without `options.directories`, uses those that the run has recorded.
+  /// Without `options.directories`, uses those that the run has recorded, and offers no record if they hold no run.
   NodeSource(SourceOptions options, Workload workload, RunIdentity identity)
       : options_(std::move(options)), workload_(std::move(workload)), identity_(std::move(identity)) {}
 

@@ -56,6 +56,7 @@ StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& c
   if (const std::optional<RunOrigin> origin = prepare_node_source(config, readable_directory, create_application)) {
     sources.rank.origin_step = origin->step;
     sources.origin_digest = origin->digest;
+    sources.rank.has_origin_digest = !origin->digest.empty();
   }
   check_input_files(config.data_directory);
   check_input_files(readable_directory);

@@ -8,8 +8,9 @@ namespace {
 
 void check_joiner_origin(const RunKey& key, const JoinRequest& joiner) {
   const StartSources& sources = joiner.sources;
-  const std::string difference = describe_key_difference(
-      key, {key.identity, sources.rank.origin_step, sources.origin_digest, key.input_file_hashes});
+  const std::string& digest = sources.rank.has_origin_digest ? sources.origin_digest : key.origin_digest;
+  const std::string difference =
+      describe_key_difference(key, {key.identity, sources.rank.origin_step, digest, key.input_file_hashes});
   if (difference.empty()) return;
   if (sources.rank.archived_step > Step{})
     throw_error("the --archive directory of {} holds a different run: {}", joiner.member.name, difference);

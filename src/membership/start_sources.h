@@ -12,12 +12,13 @@ namespace nudge {
 
 /// The node with the greatest rank becomes the root of a tree without a coordinator, and so supplies the first state.
 struct SourceRank {
-  Step archived_step;  ///< The newest in the node's --archive directory.
-  Step origin_step;    ///< Of the archived run. Without one, of --from if that starts a new run.
+  Step archived_step;             ///< The newest in the node's --archive directory.
+  Step origin_step;               ///< Of the archived run. Without one, of --from if that starts a new run.
+  bool has_origin_digest = true;  ///< False if the node's --from directory lacks the commit of origin_step.
   /// -1 if the node cannot read its --archive directory, 1 if that has an identity file and no step, or else 0.
   std::int8_t mount_rank = 0;
   friend auto operator<=>(const SourceRank&, const SourceRank&) = default;
-  NUDGE_FIELDS(archived_step, origin_step, mount_rank)
+  NUDGE_FIELDS(archived_step, origin_step, has_origin_digest, mount_rank)
 };
 
 /// Read once, when the process starts.
