@@ -174,6 +174,20 @@ def test_rule_spares_steps_archived_after_a_rollback(tmp_path):
     assert list_verified_steps("--archive", archive) == [10, 15]
 
 
+def test_rollback_onto_a_pruned_step_names_its_manifest(tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 20)
+    run_nudge("prune", "--archive", archive, "--keep-every", 10)
+    (archive / "step-0000000020.manifest").unlink()
+    assert run_nudge("list-steps", "--archive", archive).stdout.split() == ["10", "archive"]
+    result = run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 20, "--data-dir", tmp_path / "job", "--archive",
+                       archive, expected_code=1)
+    assert "Delete step-0000000015.manifest" in result.stderr
+    (archive / "step-0000000015.manifest").unlink()
+    run_batch_job(archive, 20)
+    assert list_verified_steps("--archive", archive) == [10, 15, 20]
+
+
 def test_list_steps_omits_pruned_archived_steps(tmp_path):
     archive = tmp_path / "archive"
     run_batch_job(archive, 20)

@@ -404,7 +404,7 @@ bool StoredCluster::is_saved_on_nodes(Step step) const {
 
 bool StoredCluster::is_archived(Step step) const {
   return std::ranges::binary_search(archived_steps_, step) &&
-         (step == archived_steps_.back() || !archive_retention_.is_pruned(step));
+         !(step == archived_steps_.back() ? is_deleted_by_prune(*archive_, step) : archive_retention_.is_pruned(step));
 }
 
 void check_is_commit_of(Step step, const CommitRecord& commit) {

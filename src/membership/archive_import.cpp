@@ -60,6 +60,7 @@ void ArchiveImporter::import_archive(const ArchivedRun& archive, ReplicatedState
     throw_error("the archive holds a different run: {}. {}",
                 describe_identity_difference(archive.identity, options_.run_identity), kContinuationAdvice);
   }
+  if (!archive.resume_error.empty()) throw Error(archive.resume_error);
   state.committed_step = archive.base_step;
   state.variables = archive.variables;
   Step step = archive.base_step - std::min(archive.base_step.value, kMaxReductionLag + 1);

@@ -32,6 +32,7 @@ struct ArchivedRun {
   std::map<std::string, std::string> variables;
   /// Blocking. Returns one or more consecutive commits, from the first at or after `first_step`. Throws Error.
   std::function<std::vector<CommitRecord>(Step first_step)> read_commits;
+  std::string resume_error;  ///< If not empty, the archive has only the commits, and no run can start from it.
 };
 
 struct ControlOptions {

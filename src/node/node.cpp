@@ -55,6 +55,11 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
     if (!run) return run;
     run->variables.merge(read_consumer_positions(*archive, run->identity, run->base_step));
     limit_prune_files(*archive, run->base_step, run->variables);
+    if (is_deleted_by_prune(*archive, run->base_step)) {
+      run->resume_error =
+          fmt::format("the archive ends at step {}, which was pruned. Delete {} to resume from the step before it",
+                      run->base_step, format_manifest_name(run->base_step));
+    }
     return run;
   };
   return options;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include "storage/archive_owner.h"
+
 namespace nudge {
 namespace {
 
@@ -24,6 +26,19 @@ void add_prune_variables(Disk& archive, Variables& variables) {
   for (const FileInfo& file : archive.list_files()) {
     if (const auto rule = parse_limited_rule(file, variables)) variables.insert(format_prune_variable(*rule));
   }
+}
+
+bool is_deleted_by_prune(Disk& archive, Step step) {
+  const auto deletes_step = [&](const FileInfo& file) {
+    const std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix);
+    return rule && rule->deletes_step(step);
+  };
+  if (std::ranges::none_of(archive.list_files(), deletes_step)) return false;
+  const std::optional<ArchiveManifest> manifest =
+      decode_manifest_if_intact(read_or_return_empty(archive, format_manifest_name(step), 0, kMaxManifestBytes));
+  return manifest && std::ranges::all_of(manifest->parts, [&](const ArchivePart& part) {
+           return read_or_return_empty(archive, part.file_name, 0, 1).empty();
+         });
 }
 
 void limit_prune_files(Disk& archive, Step base_step, Variables& variables) {

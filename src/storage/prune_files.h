@@ -7,6 +7,9 @@ namespace nudge {
 
 /// Adds the rules of the files in `archive`, within the limits that `variables` has for them. Blocks.
 void add_prune_variables(Disk& archive, Variables& variables);
+/// True if the rule of a file in `archive` deletes `step`, and its manifest remains without any part. Only after a
+/// rollback does that apply to the newest step. Blocks.
+[[nodiscard]] bool is_deleted_by_prune(Disk& archive, Step step);
 /// Restricts the rules to the steps before `base_step`. A run that continues from an earlier step than the one at which
 /// it was pruned, as from its archive, would otherwise delete the steps that it computes again.
 void limit_prune_rules(Step base_step, Variables& variables);
