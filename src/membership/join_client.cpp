@@ -63,7 +63,8 @@ void JoinClient::save_label(std::function<void(bool)> callback) {
 void JoinClient::request_admission(bool is_urgent) {
   if (!tree_.find_settings_conflict().empty()) {
     const std::optional<ReplicatedState> latest = replica_.get_latest_summary(state_);
-    if (latest && latest->outcome != Outcome::kNone) requests_.send_request({.ended_log_position = latest->position});
+    if (latest && latest->outcome != Outcome::kNone)
+      requests_.send_request({.ended_log_position = latest->position, .ended_run_id = latest->run_id});
     return;
   }
   if (!is_label_saved_) {

@@ -90,6 +90,26 @@ TEST(LifecycleTest, SeedsThatMissedAStopDoNotRefuseAResumeWithOtherOptions) {
   }
 }
 
+TEST(LifecycleTest, EndedLogOfAnotherRunDoesNotSupplyTheSettingsOfAResume) {
+  ControlCluster other({.node_count = 3, .seed = 1});
+  for (int start_index = 0; start_index < 2; ++start_index) {
+    other.start_all_nodes();
+    ASSERT_TRUE(other.wait_until_running(3));
+  }
+  other.get_node(0)->get_control().request_stop("a client requested a stop");
+  other.get_simulator().run_for(2s);
+  ControlCluster cluster({.node_count = 5, .seed = 2, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(5));
+  cluster.cut_all_power();
+  cluster.get_machine(1).get_volume() = other.get_machine(1).get_volume();
+  cluster.get_node_options().settings_request.named["keep-last"] = "7";
+  cluster.start_nodes({0, 2, 3, 4});
+  cluster.get_node_options().settings_request.named["keep-last"] = "2";
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.wait_until_running(4));
+}
+
 TEST(LifecycleTest, RefusesADiskOfAnotherRun) {
   ControlCluster other({.node_count = 3, .seed = 1});
   ControlCluster cluster({.node_count = 3, .seed = 2});

@@ -204,7 +204,8 @@ struct Request {
   std::vector<Buffer> commands;
   /// Of a node that does not join because its settings differ from the root's, if its log has an outcome.
   std::optional<LogPosition> ended_log_position;
-  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands, ended_log_position)
+  RunId ended_run_id;  ///< Of that log.
+  NUDGE_FIELDS(origin, sequence_number, join, suspicions, commands, ended_log_position, ended_run_id)
 };
 
 struct RequestBatch {

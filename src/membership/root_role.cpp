@@ -50,7 +50,7 @@ void RootRole::handle_server_change() {
 
 void RootRole::handle_request(Request request) {
   if (coordinator_) return coordinator_->handle_request(std::move(request));
-  if (request.ended_log_position) hand_over_if_stale(*request.ended_log_position);
+  if (request.ended_log_position) hand_over_if_stale(request.ended_run_id, *request.ended_log_position);
   if (!request.join) return;
   const std::size_t former_count = joiners_.get_size();
   joiners_.add_joiner(std::move(*request.join), platform_.clock.get_time());
@@ -60,9 +60,9 @@ void RootRole::handle_request(Request request) {
 }
 
 /// A root that has missed the end of its invocation must not refuse the settings of the next one.
-void RootRole::hand_over_if_stale(const LogPosition& ended_log_position) {
+void RootRole::hand_over_if_stale(RunId run_id, const LogPosition& ended_log_position) {
   const std::optional<ReplicatedState> latest = replica_.get_latest_summary(state_);
-  if (latest && latest->outcome == Outcome::kNone && latest->position < ended_log_position)
+  if (latest && latest->run_id == run_id && latest->outcome == Outcome::kNone && latest->position < ended_log_position)
     tree_.lower_root_rank(HandoverCause::kEarlierInvocation);
 }
 

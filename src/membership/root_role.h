@@ -28,7 +28,7 @@ class RootRole {
  private:
   void update_announcement();
   void advertise_coordinator(bool is_new);
-  void hand_over_if_stale(const LogPosition& ended_log_position);
+  void hand_over_if_stale(RunId run_id, const LogPosition& ended_log_position);
   void send_run_notice();
 
   Platform platform_;
