@@ -121,6 +121,24 @@ def test_killed_run_is_readable_without_two_disks(node_count, processes, data_di
     assert len(run_nudge("list-steps", "--data-dir", data_directory).stdout.splitlines()) >= len(lines)
 
 
+def test_absent_voters_that_run_did_not_start_may_be_running(processes, data_directory, tmp_path):
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)
+    cluster.run.wait_for_lines(1)
+    for index in range(2):
+        processes.start_nudge("node", SMALL_WORKLOAD, "--name", f"added{index}", "--listen", "127.0.0.1:0",
+                              "--join", cluster.nodes[0]["address"], "--data-dir", tmp_path / f"added{index}",
+                              "--secret-file", data_directory / "secret")
+    cluster.wait_for_status(state="running", node_count=5)
+    for name in ("n01", "n02"):
+        run_nudge("drain", "--data-dir", data_directory, name)
+    cluster.wait_for_status(state="running", node_count=3)
+    cluster.run.process.kill()
+    cluster.run.wait_for_exit(-signal.SIGKILL)
+    wait_until(lambda: not any(is_process_alive(node["pid"]) for node in cluster.nodes), "the nodes are dead")
+
+    assert "may be stale" in run_nudge("list-steps", "--data-dir", data_directory, expected_code=1).stderr
+
+
 def test_directory_of_a_dead_node_is_not_taken_for_the_run(processes: ProcessGroup, data_directory: Path) -> None:
     cluster = NodeProcesses(processes, data_directory, 4)
     cluster.start_nodes(range(4), "--nodes", 4)

@@ -10,9 +10,6 @@
 
 namespace nudge {
 
-/// Only the directory of a `run` has this file.
-inline constexpr const char* kClusterFileName = "cluster.json";
-
 struct Endpoints {
   std::vector<Address> addresses;
   std::filesystem::path secret_file;

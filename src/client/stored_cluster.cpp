@@ -316,9 +316,13 @@ bool StoredCluster::lacks_voter_majority() const {
   for (Disk* disk : node_disks_) {
     if (const std::optional<StoredRun> run = read_stored_run(*disk)) absent_disks.erase(run->disk);
   }
-  // The directory of a `run` is the whole cluster, which resumes from it without 2 of its disks.
-  const auto is_run_directory = [](const std::filesystem::path& path) { return exists(path / kClusterFileName); };
-  if (absent_disks.size() < kReplicaCount && std::ranges::any_of(directories_, is_run_directory)) return false;
+  // The directory of a `run` lists its nodes. An absent disk of one of those is lost, not elsewhere.
+  const auto is_elsewhere = [&](const Server& server) {
+    return absent_disks.contains(server.disk) && std::ranges::none_of(directories_, [&](const auto& directory) {
+             return std::ranges::count(read_endpoints(directory).addresses, server.address) > 0;
+           });
+  };
+  if (absent_disks.size() < kReplicaCount && std::ranges::none_of(run_->servers, is_elsewhere)) return false;
   return voter_count > 0 && 2 * absent_disks.size() >= voter_count;
 }
 

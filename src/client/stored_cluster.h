@@ -58,7 +58,7 @@ class StoredCluster {
   /// True if the directories are those of a single node, which may hold only a part of each step.
   [[nodiscard]] bool is_one_node() const;
   /// True if the directories are those of at most half of the newest log's voters. The others may have later commits.
-  /// In the directory of a `run`, up to 2 absent voters count as lost.
+  /// In the directory of a `run`, up to 2 absent voters that it has started count as lost.
   [[nodiscard]] bool lacks_voter_majority() const;
   /// Throws Error if the step is lost, or retention dropped it.
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
