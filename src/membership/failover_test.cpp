@@ -394,6 +394,31 @@ TEST_F(FailoverTest, NodeWithAVerySlowDiskBecomesTheFifthVoter) {
   EXPECT_TRUE(cluster.wait_until_running(3, 120s));
 }
 
+TEST_F(FailoverTest, VoterWithAVerySlowDiskKeepsItsVoteThroughABacklog) {
+  ControlCluster& cluster = start_cluster(5);
+  const MachineIndex slow_index = (cluster.find_coordinator() + 1) % 5;
+  slow_down_disk(cluster.get_machine(slow_index));
+  cluster.get_simulator().run_for(30s);
+  cluster.get_machine(slow_index).get_volume().slowdown *= 5;
+  cluster.get_simulator().run_for(25s);
+  cluster.get_machine(slow_index).get_volume().slowdown = 1;
+  kill_coordinator_and_another_node(slow_index);
+  EXPECT_TRUE(cluster.wait_until_running(3, 120s));
+}
+
+TEST_F(FailoverTest, SpareVoterReplacesAVerySlowDiskAtOnce) {
+  ControlCluster& cluster = start_cluster(6);
+  std::vector<MachineIndex> followers = cluster.list_machines(true);
+  std::erase(followers, cluster.find_coordinator());
+  slow_down_disk(cluster.get_machine(followers.front()));
+  cluster.get_simulator().run_for(5s);
+  for (int second = 0; second < 90; ++second) {
+    const Step step = cluster.get_acknowledged_step();
+    cluster.get_simulator().run_for(1s);
+    ASSERT_GT(cluster.get_acknowledged_step(), step + 50) << second;
+  }
+}
+
 TEST_F(FailoverTest, FiveNodesContinueWithoutAFailingDisk) {
   for (MachineIndex index = 0; index < 5; ++index) {
     ControlCluster& cluster = start_cluster(5);

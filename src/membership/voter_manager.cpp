@@ -53,12 +53,20 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
     // The timeout is for the disk, so it starts once the entries have arrived.
     if (replica_.is_receiving_entries(server.id))
       progress.committed.deadline = progress.appended.deadline = now + timeout;
+    const Member* member = head.find_member(server.id);
+    const bool was_degraded = std::exchange(progress.is_degraded, member != nullptr && member->is_degraded());
+    const bool has_synced = std::exchange(progress.match_index, match_index) < match_index;
+    if ((has_synced && progress.committed.is_late) || (progress.is_degraded && (has_synced || !was_degraded)))
+      progress.slow_until = now + 2 * timeouts_.penalty;
     progress.committed.update_target(match_index, core.get_commit_index(), now, timeout);
     progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
-    progress.is_within_margin = progress.committed.is_late && is_irreplaceable(server.id, head) &&
-                                now <= progress.committed.deadline + timeouts_.get_irreplaceable_voter_margin();
-    if (progress.committed.is_late && !progress.is_within_margin) stalled_until_[server.id] = now + timeouts_.penalty;
-    progress.is_awaited = match_index >= core.get_configuration_index() && !stalled_until_.contains(server.id);
+    const bool is_needed = progress.committed.is_late && is_irreplaceable(server.id, head);
+    progress.is_within_margin =
+        is_needed && now <= progress.committed.deadline + timeouts_.get_irreplaceable_voter_margin();
+    const bool is_kept = progress.is_within_margin || (is_needed && now <= progress.slow_until);
+    if (progress.committed.is_late && !is_kept) stalled_until_[server.id] = now + timeouts_.penalty;
+    progress.is_awaited = match_index >= core.get_configuration_index() && !stalled_until_.contains(server.id) &&
+                          !server.is_voter && is_irreplaceable(server.id, head);
   }
   restart_time_ =
       needs_restarted_voters(head) ? restart_time_.value_or(now + timeouts_.penalty) : std::optional<TimePoint>();

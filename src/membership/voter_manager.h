@@ -42,8 +42,12 @@ class VoterManager {
     SyncDeadline appended;   ///< Also expires if the majority cannot sync, so that nothing is committed.
     /// The server is behind the majority, but is not replaced or reported yet. See is_irreplaceable.
     bool is_within_margin = false;
-    /// The server had synced its addition at the last tick. Acknowledgements then wait for it, also before it votes,
-    /// because a slow disk would never catch up with them.
+    LogIndex match_index = 0;  ///< At the last tick.
+    bool is_degraded = false;  ///< At the last tick.
+    /// A late sync or a degraded mark has shown that the server is only slow. If irreplaceable, it stays until then.
+    TimePoint slow_until;
+    /// An irreplaceable standby that has synced its addition. Acknowledgements wait for it, because a slow disk would
+    /// never catch up with them.
     bool is_awaited = false;
   };
 
