@@ -6,7 +6,9 @@
 
 **Fix.** If the node then answers a status request, the client repeats its request with a timeout of 30 s. A silent node now costs 3 s.
 
-**Open.** Requests for records also wait behind syncs, and can exceed their timeout of 10 s. No fix has been attempted.
-`test_export_waits_for_records_behind_slow_syncs` is expected to fail.
+Requests for records also wait behind syncs, and exceeded their timeout of 10 s. If the other copies, the directories and the archive
+fail too, and a node that timed out answers a status request, the read continues with a timeout of 30 s and then 90 s.
 
-**Test.** `test_series_waits_for_commits_behind_slow_syncs`.
+**Cost.** If all holders' disks hang, a read fails only after a pass at 90 s without a record.
+
+**Tests.** `test_series_waits_for_commits_behind_slow_syncs`, `test_export_waits_for_records_behind_slow_syncs`.

@@ -89,7 +89,6 @@ def test_stop_through_all_directories_ends_the_last_node(start_cluster):
     cluster.stop_run()
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="paused nodes exit without telling their clients")
 def test_remote_watch_ends_with_the_stop_of_a_paused_run(start_cluster, processes):
     cluster = start_cluster(3)
     watch = processes.start_nudge("watch", *cluster.get_connect_arguments(), "--timeout", 10)

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -118,6 +119,29 @@ def test_export_over_slow_link(slow_link: SlowLink, tmp_path: Path) -> None:
     slow_link.limit_rate("1mbit")
     slow_link.start_client("export", "--step", 1, "--output", tmp_path / "step.raw").wait_for_exit()
     assert (tmp_path / "step.raw").read_bytes() == export_reference(workload, 1, 1, tmp_path / "expected.raw")
+
+
+def test_nodes_wait_for_consumer_that_waits_for_a_record(slow_link: SlowLink, processes: ProcessGroup,
+                                                         tmp_path: Path) -> None:
+    # The record takes twice the timeout of a silent session.
+    workload = write_payload_workload(tmp_path, 1, 2500)
+    for node in slow_link.start_nodes(workload, "--scale", 1, "--steps", 1):
+        node.wait_for_exit()
+    slow_link.start_nodes(workload, "--steps", ENDLESS_STEP_COUNT, "--commit-interval", ENDLESS_STEP_COUNT)
+    slow_link.wait_for_step(1)
+    slow_link.limit_rate("1mbit")
+    source = f"""
+import subprocess
+import nudge
+client = nudge.Client(addresses={slow_link.addresses}, secret_file="{tmp_path}/secret", program="{NUDGE}")
+for committed in client.watch_steps():
+    subprocess.check_call(["{NUDGE}", "stop", "--connect", "{slow_link.addresses[0]}",
+                           "--secret-file", "{tmp_path}/secret"])
+    print(len(list(client.read_patches(committed.step))))
+"""
+    consumer = processes.start_process(*slow_link.network.bridge.get_command_prefix(), "env",
+                                       f"PYTHONPATH={Path(nudge.__file__).parents[1]}", sys.executable, "-c", source)
+    assert consumer.wait_for_exit() == ["1"]
 
 
 def test_watch_over_slow_link(slow_link: SlowLink) -> None:

@@ -8,7 +8,7 @@ import pytest
 import nudge
 from blocked_syncs import install_sync_blocker
 from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster,
-                             ProcessGroup, run_nudge)
+                             ProcessGroup, get_status, run_nudge)
 
 
 @pytest.fixture
@@ -68,12 +68,17 @@ def test_stop_of_paused_run_names_the_step_of_the_resume(processes: ProcessGroup
     time.sleep(1)
     cluster.kill_nodes(index)
     blocking_link.unlink()
+    cluster.wait_for_status(state="paused")
+    acknowledged_step = max(get_status(*cluster.get_connect_arguments(survivor))["committed_step"]
+                            for survivor in range(3) if survivor != index)
     message = run_nudge("stop", *cluster.get_connect_arguments()).stderr
     cluster.run.wait_for_exit(EXIT_RESUMABLE)
-    assert message == f"stopped at step {cluster.get_status()['committed_step']}\n"
+    resume_step = cluster.get_status()["committed_step"]
+    warning = (f"warning: the last acknowledged step is {acknowledged_step}. Until the run resumes, the commits after "
+               "it may be on fewer than 3 disks\n")
+    assert message == (warning if resume_step > acknowledged_step else "") + f"stopped at step {resume_step}\n"
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="a node reads records behind its pending syncs")
 def test_export_waits_for_records_behind_slow_syncs(processes: ProcessGroup, data_directory: Path, tmp_path: Path,
                                                     blocking_link: Path) -> None:
     cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)

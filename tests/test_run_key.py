@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -233,6 +234,44 @@ def test_consumer_follows_campaign_without_archived_step(launcher, tmp_path):
     step = get_status("--data-dir", tmp_path / "job1")["committed_step"] + 5
     launcher.start_nodes("job2", *options)
     watch.wait_for_lines(step)
+
+
+def test_idle_consumer_sends_its_position_to_the_next_job(launcher: NodeLauncher, tmp_path: Path) -> None:
+    options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", tmp_path / "archive", "--keep-last", 1)
+    nodes = launcher.start_nodes("job1", *options)
+    kill_nodes([launcher.start_watch()])
+    # No job reaches this position, as if the second one were repeating the steps of the first.
+    position = ENDLESS_STEP_COUNT - 1
+    launcher.processes.start_nudge("watch", *launcher.connect_arguments, "--consumer", "analysis", "--from",
+                                   position + 1)
+    wait_until((tmp_path / "archive" / "consumer-analysis.position").exists, "the archive has the consumer")
+    kill_nodes([launcher.start_watch("--from", get_status(*launcher.connect_arguments)["committed_step"] + 100)])
+    kill_nodes(nodes)
+    launcher.start_nodes("job2", *options)
+    launcher.start_watch()
+    wait_until(lambda: get_status(*launcher.connect_arguments)["consumers"] == {"analysis": position},
+               "the second job has the consumer's position")
+
+
+def test_removed_consumer_is_not_registered_in_the_next_job(launcher: NodeLauncher, tmp_path: Path) -> None:
+    options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", tmp_path / "archive", "--keep-last", 1)
+    position_file = tmp_path / "archive" / "consumer-analysis.position"
+    nodes = launcher.start_nodes("job1", *options)
+    watch = launcher.start_watch("--consumer", "analysis")
+
+    def wait_for_position_update() -> None:
+        time.sleep(0.5)  # kConsumerUpdateInterval
+        watch.wait_for_more_lines(50)
+
+    wait_until(position_file.exists, "the archive has the consumer")
+    run_nudge("remove-consumer", "analysis", *launcher.connect_arguments)
+    wait_until(lambda: not position_file.exists(), "the archive lacks the consumer")
+    wait_for_position_update()
+    kill_nodes(nodes)
+    launcher.start_nodes("job2", *options)
+    watch.wait_for_lines(get_status("--data-dir", tmp_path / "job1")["committed_step"] + 1)
+    wait_for_position_update()
+    assert get_status(*launcher.connect_arguments)["consumers"] == {}
 
 
 @pytest.mark.parametrize("has_origin", [False, True])

@@ -195,6 +195,8 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
   if (!reply.error.empty()) return reply;
   if (request.kind == CommandKind::kExitNode) {
     reply.is_accepted = on_stop_ != nullptr;
+    // Without a coordinator, a majority may continue the run.
+    is_run_stopping_ |= on_stop_ && view_ && !node_.get_control().get_status().coordinator.empty();
     if (on_stop_) on_stop_(kClientStopReason);
     return reply;
   }
@@ -204,8 +206,9 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
   reply.is_accepted = control.forward_command({{}, request.kind, request.name, request.last_read_step, request.disk});
   if (request.kind != CommandKind::kSetPosition && request.kind != CommandKind::kRemoveConsumer) return reply;
   const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);
+  reply.is_consumer_removed = is_consumer_removed(control.get_variables(), request.name);
   reply.is_position_logged = position == control.get_variables().end()
-                                 ? reply.is_accepted && is_consumer_removed(control.get_variables(), request.name)
+                                 ? reply.is_accepted && reply.is_consumer_removed
                                  : position->second == std::to_string(request.last_read_step.value);
   if (has_ended(control.get_status().state)) position_writer_.set_position(request.name, request.last_read_step);
   return reply;
@@ -282,6 +285,7 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     CommitsReply reply{request.request_id, std::move(commits), node_.get_control().get_status()};
     const Step next_step = reply.commits.empty() ? request.first_step : reply.commits.back().step + 1;
     reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
+    if (is_run_stopping_ && reply.status.state == RunState::kPaused) reply.status.reason = kClientStopReason;
     if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
     if (view_) reply.epoch = view_->get_epoch();
     if (reply.commits.empty())

@@ -75,6 +75,7 @@ class ClientService final : public NodeObserver {
   TimePoint progress_time_;  ///< Of the latest commit or view.
   std::map<NodeId, Session> sessions_;
   std::set<NodeId> waiting_members_;  ///< Have sent a SessionQuery, and await the SessionEnd.
+  bool is_run_stopping_ = false;      ///< A client has told the nodes of this paused run to exit.
   bool has_announced_readers_ = false;
   std::optional<TimePoint> exit_deadline_;
   std::uint64_t trace_session_id_ = 0;

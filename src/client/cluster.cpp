@@ -9,6 +9,7 @@
 #include "client/client_cache.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
+#include "consensus/client_commands.h"
 #include "transport/listener.h"
 
 namespace nudge {
@@ -379,6 +380,11 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   if (has_reader_session()) renew_session();
   if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
 
+  if (reply->status.state != RunState::kPaused) {
+    paused_stop_step_.reset();
+  } else if (reply->status.reason == kClientStopReason) {
+    paused_stop_step_ = std::max(paused_stop_step_.value_or(Step{}), reply->status.committed_step);
+  }
   PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};
   for (const CommitRecord& commit : reply->commits) {
     if (commit.previous_step >= next_step || commit.step < next_step) {
@@ -422,6 +428,8 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
     // A cluster that vanished while it was being watched may be restarted.
     if (result.is_last || !has_had_contact_) return {result.status, false, true};
   }
+  if (location_.directories.empty() && paused_stop_step_ && next_step > *paused_stop_step_)
+    return {{RunState::kPaused, kClientStopReason, *paused_stop_step_}, false, true};
   std::this_thread::sleep_for(has_had_contact_ ? 200ms : 10ms);
   return {{RunState::kPaused, describe_unreachability(), next_step - 1}};
 }

@@ -95,6 +95,8 @@ class Cluster {
   [[nodiscard]] bool is_stopped();
   /// True if the directories include those of a majority of the run's voters, which are all among `known_disks`.
   [[nodiscard]] bool has_voter_directories(const std::set<DiskId>& known_disks);
+  /// Zero before the first contact. Changes when this client follows a campaign to its next job.
+  [[nodiscard]] RunId get_run_id() const { return pin_.get_tag().run_id; }
   [[nodiscard]] bool has_had_contact() const { return has_had_contact_; }
   [[nodiscard]] std::string describe_unreachability();
 
@@ -140,10 +142,10 @@ class Cluster {
   [[nodiscard]] std::vector<CommitRecord> fetch_commits(Step first_step, std::uint64_t max_count);
   /// Updates `reply` if `step` is after its committed step.
   void read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record,
-                            const RecordSelection& selection);
+                            const RecordSelection& selection, Duration request_timeout);
   /// Tries the nodes, the directories and the run's archive. Each starts at the first record.
   void read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record,
-                                 const RecordSelection& selection);
+                                 const RecordSelection& selection, Duration request_timeout);
 
   ClusterLocation location_;
   RunPin pin_;
@@ -158,6 +160,8 @@ class Cluster {
   std::size_t failure_count_ = 0;  ///< The nodes that have not answered since the last successful poll.
   bool has_had_contact_ = false;
   bool is_in_use_ = false;
+  /// The committed step of paused nodes that have announced their exit on a `stop`.
+  std::optional<Step> paused_stop_step_;
   Epoch member_epoch_;   ///< The latest one whose members are in addresses_.
   RunId member_run_id_;  ///< Of member_epoch_. Each job of a campaign counts its epochs from 1.
 };

@@ -8,6 +8,7 @@ namespace nudge {
 namespace {
 
 constexpr Duration kSlowReadTimeout = std::chrono::seconds(30);
+constexpr Duration kMaxReadRequestTimeout = std::chrono::seconds(90);
 
 /// Wraps an Error of the consumer of records, which is no reason to try another source.
 struct ConsumerFailure : std::nested_exception {};
@@ -103,7 +104,7 @@ std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t 
 }
 
 void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record,
-                                   const RecordSelection& selection) {
+                                   const RecordSelection& selection, Duration request_timeout) {
   if (step > reply.status.committed_step) {
     const bool is_newest = update_to_newest_status(reply);
     const Step committed_step = reply.status.committed_step;
@@ -123,7 +124,8 @@ void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterR
         step, get_archive_directory(reply.variables).string());
   }
   try {
-    connection_->read_step(addresses_.get_addresses(), commit, consume_record, selection);
+    connection_->read_step(addresses_.get_addresses(), commit, consume_record, selection, request_timeout,
+                           [this] { renew_session(); });
   } catch (const Error&) {
     if (!is_possibly_stale(reply)) throw;
     throw_error(
@@ -135,27 +137,37 @@ void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterR
 void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record,
                         const RecordSelection& selection) {
   std::optional<PatchId> last_patch;
-  try {
-    read_step_from_any_source(
-        step,
-        [&](const PatchRecord& record) {
-          if (last_patch && record.patch <= *last_patch) return;
-          try {
-            consume_record(record);
-          } catch (const Error&) {
-            throw ConsumerFailure();
-          }
-          last_patch = record.patch;
-          renew_session();
-        },
-        selection);
-  } catch (const ConsumerFailure& failure) {
-    failure.rethrow_nested();
+  const auto consume_new_record = [&](const PatchRecord& record) {
+    if (last_patch && record.patch <= *last_patch) return;
+    try {
+      consume_record(record);
+    } catch (const Error&) {
+      throw ConsumerFailure();
+    }
+    last_patch = record.patch;
+    renew_session();
+  };
+  // A node that answers from memory may be reading behind slow syncs.
+  const auto has_slow_holder = [this] {
+    return connection_ &&
+           std::ranges::any_of(call_nodes(connection_->take_timed_out_addresses(), StatusRequest{}, kPollTimeout),
+                               [](const std::optional<StatusReply>& reply) { return reply.has_value(); });
+  };
+  // All sources are tried before the timeout grows, so that a hung disk does not block the other copies.
+  for (Duration timeout = kMinReadRequestTimeout;; timeout = std::min(3 * timeout, kMaxReadRequestTimeout)) {
+    const std::optional<PatchId> former_last_patch = last_patch;
+    try {
+      return read_step_from_any_source(step, consume_new_record, selection, timeout);
+    } catch (const ConsumerFailure& failure) {
+      failure.rethrow_nested();
+    } catch (const Error&) {
+      if (!has_slow_holder() || (timeout == kMaxReadRequestTimeout && last_patch == former_last_patch)) throw;
+    }
   }
 }
 
 void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordConsumer& consume_record,
-                                        const RecordSelection& selection) {
+                                        const RecordSelection& selection, Duration request_timeout) {
   const auto read_if_archived = [&](const Variables& variables, const RunIdentity& identity,
                                     const std::function<CommitRecord()>& read_commit) {
     const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
@@ -168,7 +180,7 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
   StatusReply reply;
   try {
     reply = query_running_cluster(0);
-    return read_step_from_nodes(step, reply, consume_record, selection);
+    return read_step_from_nodes(step, reply, consume_record, selection, request_timeout);
   } catch (const Error&) {
     if (location_.directories.empty()) {
       if (read_if_archived(reply.variables, reply.identity, [&] { return fetch_commits(step, 1).front(); })) return;

@@ -97,8 +97,8 @@ void ClientConnection::end_session(const Address& address) {
 }
 
 void ClientConnection::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
-                                 const ClusterReader::RecordConsumer& consume_record,
-                                 const RecordSelection& selection) {
+                                 const ClusterReader::RecordConsumer& consume_record, const RecordSelection& selection,
+                                 Duration request_timeout, const std::function<void()>& on_wait) {
   std::exception_ptr exception;
   const auto consume_unless_failed = [&](const PatchRecord& record) {
     try {
@@ -112,11 +112,22 @@ void ClientConnection::read_step(const std::vector<Address>& addresses, const Co
   host_.get_event_loop().post([&, completion] {
     reader_.read_step(
         addresses, commit, consume_unless_failed,
-        [completion](const std::string& error) { completion->set_value(error); }, selection, get_pinned_tag());
+        [completion](const std::string& error) { completion->set_value(error); }, selection, get_pinned_tag(),
+        request_timeout);
   });
+  while (on_wait && result.wait_for(std::chrono::seconds(1)) == std::future_status::timeout) {
+    // The lock excludes `consume_record`, so a blocked consumer causes no call.
+    const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
+    on_wait();
+  }
   const std::string error = result.get();
   if (exception) std::rethrow_exception(exception);
   if (!error.empty()) throw Error(error);
+}
+
+std::vector<Address> ClientConnection::take_timed_out_addresses() {
+  const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
+  return reader_.take_timed_out_addresses();
 }
 
 void ClientConnection::record_link_failure(NodeId peer, Address address, LinkFailure failure,

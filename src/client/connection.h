@@ -71,8 +71,12 @@ class ClientConnection {
   void renew_session(const Address& address);
   void end_session(const Address& address);
   /// Calls `consume_record` on the event loop, and rethrows its exceptions. See ClusterReader::read_step.
+  /// Calls `on_wait` about once a second, never concurrently with `consume_record`.
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
-                 const ClusterReader::RecordConsumer& consume_record, const RecordSelection& selection);
+                 const ClusterReader::RecordConsumer& consume_record, const RecordSelection& selection,
+                 Duration request_timeout = kMinReadRequestTimeout, const std::function<void()>& on_wait = {});
+  /// As ClusterReader::take_timed_out_addresses.
+  [[nodiscard]] std::vector<Address> take_timed_out_addresses();
 
  private:
   using SendFunction = std::function<void(const Address&, std::uint64_t request_id)>;

@@ -75,12 +75,13 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
   for (const Member& member : reply.members) remaining_disks.insert(member.disk);
   const std::set<DiskId> known_disks = remaining_disks;
   const std::size_t known_count = known_disks.size();
+  Step logged_step;
   while (!has_ended(reply.status.state)) {
     check_deadline(deadline, reply.status);
     for (const DiskId disk : cluster.broadcast_command({.kind = CommandKind::kExitNode})) remaining_disks.erase(disk);
     // A resume and the archive include the commits that the paused nodes have logged, but cannot acknowledge.
     if (const std::optional<LogHead> head = query_log_head(cluster, cluster.get_addresses()))
-      reply.status.committed_step = std::max(reply.status.committed_step, head->committed_step);
+      logged_step = std::max(logged_step, head->committed_step);
     std::this_thread::sleep_for(200ms);
     std::optional<StatusReply> current = cluster.query_nodes(0);
     if (current) {
@@ -98,6 +99,13 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
       break;
     throw_error("{} of {} known nodes have stopped. The others do not answer, and may be running", stopped_count,
                 known_count);
+  }
+  if (logged_step > reply.status.committed_step) {
+    print_to_stderr(
+        "warning: the last acknowledged step is {}. Until the run resumes, the commits after it may be on fewer than "
+        "{} disks\n",
+        reply.status.committed_step, kMinNodeCount);
+    reply.status.committed_step = logged_step;
   }
   return reply.status;
 }
@@ -138,6 +146,9 @@ class PositionRecorder {
   }
 
   void send_position_if_due() {
+    // The next job of a campaign limits the position to the step from which it resumes.
+    const RunId former_run_id = std::exchange(run_id_, cluster_.get_run_id());
+    if (former_run_id != RunId{} && former_run_id != run_id_) is_logged_ = consumer_.empty();
     if (!is_logged_ && std::chrono::steady_clock::now() - send_time_ >= kConsumerUpdateInterval) send_position();
   }
 
@@ -149,9 +160,16 @@ class PositionRecorder {
  private:
   /// Returns true if another attempt is needed, and may succeed.
   bool send_position() {
+    // The next job's log lacks the removal, so that a position would register the consumer again.
+    if (is_removed_) {
+      const std::optional<StatusReply> current = cluster_.query_nodes(0);
+      send_time_ = std::chrono::steady_clock::now();
+      if (!current || !current->consumers.contains(consumer_)) return false;
+    }
     const std::optional<CommandReply> reply = cluster_.send_command(
         {.kind = CommandKind::kSetPosition, .name = consumer_, .last_read_step = last_read_step_});
     is_logged_ = reply && reply->is_position_logged;
+    if (reply && is_logged_) is_removed_ = reply->is_consumer_removed;
     bool can_succeed = reply && reply->is_accepted;
     if (!is_logged_ && !can_succeed) {
       // Selects the most current node for the next attempt.
@@ -165,7 +183,9 @@ class PositionRecorder {
   Cluster& cluster_;
   std::string consumer_;
   Step last_read_step_;
+  RunId run_id_ = cluster_.get_run_id();
   bool is_logged_ = true;
+  bool is_removed_ = false;
   TimePoint send_time_ = std::chrono::steady_clock::now();
 };
 

@@ -104,7 +104,8 @@ struct CommandReply {
   bool is_position_logged = false;  ///< The log already has the consumer's position, or its removal.
   DiskId disk_id;                   ///< Of the answering node.
   RunTag run;
-  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run)
+  bool is_consumer_removed = false;
+  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run, is_consumer_removed)
 };
 
 /// From a client that is making progress, or from a node that answers a SessionQuery while it has such a client.

@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 
 /// Records are requested until this many bytes are not consumed yet.
 constexpr std::uint64_t kReadWindowBytes = 32 << 20;
-constexpr Duration kMinRequestTimeout = 10s;
 /// A shorter call of the consumer is not worth a pass over all requests.
 constexpr Duration kMinBlockedTime = 1ms;
 constexpr double kMinBytesPerSecond = 5e6;
@@ -45,14 +44,19 @@ class ClusterReader::Implementation {
   }
 
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
-                 CompletionCallback on_completion, const RecordSelection& selection, const RunTag& run) {
+                 CompletionCallback on_completion, const RecordSelection& selection, const RunTag& run,
+                 Duration request_timeout) {
     NUDGE_CHECK(!read_);
+    request_timeout_ = request_timeout;
+    timed_out_addresses_.clear();
     read_ = std::make_unique<StepRead>(
         StepRead{commit, std::move(consume_record), std::move(on_completion), selection, run});
     for (const Address& address : addresses) request_listing(address, read_->asked_addresses.size() < kReplicaCount);
     send_list_requests();
     timeout_timer_.start(1s);
   }
+
+  std::vector<Address> take_timed_out_addresses() { return std::exchange(timed_out_addresses_, {}); }
 
  private:
   struct Request {
@@ -104,7 +108,7 @@ class ClusterReader::Implementation {
       LinkPool::Lease link = acquire_link(address);
       if (!link) return;
       read_->requests[++last_request_id_] = {
-          address, std::move(link), clock_.get_time() + kMinRequestTimeout, {}, needs_member_addresses};
+          address, std::move(link), clock_.get_time() + request_timeout_, {}, needs_member_addresses};
       messenger_.send_to_address(address, ListRecords{last_request_id_, read_->commit.step, needs_member_addresses,
                                                       read_->run, read_->reset_counts[address]});
     }
@@ -139,7 +143,7 @@ class ClusterReader::Implementation {
     if (!read_ || !read_->requests.contains(reply.request_id)) return;
     Request& request = read_->requests.at(reply.request_id);
     request.received_record_count += reply.records.size();
-    request.deadline = std::max(request.deadline, clock_.get_time() + kMinRequestTimeout);
+    request.deadline = std::max(request.deadline, clock_.get_time() + request_timeout_);
     for (PatchRecord& record : reply.records) {
       const auto entry = read_->entries.find(record.patch);
       if (entry != read_->entries.end() && entry->second.listed.summary.hash == record.hash) {
@@ -192,7 +196,7 @@ class ClusterReader::Implementation {
 
   /// A request does not expire while a slow link is still delivering bytes.
   [[nodiscard]] TimePoint compute_deadline(const Request& request) const {
-    return std::max(request.deadline, messenger_.get_receive_time(request.address) + kMinRequestTimeout);
+    return std::max(request.deadline, messenger_.get_receive_time(request.address) + request_timeout_);
   }
 
   void expire_requests() {
@@ -201,7 +205,9 @@ class ClusterReader::Implementation {
       const auto expired = std::ranges::find_if(
           read_->requests, [this](const auto& entry) { return compute_deadline(entry.second) < clock_.get_time(); });
       if (expired == read_->requests.end()) return advance_read();
-      mark_node_failed(Address(expired->second.address), "timeout");
+      const Address address = expired->second.address;
+      if (std::ranges::count(timed_out_addresses_, address) == 0) timed_out_addresses_.push_back(address);
+      mark_node_failed(address, "timeout");
     }
   }
 
@@ -260,7 +266,7 @@ class ClusterReader::Implementation {
       entry.holders.pop_back();
     }
     const TimePoint deadline =
-        clock_.get_time() + kMinRequestTimeout + from_seconds(static_cast<double>(window_bytes) / kMinBytesPerSecond);
+        clock_.get_time() + request_timeout_ + from_seconds(static_cast<double>(window_bytes) / kMinBytesPerSecond);
     for (auto& [address, request] : requests_by_holder) {
       messenger_.send_to_address(address, ReadRecords{++last_request_id_, read_->commit.step, request.patches,
                                                       read_->selection.blocks, read_->reset_counts[address]});
@@ -292,6 +298,8 @@ class ClusterReader::Implementation {
   Messenger& messenger_;
   LinkPool* link_pool_;
   Timer timeout_timer_;
+  Duration request_timeout_ = kMinReadRequestTimeout;
+  std::vector<Address> timed_out_addresses_;
   std::unique_ptr<StepRead> read_;
   std::uint64_t last_request_id_ = 0;
 };
@@ -303,8 +311,11 @@ ClusterReader::~ClusterReader() = default;
 
 void ClusterReader::read_step(const std::vector<Address>& addresses, const CommitRecord& commit,
                               RecordConsumer consume_record, CompletionCallback on_completion,
-                              const RecordSelection& selection, const RunTag& run) {
-  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion), selection, run);
+                              const RecordSelection& selection, const RunTag& run, Duration request_timeout) {
+  implementation_->read_step(addresses, commit, std::move(consume_record), std::move(on_completion), selection, run,
+                             request_timeout);
 }
+
+std::vector<Address> ClusterReader::take_timed_out_addresses() { return implementation_->take_timed_out_addresses(); }
 
 }  // namespace nudge

@@ -13,6 +13,8 @@
 
 namespace nudge {
 
+inline constexpr Duration kMinReadRequestTimeout = std::chrono::seconds(10);
+
 /// For a client: subscribes to the replies on `messenger`, which must not be a node's. Needs no epoch and no quorum.
 class ClusterReader {
  public:
@@ -27,7 +29,10 @@ class ClusterReader {
   /// Passes the verified records of the step in patch order, with all chunk data, and holds a bounded number of bytes.
   /// Asks `addresses`, and the members that they know. Nodes that conflict with `run` list nothing. One call at a time.
   void read_step(const std::vector<Address>& addresses, const CommitRecord& commit, RecordConsumer consume_record,
-                 CompletionCallback on_completion, const RecordSelection& selection = {}, const RunTag& run = {});
+                 CompletionCallback on_completion, const RecordSelection& selection = {}, const RunTag& run = {},
+                 Duration request_timeout = kMinReadRequestTimeout);
+  /// The nodes whose requests have timed out in the last read. A second call returns none.
+  [[nodiscard]] std::vector<Address> take_timed_out_addresses();
 
  private:
   class Implementation;
