@@ -203,6 +203,17 @@ def test_consumer_waits_for_the_first_contact(processes: ProcessGroup, data_dire
     assert watch.read_lines()[:3] == compute_reference(SMALL_WORKLOAD, 1, 3)
 
 
+def test_consumer_waits_for_a_late_founding(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(1))
+    watch = processes.start_nudge("watch", *cluster.location, "--consumer", "analysis")
+    # Longer than the timeout of a command.
+    with pytest.raises(subprocess.TimeoutExpired):
+        watch.process.wait(35)
+    cluster.start_nodes(range(1, 3))
+    watch.wait_for_lines(3)
+
+
 def test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted(processes: ProcessGroup, data_directory: Path,
                                                                     tmp_path: Path) -> None:
     cluster = NodeProcesses(processes, data_directory, 4)

@@ -127,7 +127,9 @@ StatusReply wait_for_current_status(Cluster& cluster, const WatchOptions& option
       if (std::chrono::steady_clock::now() - start_time > options.timeout) throw;
       continue;
     }
-    check_deadline(start_time + kCommandTimeout, reply.status);
+    const Duration elapsed_time = std::chrono::steady_clock::now() - start_time;
+    if (elapsed_time > kCommandTimeout && elapsed_time > options.timeout)
+      throw_error("the run has not started after {:.0f} s: {}", to_seconds(elapsed_time), reply.status.reason);
     std::this_thread::sleep_for(20ms);
   }
 }
