@@ -121,7 +121,7 @@ std::vector<VelocitySample> measure_velocities(Settings settings, double amplitu
   std::vector<VelocitySample> samples;
   double time = 0;
   for (const StepSnapshot& step : run_simulation(create_simulation(settings), step_count)) {
-    if (step.commit.reductions.empty()) continue;
+    if (step.commit.reductions.size() == 1) continue;  // A setup step has only the scalars.
     const std::vector<double>& moments = step.commit.reductions[0].values;
     samples.push_back({time, moments[kRadialFlux] / moments[kMass]});
     time = step.patches[0].descriptor.scalars[0];
