@@ -116,6 +116,7 @@ def test_killed_run_is_readable_without_two_disks(node_count, processes, data_di
     wait_until(lambda: not any(is_process_alive(node["pid"]) for node in cluster.nodes), "the nodes are dead")
     for node in cluster.nodes[:2]:
         shutil.rmtree(node["data_dir"])
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--scale", 9, "--data-dir", data_directory, expected_code=1)
 
     assert run_nudge("watch", "--data-dir", data_directory).stdout.splitlines()[:len(lines)] == lines
     assert len(run_nudge("list-steps", "--data-dir", data_directory).stdout.splitlines()) >= len(lines)

@@ -151,7 +151,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool is_copie
     capture_error([&] { unshare_file(node.data_directory / kStderrFileName); });
     node.pid = spawn_process(std::move(argv), node.data_directory / kStderrFileName);
   }
-  write_cluster_file(directory / "cluster.json");
+  write_cluster_file(directory / kClusterFileName);
 }
 
 LocalCluster::~LocalCluster() {

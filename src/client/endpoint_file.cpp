@@ -117,6 +117,17 @@ Endpoints read_endpoints(const std::filesystem::path& directory) {
   }
 }
 
+std::vector<std::string> read_local_node_names(const std::filesystem::path& directory) {
+  try {
+    const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kClusterFileName));
+    std::vector<std::string> names;
+    for (const nlohmann::json& node : content.at("nodes")) names.push_back(node.at("name").get<std::string>());
+    return names;
+  } catch (const nlohmann::json::exception&) {
+    return {};
+  }
+}
+
 DirectoryUse find_endpoints(const std::vector<std::filesystem::path>& directories) {
   DirectoryUse use;
   std::vector<Address>& addresses = use.endpoints.addresses;

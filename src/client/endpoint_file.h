@@ -38,6 +38,11 @@ class EndpointFile {
 /// Those of the last process that used `directory` or its original, even if it has exited. Empty if there are none.
 [[nodiscard]] Endpoints read_endpoints(const std::filesystem::path& directory);
 
+inline constexpr const char* kClusterFileName = "cluster.json";
+
+/// The nodes that `run` last started in `directory`. Empty for any other directory.
+[[nodiscard]] std::vector<std::string> read_local_node_names(const std::filesystem::path& directory);
+
 struct DirectoryUse {
   bool is_in_use = false;
   Endpoints endpoints;  ///< May be empty while the process starts.
