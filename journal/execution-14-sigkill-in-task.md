@@ -5,7 +5,7 @@
 **Cause.** Only the dying process reported its task.
 
 **Fix.** After losses in two epochs, `TaskWitness` announces each task to two members and waits for a reply. They log the running tasks of a
-lost member as incidents. One task on two lost nodes is [delayed](execution-e-kills-fail-correct-run.md).
+lost member as incidents. One task on two lost nodes fails the run, [unless one returns](execution-e-kills-fail-correct-run.md).
 
 **Rejected.** Announcing from the first loss: it would slow every ordinary recovery, and two kills during one long task, which a run must survive, would fail it.
 

@@ -207,11 +207,11 @@ def test_unlimited_stack_applies_to_workers(command: str, start_failing: Starter
 
 def test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes(start_failing: Starter,
                                                                        data_directory: Path) -> None:
-    """The task is then delayed, or the run pauses: the dead nodes had all copies of a patch, or most voters."""
+    """The run then fails, or pauses because the dead nodes had all copies of a patch or a majority of the voters."""
     run = start_failing("sigkill", APPLICATION, "run", "--nodes", 10, "--policy", "none", "--data-dir", data_directory)
     run.wait_for_stderr("was running when its node was lost")
     assert re.search(r"advance_density.* in step 4.* was running when its node was lost", run.read_stderr())
-    run.wait_for_output(lambda: re.search("paused at|is delayed by", run.read_stderr()) is not None, "the run halts")
+    run.wait_for_output(lambda: re.search("paused at|the run failed", run.read_stderr()) is not None, "the run halts")
     assert 3 <= len(set(re.findall(r"(n\d+) was killed", run.read_stderr()))) <= 4
 
 

@@ -122,7 +122,9 @@ std::uint64_t TaskWitness::on_call_begin(const ApplicationCall& call) {
     host_.get_event_loop().post([this, serial, task] { announce_task(serial, task); });
     guard.lock();
     confirmation_.wait_for(guard, kAnnouncementTimeout, [&] { return waiting_tasks_.at(serial).has_value(); });
-    start_time = waiting_tasks_.extract(serial).mapped().value_or(TimePoint{});
+    const TaskRelease release = waiting_tasks_.extract(serial).mapped().value_or(TaskRelease{});
+    if (!release.refusal.empty()) throw Error(release.refusal);
+    start_time = release.retry_time;
   } while (start_time != TimePoint{});
   return serial;
 }
@@ -132,13 +134,16 @@ void TaskWitness::on_call_end(std::uint64_t serial) {
 }
 
 void TaskWitness::announce_task(std::uint64_t serial, const RunningTask& task) {
+  if (const auto failure = task.description.empty() ? std::nullopt : read_log_().find_step_failure();
+      failure && failure->step <= task.step)
+    return release_task(serial, {.refusal = failure->reason});
   const Duration delay = task.description.empty() ? Duration{} : read_log_().compute_retry_delay(task.description);
   if (const TimePoint retry_time = last_loss_time_ + delay; std::chrono::steady_clock::now() < retry_time) {
     host_.get_process().log(LogLevel::kWarning,
                             fmt::format("{} is delayed by {} s, because several nodes were lost while they ran it",
                                         task.description, to_seconds(delay)));
     last_retry_time_ = std::max(last_retry_time_, retry_time);
-    return release_task(serial, retry_time);
+    return release_task(serial, {.retry_time = retry_time});
   }
   // The end goes to the same members, even in a later epoch.
   const std::vector<NodeId>& recipients = recipients_.try_emplace(serial, witnesses_).first->second;
@@ -146,9 +151,9 @@ void TaskWitness::announce_task(std::uint64_t serial, const RunningTask& task) {
   if (task.description.empty()) recipients_.erase(serial);
 }
 
-void TaskWitness::release_task(std::uint64_t serial, TimePoint retry_time) {
+void TaskWitness::release_task(std::uint64_t serial, TaskRelease release) {
   const std::lock_guard guard(mutex_);
-  if (const auto task = waiting_tasks_.find(serial); task != waiting_tasks_.end()) task->second = retry_time;
+  if (const auto task = waiting_tasks_.find(serial); task != waiting_tasks_.end()) task->second = std::move(release);
   confirmation_.notify_all();
 }
 

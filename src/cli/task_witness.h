@@ -31,6 +31,10 @@ class TaskWitness final : private CallListener {
   [[nodiscard]] bool is_delaying_task() const { return std::chrono::steady_clock::now() < last_retry_time_; }
 
  private:
+  struct TaskRelease {
+    TimePoint retry_time;  ///< If set, the task is announced again at this time instead of running.
+    std::string refusal;   ///< If set, the task fails instead of running.
+  };
   struct Announcement;
   struct AnnouncementReply;
   struct RunningTask {
@@ -44,8 +48,7 @@ class TaskWitness final : private CallListener {
   void on_call_end(std::uint64_t serial) override;
 
   void announce_task(std::uint64_t serial, const RunningTask& task);
-  /// With a `retry_time`, the task is announced again at that time instead of running.
-  void release_task(std::uint64_t serial, TimePoint retry_time);
+  void release_task(std::uint64_t serial, TaskRelease release);
   void publish_tasks_of(const Member& lost_member, const IncidentLog& log);
   void update_announced_step();
 
@@ -66,8 +69,8 @@ class TaskWitness final : private CallListener {
   std::mutex mutex_;
   std::condition_variable confirmation_;
   std::uint64_t last_serial_ = 0;
-  /// The tasks that wait to run, by serial. Their value becomes the `retry_time` of release_task.
-  std::map<std::uint64_t, std::optional<TimePoint>> waiting_tasks_;
+  /// The tasks that wait to run, by serial. Their value becomes the argument of release_task.
+  std::map<std::uint64_t, std::optional<TaskRelease>> waiting_tasks_;
   std::chrono::steady_clock::time_point next_start_time_;
 };
 

@@ -97,6 +97,17 @@ std::optional<StepFailure> IncidentLog::find_step_failure() const {
                                                   crash->format_message(), crashes.size())};
     }
   }
+  const auto is_lasting_loss = [&](const Incident& incident) {
+    return incident.kind == Incident::Kind::kLoss && is_open(incident) &&
+           std::ranges::count(view_.get_members(), incident.node_name, &Member::name) == 0;
+  };
+  for (const Incident& loss : incidents_) {
+    if (!is_lasting_loss(loss)) continue;
+    for (const Incident& other : incidents_) {
+      if (other.node_name != loss.node_name && other.has_same_task(loss) && is_lasting_loss(other))
+        return StepFailure{loss.step, fmt::format("{} and on {}", loss.format_message(), other.node_name)};
+    }
+  }
   return std::nullopt;
 }
 

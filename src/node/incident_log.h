@@ -61,7 +61,8 @@ class IncidentLog {
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 
   /// The application is at fault if one task crashes on two nodes, or if there are more open crashes than the two
-  /// node failures that a run tolerates. Losses never count: their cause may be outside the process.
+  /// node failures that a run tolerates. Likewise if two nodes were lost while they ran one task, and neither has
+  /// returned.
   [[nodiscard]] std::optional<StepFailure> find_step_failure() const;
   /// The time from the last loss until `task` may run again. Zero unless two nodes were lost while they ran it.
   [[nodiscard]] Duration compute_retry_delay(const std::string& task) const;

@@ -102,7 +102,14 @@ TEST_F(IncidentLogTest, LossOfAnotherNodeIsNoEvidenceOfALongTask) {
   EXPECT_TRUE(read_log(5).should_node_exit(second, 0s));
 }
 
-TEST_F(IncidentLogTest, LossesDelayATaskAndNeverFailTheRun) {
+TEST_F(IncidentLogTest, TwoLossesInOneTaskFailTheRunUnlessANodeReturns) {
+  add_incident(IncidentKind::kLoss, 9, "a");
+  add_incident(IncidentKind::kLoss, 10, "a");
+  EXPECT_TRUE(read_log(8).find_step_failure());
+  EXPECT_FALSE(read_log(9).find_step_failure());
+}
+
+TEST_F(IncidentLogTest, LossesOfNodesThatReturnOnlyDelayATask) {
   std::uint64_t node_number = 0;
   for (const Duration expected_delay : {0s, 15s, 60s, 240s, 960s, 3600s, 3600s}) {
     add_incident(IncidentKind::kLoss, ++node_number, "a");
