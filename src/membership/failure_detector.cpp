@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxWatchDistance = 8;
 /// Per tick: a half-life of about 8 s.
 constexpr double kDelayDecay = 0.96;
+/// The upper bound of an observed delay.
+constexpr int kMaxDelayTickCount = 4;
 
 }  // namespace
 
@@ -89,7 +91,7 @@ void FailureDetector::find_silent_predecessors() {
     }
     const Peer& peer = peers[id] = peers_.emplace(id, Peer{tick_time_}).first->second;
     const Duration overdue_time =
-        tick_time_ - peer.arrival_time - timeouts_.get_silence_timeout() - peer.extra_timeout - get_delay_margin();
+        tick_time_ - peer.arrival_time - timeouts_.get_silence_timeout() - peer.extra_timeout - get_peer_margin(id);
     // One tick before the report, so that a stalled link is rerouted before its far end is evicted.
     if (overdue_time > -timeouts_.tick) network_.probe_link(id);
     if (overdue_time > Duration::zero()) silent_peers_.push_back(id);
@@ -100,7 +102,7 @@ void FailureDetector::find_silent_predecessors() {
 void FailureDetector::find_stalled_peers(Duration own_delay) {
   if (tick_time_ - admission_time_ < timeouts_.get_first_contact_timeout(members_->get_sorted_ids().size())) return;
   for (const LinkStall& stall : network_.check_link_health().stalls) {
-    if (stall.duration - own_delay > timeouts_.stall + get_delay_margin() &&
+    if (stall.duration - own_delay > timeouts_.stall + get_peer_margin(stall.peer) &&
         members_->find_member(stall.peer) != nullptr)
       silent_peers_.push_back(stall.peer);
   }
@@ -119,7 +121,14 @@ void FailureDetector::receive_heartbeat(NodeId source, Heartbeat heartbeat) {
 }
 
 void FailureDetector::observe_delay(Duration delay) {
-  peak_delay_ = std::max(peak_delay_, std::min(delay, 4 * timeouts_.tick));
+  peak_delay_ = std::max(peak_delay_, std::min(delay, kMaxDelayTickCount * timeouts_.tick));
+}
+
+/// The handover of a member with a slow link saturates that link at once, before any late heartbeat is observed.
+Duration FailureDetector::get_peer_margin(NodeId peer) const {
+  const Member* member = members_->find_member(peer);
+  const bool has_slow_link = member != nullptr && member->slow_resource == Resource::kLink;
+  return has_slow_link ? 2 * kMaxDelayTickCount * timeouts_.tick : get_delay_margin();
 }
 
 bool FailureDetector::add_link_failure(NodeId peer, LinkFailure failure) {

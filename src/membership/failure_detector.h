@@ -10,7 +10,8 @@
 
 namespace nudge {
 
-/// Every timeout is a constant plus get_delay_margin(). See journal/failure-detection.md.
+/// Every timeout is a constant plus get_delay_margin(), or its maximum for a slow link.
+/// See journal/failure-detection.md.
 class FailureDetector {
  public:
   FailureDetector(const Platform& platform, Messenger& messenger, const Timeouts& timeouts);
@@ -37,6 +38,7 @@ class FailureDetector {
 
   void receive_heartbeat(NodeId source, Heartbeat heartbeat);
   void observe_delay(Duration delay);
+  [[nodiscard]] Duration get_peer_margin(NodeId peer) const;
   void update_failover_peers(const ReplicatedState& state);
   void find_silent_predecessors();
   void find_stalled_peers(Duration own_delay);
