@@ -36,5 +36,6 @@ are still [quadratic in the checkpoints](history-9-checkpoint-log-growth.md).
 timeout from about 100 MB. With a commit of 131 MB the run finished after 130 s, with pauses. With 262 MB it had no
 commit after 80 s. The changes above did not suffice for that: commits and checkpoints would have to be split into
 entries of bounded size, and kept out of the state. A node whose link this traffic saturates can still lose its work as slow.
+`LargeReductionTest.SaturatedLinkIsNotExcludedAsSlow` shows that, and is expected to fail.
 
 **Tests.** `LargeEntryTest` and `LargeReductionTest`. `CheckpointEntriesHaveABoundedSize` is expected to fail.

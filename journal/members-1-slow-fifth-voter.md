@@ -9,3 +9,4 @@
 - **Related:** Another tester saw a pause of 75 to 125 s that blamed a healthy disk, after a voter had restarted while 2 disks had failed. The simulator now names only failed disks. That pause still takes 87 s there, most of it in two waits of 30 s before a coordinator restarts.
 - **Rejected:** A restart from 2 of 4 voters is unsafe: a coordinator among the other 2 can shrink the voters and continue. A vote without a part in acknowledgements would break the guarantee of `recover`.
 - **Test:** `FailoverTest.FiveNodesWithAVerySlowDiskSurviveTwoLosses`, `VoterWithAVerySlowDiskKeepsItsVoteThroughABacklog`, `NodeWithAVerySlowDiskBecomesTheFifthVoter` and `PauseNamesTheDiskOfTheReplacementOfADeadVoter`.
+- **Expected to fail:** `FirstCommitAfterTwoLossesTakesFewSlowSyncs` (14 s in the simulator, with syncs of 1 s) and `VoterRestartAfterTwoDiskFailuresPausesBriefly`.

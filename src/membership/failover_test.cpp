@@ -1,5 +1,6 @@
 // Failures of a running cluster. Times are virtual, so the limits on them are deterministic.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "membership/messages.h"
 #include "membership/testing/control_cluster.h"
@@ -438,6 +439,19 @@ TEST_F(FailoverTest, PauseNamesTheDiskOfTheReplacementOfADeadVoter) {
   cluster.get_simulator().run_for(10s);
   EXPECT_THAT(cluster.get_status(coordinator).reason,
               HasSubstr(fmt::format("can't be synced on n{:02}, whose", failing_index)));
+}
+
+/// Expected to fail: see the known issues in README.md.
+TEST_F(FailoverTest, VoterRestartAfterTwoDiskFailuresPausesBriefly) {
+  ControlCluster& cluster = start_cluster(5);
+  for (const MachineIndex index : {0, 1}) cluster.get_machine(index).get_volume().is_failing = true;
+  cluster.get_simulator().run_for(5s);
+  cluster.get_machine(2).kill();
+  cluster.start_node(2);
+  const Duration restart_time = cluster.get_simulator().get_time();
+  ASSERT_TRUE(cluster.wait_until_running(5, 300s));
+  const double pause_seconds = to_seconds(cluster.get_simulator().get_time() - restart_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause_seconds, 30), "pause_seconds");
 }
 
 TEST_F(FailoverTest, ThreeNodesPauseWhileOneDiskFails) {

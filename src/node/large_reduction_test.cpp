@@ -1,4 +1,5 @@
 // The uncommitted results of a vector reduction take longer to send than the failure detector's timeout.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "graph/testing/spectrum_application.h"
@@ -49,6 +50,16 @@ TEST_F(LargeReductionTest, ResultsThatARecoverySpreadsCauseNoEviction) {
   cluster_.get_simulator().run_for(10s);
   cluster_.get_simulator().get_machine(4).kill();
   EXPECT_EQ(run_until_finished(), 4U);
+}
+
+/// Expected to fail: see the known issues in README.md. All links have the same bandwidth.
+TEST_F(LargeReductionTest, SaturatedLinkIsNotExcludedAsSlow) {
+  const auto has_slow_link = [&] {
+    return std::ranges::count(cluster_.get_newest_view()->get_members(), Resource::kLink, &Member::slow_resource) > 0;
+  };
+  ASSERT_TRUE(cluster_.get_simulator().run_until(
+      [&] { return has_slow_link() || cluster_.get_acknowledged_step() == kFinalStep; }, 300s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_slow_link()), "has_slow_link");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What a slow node costs a simulated cluster. All times are virtual.
 #include "simulator/degradation.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -212,6 +213,24 @@ TEST_F(DegradedClusterTest, FiveNodesWithADegradedOneSurviveTwoLosses) {
   const MachineIndex coordinator = cluster_->find_coordinator().value();
   for (const MachineIndex index : {coordinator, (coordinator + 1) % 4}) get_simulator().get_machine(index).kill();
   run_steps(20);
+}
+
+/// Expected to fail: see the known issues in README.md.
+TEST_F(DegradedClusterTest, FirstCommitAfterTwoLossesTakesFewSlowSyncs) {
+  start_cluster(5);
+  degrade_node(4, {.disk_slowdown = 1.0s / HardwareProfile{}.sync_latency});
+  wait_for_adaptation();
+  const MachineIndex coordinator = cluster_->find_coordinator().value();
+  ASSERT_NE(coordinator, 4U);
+  for (const MachineIndex index : {coordinator, (coordinator + 1) % 4}) get_simulator().get_machine(index).kill();
+  const Duration loss_time = get_simulator().get_time();
+  const auto has_new_commit = [&] {
+    const ViewPointer view = cluster_->get_newest_view();
+    return view->get_size() == 3 && cluster_->get_acknowledged_step() > view->get_base_step();
+  };
+  ASSERT_TRUE(get_simulator().run_until(has_new_commit, 5min));
+  const double pause_seconds = to_seconds(get_simulator().get_time() - loss_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause_seconds, 10), "pause_seconds");
 }
 
 TEST_F(DegradedClusterTest, DegradedNodeReplacesAVoterWithAFailingDisk) {
