@@ -199,6 +199,21 @@ def test_resume_without_from_uses_each_nodes_source(processes: ProcessGroup, tmp
         SMALL_WORKLOAD, 3, 6)
 
 
+def test_replacement_host_reads_its_share_of_an_archived_origin(processes: ProcessGroup, tmp_path: Path) -> None:
+    run_steps(tmp_path / "source", 12, "--archive", tmp_path / "archive", "--keep-last", 2, "--keep-every", 3)
+    job = Job(processes, tmp_path / "continued", 3)
+    for index in range(2):
+        (tmp_path / f"host{index}").mkdir()
+        (tmp_path / f"source/n{index:02}").rename(tmp_path / f"host{index}/source")
+        # A segment file may still have records of a dropped step.
+        for path in (tmp_path / f"host{index}/source").glob("*.segment"):
+            path.unlink()
+        job.start_node(index, "--from", "/proc/self/cwd/source", "--from-step", 3, "--steps", 6, mount="absent")
+    job.start_node(2, "--steps", 6, "--scale", 3, mount="absent")
+    job.wait_for_success()
+    assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3, 6)
+
+
 def test_different_origins_are_refused_on_all_nodes(processes, tmp_path):
     run_steps(tmp_path / "source", 6)
     job = Job(processes, tmp_path / "continued", 3)

@@ -46,22 +46,43 @@ Hash128 parse_digest(std::string_view text) {
   return digest;
 }
 
+/// False also if this host cannot read `origin.archive_directory`.
+bool has_archived_origin(const RunOrigin& origin) {
+  if (std::error_code error; !std::filesystem::is_directory(origin.archive_directory, error)) return false;
+  try {
+    const StoredCluster archive({origin.archive_directory});
+    archive.check_is_saved(origin.step);
+    return format_hex(archive.read_commit(origin.step).digest) == origin.digest;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+/// The source of a node without --from. `origin.directories` may be on the local disk of another host.
+std::optional<std::vector<std::filesystem::path>> find_recorded_source(const RunOrigin& origin) {
+  if (find_stored_identity(origin.directories)) return origin.directories;
+  if (has_archived_origin(origin)) return std::vector{origin.archive_directory};
+  return std::nullopt;
+}
+
 }  // namespace
 
 SourceRun::SourceRun(const SourceOptions& options, const std::string& recorded_digest)
     : stored_(std::make_unique<StoredCluster>(options.directories)), is_one_node_(stored_->is_one_node()) {
   const Step step{options.step.value_or(stored_->get_run().committed_step.value)};
   if (step == Step{}) throw_error("--from {} has no committed step", options.directories.front().string());
+  origin_.directories = options.directories;
+  origin_.step = step;
   add_own_archive(options, step);
   commit_.step = step;
   if (is_one_node_ && !has_commit()) {
     commit_.digest = parse_digest(recorded_digest);
-    origin_ = {options.directories, step, recorded_digest};
+    origin_.digest = recorded_digest;
     return;
   }
   commit_ = stored_->read_commit(step);
   if (!is_one_node_ || step <= stored_->get_node_step()) stored_->check_is_saved(step);
-  origin_ = {options.directories, step, format_hex(commit_.digest)};
+  origin_.digest = format_hex(commit_.digest);
 }
 
 /// Unless the nodes hold `step`. The directory of one node may be stale, and list a step that the others have deleted.
@@ -75,6 +96,7 @@ void SourceRun::add_own_archive(const SourceOptions& options, Step step) {
     std::vector<std::filesystem::path> directories = options.directories;
     directories.push_back(*archive_directory);
     stored_ = std::make_unique<StoredCluster>(directories);
+    origin_.archive_directory = *archive_directory;
   } catch (const Error&) {
     if (!is_one_node_ || (!is_on_nodes && step <= run.committed_step)) throw;
   }
@@ -161,7 +183,9 @@ PatchState SourceRun::convert_record(const PatchRecord& record) const {
 std::unique_ptr<SourceRun> NodeSource::open_source(const std::optional<RunOrigin>& origin) const {
   SourceOptions options = options_;
   if (origin) options.step = origin->step.value;
-  if (origin && options.directories.empty()) options.directories = origin->directories;
+  if (origin && options.directories.empty()) {
+    options.directories = find_recorded_source(*origin).value_or(origin->directories);
+  }
   auto source = std::make_unique<SourceRun>(options, origin ? origin->digest : "");
   if (origin && !origin->has_same_state(source->get_origin())) {
     throw_error("{} has the digest {}, but the run started from {}", describe_run_origin(source->get_origin()),
@@ -193,8 +217,7 @@ std::optional<ArchivedRun> NodeSource::open_origin(const Variables& variables) {
 
 std::vector<RecordSummary> NodeSource::list_records(const RunOrigin& origin, const std::optional<PatchRange>& share) {
   const std::lock_guard lock(mutex_);
-  // The recorded directories may be on the local disk of another host.
-  if (!source_ && options_.directories.empty() && !find_stored_identity(origin.directories)) return {};
+  if (!source_ && options_.directories.empty() && !find_recorded_source(origin)) return {};
   if (!source_) source_ = open_source(origin);
   return source_->list_share(share);
 }

@@ -53,7 +53,7 @@ class SourceRun {
 /// A node's access to the source. It opens it on first use, since a run with its own commits no longer needs it.
 class NodeSource final : public OriginSource {
  public:
-  /// Without `options.directories`, uses those that the run has recorded, and offers no record if they hold no run.
+  /// Without `options.directories`, uses the recorded directories or else archive. Without either, offers no record.
   NodeSource(SourceOptions options, Workload workload, RunIdentity identity)
       : options_(std::move(options)), workload_(std::move(workload)), identity_(std::move(identity)) {}
 

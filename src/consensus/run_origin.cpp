@@ -20,10 +20,11 @@ std::string format_run_origin(const RunOrigin& origin, const RunIdentity& source
     const nlohmann::json values{{"source", find_value(source_identity, key)}, {"run", find_value(identity, key)}};
     if (values["source"] != values["run"]) differences[key] = values;
   }
-  const nlohmann::json json{{"directories", origin.directories},
-                            {"step", origin.step.value},
-                            {"digest", origin.digest},
-                            {"differences", differences}};
+  nlohmann::json json{{"directories", origin.directories},
+                      {"step", origin.step.value},
+                      {"digest", origin.digest},
+                      {"differences", differences}};
+  if (!origin.archive_directory.empty()) json["archive_directory"] = origin.archive_directory;
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
@@ -36,6 +37,7 @@ std::optional<RunOrigin> find_run_origin(const std::map<std::string, std::string
     json.at("directories").get_to(origin.directories);
     json.at("step").get_to(origin.step.value);
     json.at("digest").get_to(origin.digest);
+    origin.archive_directory = json.value("archive_directory", "");
     return origin;
   } catch (const nlohmann::json::exception& error) {
     throw_error("the control variable {} is malformed: {}", kOriginVariable, error.what());

@@ -21,6 +21,8 @@ struct RunOrigin {
   std::vector<std::filesystem::path> directories;  ///< Absolute.
   Step step;
   std::string digest;  ///< Of `step` in the source, in hexadecimal.
+  /// The source's own archive, if it was read beside `directories`. Otherwise empty.
+  std::filesystem::path archive_directory;
 
   [[nodiscard]] bool has_same_state(const RunOrigin& other) const {
     return step == other.step && digest == other.digest;
