@@ -130,6 +130,14 @@ def test_copy_finishes_with_its_own_archive(data_directory, archive, tmp_path):
     assert "no intact copy of the kept step 12." in error
 
 
+def test_corrupt_identity_keeps_the_former_archive_step(data_directory, archive, tmp_path):
+    run_steps(data_directory, 10, "--archive", tmp_path / "former", "--keep-every", 4, "--keep-last", 1)
+    run_steps(data_directory, 14, "--archive", archive)
+    (archive / "unconfirmed.txt").unlink()
+    (archive / "run.identity").write_bytes(b"corrupt")
+    assert "lacks the kept steps 4, 8," in run_steps(data_directory, 18)
+
+
 def test_moved_archive_must_have_its_earlier_steps(data_directory, archive, tmp_path):
     run_steps(data_directory, 10, "--archive", tmp_path / "former", "--keep-every", 4, "--keep-last", 1)
     (tmp_path / "former").rename(archive)

@@ -58,12 +58,15 @@ void ArchiveValidator::validate_directory(Step released_step, const std::functio
     if (error) return on_error_({fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())});
     const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
     const bool is_replacement = !owner || owner->variables.contains(kReplacementVariable);
-    const std::string former_step = owner ? get_setting(owner->variables, kFormerArchiveStepVariable) : "";
-    state_.former_archive_step = {std::strtoull(former_step.c_str(), nullptr, 10)};
+    if (owner) {
+      const std::string former_step = get_setting(owner->variables, kFormerArchiveStepVariable);
+      state_.former_archive_step = {std::strtoull(former_step.c_str(), nullptr, 10)};
+    }
     const auto on_valid = [=, this] { update_mark(released_step, is_replacement, callback); };
     if (owner && find_manifest_key(*owner)) return check_owner(*owner, on_valid);
     if (!owner) context_.log(LogLevel::kWarning, "the archive file {} is corrupt", kArchiveIdentityName);
-    check_manifest_owner([=, this] { write_identity(owner ? owner->variables : Variables{}, on_valid); });
+    const Variables logged_variables{{kFormerArchiveStepVariable, std::to_string(state_.former_archive_step.value)}};
+    check_manifest_owner([=, this] { write_identity(owner ? owner->variables : logged_variables, on_valid); });
   };
   mounts_.read_file(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
 }
