@@ -227,6 +227,33 @@ def test_paused_node_reports_the_end_only_after_the_last_heartbeat(slurm: SlurmC
     wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
 
 
+@pytest.mark.parametrize("stop_method", ["client", pytest.param("signal", marks=pytest.mark.xfail(
+    strict=True, reason="a node assumes that SIGUSR1 has reached all tasks"))])
+def test_stop_of_an_isolated_node_does_not_end_the_job(four_hosts: SlurmCluster, tmp_path: Path,
+                                                       stop_method: str) -> None:
+    nodes = start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
+    host = four_hosts.network.hosts[3]
+    secret_option = "--secret-file", tmp_path / "secret"
+    status_command = NUDGE, "status", "--json", "--connect", nodes[0]["address"], *secret_option
+    node_pids = [pid for pid in four_hosts.list_host_pids(3) if Path(f"/proc/{pid}/exe").resolve() == NUDGE.resolve()]
+    assert node_pids
+    host.run_ip_commands(*(f"route add blackhole {IsolatedNetwork.get_ip_address(index)}" for index in range(3)))
+    wait_until(lambda: len(json.loads(four_hosts.run_command(*status_command))["nodes"]) == 3, "h3 is evicted")
+    isolated_client = "/usr/bin/env", *host.get_command_prefix(), NUDGE
+    isolated_location = "--connect", nodes[3]["address"], *secret_option
+    wait_until(lambda: json.loads(run_program(*isolated_client, "status", "--json", *isolated_location).stdout)["state"]
+               == "paused", "h3 is paused")
+    if stop_method == "client":
+        run_program(*isolated_client, "stop", *isolated_location, expected_code=75)
+    else:
+        for pid in node_pids:
+            os.kill(pid, signal.SIGUSR1)
+    wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in node_pids), "the node has exited")
+    # srun needs h3 to exit.
+    host.run_ip_commands("route flush type blackhole")
+    assert not list(tmp_path.glob("scratch/*/*/ended"))
+
+
 def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, processes: ProcessGroup,
                                                       tmp_path: Path) -> None:
     workload = tmp_path / "workload.toml"

@@ -20,6 +20,7 @@
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
+#include "consensus/client_commands.h"
 #include "consensus/disk_label.h"
 #include "consensus/replicated_state.h"
 #include "membership/join_list.h"
@@ -297,8 +298,9 @@ void report_job_end(const NodeConfig& config, ProcessState& state) {
   if (state.end_status && state.is_archive_settled) {
     return write_ended_file(config, [step = state.end_status->committed_step] { return step; });
   }
-  // These signals may have reached only this node, and the other nodes may continue.
-  const bool is_stopped_alone = state.stop_reason == describe_stop_signal(config.name, SIGTERM) ||
+  // These requests may have reached only this node, and the other nodes may continue.
+  const bool is_stopped_alone = state.stop_reason == kClientStopReason ||
+                                state.stop_reason == describe_stop_signal(config.name, SIGTERM) ||
                                 state.stop_reason == describe_stop_signal(config.name, SIGINT);
   if (!state.end_status && (!state.stop_reason || is_stopped_alone)) return;
   if (!state.stop_heartbeat.wait_for_other_nodes()) return;
