@@ -65,7 +65,8 @@ def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -
 
 
 @pytest.mark.parametrize("tolerance", [
-    BOUND_TOLERANCE, pytest.param(1, marks=pytest.mark.xfail(strict=False, reason="64 workers exceed it by an eighth"))])
+    BOUND_TOLERANCE,
+    pytest.param(1, marks=pytest.mark.xfail(strict=False, reason="64 workers exceed it by an eighth"))])
 def test_memory_bound_holds_with_many_workers(tmp_path: Path, tolerance: float) -> None:
     path = tmp_path / "workload.toml"
     path.write_text("mesh = {patches_per_node = 192, patch_cells = 32, fields = 4}\n"

@@ -11,11 +11,22 @@ namespace {
 
 /// Results leave before their loan is finished once their tasks have taken this many times the cost of a message.
 constexpr double kReturnIntervalInMessages = 1000;
+/// They also leave at this size, since the limit of a loan counts only its inputs.
+constexpr std::uint64_t kMaxUnsentBytes = 1 << 20;
 
 /// Sets the ids of forwarded tasks apart from those of the LoanTable. Their low 32 bits stay the owner's, for traces.
 constexpr LentTaskId kForwardedBit = LentTaskId{1} << 63U;
 
 thread_local bool is_in_task_copy = false;
+
+std::uint64_t count_effect_bytes(const TaskEffects& effects) {
+  std::uint64_t size_bytes = 0;
+  for (const BlockEffect& block : effects.blocks) size_bytes += block.data.size();
+  for (const PatchMessage& message : effects.outputs.messages) size_bytes += message.payload.size();
+  for (const Contribution& contribution : effects.outputs.contributions)
+    size_bytes += contribution.values.size() * sizeof(double);
+  return size_bytes;
+}
 
 }  // namespace
 
@@ -227,9 +238,11 @@ void Borrower::complete_job(std::size_t worker_index) {
 
   UnsentResults& unsent = unsent_results_[patch->owner];
   unsent.cpu_time += job.result.cpu_time;
+  unsent.size_bytes += count_effect_bytes(job.result.effects);
   unsent.message.results.push_back(std::move(job.result));
   const auto has_same_owner = [&](const auto& entry) { return entry.second.patch->owner == patch->owner; };
-  if (to_seconds(unsent.cpu_time) > kReturnIntervalInMessages * costs_.get_message_seconds() ||
+  if (unsent.size_bytes >= kMaxUnsentBytes ||
+      to_seconds(unsent.cpu_time) > kReturnIntervalInMessages * costs_.get_message_seconds() ||
       std::none_of(queue_.begin(), queue_.lower_bound({job.work.task.priority + 1, TimePoint::min()}),
                    has_same_owner)) {
     send_results(patch->owner);

@@ -63,6 +63,7 @@ class Borrower {
   struct UnsentResults {
     ReturnMessage message;
     Duration cpu_time{};
+    std::uint64_t size_bytes = 0;
   };
   /// By priority, and then by the arrival time plus the estimate of the patch. So short patches, which may prove long,
   /// run early, and long ones are not starved.
