@@ -126,12 +126,12 @@ def test_absent_voters_that_run_did_not_start_may_be_running(processes, data_dir
     cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)
     cluster.run.wait_for_lines(1)
     for index in range(2):
-        processes.start_nudge("node", SMALL_WORKLOAD, "--name", f"added{index}", "--listen", "127.0.0.1:0",
+        processes.start_nudge("node", SMALL_WORKLOAD, "--name", f"n0{index + 1}", "--listen", "127.0.0.1:0",
                               "--join", cluster.nodes[0]["address"], "--data-dir", tmp_path / f"added{index}",
                               "--secret-file", data_directory / "secret")
     cluster.wait_for_status(state="running", node_count=5)
-    for name in ("n01", "n02"):
-        run_nudge("drain", "--data-dir", data_directory, name)
+    for node in cluster.nodes[1:]:
+        run_nudge("drain", "--data-dir", data_directory, node["address"])
     cluster.wait_for_status(state="running", node_count=3)
     cluster.run.process.kill()
     cluster.run.wait_for_exit(-signal.SIGKILL)

@@ -117,12 +117,12 @@ Endpoints read_endpoints(const std::filesystem::path& directory) {
   }
 }
 
-std::vector<std::string> read_local_node_names(const std::filesystem::path& directory) {
+std::vector<Address> read_local_node_addresses(const std::filesystem::path& directory) {
   try {
     const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kClusterFileName));
-    std::vector<std::string> names;
-    for (const nlohmann::json& node : content.at("nodes")) names.push_back(node.at("name").get<std::string>());
-    return names;
+    std::vector<Address> addresses;
+    for (const nlohmann::json& node : content.at("nodes")) addresses.push_back(node.at("address").get<Address>());
+    return addresses;
   } catch (const nlohmann::json::exception&) {
     return {};
   }

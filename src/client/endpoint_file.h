@@ -41,7 +41,7 @@ class EndpointFile {
 inline constexpr const char* kClusterFileName = "cluster.json";
 
 /// The nodes that `run` last started in `directory`. Empty for any other directory.
-[[nodiscard]] std::vector<std::string> read_local_node_names(const std::filesystem::path& directory);
+[[nodiscard]] std::vector<Address> read_local_node_addresses(const std::filesystem::path& directory);
 
 struct DirectoryUse {
   bool is_in_use = false;

@@ -319,7 +319,7 @@ bool StoredCluster::lacks_voter_majority() const {
   // The directory of a `run` lists its nodes. An absent disk of one of those is lost, not elsewhere.
   const auto is_elsewhere = [&](const Server& server) {
     return absent_disks.contains(server.disk) && std::ranges::none_of(directories_, [&](const auto& directory) {
-             return std::ranges::count(read_local_node_names(directory), server.name) > 0;
+             return std::ranges::count(read_local_node_addresses(directory), server.address) > 0;
            });
   };
   if (absent_disks.size() < kReplicaCount && std::ranges::none_of(run_->servers, is_elsewhere)) return false;
