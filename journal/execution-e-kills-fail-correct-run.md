@@ -17,7 +17,9 @@ restarted instead of exiting. It now ignores losses.
 **Second fix.** A model tester showed that this reopened the former bug: a task that causes SIGKILL ended a node after each delay, and the run never ended.
 Now two losses in one task fail the run if neither node has returned, since the cluster is then being used up. Otherwise the task is delayed.
 
-**Cost.** A correct run still fails, resumably, if 4 nodes are lost within about 8 steps, and the last two in one task and at once.
+**Third fix.** That was decided at the eviction, so another tester failed a correct run with overlapping pauses of 10 s. It is now decided after the delay.
+
+**Cost.** A correct run still fails, resumably, if 4 nodes are lost within about 8 steps, and the last two in one task, and both stay away for the delay.
 If a supervisor restarts the nodes, a task that causes SIGKILL is retried without end, with a warning. A restarted process has seen no loss, and runs it without a delay.
 
 **Tests.** `test_kills_during_one_correct_task_do_not_fail_the_run`, `LossesOfNodesThatReturnOnlyDelayATask`, `TwoLossesInOneTaskFailTheRunUnlessANodeReturns` and

@@ -215,14 +215,25 @@ def test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes(start_fai
     assert 3 <= len(set(re.findall(r"(n\d+) was killed", run.read_stderr()))) <= 4
 
 
-def test_kills_during_one_correct_task_do_not_fail_the_run(start_failing: Starter, expected_lines: list[str],
-                                                           data_directory: Path, tmp_path: Path) -> None:
-    run = start_failing("wait_for_release", APPLICATION, "run", "--nodes", 3, "--policy", "none",
+@pytest.mark.parametrize(("node_count", "overlap"), [(3, False), (10, True)])
+def test_kills_during_one_correct_task_do_not_fail_the_run(node_count: int, overlap: bool, start_failing: Starter,
+                                                           expected_lines: list[str], data_directory: Path,
+                                                           tmp_path: Path) -> None:
+    """With `overlap`, the nodes return only during the delay of the task."""
+    run = start_failing("wait_for_release", APPLICATION, "run", "--nodes", node_count, "--policy", "none",
                         "--data-dir", data_directory)
     run.wait_for_lines(3)
     nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
     argv_by_pid = {node["pid"]: node["argv"] for node in nodes}
+    absent_pids = []
+
+    def is_repaired() -> bool:
+        status = get_status("--data-dir", data_directory)
+        return (len(status["nodes"]), status["min_copies"]) == (node_count - len(absent_pids), 3)
+
     for kill_index in range(4):
+        if overlap:
+            wait_until(is_repaired, "the remaining nodes have 3 copies")
         marker = wait_until(lambda: next(tmp_path.glob("running-*"), None), "a node runs the task")
         marker.rmdir()
         pid = int(marker.name.removeprefix("running-"))
@@ -230,7 +241,12 @@ def test_kills_during_one_correct_task_do_not_fail_the_run(start_failing: Starte
         wait_until(lambda pid=pid: not is_process_alive(pid), "the node has died")
         if kill_index == 3:
             (tmp_path / "release").touch()
-        argv_by_pid[start_failing("wait_for_release", *argv_by_pid[pid]).process.pid] = argv_by_pid[pid]
+            if overlap:
+                run.wait_for_stderr("is delayed by")
+        absent_pids.append(pid)
+        while absent_pids and (kill_index == 3 or not overlap):
+            argv = argv_by_pid[absent_pids.pop()]
+            argv_by_pid[start_failing("wait_for_release", *argv).process.pid] = argv
     assert run.wait_for_exit() == expected_lines
 
 

@@ -134,9 +134,6 @@ void TaskWitness::on_call_end(std::uint64_t serial) {
 }
 
 void TaskWitness::announce_task(std::uint64_t serial, const RunningTask& task) {
-  if (const auto failure = task.description.empty() ? std::nullopt : read_log_().find_step_failure();
-      failure && failure->step <= task.step)
-    return release_task(serial, {.refusal = failure->reason});
   const Duration delay = task.description.empty() ? Duration{} : read_log_().compute_retry_delay(task.description);
   if (const TimePoint retry_time = last_loss_time_ + delay; std::chrono::steady_clock::now() < retry_time) {
     host_.get_process().log(LogLevel::kWarning,
@@ -145,6 +142,10 @@ void TaskWitness::announce_task(std::uint64_t serial, const RunningTask& task) {
     last_retry_time_ = std::max(last_retry_time_, retry_time);
     return release_task(serial, {.retry_time = retry_time});
   }
+  // A node that was paused or restarted has had the delay to return.
+  if (std::string losses = delay > Duration{} ? read_log_().describe_lasting_losses(task.description) : "";
+      !losses.empty())
+    return release_task(serial, {.refusal = std::move(losses)});
   // The end goes to the same members, even in a later epoch.
   const std::vector<NodeId>& recipients = recipients_.try_emplace(serial, witnesses_).first->second;
   node_.get_messenger().send_to_all(recipients, Announcement{serial, task});

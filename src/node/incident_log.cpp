@@ -97,24 +97,24 @@ std::optional<StepFailure> IncidentLog::find_step_failure() const {
                                                   crash->format_message(), crashes.size())};
     }
   }
-  const auto is_lasting_loss = [&](const Incident& incident) {
-    return incident.kind == Incident::Kind::kLoss && is_open(incident) &&
-           std::ranges::count(view_.get_members(), incident.node_name, &Member::name) == 0;
-  };
-  for (const Incident& loss : incidents_) {
-    if (!is_lasting_loss(loss)) continue;
-    for (const Incident& other : incidents_) {
-      if (other.node_name != loss.node_name && other.has_same_task(loss) && is_lasting_loss(other))
-        return StepFailure{loss.step, fmt::format("{} and on {}", loss.format_message(), other.node_name)};
-    }
-  }
   return std::nullopt;
 }
 
+std::string IncidentLog::describe_lasting_losses(const std::string& task) const {
+  const Incident* first_loss = nullptr;
+  for (const Incident& loss : incidents_) {
+    if (!is_open_loss(loss, task) || std::ranges::count(view_.get_members(), loss.node_name, &Member::name) > 0)
+      continue;
+    if (first_loss == nullptr) first_loss = &loss;
+    if (loss.node_name != first_loss->node_name)
+      return fmt::format("{} and on {}", first_loss->format_message(), loss.node_name);
+  }
+  return "";
+}
+
 Duration IncidentLog::compute_retry_delay(const std::string& task) const {
-  const auto loss_count = std::ranges::count_if(incidents_, [&](const Incident& incident) {
-    return incident.kind == Incident::Kind::kLoss && is_open(incident) && incident.task == task;
-  });
+  const auto loss_count =
+      std::ranges::count_if(incidents_, [&](const Incident& incident) { return is_open_loss(incident, task); });
   if (loss_count < 2) return {};
   return from_seconds(
       std::min(kMinRetryDelaySeconds * std::pow(kRetryDelayFactorPerLoss, loss_count - 2), kMaxRetryDelaySeconds));

@@ -61,9 +61,10 @@ class IncidentLog {
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 
   /// The application is at fault if one task crashes on two nodes, or if there are more open crashes than the two
-  /// node failures that a run tolerates. Likewise if two nodes were lost while they ran one task, and neither has
-  /// returned.
+  /// node failures that a run tolerates. Losses do not count: their cause may be outside the process.
   [[nodiscard]] std::optional<StepFailure> find_step_failure() const;
+  /// Empty unless two nodes were lost while they ran `task`, and neither has returned.
+  [[nodiscard]] std::string describe_lasting_losses(const std::string& task) const;
   /// The time from the last loss until `task` may run again. Zero unless two nodes were lost while they ran it.
   [[nodiscard]] Duration compute_retry_delay(const std::string& task) const;
   /// Extends `base_timeout` by the evidence that the task of `overdue` is long, not hung.
@@ -75,6 +76,9 @@ class IncidentLog {
 
  private:
   [[nodiscard]] bool is_open(const Incident& incident) const { return incident.step > committed_step_; }
+  [[nodiscard]] bool is_open_loss(const Incident& incident, const std::string& task) const {
+    return incident.kind == Incident::Kind::kLoss && is_open(incident) && incident.task == task;
+  }
   [[nodiscard]] bool is_of_member(const Incident& incident) const {
     return view_.find_rank(incident.node_id).has_value();
   }

@@ -105,8 +105,8 @@ TEST_F(IncidentLogTest, LossOfAnotherNodeIsNoEvidenceOfALongTask) {
 TEST_F(IncidentLogTest, TwoLossesInOneTaskFailTheRunUnlessANodeReturns) {
   add_incident(IncidentKind::kLoss, 9, "a");
   add_incident(IncidentKind::kLoss, 10, "a");
-  EXPECT_TRUE(read_log(8).find_step_failure());
-  EXPECT_FALSE(read_log(9).find_step_failure());
+  EXPECT_NE(read_log(8).describe_lasting_losses("a"), "");
+  EXPECT_EQ(read_log(9).describe_lasting_losses("a"), "");
 }
 
 TEST_F(IncidentLogTest, LossesOfNodesThatReturnOnlyDelayATask) {
