@@ -14,7 +14,7 @@ The cost is 20 s at the end of a paused job.
 **Rejected.** Waiting until the archive has the node's last step. An isolated node's step is there already, so the script would
 cancel a majority that is still archiving. A step that has lost all copies of a record never arrives.
 
-**Not covered.** If no node at all reaches its exit, and `srun` waits for a dead host, nothing reports the end.
+**Later changes.** [Any stop counts](vlaunch-1-stop-of-an-isolated-node.md), and the job also ends [if all nodes die](slurm-all-nodes-dead.md).
 
 **Tests.** `test_paused_job_is_requeued` and `test_job_with_a_frozen_task_is_requeued[0]` fail without the fix.
 `test_paused_node_reports_the_end_only_after_the_last_heartbeat` checks the wait. They ran with Slurm 22.05 only.

@@ -34,42 +34,84 @@ fi
 # The epilog of each task. It tells this script that the run has ended, and requeues the job itself if the script's host
 # has failed, which Slurm ignores under --no-kill. Slurm kills an epilog after 5 s.
 report_end() {
-  local ended_file step
+  local ended_file step archive_state
   ended_file=$data_directory/$(printf n%02d "$SLURM_PROCID")/ended
+  [[ -s $ended_file ]] && read -r step archive_state <"$ended_file" || return 0
+  if [[ $archive_state == settled ]]; then touch "$control_directory/settled"; fi
   # At most 7 tasks continue, which bounds the requests to Slurm's controller.
-  [[ -s $ended_file ]] && mkdir "$control_directory/ended-$((SLURM_PROCID % 7))" 2>/dev/null || return 0
+  mkdir "$control_directory/ended-$((SLURM_PROCID % 7))" 2>/dev/null || return 0
   for _ in {1..30}; do
     has_control_file acknowledged && return 0
     sleep 0.1
   done
   # scancel ends the script too.
   [[ $(squeue --noheader --format=%T --jobs "$SLURM_JOB_ID") == RUNNING ]] || return 0
-  step=$(<"$ended_file")
   if ((step > first_step)); then scontrol requeue "$SLURM_JOB_ID"; else scancel "$SLURM_JOB_ID"; fi
 }
 
 # Listing the directory refreshes the cache of an NFS client.
 has_control_file() { [[ $(ls "$control_directory") == *"$1"* ]]; }
 
+# Also in the epilog. Creates a file in exited-hosts after the last task of this host, however the tasks have ended.
+record_task_exit() {
+  local rank
+  touch "$control_directory/exited-tasks/$SLURM_PROCID"
+  for rank in ${SLURM_GTIDS//,/ }; do [[ -e $control_directory/exited-tasks/$rank ]] || return 0; done
+  touch "$control_directory/exited-hosts/$SLURMD_NODENAME"
+}
+
+# srun waits for the tasks of a failed host, which Slurm removes from the job's host list.
+have_all_hosts_exited() {
+  local exited_hosts host_list hosts
+  exited_hosts=$(ls "$control_directory/exited-hosts") && [[ -n $exited_hosts ]] &&
+    host_list=$(squeue --noheader --format=%N --jobs "$SLURM_JOB_ID") && [[ -n $host_list ]] &&
+    hosts=$(scontrol show hostnames "$host_list") &&
+    [[ -n $hosts && -z $(comm -23 <(sort <<<"$hosts") <(sort <<<"$exited_hosts")) ]]
+}
+
+wait_for_end() {
+  until have_all_hosts_exited; do
+    for _ in {1..60}; do
+      has_control_file ended && return 0
+      sleep 0.5
+    done
+  done
+}
+
+# Returns 30 s after the last heartbeat of a running or stopping node, or after the cluster has completed the archive.
+wait_for_archive() {
+  local unchanged_time_s=0 value last_value='' files=("$NUDGE_HEARTBEAT_FILE"{,-running})
+  while ((unchanged_time_s++ < 30)); do
+    sleep 1
+    has_control_file settled && continue
+    # Opening a file refreshes the cache of an NFS client.
+    value=$({ cat "${files[@]}" || true; stat --format=%y "${files[@]}" || true; } 2>/dev/null)
+    if [[ $value != "$last_value" || ! -d $control_directory ]]; then unchanged_time_s=0; fi
+    last_value=$value
+  done
+}
+
 # Ends the tasks that outlast the run, such as a frozen one. Nodes stay while a consumer reads.
 cancel_remaining_tasks() {
-  until has_control_file ended; do sleep 0.5; done
+  wait_for_end
   touch "$control_directory/acknowledged"
-  sleep 30
+  # A node without a quorum can't rule out that others hold steps that are not archived. srun forwards the signal.
+  has_control_file settled || kill -USR1 "$1"
+  wait_for_archive
   if [[ $("$program" status --archive "$archive_directory") == *$'\nconsumer '* ]]; then sleep 270; fi
   echo "the run has ended; cancelling its remaining tasks" >&2
   kill "$1"
 }
 
-mkdir -p "$control_directory"
+mkdir -p "$control_directory"/exited-{tasks,hosts}
 {
   echo '#!/usr/bin/env bash'
   declare -p PATH data_directory control_directory first_step
-  declare -f report_end has_control_file
-  echo report_end
+  declare -f record_task_exit report_end has_control_file
+  echo 'record_task_exit; report_end'
 } >"$control_directory/epilog"
 chmod +x "$control_directory/epilog"
-# Nodes that stop without a quorum write `ended` only after all have ceased to update this file.
+# Nodes that stop without a quorum write `ended` only after all nodes have ceased to update the files with this prefix.
 NUDGE_HEARTBEAT_FILE=$(realpath "$control_directory")/heartbeat
 export NUDGE_HEARTBEAT_FILE
 
@@ -85,7 +127,8 @@ cancel_remaining_tasks "$srun_pid" &
 exit_code=0
 wait "$srun_pid" || exit_code=$?
 kill $! 2>/dev/null || true
-rm -rf "$control_directory"
+# The epilog of a cancelled task may still create files.
+rm -rf "$control_directory" || true
 
 # srun returns the worst exit code of its tasks, so one killed task hides the outcome. A job that advanced the archive
 # is therefore requeued. If the run has finished or fails again, the next job ends without advancing it.

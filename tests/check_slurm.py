@@ -137,6 +137,10 @@ def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:
     return {int(rank): int(pid) for pid, _, step, _, rank in rows if step.isdigit() and rank.isdigit()}
 
 
+def list_node_pids(slurm: SlurmCluster, host_index: int) -> list[int]:
+    return [pid for pid in slurm.list_host_pids(host_index) if Path(f"/proc/{pid}/exe").resolve() == NUDGE.resolve()]
+
+
 def get_job_id(slurm: SlurmCluster) -> str:
     return slurm.run_command("squeue", "--noheader", "--format=%A")
 
@@ -211,31 +215,40 @@ def test_paused_job_is_requeued(four_hosts: SlurmCluster, tmp_path: Path, host_i
     assert get_status("--archive", tmp_path / "archive")["committed_step"] >= step
 
 
-def test_paused_node_reports_the_end_only_after_the_last_heartbeat(slurm: SlurmCluster, tmp_path: Path) -> None:
-    start_campaign(slurm, tmp_path, NUDGE, "--ntasks=3")
+def pause_campaign(slurm: SlurmCluster, directory: Path, signal_number: int) -> str:
+    """Starts a job of 3 tasks, sends `signal_number` to the first, and returns the job's id."""
+    start_campaign(slurm, directory, NUDGE, "--ntasks=3")
     job_id = get_job_id(slurm)
-    os.kill(list_task_pids(slurm, job_id)[0], signal.SIGSTOP)
-    wait_until(lambda: query_third_node(slurm, tmp_path, job_id)["state"] == "paused", "the run is paused")
+    os.kill(list_task_pids(slurm, job_id)[0], signal_number)
+    wait_until(lambda: query_third_node(slurm, directory, job_id)["state"] == "paused", "the run is paused")
+    return job_id
+
+
+def write_heartbeats(path: Path) -> None:
+    """As a node whose contribution takes twice the heartbeat's timeout."""
+    for second in range(40):
+        path.write_text(str(second))
+        time.sleep(1)
+
+
+def test_paused_node_reports_the_end_only_after_the_last_heartbeat(slurm: SlurmCluster, tmp_path: Path) -> None:
+    job_id = pause_campaign(slurm, tmp_path, signal.SIGSTOP)
     slurm.run_command("scancel", "--signal=USR1", job_id)
     heartbeat_file = tmp_path / f"job-{job_id}-0" / "heartbeat"
     wait_until(heartbeat_file.exists, "the stopping nodes update the heartbeat")
-    # As a node whose contribution takes twice the heartbeat's timeout.
-    for second in range(40):
-        heartbeat_file.write_text(str(second))
-        time.sleep(1)
+    write_heartbeats(heartbeat_file)
     assert not list(tmp_path.glob("scratch/*/*/ended"))
     wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
 
 
-@pytest.mark.parametrize("stop_method", ["client", pytest.param("signal", marks=pytest.mark.xfail(
-    strict=True, reason="a node assumes that SIGUSR1 has reached all tasks"))])
+@pytest.mark.parametrize("stop_method", ["client", "signal"])
 def test_stop_of_an_isolated_node_does_not_end_the_job(four_hosts: SlurmCluster, tmp_path: Path,
                                                        stop_method: str) -> None:
     nodes = start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
     host = four_hosts.network.hosts[3]
     secret_option = "--secret-file", tmp_path / "secret"
     status_command = NUDGE, "status", "--json", "--connect", nodes[0]["address"], *secret_option
-    node_pids = [pid for pid in four_hosts.list_host_pids(3) if Path(f"/proc/{pid}/exe").resolve() == NUDGE.resolve()]
+    node_pids = list_node_pids(four_hosts, 3)
     assert node_pids
     host.run_ip_commands(*(f"route add blackhole {IsolatedNetwork.get_ip_address(index)}" for index in range(3)))
     wait_until(lambda: len(json.loads(four_hosts.run_command(*status_command))["nodes"]) == 3, "h3 is evicted")
@@ -252,6 +265,52 @@ def test_stop_of_an_isolated_node_does_not_end_the_job(four_hosts: SlurmCluster,
     # srun needs h3 to exit.
     host.run_ip_commands("route flush type blackhole")
     assert not list(tmp_path.glob("scratch/*/*/ended"))
+
+
+def test_script_lets_the_remaining_nodes_archive(slurm: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(slurm, tmp_path, NUDGE, "--ntasks=4")
+    job_id = get_job_id(slurm)
+    pids = list_task_pids(slurm, job_id)
+    for rank in range(3):
+        os.kill(pids[rank], signal.SIGSTOP)
+    # A paused node forwards no stop that the others could read later.
+    wait_until(lambda: get_status("--data-dir", tmp_path / f"scratch/nudge-{job_id}-0/n03")["state"] == "paused",
+               "n03 is paused")
+    os.kill(pids[3], signal.SIGUSR1)
+    control_directory = tmp_path / f"job-{job_id}-0"
+    wait_until((control_directory / "acknowledged").exists, "n03 has reported the end")
+    for rank in range(3):
+        os.kill(pids[rank], signal.SIGCONT)
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+    status = query_third_node(slurm, tmp_path, job_id)
+    assert get_status("--archive", tmp_path / "archive")["committed_step"] >= status["committed_step"]
+    assert "cancelling its remaining tasks" not in (tmp_path / "job.log").read_text()
+
+
+def test_client_stop_of_a_paused_job_requeues_it_after_the_last_heartbeat(slurm: SlurmCluster, tmp_path: Path) -> None:
+    job_id = pause_campaign(slurm, tmp_path, signal.SIGSTOP)
+    run_nudge("stop", "--data-dir", tmp_path / "scratch" / f"nudge-{job_id}-0")
+    control_directory = tmp_path / f"job-{job_id}-0"
+    wait_until((control_directory / "acknowledged").exists, "the nodes have reported the end")
+    write_heartbeats(control_directory / "heartbeat")
+    assert "cancelling its remaining tasks" not in (tmp_path / "job.log").read_text()
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+
+
+def test_nodes_exit_if_the_heartbeat_file_blocks(slurm: SlurmCluster, tmp_path: Path) -> None:
+    job_id = pause_campaign(slurm, tmp_path, signal.SIGKILL)
+    os.mkfifo(tmp_path / f"job-{job_id}-0" / "heartbeat")
+    stop_and_wait_for_requeue(slurm, job_id)
+    assert "heartbeat has not answered" in (tmp_path / "job.log").read_text()
+
+
+def test_job_with_a_failed_host_is_requeued_after_all_nodes_die(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3")
+    job_id = get_job_id(four_hosts)
+    fail_host(four_hosts, 2)
+    for pid in list_node_pids(four_hosts, 0) + list_node_pids(four_hosts, 1):
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
 
 
 def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, processes: ProcessGroup,

@@ -281,33 +281,27 @@ void choose_batch_scale(NodeConfig& config, const Workload& workload, const Appl
 
 constexpr Duration kEndedFileTimeout = std::chrono::seconds(10);
 
+void write_ended_file(const NodeConfig& config, const std::function<std::string()>& get_text) {
+  call_with_timeout(config.data_directory, kEndedFileTimeout,
+                    [path = config.data_directory / kEndedFileName, get_text] { write_text_file(path, get_text()); });
+}
+
+/// Lets the job script end the remaining tasks, once the archive needs no more nodes or no other node is known to live.
 /// A failing disk changes no exit code here, since the other nodes write the file too.
-void write_ended_file(const NodeConfig& config, const std::function<Step()>& get_step) {
+void report_job_end(const NodeConfig& config, ProcessState& state) {
   try {
-    call_with_timeout(config.data_directory, kEndedFileTimeout,
-                      [path = config.data_directory / kEndedFileName, get_step] {
-                        write_text_file(path, fmt::format("{}\n", get_step()));
-                      });
+    if (state.end_status && state.is_archive_settled) {
+      const Step step = state.end_status->committed_step;
+      return write_ended_file(config, [step] { return fmt::format("{} settled\n", step); });
+    }
+    if ((!state.end_status && !state.stop_reason) || !state.stop_heartbeat.wait_for_other_nodes()) return;
+    write_ended_file(config, [directory = config.run.archive_directory] {
+      const std::vector<Step> steps = list_archived_steps(*open_directory_read_only(directory));
+      return fmt::format("{}\n", steps.empty() ? Step{} : steps.back());
+    });
   } catch (const std::exception& error) {
     print_to_stderr("{}{}\n", kWarningPrefix, error.what());
   }
-}
-
-/// Lets the job script cancel the remaining tasks, once the archive needs no more nodes.
-void report_job_end(const NodeConfig& config, ProcessState& state) {
-  if (state.end_status && state.is_archive_settled) {
-    return write_ended_file(config, [step = state.end_status->committed_step] { return step; });
-  }
-  // These requests may have reached only this node, and the other nodes may continue.
-  const bool is_stopped_alone = state.stop_reason == kClientStopReason ||
-                                state.stop_reason == describe_stop_signal(config.name, SIGTERM) ||
-                                state.stop_reason == describe_stop_signal(config.name, SIGINT);
-  if (!state.end_status && (!state.stop_reason || is_stopped_alone)) return;
-  if (!state.stop_heartbeat.wait_for_other_nodes()) return;
-  write_ended_file(config, [directory = config.run.archive_directory] {
-    const std::vector<Step> steps = list_archived_steps(*open_directory_read_only(directory));
-    return steps.empty() ? Step{} : steps.back();
-  });
 }
 
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {

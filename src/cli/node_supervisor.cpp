@@ -22,6 +22,9 @@ constexpr Duration kOutputFileTimeout = 10s;
 constexpr Duration kMaxWallTimeMargin = 10min;
 /// The retries of a failing archive end this long before --wall-time does, so that the cause is still reported.
 constexpr Duration kArchiveExitMargin = 5s;
+constexpr Duration kActivityReportInterval = 1s;
+/// Of a running cluster, which bounds the load on the shared file system.
+constexpr std::size_t kActivityReporterCount = 7;
 
 }  // namespace
 
@@ -34,7 +37,8 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       telemetry_(telemetry),
       service_(service),
       setup_time_(std::chrono::steady_clock::now() - state.start_time),
-      wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }) {
+      wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }),
+      activity_timer_(host.get_event_loop(), [this] { report_activity(); }) {
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
                             [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
@@ -53,13 +57,15 @@ void NodeSupervisor::start() {
   if (const std::optional<int> signal_number = state_.signal_latch.poll_signal()) {
     return request_stop(describe_stop_signal(config_.name, *signal_number));
   }
+  if (state_.stop_heartbeat.is_enabled()) report_activity();
   if (config_.process.wall_time_s <= 0) return;
   const Duration wall_time = from_seconds(config_.process.wall_time_s);
   const TimePoint stop_time = state_.start_time + wall_time - std::min(wall_time / 10, kMaxWallTimeMargin);
   wall_timer_.start(std::max<Duration>(stop_time - std::chrono::steady_clock::now(), 0s));
 }
 
-void NodeSupervisor::on_view(const ViewPointer& /*view*/) {
+void NodeSupervisor::on_view(const ViewPointer& view) {
+  is_activity_reporter_ = view->find_rank(host_.get_process().get_node_id()).value_or(0) < kActivityReporterCount;
   for (const std::string& consumer : config_.process.consumers) {
     if (final_step_ || node_.get_control().get_variables().contains(kConsumerVariablePrefix + consumer)) continue;
     host_.get_process().log(
@@ -86,6 +92,13 @@ void NodeSupervisor::request_stop(const std::string& reason) {
   if (!state_.stop_reason) state_.stop_reason = reason;
   state_.stop_heartbeat.start_updates();
   node_.get_control().request_exit(reason);
+}
+
+void NodeSupervisor::report_activity() {
+  if (state_.stop_reason || state_.end_status) return;
+  const bool is_paused = node_.get_control().get_status().state == RunState::kPaused;
+  if (is_paused || is_activity_reporter_) state_.stop_heartbeat.report_activity(is_paused);
+  activity_timer_.start(kActivityReportInterval);
 }
 
 void NodeSupervisor::complete_invocation(const std::function<void()>& callback) {

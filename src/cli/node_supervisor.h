@@ -27,6 +27,8 @@ class NodeSupervisor final : public NodeObserver {
 
  private:
   void request_stop(const std::string& reason);
+  /// Repeats until this node stops, so that a node that has stopped alone does not end the batch job.
+  void report_activity();
   void complete_invocation(const std::function<void()>& callback);
   /// Nothing without --wall-time.
   [[nodiscard]] std::optional<TimePoint> find_exit_deadline() const;
@@ -49,7 +51,9 @@ class NodeSupervisor final : public NodeObserver {
   std::optional<RunStatus> end_status_;
   std::string printed_status_;
   bool is_report_failed_ = false;
+  bool is_activity_reporter_ = true;
   Timer wall_timer_;
+  Timer activity_timer_;
 };
 
 }  // namespace nudge
