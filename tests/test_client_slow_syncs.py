@@ -1,6 +1,7 @@
 """Clients of nodes whose syncs are delayed."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -36,8 +37,9 @@ def test_series_waits_for_commits_behind_slow_syncs(processes: ProcessGroup, dat
     assert steps == list(range(1, steps[-1] + 1))
 
 
-def test_restarted_consumer_starts_after_its_pending_position(processes: ProcessGroup, data_directory: Path,
-                                                              blocking_link: Path) -> None:
+def create_pending_position(processes: ProcessGroup, data_directory: Path,
+                            blocking_link: Path) -> tuple[LocalCluster, nudge.Client]:
+    """Leaves the consumer `analysis` at step 0, with its position 1 in a log whose syncs are blocked."""
     run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 5, "--keep-last", 1, "--consumer", "analysis",
               "--data-dir", data_directory)
     cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT,
@@ -50,6 +52,26 @@ def test_restarted_consumer_starts_after_its_pending_position(processes: Process
     blocking_link.symlink_to("control.log")
     assert next(steps).step == 2
     steps.close()
+    return cluster, client
+
+
+def test_rewind_overrides_a_pending_position(processes: ProcessGroup, data_directory: Path,
+                                             blocking_link: Path) -> None:
+    cluster, client = create_pending_position(processes, data_directory, blocking_link)
+    steps = client.watch_steps(first_step=1, consumer="analysis")
+    with ThreadPoolExecutor() as executor:
+        first_commit = executor.submit(next, steps)
+        is_delivered_early = bool(wait([first_commit], timeout=1.5).done)
+        blocking_link.unlink()
+        assert first_commit.result().step == 1
+    cluster.stop_run()
+    assert (is_delivered_early, cluster.get_status()["consumers"]) == (False, {"analysis": 0})
+    steps.close()
+
+
+def test_restarted_consumer_starts_after_its_pending_position(processes: ProcessGroup, data_directory: Path,
+                                                              blocking_link: Path) -> None:
+    cluster, client = create_pending_position(processes, data_directory, blocking_link)
     steps = client.watch_steps(consumer="analysis")
     step = next(steps).step
     blocking_link.unlink()

@@ -274,6 +274,38 @@ def test_removed_consumer_is_not_registered_in_the_next_job(launcher: NodeLaunch
     assert get_status(*launcher.connect_arguments)["consumers"] == {}
 
 
+@pytest.mark.parametrize("is_removed_before_watch", [False, True])
+def test_next_job_ignores_only_the_watches_from_before_a_removal(launcher, tmp_path, is_removed_before_watch):
+    options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", tmp_path / "archive", "--keep-last", 1)
+    position_file = tmp_path / "archive" / "consumer-analysis.position"
+    nodes = launcher.start_nodes("job1", *options, "--consumer", "analysis")
+
+    def remove_consumer():
+        wait_until(position_file.exists, "the archive has the consumer")
+        run_nudge("remove-consumer", "analysis", *launcher.connect_arguments)
+        wait_until(lambda: not position_file.exists(), "the archive lacks the consumer")
+
+    if is_removed_before_watch:
+        remove_consumer()
+    watch = launcher.start_watch("--consumer", "analysis")
+    watch.process.send_signal(signal.SIGSTOP)
+    if not is_removed_before_watch:
+        remove_consumer()
+    # The root ends a round of file updates before it begins the next.
+    marker = launcher.start_watch("--consumer", "marker")
+    wait_until((tmp_path / "archive" / "consumer-marker.position").exists, "the archive has the second consumer")
+    kill_nodes([marker, *nodes])
+    # As if the second registration had not reached the archive.
+    position_file.unlink(missing_ok=True)
+
+    launcher.start_nodes("job2", *options)
+    watch.process.send_signal(signal.SIGCONT)
+    watch.wait_for_lines(get_status("--data-dir", tmp_path / "job1")["committed_step"] + 1)
+    time.sleep(0.5)  # kConsumerUpdateInterval
+    watch.wait_for_lines(get_status(*launcher.connect_arguments)["committed_step"] + 50)
+    assert ("analysis" in get_status(*launcher.connect_arguments)["consumers"]) == is_removed_before_watch
+
+
 @pytest.mark.parametrize("has_origin", [False, True])
 def test_consumer_outlives_job_without_archived_step(launcher, tmp_path, has_origin):
     if has_origin:

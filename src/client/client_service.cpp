@@ -203,12 +203,13 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
   ControlPlane& control = node_.get_control();
   // A new run has a log before it has the id that would conflict with the request.
   if (request.run.campaign_id != CampaignId{} && control.get_run_tag().run_id == RunId{}) return reply;
-  reply.is_accepted = control.forward_command({{}, request.kind, request.name, request.last_read_step, request.disk});
+  reply.is_accepted = control.forward_command(
+      {{}, request.kind, request.name, request.last_read_step, request.disk, request.removal_id});
   if (request.kind != CommandKind::kSetPosition && request.kind != CommandKind::kRemoveConsumer) return reply;
   const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);
-  reply.is_consumer_removed = is_consumer_removed(control.get_variables(), request.name);
+  const bool is_removed = is_consumer_removed(control.get_variables(), request.name, request.removal_id);
   reply.is_position_logged = position == control.get_variables().end()
-                                 ? reply.is_accepted && reply.is_consumer_removed
+                                 ? reply.is_accepted && is_removed
                                  : position->second == std::to_string(request.last_read_step.value);
   if (has_ended(control.get_status().state)) position_writer_.set_position(request.name, request.last_read_step);
   return reply;

@@ -138,8 +138,8 @@ StatusReply wait_for_current_status(Cluster& cluster, const WatchOptions& option
 class PositionRecorder {
  public:
   /// Does nothing if `consumer` is empty.
-  PositionRecorder(Cluster& cluster, std::string consumer, Step logged_step)
-      : cluster_(cluster), consumer_(std::move(consumer)), last_read_step_(logged_step) {}
+  PositionRecorder(Cluster& cluster, std::string consumer, Step logged_step, std::uint64_t removal_id)
+      : cluster_(cluster), consumer_(std::move(consumer)), last_read_step_(logged_step), removal_id_(removal_id) {}
 
   void set_position(Step last_read_step) {
     last_read_step_ = last_read_step;
@@ -162,16 +162,11 @@ class PositionRecorder {
  private:
   /// Returns true if another attempt is needed, and may succeed.
   bool send_position() {
-    // The next job's log lacks the removal, so that a position would register the consumer again.
-    if (is_removed_) {
-      const std::optional<StatusReply> current = cluster_.query_nodes(0);
-      send_time_ = std::chrono::steady_clock::now();
-      if (!current || !current->consumers.contains(consumer_)) return false;
-    }
-    const std::optional<CommandReply> reply = cluster_.send_command(
-        {.kind = CommandKind::kSetPosition, .name = consumer_, .last_read_step = last_read_step_});
+    const std::optional<CommandReply> reply = cluster_.send_command({.kind = CommandKind::kSetPosition,
+                                                                     .name = consumer_,
+                                                                     .last_read_step = last_read_step_,
+                                                                     .removal_id = removal_id_});
     is_logged_ = reply && reply->is_position_logged;
-    if (reply && is_logged_) is_removed_ = reply->is_consumer_removed;
     bool can_succeed = reply && reply->is_accepted;
     if (!is_logged_ && !can_succeed) {
       // Selects the most current node for the next attempt.
@@ -185,9 +180,9 @@ class PositionRecorder {
   Cluster& cluster_;
   std::string consumer_;
   Step last_read_step_;
+  std::uint64_t removal_id_;
   RunId run_id_ = cluster_.get_run_id();
   bool is_logged_ = true;
-  bool is_removed_ = false;
   TimePoint send_time_ = std::chrono::steady_clock::now();
 };
 
@@ -211,6 +206,25 @@ Step find_first_unread_step(const StatusReply& reply, const std::string& consume
   const auto position = reply.consumers.find(consumer);
   const Step last_read_step{position == reply.consumers.end() ? 0 : position->second};
   return std::max(last_read_step, parse_retention_state(reply.variables).origin_step) + 1;
+}
+
+/// As wait_for_current_status, with the pending positions. Waits until one that passes `options.first_step` is applied,
+/// since the status would otherwise show the effect of a rewind that has not happened.
+StatusReply query_consumer_status(Cluster& cluster, const WatchOptions& options) {
+  StatusReply reply = wait_for_current_status(cluster, options);
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
+  const auto needs_rewind = [&] {
+    const auto position = reply.consumers.find(options.consumer);
+    return options.first_step && position != reply.consumers.end() && position->second >= options.first_step->value;
+  };
+  while (true) {
+    const bool is_rewind_visible = needs_rewind();
+    apply_pending_positions(cluster, reply);
+    if (is_rewind_visible || !needs_rewind() || has_ended(reply.status.state)) return reply;
+    check_deadline(deadline, reply.status);
+    std::this_thread::sleep_for(20ms);
+    reply = wait_for_current_status(cluster, options);
+  }
 }
 
 /// Makes the cluster keep the steps from `first_step` on. Returns false if no invocation is running that could.
@@ -349,10 +363,11 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   if (options.first_step == Step{}) throw_error("the first step to watch is 1 or later");
   Step next_step = options.first_step.value_or(Step{1});
   bool needs_registration = false;
+  std::uint64_t removal_id = 0;
   if (!options.consumer.empty()) {
     check_consumer_name(options.consumer);
-    StatusReply reply = wait_for_current_status(cluster, options);
-    apply_pending_positions(cluster, reply);
+    const StatusReply reply = query_consumer_status(cluster, options);
+    removal_id = get_removal_id(reply.variables, options.consumer);
     next_step = options.first_step.value_or(find_first_unread_step(reply, options.consumer));
     needs_registration = !register_consumer(cluster, options.consumer, next_step, reply);
   }
@@ -365,7 +380,7 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   TimePoint contact_time = std::chrono::steady_clock::now();
   bool is_retrying = false;
   Step last_step;
-  PositionRecorder recorder(cluster, options.consumer, next_step - 1);
+  PositionRecorder recorder(cluster, options.consumer, next_step - 1, removal_id);
   while (true) {
     const Step first_step = next_step;
     PollResult result = cluster.poll_commits(next_step, false, [&](CommitRecord commit) {

@@ -104,8 +104,7 @@ struct CommandReply {
   bool is_position_logged = false;  ///< The log already has the consumer's position, or its removal.
   DiskId disk_id;                   ///< Of the answering node.
   RunTag run;
-  bool is_consumer_removed = false;
-  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run, is_consumer_removed)
+  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run)
 };
 
 /// From a client that is making progress, or from a node that answers a SessionQuery while it has such a client.
@@ -142,7 +141,8 @@ struct CommandRequest {
   Step last_read_step;
   DiskId disk;  ///< Of the node to drain.
   RunTag run;
-  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk, run)
+  std::uint64_t removal_id = 0;
+  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk, run, removal_id)
 };
 
 struct TimelineReply {

@@ -78,7 +78,7 @@ struct ClientCommand {
     kSetConsumer,
     kRemoveConsumer,
     kPrune,
-    kSetPosition,  ///< As kSetConsumer, but void for a removed consumer.
+    kSetPosition,  ///< As kSetConsumer, but void for a consumer that was removed after `removal_id`.
     kExitNode,     ///< Has the effect of SIGTERM on the node that receives it, and needs no coordinator.
   };
 
@@ -86,8 +86,9 @@ struct ClientCommand {
   Kind kind = Kind::kStop;
   std::string name;  ///< Of the consumer, or of the variable of the prune rule.
   Step last_read_step;
-  DiskId disk;  ///< Of the node to drain.
-  NUDGE_FIELDS(epoch, kind, name, last_read_step, disk)
+  DiskId disk;                   ///< Of the node to drain.
+  std::uint64_t removal_id = 0;  ///< The result of get_removal_id at the start of the watch.
+  NUDGE_FIELDS(epoch, kind, name, last_read_step, disk, removal_id)
 };
 
 using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode,

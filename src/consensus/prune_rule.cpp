@@ -43,9 +43,16 @@ Step find_last_consumed_step(const Variables& variables) {
   return minimum;
 }
 
-bool is_consumer_removed(const Variables& variables, const std::string& name) {
-  return variables.contains(kRemovedConsumerVariablePrefix + name) &&
-         !variables.contains(kConsumerVariablePrefix + name);
+std::uint64_t get_removal_id(const Variables& variables, const std::string& name) {
+  std::uint64_t id = 0;
+  if (const auto entry = variables.find(kRemovedConsumerVariablePrefix + name); entry != variables.end())
+    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), id);
+  return id;
+}
+
+bool is_consumer_removed(const Variables& variables, const std::string& name, std::uint64_t former_removal_id) {
+  const std::uint64_t id = get_removal_id(variables, name);
+  return id != 0 && id != former_removal_id && !variables.contains(kConsumerVariablePrefix + name);
 }
 
 }  // namespace nudge

@@ -15,6 +15,7 @@ using Variables = std::map<std::string, std::string>;
 /// Followed by a name. The value is the last step that the consumer has read, in decimal.
 inline constexpr const char* kConsumerVariablePrefix = "consumer/";
 /// Followed by a name. The tombstone of `remove-consumer`, void while a consumer of that name is registered.
+/// The value is a decimal id, which differs for each removal.
 inline constexpr const char* kRemovedConsumerVariablePrefix = "removed_consumer/";
 /// Followed by the name of a PruneRule. Each rule has its own variable, so concurrent commands cannot undo each other.
 inline constexpr const char* kPruneVariablePrefix = "prune/";
@@ -45,6 +46,10 @@ struct PruneRule {
 
 /// The lowest consumer position. A value that is not a number counts as step 0, which holds back all deletion.
 [[nodiscard]] Step find_last_consumed_step(const Variables& variables);
-[[nodiscard]] bool is_consumer_removed(const Variables& variables, const std::string& name);
+/// Of the last removal of the consumer `name`, or 0.
+[[nodiscard]] std::uint64_t get_removal_id(const Variables& variables, const std::string& name);
+/// Ignores the removal `former_removal_id`, which the caller's registration has superseded.
+[[nodiscard]] bool is_consumer_removed(const Variables& variables, const std::string& name,
+                                       std::uint64_t former_removal_id = 0);
 
 }  // namespace nudge

@@ -11,6 +11,8 @@ namespace {
 
 constexpr const char* kPositionFilePrefix = "consumer-";
 constexpr const char* kPositionFileSuffix = ".position";
+/// Has the format of a position file, with the id of the removal in place of the step.
+constexpr const char* kTombstoneFileSuffix = ".removed";
 constexpr std::uint32_t kPositionFileVersion = 1;
 constexpr std::uint64_t kPositionFileBytes = sizeof(kPositionFileVersion) + sizeof(Step) + sizeof(Hash128);
 constexpr Duration kPositionWriteInterval = std::chrono::seconds(5);
@@ -29,8 +31,8 @@ Step decode_position(const RunIdentity& identity, const Buffer& file) {
   return file == encode_position(identity, step) ? step : Step{};
 }
 
-std::string format_position_file_name(const std::string& name) {
-  return kPositionFilePrefix + name + kPositionFileSuffix;
+std::string format_file_name(absl::string_view consumer, const char* suffix) {
+  return kPositionFilePrefix + std::string(consumer) + suffix;
 }
 
 ConsumerPositions list_logged_positions(const Variables& variables) {
@@ -38,9 +40,10 @@ ConsumerPositions list_logged_positions(const Variables& variables) {
   for (const auto& [key, value] : variables) {
     absl::string_view name = key;
     if (absl::ConsumePrefix(&name, kRemovedConsumerVariablePrefix)) {
-      positions.try_emplace(std::string(name));
+      positions.try_emplace(format_file_name(name, kPositionFileSuffix));
+      positions[format_file_name(name, kTombstoneFileSuffix)] = Step{get_removal_id(variables, std::string(name))};
     } else if (Step step; absl::ConsumePrefix(&name, kConsumerVariablePrefix)) {
-      positions[std::string(name)] = absl::SimpleAtoi(value, &step.value) ? step : Step{};
+      positions[format_file_name(name, kPositionFileSuffix)] = absl::SimpleAtoi(value, &step.value) ? step : Step{};
     }
   }
   return positions;
@@ -90,8 +93,7 @@ void ConsumerArchiver::begin_round() {
         if (callback) callback(std::exchange(progress_.error, {}));
         progress_.next_callback ? begin_round() : follow_log();
       });
-  for (const auto& [name, position] : progress_.positions) {
-    const std::string file_name = format_position_file_name(name);
+  for (const auto& [file_name, position] : progress_.positions) {
     sync_file(file_name, position, [this, file_name, join](std::error_code error) {
       if (error) progress_.error = fmt::format("cannot update {}: {}", file_name, error.message());
       join();
@@ -126,7 +128,8 @@ ConsumerPositionWriter::ConsumerPositionWriter(const Platform& platform, const C
 
 void ConsumerPositionWriter::set_position(const std::string& name, Step last_read_step) {
   if (!archive_) return;
-  pending_positions_[name] = last_read_step;
+  pending_positions_[format_file_name(name, kPositionFileSuffix)] = last_read_step;
+  pending_positions_.try_emplace(format_file_name(name, kTombstoneFileSuffix));
   round_timer_.start_unless_pending(kPositionWriteInterval);
 }
 
@@ -154,13 +157,13 @@ void ConsumerPositionWriter::write_positions(const std::function<void()>& callba
   const auto join = create_join(pending_positions_.size(), callback);
   const ConsumerPositions logged_positions = list_logged_positions(control_.get_variables());
   for (const auto& position : std::exchange(pending_positions_, {})) {
-    const std::string file_name = format_position_file_name(position.first);
+    const std::string& file_name = position.first;
     const auto on_written = [this, position, join](std::error_code error) {
       if (error) pending_positions_.insert(position);
       join();
     };
     // The consumer may have advanced through another node meanwhile, or have been removed.
-    const auto logged = logged_positions.find(position.first);
+    const auto logged = logged_positions.find(file_name);
     if (logged == logged_positions.end()) {
       join();
     } else if (const std::optional<Step> logged_step = logged->second) {
@@ -176,9 +179,15 @@ Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, St
   Variables variables;
   for (const FileInfo& file : archive.list_files()) {
     absl::string_view name = file.name;
-    if (!absl::ConsumePrefix(&name, kPositionFilePrefix) || !absl::ConsumeSuffix(&name, kPositionFileSuffix)) continue;
+    if (!absl::ConsumePrefix(&name, kPositionFilePrefix)) continue;
+    const bool is_tombstone = absl::ConsumeSuffix(&name, kTombstoneFileSuffix);
+    if (!is_tombstone && !absl::ConsumeSuffix(&name, kPositionFileSuffix)) continue;
     const Step step = decode_position(identity, read_or_return_empty(archive, file.name, 0, kPositionFileBytes));
-    variables[kConsumerVariablePrefix + std::string(name)] = std::to_string(std::min(step, max_step).value);
+    if (is_tombstone) {
+      variables[kRemovedConsumerVariablePrefix + std::string(name)] = std::to_string(step.value);
+    } else {
+      variables[kConsumerVariablePrefix + std::string(name)] = std::to_string(std::min(step, max_step).value);
+    }
   }
   return variables;
 }

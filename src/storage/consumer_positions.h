@@ -11,7 +11,7 @@
 
 namespace nudge {
 
-/// The last step that each consumer has read, by name. Nothing for a removed consumer.
+/// The value of each position or tombstone file, by file name. Nothing for the position file of a removed consumer.
 using ConsumerPositions = std::map<std::string, std::optional<Step>>;
 
 /// On the root: keeps the position files equal to the log, through the archive's delegate.
@@ -66,16 +66,17 @@ class ConsumerPositionWriter {
 
   const ControlPlane& control_;
   std::optional<TimeoutDisk> archive_;
-  std::map<std::string, Step> pending_positions_;
+  std::map<std::string, Step> pending_positions_;  ///< By file name.
   bool is_writing_ = false;
   std::function<void()> flush_callback_;
   Timer round_timer_;
 };
 
-/// Blocking. The variables of the archive's consumers, at most at `max_step`. One whose file is damaged has read
-/// nothing.
+/// Blocking. The variables of the archive's tombstones, and of its consumers, at most at `max_step`. One whose file is
+/// damaged has read nothing.
 [[nodiscard]] Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, Step max_step);
-/// Adds those of the `archived` consumers that `variables` has neither as registered nor as removed.
+/// Adds those of the `archived` consumers that `variables` has neither as registered nor as removed, and the
+/// tombstones that it lacks.
 void add_unknown_consumers(const Variables& archived, Variables& variables);
 
 }  // namespace nudge
