@@ -130,12 +130,15 @@ def test_copy_finishes_with_its_own_archive(data_directory, archive, tmp_path):
     assert "no intact copy of the kept step 12." in error
 
 
-def test_corrupt_identity_keeps_the_former_archive_step(data_directory, archive, tmp_path):
+@pytest.mark.parametrize("has_new_disks", [False, True])
+def test_corrupt_identity_keeps_the_former_archive_step(data_directory, archive, tmp_path, has_new_disks):
     run_steps(data_directory, 10, "--archive", tmp_path / "former", "--keep-every", 4, "--keep-last", 1)
     run_steps(data_directory, 14, "--archive", archive)
     (archive / "unconfirmed.txt").unlink()
     (archive / "run.identity").write_bytes(b"corrupt")
-    assert "lacks the kept steps 4, 8," in run_steps(data_directory, 18)
+    if has_new_disks:
+        shutil.rmtree(data_directory)
+    assert "lacks the kept steps 4, 8," in run_steps(data_directory, 18, *(("--archive", archive) * has_new_disks))
 
 
 def test_moved_archive_must_have_its_earlier_steps(data_directory, archive, tmp_path):

@@ -64,8 +64,9 @@ def launcher(tmp_path: Path, bundle: Path) -> Iterator[Launcher]:
                 os.kill(pid, signal.SIGKILL)
 
 
-def test_bundle_runs_a_cluster_with_only_its_own_libraries(bundle: Path, tmp_path: Path) -> None:
-    directory = tmp_path / "any directory"
+@pytest.mark.parametrize("name", ["any directory", "job-11:00;1"])
+def test_bundle_runs_a_cluster_with_only_its_own_libraries(bundle: Path, tmp_path: Path, name: str) -> None:
+    directory = tmp_path / name
     directory.mkdir()
     subprocess.run(["tar", "--extract", "--file", bundle, "--directory", directory], check=True)
     link = tmp_path / "link"

@@ -126,6 +126,17 @@ def test_copy_of_a_run_does_not_inherit_the_archive(data_directory, tmp_path):
     assert list_verified_steps("--archive", archive) == [4, 5, 6]
 
 
+def test_copy_does_not_inherit_the_archive_after_an_interrupted_start(processes, data_directory, tmp_path):
+    run_to_step(data_directory, 4, "--archive", tmp_path / "archive")
+    copy = shutil.copytree(data_directory, tmp_path / "copy")
+    run = processes.start_nudge("run", SMALL_WORKLOAD, "--nodes", 2, "--steps", 8, "--data-dir", copy, "--reset",
+                                "archive")
+    run.wait_for_stderr("paused")
+    run.process.terminate()
+    run.wait_for_exit(EXIT_RESUMABLE)
+    assert "--reset archive" in run_to_step(copy, 8, expected_code=1).stderr
+
+
 def test_copy_of_a_live_node_does_not_replace_it(start_node, tmp_path):
     directory = tmp_path / "nodes"
 

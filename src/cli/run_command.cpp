@@ -49,6 +49,14 @@ void check_archive_is_not_inherited(const RunCommandOptions& options) {
   throw Error(describe_inherited_archive(options.directory, run.archive_directory));
 }
 
+/// A copy stays one until its logs no longer have the original's --archive, unless this invocation names that archive.
+void claim_if_archive_is_stored(const RunCommandOptions& options) {
+  if (is_original_directory(options.directory)) return;
+  const StoredCluster stored({options.directory});
+  const std::filesystem::path archive = stored.has_run() ? get_archive_directory(stored.get_run().variables) : "";
+  if (archive.empty() || archive == options.run.archive_directory) claim_run_directory(options.directory);
+}
+
 /// After the nodes have exited.
 void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
   // The directories of the nodes, as this process holds the lock on their parent.
@@ -89,6 +97,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   const bool is_copied = !is_original_directory(options.directory);
   const std::filesystem::path secret_file =
       prepare_run_secret(options.directory, StoredCluster({options.directory}).has_run());
+  claim_if_archive_is_stored(options);
   apply_default_memory_budget(options.run, options.run.node_count);
   raise_descriptor_limit();
   if (options.run.settings.is_resume)
@@ -101,12 +110,14 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   std::optional<std::string> exit_failure;
   {
     RunFollower follower(workload.final_step, nodes);
-    const std::optional<RunStatus> reported_status = follower.follow_nodes(secret_file);
+    const std::optional<RunStatus> reported_status =
+        follower.follow_nodes(secret_file, [&] { claim_run_directory(options.directory); });
     const bool is_complete = reported_status && reported_status->committed_step >= workload.final_step;
     exit_failure = follower.wait_for_nodes(is_complete || !options.run.archive_directory.empty());
     nodes.send_signal(SIGKILL);
     status = reported_status ? *reported_status : follower.follow_directories(options.directory);
   }
+  claim_if_archive_is_stored(options);
 
   const ExitCode code = get_exit_code(status, workload.final_step);
   if (!report_path.empty()) {

@@ -56,7 +56,8 @@ RunFollower::RunFollower(Step final_step, LocalCluster& nodes) : final_step_(fin
   };
 }
 
-std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& secret_file) {
+std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& secret_file,
+                                                   std::function<void()> on_running) {
   Cluster cluster({.addresses = nodes_.list_addresses(), .secret_file = secret_file});
   const std::jthread signal_forwarder(forward_stop_signals, std::ref(nodes_));
   while (!is_abort_requested()) {
@@ -69,6 +70,7 @@ std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& 
       next_step_ = error.range.last_step + 1;
       continue;
     }
+    if (on_running && poll.status.state == RunState::kRunning) std::exchange(on_running, {})();
     if (!poll.is_last) display_.show_status(poll.status);
     if (poll.totals) display_.show_progress(next_step_ - 1, final_step_, *poll.totals);
     if (poll.is_last) return poll.status;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -21,8 +22,9 @@ class RunFollower {
  public:
   RunFollower(Step final_step, LocalCluster& nodes);
 
-  /// Returns nothing if the nodes were gone before they reported the end.
-  [[nodiscard]] std::optional<RunStatus> follow_nodes(const std::filesystem::path& secret_file);
+  /// Returns nothing if the nodes were gone before they reported the end. Calls `on_running` once, if the run begins.
+  [[nodiscard]] std::optional<RunStatus> follow_nodes(const std::filesystem::path& secret_file,
+                                                      std::function<void()> on_running);
   /// Asks the nodes to exit. If `is_storing`, they first complete the archive and the repair, which may take any time.
   /// Returns the error of a node that failed.
   [[nodiscard]] std::optional<std::string> wait_for_nodes(bool is_storing);

@@ -83,21 +83,23 @@ bool is_copied_directory(const std::filesystem::path& directory) {
 
 std::filesystem::path prepare_run_secret(const std::filesystem::path& directory, bool has_run) {
   std::filesystem::path path = directory / "secret";
-  const bool is_owner = is_original_directory(directory);
-  if (has_run && !is_owner && std::filesystem::remove(path)) {
+  if (has_run && !is_original_directory(directory) && std::filesystem::remove(path)) {
     print_to_stderr("{} was copied or moved, so it gets a new secret\n", directory.string());
   }
   create_secret_file(path);
   // The user may have supplied the file.
   std::filesystem::permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
-  if (is_owner) return path;
+  return path;
+}
+
+void claim_run_directory(const std::filesystem::path& directory) {
+  if (is_original_directory(directory)) return;
   const std::string owner = identify_directory(directory);
   const Buffer content = Buffer::copy_from(std::as_bytes(std::span(owner)));
   if (const auto error =
           capture_error([&] { DirectoryWriter(directory).replace_file(kSecretOwnerFileName, {content}); })) {
     throw_error("cannot write {}: {}", (directory / kSecretOwnerFileName).string(), error.message());
   }
-  return path;
 }
 
 }  // namespace nudge

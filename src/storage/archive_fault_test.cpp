@@ -105,6 +105,33 @@ TEST(ArchiveFault, StaleCopyThatIsMountedForAWhileReleasesNoStep) {
   cluster.expect_archived_steps({{4}, {8}, {12}, {16}, {17}});
 }
 
+TEST(ArchiveFault, SecondStaleCopyIsNotConfirmedByTheMarkOfTheFirst) {
+  ArchivingCluster cluster;
+  cluster.commit_and_wait(5);
+  const auto backup = cluster.volume.files;
+  cluster.commit_and_wait(4);
+  const auto real_files = std::exchange(cluster.volume.files, backup);
+  cluster.commit_and_wait(4);
+  cluster.volume.files = backup;
+  cluster.commit_and_wait(4);
+  cluster.volume.files = real_files;
+  cluster.expect_archived_steps({{4}, {8}, {12}, {16}, {17}});
+}
+
+TEST(ArchiveFault, StaleCopyThatReturnsWithTheNewestReleasedStepStaysUnconfirmed) {
+  ArchivingCluster cluster;
+  cluster.commit_and_wait(5);
+  auto other_files = cluster.volume.files;
+  cluster.commit_and_wait(4);
+  // Stale, real, stale and real again. Both directories have step 12 when the real one releases it.
+  for (const std::uint64_t step_count : {4, 1, 3, 0}) {
+    std::swap(cluster.volume.files, other_files);
+    cluster.resume_run();
+    cluster.commit_and_wait(step_count);
+  }
+  cluster.expect_archived_steps({{4}, {8}, {12}, {16}, {17}});
+}
+
 TEST(ArchiveFault, RestoredBackupReceivesThePeriodicAndEndStepsThatTheNodesHold) {
   ArchivingCluster cluster(8);
   cluster.commit_and_wait(5);

@@ -87,7 +87,7 @@ ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file
 }
 
 Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps, Step final_step) {
-  Variables selected{{kArchiveVariable, format_archive_state({kept_steps})},
+  Variables selected{{kArchiveVariable, format_inherited_state(variables, kept_steps)},
                      {kFinalStepVariable, std::to_string(final_step.value)}};
   std::ranges::copy_if(variables, std::inserter(selected, selected.end()), [](const auto& entry) {
     return std::ranges::any_of(kArchivedVariablePrefixes,
@@ -214,7 +214,7 @@ Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps)
   }
   add_prune_variables(archive, variables);
   for (const Step step : steps) kept_steps.append_step(step);
-  variables[kArchiveVariable] = format_archive_state({kept_steps});
+  variables[kArchiveVariable] = format_inherited_state(variables, kept_steps);
   return variables;
 }
 

@@ -38,6 +38,8 @@ struct ArchiveManifest {
 inline constexpr const char* kArchiveIdentityName = "run.identity";
 /// A text file. While it exists, the directory may not be the run's real archive, so the nodes keep their copies.
 inline constexpr const char* kUnconfirmedArchiveName = "unconfirmed.txt";
+/// Outlasts that file. Holds the step that the directory lacked, a space, and a unique suffix.
+inline constexpr const char* kMarkIdName = "mark.id";
 
 [[nodiscard]] std::string format_manifest_name(Step step);
 [[nodiscard]] std::optional<Step> parse_manifest_name(const std::string& name);

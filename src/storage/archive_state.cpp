@@ -15,8 +15,14 @@ std::string format_archive_state(const ArchiveState& state) {
                         {"marked_step", state.marked_step.value},
                         {"completed_epoch", state.completed_epoch.value},
                         {"failures", state.failures},
-                        {"former_archive_step", state.former_archive_step.value}}
+                        {"former_archive_step", state.former_archive_step.value},
+                        {"mark_id", state.mark_id}}
       .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string format_inherited_state(const Variables& variables, const StepSet& kept_steps) {
+  return format_archive_state(
+      {.kept_steps = kept_steps, .former_archive_step = parse_archive_state(variables).former_archive_step});
 }
 
 ArchiveState parse_archive_state(const Variables& variables) {
@@ -32,6 +38,7 @@ ArchiveState parse_archive_state(const Variables& variables) {
       json.at("completed_epoch").get_to(state.completed_epoch.value);
       json.at("failures").get_to(state.failures);
       state.former_archive_step = {json.value("former_archive_step", std::uint64_t{0})};
+      state.mark_id = json.value("mark_id", "");
     } catch (const nlohmann::json::exception& error) {
       throw_error("the control variable {} is malformed: {}", kArchiveVariable, error.what());
     }

@@ -16,18 +16,22 @@ struct ArchiveState {
   StepSet lost_steps;       ///< Those that the nodes have deleted, and that the archive lacked at the last audit.
   Step stored_step;         ///< Every kept step up to it has been in the archive at some time.
   bool is_claimed = false;  ///< The run has used an archive.
-  /// A directory that lacks this deleted step has received kUnconfirmedArchiveName, so it is not marked again.
+  /// A directory that lacks this deleted step has received kUnconfirmedArchiveName.
   Step marked_step;
   /// The last epoch in which the run had ended, and the root found all kept steps of the nodes' disks in the archive.
   Epoch completed_epoch;
   std::vector<std::string> failures;  ///< The current ones, as warnings.
   /// The kept steps up to it were released to a former --archive before this directory was claimed.
   Step former_archive_step;
+  /// The content of kMarkIdName in the directory that was marked last. Only that one is not marked again.
+  std::string mark_id;
 
   friend bool operator==(const ArchiveState&, const ArchiveState&) = default;
 };
 
 [[nodiscard]] std::string format_archive_state(const ArchiveState& state);
+/// The part of the state in `variables` that a resume from the archive inherits, with `kept_steps`.
+[[nodiscard]] std::string format_inherited_state(const Variables& variables, const StepSet& kept_steps);
 /// Throws Error if a variable is malformed.
 [[nodiscard]] ArchiveState parse_archive_state(const Variables& variables);
 

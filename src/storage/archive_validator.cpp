@@ -90,22 +90,48 @@ void ArchiveValidator::update_mark(Step released_step, bool is_replacement, cons
     is_unconfirmed_ = has_mark;
     if (released_step == Step{}) return callback();
     test_file_exists(format_manifest_name(released_step), [=, this](bool has_released_step) {
-      if (!has_released_step) {
-        return state_.marked_step == released_step ? callback() : write_mark(released_step, callback);
-      }
-      if (!is_replacement && std::exchange(is_unconfirmed_, false)) mounts_.remove_file(kUnconfirmedArchiveName);
-      state_.marked_step = {};
-      callback();
+      if (has_released_step) state_.marked_step = {};
+      if (has_released_step && (is_replacement || !has_mark)) return callback();
+      read_mark_id([=, this](const std::string& id) {
+        if (has_released_step) return remove_mark_if_restored({std::strtoull(id.c_str(), nullptr, 10)}, callback);
+        const bool was_marked = state_.marked_step == released_step && !id.empty() && id == state_.mark_id;
+        was_marked ? callback() : write_mark(released_step, callback);
+      });
     });
   });
 }
 
-void ArchiveValidator::write_mark(Step released_step, const std::function<void()>& callback) {
-  const std::string text = describe_unconfirmed_archive() + "\n";
-  write_file(kUnconfirmedArchiveName, {Buffer::copy_from(std::as_bytes(std::span(text)))}, [=, this] {
-    is_unconfirmed_ = true;
-    state_.marked_step = released_step;
+void ArchiveValidator::remove_mark_if_restored(Step marked_step, const std::function<void()>& callback) {
+  test_file_exists(format_manifest_name(marked_step), [=, this](bool has_marked_step) {
+    is_unconfirmed_ = !has_marked_step && marked_step != Step{};
+    if (!is_unconfirmed_) mounts_.remove_file(kUnconfirmedArchiveName);
     callback();
+  });
+}
+
+void ArchiveValidator::read_mark_id(const std::function<void(const std::string&)>& callback) {
+  constexpr std::uint64_t kMaxIdBytes = 128;
+  mounts_.read_file(kMarkIdName, 0, kMaxIdBytes, [=, this](std::error_code error, const Buffer& file) {
+    if (error && error != std::errc::no_such_file_or_directory)
+      return on_error_({fmt::format("cannot read {}: {}", kMarkIdName, error.message())});
+    callback(std::string(reinterpret_cast<const char*>(file.get_bytes().data()), file.size()));
+  });
+}
+
+void ArchiveValidator::write_mark(Step released_step, const std::function<void()>& callback) {
+  const auto write_text = [this](const char* name, const std::string& text, const std::function<void()>& on_written) {
+    write_file(name, {Buffer::copy_from(std::as_bytes(std::span(text)))}, on_written);
+  };
+  const std::string id = fmt::format("{} {:x}-{}\n", released_step, context_.messenger.get_self(),
+                                     context_.platform.clock.get_time().time_since_epoch().count());
+  // The id without the mark is a confirmation, so the mark comes first.
+  write_text(kUnconfirmedArchiveName, describe_unconfirmed_archive() + "\n", [=, this] {
+    is_unconfirmed_ = true;
+    write_text(kMarkIdName, id, [=, this] {
+      state_.marked_step = released_step;
+      state_.mark_id = id;
+      callback();
+    });
   });
 }
 

@@ -40,6 +40,10 @@ class ArchiveValidator {
   void check_manifest_owner(const std::function<void()>& callback);
   void report_unmounted(const ArchiveResult& probe);
   void update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback);
+  /// Keeps the mark if the directory still lacks `marked_step`: it may have received later steps while unconfirmed.
+  void remove_mark_if_restored(Step marked_step, const std::function<void()>& callback);
+  /// Passes an empty id if the directory has none.
+  void read_mark_id(const std::function<void(const std::string&)>& callback);
   void write_mark(Step released_step, const std::function<void()>& callback);
   void write_identity(const Variables& variables, const std::function<void()>& callback);
   void write_file(const std::string& name, const BufferChain& data, const std::function<void()>& callback);
