@@ -69,8 +69,14 @@ target_link_libraries(repeated_reader PRIVATE nudge::nudge)
 add_executable(reduction_watcher tests/reduction_watcher.cpp)
 target_link_libraries(reduction_watcher PRIVATE nudge::nudge)
 
+add_executable(slow_watcher tests/slow_watcher.cpp)
+target_link_libraries(slow_watcher PRIVATE nudge::nudge)
+
 add_executable(stopping_watcher tests/stopping_watcher.cpp)
 target_link_libraries(stopping_watcher PRIVATE nudge::nudge)
+
+add_executable(table_application tests/table_application.cpp)
+target_link_libraries(table_application PRIVATE nudge)
 
 add_executable(localized_application tests/localized_application.cpp)
 target_link_libraries(localized_application PRIVATE nudge)

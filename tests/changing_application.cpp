@@ -10,10 +10,13 @@ using namespace nudge::mesh;
 
 Simulation<2> create_simulation(nudge::Parameters& input) {
   const int root_count = input.get_integer("root_patches", 4);
+  const bool has_refined_row = input.get_boolean("has_refined_row", false);
   Simulation<2> simulation({.root_patches = {root_count, root_count},
                             .patch_cells = input.get_integer("patch_cells", 4),
                             .max_level = input.get_integer("max_level", 2),
-                            .regrid_interval = input.get_integer("regrid_interval", 2)});
+                            .regrid_interval = input.get_integer("regrid_interval", 2),
+                            .boundaries = {has_refined_row ? Boundary::kWall : Boundary::kPeriodic},
+                            .refined_axes = {true, !has_refined_row}});
   const bool is_extended = input.get_boolean("is_extended", false);
   const Field tracer = is_extended ? simulation.add_field("tracer", {.component_count = 3}) : Field{};
   const Scalar total = is_extended ? simulation.add_scalar("total", 100) : Scalar{};

@@ -66,6 +66,29 @@ def test_the_last_step_of_a_data_directory_may_be_only_archived(tmp_path):
     assert output == run_program(PROGRAM, "reference", "--steps", 6).stdout
 
 
+@pytest.mark.parametrize("program, values", [
+    (PROGRAM, {"has_refined_row": True, "corner_ghosts": True, "max_level": 1}),
+    ("table_application", {"merge_step": 1, "sets_mode_once": True}),
+    ("table_application", {"sets_mode_once": False}),
+    ("table_application", {"sets_mode_once": True}),
+], ids=["one_refined_axis", "merged_last_patch", "mode_after_constant", "mode_set_once"])
+def test_unchanged_program_continues_with_the_digests_of_the_reference(tmp_path, data_directory, program, values):
+    path = write_input(tmp_path / "input.toml", **values)
+    run_program(program, "run", path, "--nodes", 3, "--steps", 3, "--data-dir", tmp_path / "source")
+    result = run_program(program, "run", path, "--nodes", 3, "--steps", 6, "--data-dir", data_directory, "--from",
+                         tmp_path / "source")
+    assert result.stdout == run_program(program, "reference", path, "--steps", 6).stdout
+
+
+@pytest.mark.parametrize("patch_count", [5, 7])
+def test_another_initial_patch_count_is_refused_also_after_a_merge(tmp_path, data_directory, patch_count):
+    path = write_input(tmp_path / "input.toml", merge_step=1)
+    run_program("table_application", "run", path, "--nodes", 3, "--steps", 3, "--data-dir", data_directory)
+    write_input(path, patch_count=patch_count)
+    result = run_program("table_application", "reference", path, "--from", data_directory, expected_code=1)
+    assert f"initial patches: this input has {patch_count}, and the source has 6" in result.stderr
+
+
 def test_state_matches_by_name_and_new_state_is_initialized(source, tmp_path, data_directory):
     arguments = [write_input(tmp_path / "input.toml", is_extended=True), "--from", source / "cluster", "--steps", 14]
     output = run_program(PROGRAM, "run", *arguments, "--nodes", 3, "--data-dir", data_directory).stdout

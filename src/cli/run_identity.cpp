@@ -76,6 +76,7 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
   identity["build id"] = read_build_id();
   identity["numerical fingerprint"] = compute_numerical_fingerprint();
   identity[kScaleKey] = std::to_string(scale);
+  identity[kInitialPatchCountKey] = std::to_string(application.get_initial_patch_count());
   for (const auto& [name, value] : application.get_configuration()) identity[kConfigurationPrefix + name] = value;
   return identity;
 }

@@ -10,6 +10,9 @@
 
 namespace nudge {
 
+/// An entry of the identity, which older versions did not store.
+inline constexpr const char* kInitialPatchCountKey = "initial patch count";
+
 struct NodeIdentity {
   /// The executable's build id, the application's libraries, the numerical fingerprint, the scale and the
   /// application's configuration. All nodes, and every resume, must agree on it.

@@ -22,7 +22,19 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
     const absl::Cleanup suspend_traps = suspend_application_traps;
     return create_application(options);
   };
-  CommandLine command_line(create_with_traps);
+  // Some processes create the application twice, and its constants must equal those of the others.
+  const ApplicationMode main_mode;
+  const ApplicationFactory create_in_main_mode = [&](const ApplicationOptions& options) {
+    const ApplicationMode former_mode;
+    main_mode.restore_mode();
+    auto application = create_with_traps(options);
+    if (former_mode == main_mode || ApplicationMode() == former_mode) return application;
+    // The factory sets its mode only in its first call, and relies on it afterwards.
+    application.reset();
+    former_mode.restore_mode();
+    return create_with_traps(options);
+  };
+  CommandLine command_line(create_in_main_mode);
   add_run_command(command_line);
   add_node_command(command_line);
   add_reference_command(command_line);

@@ -12,14 +12,9 @@
 namespace nudge {
 namespace {
 
-/// The token of an initial patch that has neither split nor merged shows whether it was the last one.
-void check_initial_patch_count(const Application& application, const RecordSummary& record) {
-  const std::uint64_t patch_count = application.get_initial_patch_count();
-  const std::uint64_t index = find_initial_index(application, record.patch);
-  const bool is_last = index + 1 >= patch_count;
-  if (record.token.low != compute_initial_token(index, is_last ? index + 2 : index + 1).low) return;
-  throw_error("--from cannot change the number of initial patches: this input has {}, and the source has {}",
-              patch_count, is_last ? "more" : "fewer");
+std::string describe_initial_patch_change(const Application& application, std::string_view source_count) {
+  return fmt::format("--from cannot change the number of initial patches: this input has {}, and the source has {}",
+                     application.get_initial_patch_count(), source_count);
 }
 
 void convert_commit(const Continuation& continuation, CommitRecord& commit) {
@@ -109,6 +104,9 @@ void SourceRun::attach_workload(const Workload& workload) {
       throw_error("it has --scale {}, not {}", scale, workload.scale);
     }
     continuation_ = application_->plan_continuation(extract_configuration(get_identity()));
+    const auto count = get_identity().find(kInitialPatchCountKey);
+    if (count != get_identity().end() && count->second != std::to_string(application_->get_initial_patch_count()))
+      throw Error(describe_initial_patch_change(*application_, count->second));
     if (!has_commit()) return;
     read_commits(origin_.step + 1 - std::min(origin_.step.value, kMaxReductionLag), [](const CommitRecord& commit) {
       if (is_history_gap(commit)) throw_error("it lacks the last reductions: {}", describe_history_gap(commit));
@@ -126,6 +124,22 @@ void SourceRun::read_commits(Step first_step, const CommitConsumer& consume_comm
   });
 }
 
+/// The token of an initial patch that has neither split nor merged shows whether it was the last one.
+void SourceRun::check_initial_token(const RecordSummary& record) const {
+  const std::uint64_t index = find_initial_index(*application_, record.patch);
+  const bool is_last = index + 1 >= application_->get_initial_patch_count();
+  if (record.token.low != compute_initial_token(index, is_last ? index + 2 : index + 1).low) return;
+  if (is_last) throw Error(describe_initial_patch_change(*application_, "more"));
+  // A patch into which all later ones have merged has the token of a last one too.
+  bool may_have_merged = !has_commit() || extract_configuration(get_identity()) == application_->get_configuration();
+  if (may_have_merged) return;
+  stored_->read_commits(Step{1}, [&](const CommitRecord& first_commit) {
+    may_have_merged = first_commit.patch_count == application_->get_initial_patch_count();
+    return false;
+  });
+  if (!may_have_merged) throw Error(describe_initial_patch_change(*application_, "fewer"));
+}
+
 std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
   const auto step = std::make_shared<const OfflineStep>(stored_->open_step(commit_, range));
   std::vector<ListedRecord> records = step->list_records();
@@ -133,7 +147,7 @@ std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
     return !is_one_node_ && (record.summary.patch < range.first || record.summary.patch > range.last);
   });
   for (const ListedRecord& record : records) {
-    check_initial_patch_count(*application_, record.summary);
+    if (!get_identity().contains(kInitialPatchCountKey)) check_initial_token(record.summary);
     listed_records_[record.summary.patch] = {record.summary, step};
   }
   return records;

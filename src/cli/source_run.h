@@ -37,6 +37,8 @@ class SourceRun {
 
  private:
   [[nodiscard]] std::vector<ListedRecord> list_range(const PatchRange& range);
+  /// For a source whose identity lacks kInitialPatchCountKey.
+  void check_initial_token(const RecordSummary& record) const;
   void add_own_archive(const SourceOptions& options, Step step);
   [[nodiscard]] bool has_commit() const { return commit_.step <= stored_->get_run().committed_step; }
 

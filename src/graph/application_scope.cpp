@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
+#include <cstring>
 
 #include "base/check.h"
 
@@ -77,6 +78,25 @@ void resume_application_traps() {
   const unsigned sse_traps = application_sse_traps.load(std::memory_order_relaxed);
   if (traps != 0 || sse_traps != 0) _mm_setcsr((_mm_getcsr() | _MM_MASK_MASK) & ~sse_traps);
 #endif
+}
+
+ApplicationMode::ApplicationMode() {
+  resume_application_traps();
+  fegetmode(&mode_);
+  suspend_application_traps();
+#ifdef __x86_64__
+  mode_.__mxcsr &= ~unsigned{_MM_EXCEPT_MASK};
+#endif
+}
+
+void ApplicationMode::restore_mode() const {
+  std::feclearexcept(FE_ALL_EXCEPT);
+  fesetmode(&mode_);
+  suspend_application_traps();
+}
+
+bool ApplicationMode::operator==(const ApplicationMode& other) const {
+  return std::memcmp(&mode_, &other.mode_, sizeof(mode_)) == 0;
 }
 
 ApplicationScope::ApplicationScope() {

@@ -16,6 +16,20 @@ void suspend_application_traps();
 /// Enables the traps that suspend_application_traps has disabled.
 void resume_application_traps();
 
+/// Everything that application code can set for the whole run: this thread's floating-point mode, and the suspended
+/// traps.
+class ApplicationMode {
+ public:
+  /// Captures the current one.
+  ApplicationMode();
+
+  void restore_mode() const;
+  bool operator==(const ApplicationMode& other) const;
+
+ private:
+  femode_t mode_{};
+};
+
 /// Encloses one call of application code, so that neither its floating-point mode (rounding, flush to zero, traps) nor
 /// its OpenMP thread count reaches the runtime or a later call.
 class ApplicationScope {

@@ -101,9 +101,10 @@ class PatchConverter {
       std::erase_if(links, [](const Link& link) { return !link.is_face(); });
       return links;
     }
-    // A patch with neighbors along two axes also has a diagonal one: a sibling, or a part of another root.
-    const auto has_other_axis = [&](const Link& link) { return link.get_face_axis() != links.front().get_face_axis(); };
-    if (std::ranges::all_of(links, &Link::is_face) && std::ranges::any_of(links, has_other_axis)) {
+    // A patch with neighbors along two axes also has a diagonal one, unless a coarser neighbor covers that corner.
+    std::array<bool, 3> has_neighbor{};
+    for (const Link& link : links) has_neighbor.at(link.get_face_axis()) |= !link.is_coarser();
+    if (std::ranges::all_of(links, &Link::is_face) && std::ranges::count(has_neighbor, true) > 1) {
       throw Error("--from cannot add corner_ghosts to an adaptive mesh, as the source is not balanced across corners");
     }
     return links;
