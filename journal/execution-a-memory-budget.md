@@ -17,9 +17,12 @@ That costs 8 bytes per entry and 16 per member in the census, and one transfer p
 
 **Limits.** A patch that fits nowhere is still placed, since the run could not continue otherwise. A member's spare budget omits the patches that are still on their way to it.
 
-**Still open.** The first placement deals equal counts, because a size is unknown until the initializer has returned. A fix would run every initializer twice,
-and was not attempted. `test_first_placement_respects_the_memory_budget` is expected to fail.
+**The first placement** dealt equal counts, because a size is unknown until the initializer has returned. For the same reason, one member got all patches
+of a node that was lost before the first commit. The root now proposes its table first. Each owner creates its patches, keeps those that fit, and reports
+the sizes of the others, which the root places, the largest first. Only those are initialized twice. A new epoch starts from the newest proposal, so survivors
+keep their patches. The cost is one more wave in a census before the first commit, and that step 1 starts only after the last initializer.
 
-**Tests.** `test_failure_respects_the_memory_budget`, `test_resume_on_more_nodes_respects_the_memory_budget`,
+**Tests.** `test_first_placement_respects_the_memory_budget`, `FirstPlacementTest.SurvivorsKeepTheirInitialPatches`,
+`test_failure_respects_the_memory_budget`, `test_resume_on_more_nodes_respects_the_memory_budget`,
 `PolicyTest.MovesNothingToNodesWithoutMemoryToSpare`, which now starts compact, and `TileMovesTest.DrainedTilesGoToTheNodesThatHaveMemory`.
 `test_nodes_get_no_patches_beyond_the_memory_budget` again requires no migration at 1 MiB.

@@ -101,13 +101,17 @@ def test_recovery_reads_spilled_inputs(processes: ProcessGroup, tmp_path: Path, 
     assert run.wait_for_exit() == run_program(PROGRAM, "reference", *options).stdout.splitlines()
 
 
-def test_failure_respects_the_memory_budget(tmp_path: Path) -> None:
+@pytest.mark.parametrize("commit_interval, parameters", [
+    pytest.param(1, {"step_count": 300}, id="after_a_commit"),
+    pytest.param(100, {"step_count": 100, "round_count": 200}, id="before_the_first_commit")])
+def test_failure_respects_the_memory_budget(tmp_path: Path, commit_interval: int, parameters: dict[str, int]) -> None:
     """Each of 8 nodes has 3 patches of 1 MiB, and room for one more."""
-    path = write_input(tmp_path, patch_count=24, patch_bytes=(1 << 20) - 1024, step_count=300)
-    result = run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 8, "--memory-budget-mib", 4, "--keep-last",
-                         2, "--outage", "power-loss,1,0.9,1000")
+    path = write_input(tmp_path, patch_count=24, patch_bytes=(1 << 20) - 1024, **parameters)
+    options = [path, "--scale", 1, "--commit-interval", commit_interval]
+    result = run_program(PROGRAM, "simulate", *options, "--nodes", 8, "--memory-budget-mib", 4, "--keep-last", 2,
+                         "--outage", "power-loss,1,0.9,1000")
     assert "--memory-budget-mib" not in result.stderr
-    assert result.stdout == run_program(PROGRAM, "reference", path, "--scale", 1).stdout
+    assert result.stdout == run_program(PROGRAM, "reference", *options).stdout
 
 
 def test_resume_on_more_nodes_respects_the_memory_budget(tmp_path: Path) -> None:
@@ -119,9 +123,9 @@ def test_resume_on_more_nodes_respects_the_memory_budget(tmp_path: Path) -> None
     assert not any("--memory-budget-mib" in log.read_text() for log in tmp_path.glob("data/*/node.log"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a size is unknown until the initializer has returned")
 def test_first_placement_respects_the_memory_budget(tmp_path: Path) -> None:
     """The first 3 of 24 patches have 1 MiB each."""
     path = write_input(tmp_path, patch_count=24, large_patch_count=3, large_patch_bytes=1 << 20, step_count=30)
     result = run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 8, "--memory-budget-mib", 2)
     assert "--memory-budget-mib" not in result.stderr
+    assert result.stdout == run_program(PROGRAM, "reference", path, "--scale", 1).stdout

@@ -40,28 +40,24 @@ class SpareMemory {
 
 }  // namespace
 
-void apply_memory_budgets(const PlannerContext& context, const CensusReport& report, TileTable& table) {
+void apply_memory_budgets(const PlannerContext& context, const TileTable& former_table, Step step,
+                          const BudgetReport& report, TileTable& table) {
   const Application& application = context.application;
-  const TileTable& former_table = report.table;
-  const auto had_member_owner = [&](Step step, PatchId patch) {
+  const auto had_member_owner = [&](Step owned_step, PatchId patch) {
     return !former_table.maps.empty() &&
-           context.view->find_rank(former_table.get_map(step).find_owner(application, patch));
+           context.view->find_rank(former_table.get_map(owned_step).find_owner(application, patch));
   };
   SpareMemory spare_memory(list_owners(*context.view), report.spare_bytes);
   std::map<Step, std::vector<TileAssignment>> assignments;  // By the first step of a map.
-  for (auto entry = report.entries.begin(); entry != report.entries.end();) {
-    const auto [patch, step] = entry->summary.id;
-    std::uint64_t size_bytes = 0;
-    for (; entry != report.entries.end() && entry->summary.id.patch == patch; ++entry)
-      size_bytes = std::max(size_bytes, entry->size_bytes);
+  for (const auto& [ids, size_bytes] : report.patches) {
+    const PatchId patch = ids.first;
     if (had_member_owner(step, patch)) continue;
     const NodeId preferred_owner = table.get_map(step).find_owner(application, patch);
     const NodeId owner = spare_memory.place_patch(preferred_owner, size_bytes);
     if (owner == preferred_owner) continue;
     for (const auto& [first_step, map] : table.maps) {
       if (had_member_owner(first_step, patch)) continue;
-      // The ids up to the next patch are those of this one's descendants.
-      PatchRange range{patch, entry == report.entries.end() ? kAllPatches.last : entry->summary.id.patch - 1};
+      PatchRange range = ids;
       if (!former_table.maps.empty())
         range.last = std::min(range.last, former_table.get_map(first_step).find_extent(application, patch).last);
       assignments[first_step].push_back({range, owner});

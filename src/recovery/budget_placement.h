@@ -6,8 +6,9 @@
 
 namespace nudge {
 
-/// Corrects `table` for the patches of `report`, whose entries are sorted by patch. A patch that has no member as its
-/// owner in `report.table`, and does not fit its new owner, goes to a member on which it fits, if there is one.
-void apply_memory_budgets(const PlannerContext& context, const CensusReport& report, TileTable& table);
+/// Corrects `table` for the patches of `report`, which are those of `step`. A patch that has no member as its owner in
+/// `former_table`, and does not fit its new owner, goes to a member on which it fits, if there is one.
+void apply_memory_budgets(const PlannerContext& context, const TileTable& former_table, Step step,
+                          const BudgetReport& report, TileTable& table);
 
 }  // namespace nudge

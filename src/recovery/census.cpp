@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "recovery/budget_placement.h"
 #include "recovery/tile_recovery.h"
 #include "storage/patch_gaps.h"
 
@@ -63,13 +64,15 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
     : context_(context),
       engine_(engine),
       callbacks_(std::move(callbacks)),
-      loader_(context, engine, dispatcher, origin_source),
+      initial_patches_(context, dispatcher),
+      loader_(context, engine, dispatcher, initial_patches_, origin_source),
       allows_lattice_(allows_lattice),
       trial_(context.platform, context.application, context.memory_budget_bytes,
              [&dispatcher](auto run, auto complete) {
                dispatcher.submit_job({std::move(run), std::move(complete)});
              }),
       reports_(context.messenger, tree_, {.on_root_update = [this](std::monostate) { assign_tiles(); }}),
+      proposal_wave_(context.messenger, tree_, std::bind_front(&Census::create_initial_patches, this)),
       order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
                   std::bind_front(&Census::select_child_result, this)),
       listing_wave_(context.messenger, tree_, [this](std::monostate, const auto& callback) {
@@ -92,10 +95,12 @@ void Census::on_view(const ViewPointer& view) {
   missing_order_count_ = 1;
   has_paused_run_ = false;
   trial_.cancel_trial();
+  initial_patches_.cancel_creation();
 
   const Router& router = engine_.get_router();
   const Step step = base_step_ + 1;
-  CensusReport report{router.get_table(), router.get_newest_step()};
+  CensusReport report{
+      .table = router.get_table(), .newest_step = router.get_newest_step(), .proposed_table = proposed_table_};
   for (const ActivationSummary& sent : router.list_sent_states(step)) report.entries.push_back({sent, self});
   for (const ActivationSummary& held : engine_.get_table().list_admitted(step)) {
     if (step <= router.get_known_step()) {
@@ -104,7 +109,8 @@ void Census::on_view(const ViewPointer& view) {
       report.entries.push_back({held, self});
     }
   }
-  if (!allows_lattice_ || base_step_ != Step{} || !report.table.maps.empty()) return report_records(std::move(report));
+  const bool has_placement = !report.table.maps.empty() || !proposed_table_.maps.empty();
+  if (!allows_lattice_ || base_step_ != Step{} || has_placement) return report_records(std::move(report));
   trial_.start_trial(view->get_size(), [this, report](const TrialResult& trial) mutable {
     report.trial = trial;
     report_records(std::move(report));
@@ -139,21 +145,46 @@ void Census::report_records(CensusReport report) {
                        });
 }
 
-void Census::add_report(CensusReport report) {
+std::uint64_t Census::get_spare_bytes() const {
   const std::uint64_t budget_bytes = context_.memory_budget_bytes;
-  report.spare_bytes[context_.messenger.get_self()] =
-      budget_bytes - std::min(budget_bytes, engine_.get_table().get_live_bytes());
+  return budget_bytes - std::min(budget_bytes, engine_.get_table().get_live_bytes());
+}
+
+void Census::add_report(CensusReport report) {
+  report.spare_bytes[context_.messenger.get_self()] = get_spare_bytes();
   reports_.set_own_report({}, std::move(report));
   reports_.forward_reports();
 }
 
 void Census::assign_tiles() {
   const PlannerContext planner_context{context_.platform, context_.application, view_};
-  order_wave_.start_wave(recover_tiles(planner_context, base_step_, reports_.merge_reports({}), allows_lattice_),
-                         [this](const CensusTally& tally) {
-                           tally_ = tally;
-                           check_tally();
-                         });
+  CensusReport report = reports_.merge_reports({});
+  const TileTable former_table = report.table;
+  CensusResult result = recover_tiles(planner_context, base_step_, std::move(report), allows_lattice_);
+  if (base_step_ != Step{}) return send_orders(std::move(result));
+  proposal_wave_.start_wave(result.table, [=, this](BudgetReport budgets) mutable {
+    // Small patches would use up the room that the large ones need.
+    std::ranges::sort(budgets.patches, {},
+                      [](const SizedPatch& patch) { return std::pair(~patch.size_bytes, patch.ids.first); });
+    apply_memory_budgets(planner_context, former_table, Step{1}, budgets, result.table);
+    send_orders(std::move(result));
+  });
+}
+
+void Census::create_initial_patches(const TileTable& proposed_table, ProposalWave::ResultCallback on_report) {
+  proposed_table_ = proposed_table;
+  std::vector<std::uint64_t> indices;
+  for (const CensusEntry& entry : list_own_entries({proposed_table})) {
+    if (!own_activations_.contains(entry.summary.id.patch)) indices.push_back(entry.rank);
+  }
+  initial_patches_.create_patches(indices, get_spare_bytes(), std::move(on_report));
+}
+
+void Census::send_orders(CensusResult result) {
+  order_wave_.start_wave(std::move(result), [this](const CensusTally& tally) {
+    tally_ = tally;
+    check_tally();
+  });
 }
 
 CensusResult Census::select_child_result(const CensusResult& result, NodeId child) const {
@@ -180,6 +211,7 @@ std::vector<CensusEntry> Census::list_own_entries(const CensusResult& result) co
 void Census::order_reruns(const CensusResult& result, OrderWave::ResultCallback on_tally) {
   NUDGE_CHECK(reports_.find_reports({}) != nullptr && missing_order_count_ == 1);
   reports_.close_round({});
+  proposed_table_ = {};
   callbacks_.on_table(result.table);
   std::map<NodeId, std::vector<CensusEntry>> lost_entries;
   for (const CensusEntry& entry : list_own_entries(result)) {
@@ -251,6 +283,7 @@ void Census::report_missing_patches(const CensusListing& listing) {
 void Census::complete_census() {
   context_.messenger.send_to_all(tree_.children, CensusComplete{view_->get_epoch()});
   own_activations_.clear();
+  initial_patches_.clear();
   callbacks_.on_complete();
 }
 

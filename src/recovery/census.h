@@ -14,7 +14,8 @@ namespace nudge {
 /// The members report their tables, and the records whose writers have left, up the tree. The root sends the new table
 /// down. Each owner then orders a re-run of the activations that it lacks, and the root checks the tokens and the
 /// digest. Starting a run and resuming one are the cases in which nothing is held. Survivors go on computing
-/// throughout.
+/// throughout. Before the first commit the root first proposes its table: the owners create their initial patches,
+/// and the root finds other owners for those that exceed a memory budget.
 class Census {
  public:
   struct Callbacks {
@@ -34,12 +35,16 @@ class Census {
  private:
   /// Up the tree: the subtree's orders are carried out.
   using OrderWave = TreeWave<CensusResult, CensusTally, MessageTraits{Protocol::kRecovery, 4, Lane::kHalo}>;
+  using ProposalWave = TreeWave<TileTable, BudgetReport, MessageTraits{Protocol::kRecovery, 10, Lane::kHalo}>;
   using ListingWave = TreeWave<std::monostate, CensusListing, MessageTraits{Protocol::kRecovery, 8}>;
 
   void report_records(CensusReport report);
   void add_report(CensusReport report);
   /// On the root, once all members have reported.
   void assign_tiles();
+  void create_initial_patches(const TileTable& proposed_table, ProposalWave::ResultCallback on_report);
+  void send_orders(CensusResult result);
+  [[nodiscard]] std::uint64_t get_spare_bytes() const;
   [[nodiscard]] CensusResult select_child_result(const CensusResult& result, NodeId child) const;
   [[nodiscard]] std::vector<CensusEntry> list_own_entries(const CensusResult& result) const;
   void order_reruns(const CensusResult& result, OrderWave::ResultCallback on_tally);
@@ -53,6 +58,8 @@ class Census {
   const EngineContext& context_;
   Engine& engine_;
   Callbacks callbacks_;
+  InitialPatches initial_patches_;
+  TileTable proposed_table_;  ///< See CensusReport.
   RerunLoader loader_;
   bool allows_lattice_;
   Trial trial_;
@@ -63,6 +70,7 @@ class Census {
   ViewPointer view_;
   TreePosition tree_;
   TreeAggregator<std::monostate, CensusReport, MessageTraits{Protocol::kRecovery, 3, Lane::kHalo}> reports_;
+  ProposalWave proposal_wave_;
   OrderWave order_wave_;
   ListingWave listing_wave_;
   std::map<PatchId, ActivationSummary> own_activations_;  ///< Of the base step's successor.

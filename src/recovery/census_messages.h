@@ -28,6 +28,24 @@ struct CensusEntry {
   NUDGE_FIELDS(summary, holder, evidence, rank, size_bytes)
 };
 
+struct SizedPatch {
+  PatchRange ids;  ///< From the patch up to the next one. The others are those of its descendants.
+  std::uint64_t size_bytes = 0;
+  NUDGE_FIELDS(ids, size_bytes)
+};
+
+/// The patches that still need memory, and the members' memory for them.
+struct BudgetReport {
+  std::vector<SizedPatch> patches;
+  std::map<NodeId, std::uint64_t> spare_bytes;  ///< What each member's other patches leave of its memory budget.
+  NUDGE_FIELDS(patches, spare_bytes)
+
+  void merge_result(const BudgetReport& other) {
+    patches.insert(patches.end(), other.patches.begin(), other.patches.end());
+    spare_bytes.insert(other.spare_bytes.begin(), other.spare_bytes.end());
+  }
+};
+
 /// Up the tree, once per member, for its subtree. It omits the activations that their owners hold.
 struct CensusReport {
   TileTable table;   ///< The newest.
@@ -35,10 +53,12 @@ struct CensusReport {
   std::vector<CensusEntry> entries;
   TrialResult trial;
   std::map<NodeId, std::uint64_t> spare_bytes;  ///< What each member's patches leave of its memory budget.
-  NUDGE_FIELDS(table, newest_step, entries, trial, spare_bytes)
+  TileTable proposed_table;  ///< The newest for which initial patches were created, if no table has followed it.
+  NUDGE_FIELDS(table, newest_step, entries, trial, spare_bytes, proposed_table)
 
   void merge_result(const CensusReport& other) {
     if (other.table.is_newer_than(table)) table = other.table;
+    if (other.proposed_table.is_newer_than(proposed_table)) proposed_table = other.proposed_table;
     newest_step = std::max(newest_step, other.newest_step);
     entries.insert(entries.end(), other.entries.begin(), other.entries.end());
     trial.merge_result(other.trial);

@@ -16,10 +16,11 @@ void abandon_checkpoint(const EngineContext& context) {
 }
 
 RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
-                         OriginSource* origin_source)
+                         InitialPatches& initial_patches, OriginSource* origin_source)
     : context_(context),
       engine_(engine),
       dispatcher_(dispatcher),
+      initial_patches_(initial_patches),
       origin_source_(origin_source),
       start_timer_(context.platform.clock, [this] { start_loads(); }),
       retry_timer_(context.platform.clock, [this] {
@@ -71,6 +72,8 @@ void RerunLoader::start_load(const Load& load) {
   const ActivationId id = load.entry.summary.id;
   if (id.step <= engine_.get_window().get_committed_step()) return finish_load(load, std::nullopt);
   if (load.entry.evidence == Evidence::kRecord) return read_record(load);
+  if (std::optional<PatchState> patch = initial_patches_.take_patch(load.entry.rank))
+    return submit_creation(load, [patch = std::move(*patch)]() mutable { return std::move(patch); });
   submit_creation(load,
                   [this, index = load.entry.rank] { return PatchState::create_initial(context_.application, index); });
 }

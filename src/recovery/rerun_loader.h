@@ -6,6 +6,7 @@
 
 #include "engine/dispatcher.h"
 #include "recovery/census_messages.h"
+#include "recovery/initial_patches.h"
 #include "recovery/origin_source.h"
 
 namespace nudge {
@@ -15,7 +16,8 @@ void abandon_checkpoint(const EngineContext& context);
 
 class RerunLoader {
  public:
-  RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source);
+  RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, InitialPatches& initial_patches,
+              OriginSource* origin_source);
 
   /// Abandons the previous epoch's orders.
   void on_view(bool starts_from_checkpoint);
@@ -48,6 +50,7 @@ class RerunLoader {
   const EngineContext& context_;
   Engine& engine_;
   Dispatcher& dispatcher_;
+  InitialPatches& initial_patches_;
   OriginSource* origin_source_;
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;

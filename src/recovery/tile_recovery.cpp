@@ -73,6 +73,20 @@ void replace_lost_owners(const Application& application, const View& view, const
   }
 }
 
+/// `entries` are sorted by patch.
+std::vector<SizedPatch> list_patch_sizes(const std::vector<CensusEntry>& entries) {
+  std::vector<SizedPatch> patches;
+  for (const CensusEntry& entry : entries) {
+    const PatchId patch = entry.summary.id.patch;
+    if (patches.empty() || patches.back().ids.first != patch) {
+      if (!patches.empty()) patches.back().ids.last = patch - 1;
+      patches.push_back({{patch, kAllPatches.last}});
+    }
+    patches.back().size_bytes = std::max(patches.back().size_bytes, entry.size_bytes);
+  }
+  return patches;
+}
+
 }  // namespace
 
 CensusResult recover_tiles(const PlannerContext& context, Step base_step, CensusReport report, bool allows_lattice) {
@@ -84,6 +98,7 @@ CensusResult recover_tiles(const PlannerContext& context, Step base_step, Census
   const Step first_step = base_step + 1;
   CensusResult result{report.table, report.newest_step != Step{}};
   TileTable& table = result.table;
+  if (table.maps.empty() && base_step == Step{}) table = report.proposed_table;
   if (table.maps.empty()) {
     table.maps.emplace(first_step, report.entries.empty()
                                        ? create_initial_map(context, report.trial)
@@ -94,7 +109,8 @@ CensusResult recover_tiles(const PlannerContext& context, Step base_step, Census
   // Until they get this table, the members start no step after newest_step.
   table.last_step = std::max({first_step, report.newest_step + 1, table.maps.rbegin()->first});
   replace_lost_owners(application, view, report.entries, table);
-  apply_memory_budgets(context, report, table);
+  apply_memory_budgets(context, report.table, first_step, {list_patch_sizes(report.entries), report.spare_bytes},
+                       table);
 
   for (const CensusEntry& entry : report.entries) {
     const NodeId owner = table.get_map(first_step).find_owner(application, entry.summary.id.patch);
