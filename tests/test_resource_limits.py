@@ -64,17 +64,14 @@ def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -
     assert len(logs) == 3 and not any("has been running" in log for log in logs)
 
 
-@pytest.mark.parametrize("tolerance", [
-    BOUND_TOLERANCE,
-    pytest.param(1, marks=pytest.mark.xfail(strict=False, reason="64 workers exceed it by an eighth"))])
-def test_memory_bound_holds_with_many_workers(tmp_path: Path, tolerance: float) -> None:
+def test_memory_bound_holds_with_many_workers(tmp_path: Path) -> None:
     path = tmp_path / "workload.toml"
     path.write_text("mesh = {patches_per_node = 192, patch_cells = 32, fields = 4}\n"
                     "cost = {min_ms = 0.3, max_ms = 0.3}\n")
     run_nudge("run", path, "--nodes", 3, "--workers", 64, "--steps", 40, "--keep-last", 2, "--data-dir",
               tmp_path / "data", "--report", tmp_path / "report.json")
     field_bytes = 192 * 32 * 32 * 4 * 8
-    assert read_peak_bytes(tmp_path) < tolerance * (5 * field_bytes + BASE_BOUND_BYTES)
+    assert read_peak_bytes(tmp_path) < 5 * field_bytes + BASE_BOUND_BYTES
 
 
 @pytest.mark.parametrize("parameters", [

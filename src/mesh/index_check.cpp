@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/anonymous_mapping.h"
 #include "mesh/padded_array.h"
 
 namespace nudge::mesh {
@@ -145,8 +146,8 @@ void SpeculationControl::run_kernel(const std::function<void(bool is_speculative
   using detail::loop_state;
   const auto take_violations = [] { return std::exchange(loop_state.violations, {}) != detail::LoopFlags{}; };
   take_violations();
-  thread_local std::vector<double> discarded_row(detail::kMaxPatchCells + 1);
-  detail::discarded_row = discarded_row.data();
+  thread_local const AnonymousMapping discarded_row((detail::kMaxPatchCells + 1) * sizeof(double));
+  detail::discarded_row = static_cast<double*>(discarded_row.get_address());
   try {
     function(true);
     if (!take_violations()) {

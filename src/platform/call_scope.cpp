@@ -1,7 +1,6 @@
 #include "platform/call_scope.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/mman.h>
 
 #include <csignal>
 #include <exception>
@@ -10,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/anonymous_mapping.h"
 #include "platform/crash_reporter.h"
 #include "platform/fault_hooks.h"
 
@@ -17,14 +17,6 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kSignalStackBytes = std::size_t{128} << 10U;
-
-/// Not on the heap, whose huge pages would make it resident.
-void* map_signal_stack() {
-  void* stack =
-      mmap(nullptr, kSignalStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-  if (stack == MAP_FAILED) throw std::bad_alloc();
-  return stack;
-}
 
 thread_local CallSlot* current_slot = nullptr;
 std::atomic<CallListener*> call_listener = nullptr;
@@ -35,7 +27,7 @@ std::vector<CallSlot*> slot_list;
 class SlotRegistration {
  public:
   SlotRegistration() {
-    const stack_t stack{.ss_sp = signal_stack_, .ss_flags = 0, .ss_size = kSignalStackBytes};
+    const stack_t stack{.ss_sp = signal_stack_.get_address(), .ss_flags = 0, .ss_size = kSignalStackBytes};
     const std::lock_guard guard(slot_list_mutex);
     slot_list.push_back(&slot_);
     sigaltstack(&stack, &previous_stack_);
@@ -46,7 +38,6 @@ class SlotRegistration {
   ~SlotRegistration() {
     current_slot = nullptr;
     sigaltstack(&previous_stack_, nullptr);
-    munmap(signal_stack_, kSignalStackBytes);
     const std::lock_guard guard(slot_list_mutex);
     std::erase(slot_list, &slot_);
   }
@@ -55,7 +46,7 @@ class SlotRegistration {
 
  private:
   CallSlot slot_;
-  void* signal_stack_ = map_signal_stack();
+  AnonymousMapping signal_stack_{kSignalStackBytes};
   stack_t previous_stack_{};
 };
 

@@ -85,10 +85,10 @@ void retain_freed_memory() {
   mallopt(M_TOP_PAD, 64 << 20);
 }
 
-void tune_node_process() {
-  // Each arena keeps its freed memory and its huge pages, so their number must not grow with the workers.
+void tune_node_process(std::size_t worker_count) {
   constexpr int kMaxArenaCount = 8;
-  mallopt(M_ARENA_MAX, kMaxArenaCount);
+  constexpr int kSharedArenaCount = 2;
+  mallopt(M_ARENA_MAX, worker_count > kMaxWorkersWithOwnArenas ? kSharedArenaCount : kMaxArenaCount);
   retain_freed_memory();
   request_huge_pages();
   raise_descriptor_limit();

@@ -18,8 +18,11 @@ void pin_thread(unsigned processor);
 
 /// Makes the allocator keep freed memory, so that the buffers of each step cause no page faults.
 void retain_freed_memory();
+/// Each malloc arena keeps its own peak of memory and its huge pages. So more workers than this share two arenas with
+/// the other threads. See journal/execution-10-memory-per-worker.md.
+inline constexpr std::size_t kMaxWorkersWithOwnArenas = 4;
 /// Sets the allocator and the descriptor limit.
-void tune_node_process();
+void tune_node_process(std::size_t worker_count = 1);
 /// After tune_node_process: asks for transparent huge pages for the next 56 MiB of the calling thread's heap.
 void request_huge_pages();
 /// To the hard limit. For a process that connects to many nodes.

@@ -24,8 +24,9 @@ constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
 constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
-/// In the BufferCaches of all workers.
+/// For the BufferCaches of all workers. The stack and the arrays of a worker count towards its share.
 constexpr std::size_t kMaxTotalCachedBytes = std::size_t{8} << 20U;
+constexpr std::size_t kAssumedWorkerBytes = std::size_t{128} << 10U;
 constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
 
 /// Returns the measured CPU time of all parts.
@@ -144,8 +145,9 @@ void ThreadExecutor::run_worker(Worker& worker) {
   pthread_setname_np(pthread_self(), kWorkerThreadName);
   if (!processors_.empty()) pin_thread(processors_.at(worker.index));
   lower_thread_priority();
-  request_huge_pages();
-  const BufferCache buffer_cache(std::min(BufferCache::kMaxCachedBytes, kMaxTotalCachedBytes / workers_.size()));
+  if (workers_.size() <= kMaxWorkersWithOwnArenas) request_huge_pages();
+  const std::size_t share_bytes = std::max(kMaxTotalCachedBytes / workers_.size(), kAssumedWorkerBytes);
+  const BufferCache buffer_cache(std::min(BufferCache::kMaxCachedBytes, share_bytes - kAssumedWorkerBytes));
   try {
     worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {

@@ -23,7 +23,7 @@ struct ProcessSetup {
     if (options.secret.empty()) throw_error("the cluster secret is empty");
     if (options.worker_count == 0) return;
     if (options.first_pinned_core) pinned_processors = pin_process(*options.first_pinned_core, options.worker_count);
-    tune_node_process();
+    tune_node_process(options.worker_count);
   }
 
   std::vector<unsigned> pinned_processors;
