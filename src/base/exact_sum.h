@@ -2,29 +2,30 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
-#include "base/codec.h"
+#include "base/small_vector.h"
 
 namespace nudge {
 
-/// A fixed-point accumulator that covers the range of double. Exact for up to 2^31 terms in all.
+/// A vector of fixed-point accumulators that cover the range of double. It grows to the longest operand. An element
+/// takes 2 bytes, plus 4 for each 32 bits between its lowest and highest significant bit. Copies share that memory.
 class ExactSum {
  public:
-  void add_term(double term);
+  /// Adds `terms[i]` to element i.
+  void add_terms(std::span<const double> terms);
   void merge_sum(const ExactSum& other);
   /// Rounds once, to nearest even. An exact zero is +0. NaN if a term was NaN or infinities of both signs were added.
-  [[nodiscard]] double round_to_double() const;
+  [[nodiscard]] std::vector<double> round_to_doubles() const;
 
-  NUDGE_FIELDS(first_index_, digits_, non_finite_sum_)
+  void save(Encoder& encoder) const { encoder(blocks_); }
+  /// Throws Error if an element is malformed.
+  void load(Decoder& decoder);
 
  private:
-  void add_digit(std::size_t index, std::int64_t digit);
-
-  /// digits_[i] has the weight 2^(32 * (first_index_ + i) - 1074). Carries are propagated only when rounding.
-  std::uint8_t first_index_ = 0;
-  std::vector<std::int64_t> digits_;
-  double non_finite_sum_ = 0;
+  /// Consecutive packed elements. A change replaces the block. All but the last have the same number of elements.
+  SmallVector<Buffer, 1> blocks_;
 };
 
 }  // namespace nudge

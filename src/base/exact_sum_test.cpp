@@ -13,9 +13,9 @@ using Limits = std::numeric_limits<double>;
 
 double sum_exactly(const std::vector<double>& terms) {
   ExactSum halves[2];
-  for (std::size_t i = 0; i < terms.size(); ++i) halves[i % 2].add_term(terms[i]);
+  for (std::size_t i = 0; i < terms.size(); ++i) halves[i % 2].add_terms({&terms[i], 1});
   halves[0].merge_sum(decode<ExactSum>(encode(halves[1])));
-  return halves[0].round_to_double();
+  return halves[0].round_to_doubles().at(0);
 }
 
 double generate_double(std::mt19937_64& random, int min_exponent, int exponent_count) {
@@ -58,6 +58,33 @@ TEST(ExactSum, DefinesSpecialValues) {
   EXPECT_EQ(sum_exactly({Limits::max(), Limits::max()}), Limits::infinity());
   EXPECT_EQ(sum_exactly({1.0, -Limits::infinity()}), -Limits::infinity());
   EXPECT_TRUE(std::isnan(sum_exactly({Limits::infinity(), -Limits::infinity()})));
+}
+
+TEST(ExactSum, GrowsToTheLongestOperandAndLeavesCopiesUnchanged) {
+  ExactSum sum;
+  sum.add_terms(std::vector(70, 1.0));
+  const ExactSum copy = sum;
+  ExactSum other;
+  other.add_terms(std::vector(200, -4.0));
+  sum.merge_sum(other);
+  sum.add_terms(std::vector(130, 2.0));
+  std::vector expected(70, -1.0);
+  expected.resize(130, -2.0);
+  expected.resize(200, -4.0);
+  EXPECT_EQ(sum.round_to_doubles(), expected);
+  EXPECT_EQ(copy.round_to_doubles(), std::vector(70, 1.0));
+  EXPECT_EQ(other.round_to_doubles(), std::vector(200, -4.0));
+}
+
+TEST(ExactSum, RefusesMalformedElements) {
+  const auto decode_block = [](const std::vector<std::uint16_t>& words) {
+    return decode<ExactSum>(encode(BufferChain{Buffer::copy_from(as_bytes(std::span(words)))}));
+  };
+  constexpr std::uint16_t kOneDigit = 1U << 7U;
+  EXPECT_EQ(decode_block({kOneDigit, 1, 0}).round_to_doubles(), std::vector{Limits::denorm_min()});
+  EXPECT_THROW(decode_block({kOneDigit, 1}), Error);
+  EXPECT_THROW(decode_block({kOneDigit + 68, 1, 0}), Error);
+  EXPECT_THROW(decode_block(std::vector<std::uint16_t>(65)), Error);
 }
 
 }  // namespace

@@ -23,22 +23,18 @@ void PartialReduction::add_contribution(const Contribution& contribution, const 
   require_declaration(contribution.op, contribution.lifetime);
   token_sum_ += token;
   if (op_ != ReductionOperator::kSum) return add_extrema(contribution.values);
-  sums_.resize(std::max(sums_.size(), contribution.values.size()));
-  for (std::size_t i = 0; i < contribution.values.size(); ++i) sums_[i].add_term(contribution.values[i]);
+  sums_.add_terms(contribution.values);
 }
 
 void PartialReduction::merge_partial(const PartialReduction& other) {
   require_declaration(other.op_, other.lifetime_);
   token_sum_ += other.token_sum_;
   add_extrema(other.extrema_);
-  sums_.resize(std::max(sums_.size(), other.sums_.size()));
-  for (std::size_t i = 0; i < other.sums_.size(); ++i) sums_[i].merge_sum(other.sums_[i]);
+  sums_.merge_sum(other.sums_);
 }
 
 std::vector<double> PartialReduction::compute_values() const {
-  std::vector<double> values = extrema_;
-  for (const ExactSum& sum : sums_) values.push_back(sum.round_to_double());
-  return values;
+  return op_ == ReductionOperator::kSum ? sums_.round_to_doubles() : extrema_;
 }
 
 void PartialReduction::require_declaration(ReductionOperator op, Lifetime lifetime) const {

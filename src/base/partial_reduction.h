@@ -60,7 +60,7 @@ class PartialReduction {
   ReductionOperator op_ = ReductionOperator::kSum;
   Lifetime lifetime_ = Lifetime::kStep;
   Token token_sum_;
-  std::vector<ExactSum> sums_;
+  ExactSum sums_;
   std::vector<double> extrema_;
 };
 

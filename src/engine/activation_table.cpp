@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "graph/task_transfer.h"
+
 namespace nudge {
 
 Activation& ActivationTable::add_activation(ActivationState state) {
@@ -124,6 +126,30 @@ bool ActivationTable::have_all_contributed(ReductionKey key) const {
   const LiveStep& step = live_steps_.begin()->second;
   const auto count = step.contributor_counts.find(key.round);
   return count != step.contributor_counts.end() && count->second >= step.live_count + step.finished_count;
+}
+
+void ActivationTable::count_contribution(const Contribution& contribution) {
+  constexpr std::uint64_t kMinRecordedBytes = 4096;
+  constexpr std::size_t kMaxRecordedRoundCount = 1024;
+  const auto [step, round] = contribution.key;
+  ++live_steps_.at(step).contributor_counts[round];
+  const std::uint64_t size_bytes = contribution.values.size() * sizeof(double);
+  if (size_bytes < kMinRecordedBytes) return;
+  if (contribution_bytes_.size() == kMaxRecordedRoundCount) contribution_bytes_.clear();
+  contribution_bytes_[round] = size_bytes;
+}
+
+std::uint64_t ActivationTable::count_loan_bytes(const Activation& activation, std::span<const TaskIndex> tasks) const {
+  std::uint64_t size_bytes = count_transfer_bytes(activation.execution, tasks);
+  const StageGraph& graph = activation.execution.get_graph();
+  for (const TaskIndex task : tasks) {
+    const IndexRange contributions = graph.get_tasks()[task].contributions;
+    for (std::uint32_t index = contributions.begin; index < contributions.end; ++index) {
+      const auto found = contribution_bytes_.find(graph.get_contributions()[index].round);
+      if (found != contribution_bytes_.end()) size_bytes += found->second;
+    }
+  }
+  return size_bytes;
 }
 
 }  // namespace nudge

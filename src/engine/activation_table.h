@@ -23,7 +23,9 @@ class ActivationTable {
   ActivationState remove_activation(Activation& activation);
   /// Sets `size_bytes` from the patch's state.
   void update_size(Activation& activation);
-  void count_contribution(ReductionKey key) { ++live_steps_.at(key.step).contributor_counts[key.round]; }
+  void count_contribution(const Contribution& contribution);
+  /// As count_transfer_bytes, plus the contributions of `tasks` at the size of the last ones to their rounds.
+  [[nodiscard]] std::uint64_t count_loan_bytes(const Activation& activation, std::span<const TaskIndex> tasks) const;
   void drop_steps_through(Step step);
 
   [[nodiscard]] Activation* find_live(ActivationId id) const { return find_predecessor(id, id.step); }
@@ -75,6 +77,7 @@ class ActivationTable {
   absl::flat_hash_map<PatchId, std::vector<FinishedRange>> finished_by_patch_;
   std::map<Step, LiveStep> live_steps_;
   std::uint64_t live_bytes_ = 0;
+  std::map<std::uint64_t, std::uint64_t> contribution_bytes_;  ///< By round, only for large contributions.
 };
 
 }  // namespace nudge

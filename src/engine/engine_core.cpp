@@ -191,7 +191,7 @@ void EngineCore::send_messages(std::span<SentMessage> messages) {
 }
 
 void EngineCore::add_contribution(Activation& activation, Contribution& contribution) {
-  table_.count_contribution(contribution.key);
+  table_.count_contribution(contribution);
   if (contribution.lifetime == Lifetime::kPersistent) activation.uncommitted_reductions.push_back(contribution.key);
   effects_.contributions.emplace_back(std::move(contribution), activation.token);
 }

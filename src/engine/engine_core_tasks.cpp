@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "engine/engine_core.h"
-#include "graph/task_transfer.h"
 
 namespace nudge {
 namespace {
@@ -26,8 +25,7 @@ void EngineCore::classify_tasks(Activation& activation) {
     task_identities_.push_back({spec.kernel, spec.argument});
     compute_tasks_.push_back(task);
   }
-  cost_model_.begin_stage(activation.cost, task_identities_,
-                          count_transfer_bytes(activation.execution, compute_tasks_));
+  cost_model_.begin_stage(activation.cost, task_identities_, table_.count_loan_bytes(activation, compute_tasks_));
   if (compute_tasks_.empty()) return;
 
   bool is_on_border = false;

@@ -9,6 +9,10 @@ namespace {
 
 /// Bounds the memory that loans take on both sides.
 constexpr std::uint64_t kMaxBytesPerThief = 32 << 20;
+/// Below that limit, they take this multiple of the node's patches and the extra bytes. Contributions can be far larger
+/// than their patches.
+constexpr std::uint64_t kMaxLoanBytesPerLiveByte = 4;
+constexpr std::uint64_t kExtraBytesPerThief = 4 << 20;
 /// A thief starts only when it has a whole message, so a message ends once its bytes cost as much as this many
 /// messages.
 constexpr double kMaxTransferInMessages = 16;
@@ -151,7 +155,8 @@ std::optional<std::size_t> LoanTable::find_backup_index(const Loan& loan, TaskPr
 }
 
 std::uint64_t LoanTable::count_free_bytes(NodeId thief) const {
-  std::uint64_t free_bytes = kMaxBytesPerThief;
+  std::uint64_t free_bytes = std::min(
+      kMaxBytesPerThief, kMaxLoanBytesPerLiveByte * engine_.get_table().get_live_bytes() + kExtraBytesPerThief);
   for (const auto& [id, loan] : loans_) {
     if (loan.thief != thief) continue;
     if (loan.state == Loan::State::kCancelled) return 0;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "graph/task_transfer.h"
-
 namespace nudge {
 namespace {
 
@@ -45,7 +43,7 @@ std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCost
       group.seconds += seconds;
     }
     if (group.tasks.empty()) continue;
-    group.size_bytes = count_transfer_bytes(group.activation->execution, group.tasks);
+    group.size_bytes = table.count_loan_bytes(*group.activation, group.tasks);
     if (group.size_bytes > limits.size_bytes) continue;
     if (limits.requires_profit && !costs.is_profitable(group.seconds, static_cast<double>(group.size_bytes))) continue;
     limits.seconds -= group.seconds;
