@@ -14,7 +14,6 @@ __extension__ using Uint128 = unsigned __int128;
 constexpr int kDigitBits = 32;
 constexpr std::int64_t kDigitMask = 0xffffffff;
 constexpr int kFractionBits = 52;
-constexpr int kLowestExponent = -1074;
 /// The range of double takes 66 digits, and the others take the carries of 2^64 terms.
 constexpr std::size_t kMaxDigitCount = 68;
 constexpr std::size_t kElementsPerBlock = 64;
@@ -45,6 +44,24 @@ std::byte* put_value(const T& value, std::byte* output) {
   return output + sizeof(T);
 }
 
+/// Rounds `value` * 2^(`offset` - 1074) to nearest even, whatever the floating-point mode. `value` is below 2^96.
+double round_magnitude(Uint128 value, std::size_t offset) {
+  if (value == 0) return 0;
+  const auto high_bits = static_cast<std::uint64_t>(value >> kDigitBits);
+  const std::size_t width =
+      high_bits != 0 ? kDigitBits + std::bit_width(high_bits) : std::bit_width(static_cast<std::uint64_t>(value));
+  constexpr std::size_t kSignificandBits = kFractionBits + 1;
+  const std::uint64_t shift = std::max(offset + width, kSignificandBits) - kSignificandBits;
+  if (shift <= offset) {
+    value <<= offset - shift;
+  } else {
+    const std::size_t dropped_count = shift - offset;
+    value = (value + (Uint128{1} << (dropped_count - 1)) - 1 + (value >> dropped_count & 1U)) >> dropped_count;
+  }
+  constexpr auto kInfinityBits = std::bit_cast<std::uint64_t>(std::numeric_limits<double>::infinity());
+  return std::bit_cast<double>(std::min((shift << kFractionBits) + static_cast<std::uint64_t>(value), kInfinityBits));
+}
+
 /// One element, unpacked.
 class Accumulator {  // NOLINT(cppcoreguidelines-pro-type-member-init): extend_range initializes the digits in use.
  public:
@@ -63,7 +80,7 @@ class Accumulator {  // NOLINT(cppcoreguidelines-pro-type-member-init): extend_r
     extend_range(index, index + 3);
     for (Uint128 rest = Uint128{significand} << (shift % kDigitBits); rest != 0; rest >>= kDigitBits, ++index) {
       const auto digit = static_cast<std::int64_t>(rest & kDigitMask);
-      digits_[index] += term < 0 ? -digit : digit;
+      digits_[index] += std::signbit(term) ? -digit : digit;
     }
   }
 
@@ -104,14 +121,12 @@ class Accumulator {  // NOLINT(cppcoreguidelines-pro-type-member-init): extend_r
     }
     while (begin_ < end_ && digits_[end_ - 1] == 0) --end_;
 
-    // Three digits hold at least 65 significant bits, so a sticky lowest bit gives the correct rounding. A subnormal
-    // result has at most 52 bits, so the scaling does not round again.
+    // Three digits hold at least 65 significant bits, so a sticky lowest bit gives the correct rounding.
     Uint128 leading_bits = 0;
     for (int count = 0; count < 3 && begin_ < end_; ++count)
       leading_bits = leading_bits << kDigitBits | static_cast<std::uint64_t>(digits_[--end_]);
     if (begin_ < end_) leading_bits |= 1U;
-    const int exponent = kDigitBits * static_cast<int>(end_) + kLowestExponent;
-    const double magnitude = std::ldexp(static_cast<double>(leading_bits), exponent);
+    const double magnitude = round_magnitude(leading_bits, kDigitBits * end_);
     return is_negative ? -magnitude : magnitude;
   }
 

@@ -1,15 +1,22 @@
 #include "base/partial_reduction.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 
 namespace nudge {
 namespace {
 
+/// Orders numbers by their bits, with -0 before +0. With denormals-are-zero, `<` takes all subnormals as equal.
+std::int64_t compute_order_key(double value) {
+  const auto bits = std::bit_cast<std::int64_t>(value);
+  return bits < 0 ? bits ^ std::numeric_limits<std::int64_t>::max() : bits;
+}
+
 double select_minimum(double left, double right) {
   if (std::isnan(left) || std::isnan(right)) return std::numeric_limits<double>::quiet_NaN();
-  return left < right || (left == right && std::signbit(left)) ? left : right;
+  return compute_order_key(left) < compute_order_key(right) ? left : right;
 }
 
 double select_maximum(double left, double right) {
