@@ -12,9 +12,17 @@
 90 KiB of buffers for borrowed tasks; and 170 KiB of arrays that its kernel uses. The stacks are now mapped separately, and the buffers are freed after each task.
 Alternating runs on a loaded machine gave 161 and 158 MiB before and 146 and 148 MiB afterwards with 64 workers, and 180 and 159 MiB with 128.
 
-**Still open.** With 2 or 4 arenas, with or without huge pages, 64 workers took 130 to 136 MiB, which is still not below the bound. That was not adopted.
-The rest is the working memory of tasks that run at once, so only a limit on the running tasks could remove it.
+**Third attempt.** Fewer arenas alone gave 121 to 136 MiB. A profile of the mappings and of the heap showed four more causes:
 
-**Cost.** Many workers share arenas for allocations that miss their caches, and lock the pool twice per chunk. That was not measured.
+- Each worker zero-filled 128 KiB for discarded speculative writes. That row is now a mapping of its own.
+- Workers that share an arena requested their huge pages at the same time. More than 4 workers now request none, and share 2 arenas.
+- The buffer caches came on top of the workers' other memory. Each share is now 128 KiB smaller, so 64 workers have no cache.
+- Replication messages of 4 MiB fragmented the shared memory of each local link to twice the window. They now end at 1 MiB, which saves 5 MiB.
+
+With 64 workers the peak is now 109 to 118 MiB, against 144 to 152. Before the last change it was 128 MiB with 128 workers, and 141 with 256.
+That remainder is the threads' stacks and the arrays of the running tasks. One arena, or a lower mmap threshold, gained little.
+
+**Cost.** With 10 workers and patches of 16^3 cells, 2 arenas took 6.7 to 7.7 s of CPU time and 8 took 6.3 to 6.9 s, in three alternating runs on a loaded machine.
+The costs of the smaller caches and messages, and of the pool's lock, were not measured.
 
 **Test.** `test_memory_bound_holds_with_many_workers`.

@@ -11,7 +11,7 @@ namespace {
 
 /// Results leave before their loan is finished once their tasks have taken this many times the cost of a message.
 constexpr double kReturnIntervalInMessages = 1000;
-/// They also leave at this size, since the limit of a loan counts only its inputs.
+/// They also leave at this size, so that a thief does not hold the results of a whole loan.
 constexpr std::uint64_t kMaxUnsentBytes = 1 << 20;
 
 /// Sets the ids of forwarded tasks apart from those of the LoanTable. Their low 32 bits stay the owner's, for traces.

@@ -18,7 +18,8 @@ constexpr std::uint64_t kMinWindowBytes = 5 << 20;
 constexpr std::uint64_t kMaxWindowBytes = 12 << 20;
 /// Passing smaller pieces through 2 links and a disk costs more than copying them once.
 constexpr std::uint64_t kMinMeanPieceBytes = 16 << 10;
-constexpr std::uint64_t kMessageTargetBytes = 4 << 20;
+/// Messages of nearly the size of the window fragment the shared memory of a local link to twice that size.
+constexpr std::uint64_t kMessageTargetBytes = 1 << 20;
 constexpr std::uint64_t kSegmentTargetBytes = 32 << 20;
 /// A small disk gets small segments, because dropped steps are deleted a segment at a time.
 constexpr std::uint64_t kMinSegmentsPerFreeSpace = 32;
