@@ -8,7 +8,7 @@ fields used 979 MiB.
 
 **Fix.** The log is also compacted once its entries exceed twice the snapshot by 8 MiB. A follower tries again when it
 learns that an entry is committed, which is often after the state has applied it. Memory is now linear in the size of
-the next commit. The bytes sent between two commits are still quadratic: logging only a checkpoint's own reductions
-would lose the earlier ones when the root changes.
+the next commit. The bytes sent between two commits stayed quadratic until the reductions
+[left the variable](large-log-entries.md#entries-of-bounded-size).
 
 **Test.** `HistorySizeTest.ControlLogGrowsLinearlyWithTheCheckpoints`.

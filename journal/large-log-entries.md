@@ -29,13 +29,40 @@ The same mistake elsewhere, found with the tester's other cases:
 **Costs.** A large entry yields to halos. A large command that the coordinator drops is repeated later: 16 s for 64 MiB.
 A node that shows `running` may lag the coordinator by the entries in flight to it.
 
-**Result.** The tester's case finishes in 55 s with 5.2 GB sent, and no eviction or pause. The bytes between two commits
-are still [quadratic in the checkpoints](history-9-checkpoint-log-growth.md).
+**Result.** The tester's case finishes in 55 s with 5.2 GB sent, and no eviction or pause.
 
-**Open.** The event loop copies an entry about 15 times. On a machine with a load average of 80, that outlasted the election
-timeout from about 100 MB. With a commit of 131 MB the run finished after 130 s, with pauses. With 262 MB it had no
-commit after 80 s. The changes above did not suffice for that: commits and checkpoints would have to be split into
-entries of bounded size, and kept out of the state. A node whose link this traffic saturates can still lose its work as slow.
+## Entries of bounded size
+
+That did not suffice. The event loop copied an entry about 15 times, which outlasted the election timeout from about
+100 MB on a loaded machine. With a commit of 262 MB on 3 nodes, `run` had 18 elections and no commit in 2 minutes.
+
+**Fix.**
+
+- The root logs results ahead of their commit with `AppendReductions`, 4 MiB at a time, and the state keeps them as
+  pending. A checkpoint has no results, and a commit only its last ones. Applying the commit joins them, so the commit
+  files, manifests and clients see the same record as before. The bytes between two commits are now linear.
+- `ReductionValues` shares its bytes. States, snapshots and file records are chains of these, so the only pass over a
+  whole commit on the event loop is its checksum.
+- The state keeps one large commit instead of 5, and a node without a vote does not save its state for a checkpoint.
+
+**Safety.** Raft, the quorums and the order of commits are unchanged. The new invariant is that the pending results are a
+prefix, by key, of the persistent results after the committed step.
+
+- The root sends a part only when all earlier commits and parts are acknowledged, and builds it from the acknowledged
+  state. A repeated part adds only keys beyond the last, and a part of an ended epoch is void.
+- Within an invocation only their commit removes pending results. So what the root has seen pending is still there when
+  its commit of the same epoch is applied, and no commit lacks a result.
+- A checkpoint is proposed after all its results are acknowledged. So any log with the checkpoint has them, which a new
+  root relies on. A new invocation that drops the checkpoint drops them too, and the checkpoint of an older log is ignored.
+- A recomputed step has the same results, so it does not matter which epoch logged them.
+
+**Costs.** `control.log` has version 3. A checkpoint takes one more round of the log, and a large commit one for each 4 MiB.
+
+**Result.** The run above finishes in 62 s with no election after the first, and 477 MiB per node. Its resume for a second
+commit took 82 s and 1.6 GiB.
+
+**Open.** A node whose link this traffic saturates can still lose its work as slow.
 `LargeReductionTest.SaturatedLinkIsNotExcludedAsSlow` shows that, and is expected to fail.
 
-**Tests.** `LargeEntryTest` and `LargeReductionTest`. `CheckpointEntriesHaveABoundedSize` is expected to fail.
+**Tests.** `LargeEntryTest`, `LargeReductionTest`, `LargeCommitTest`, `ReductionValuesTest` and
+`HistorySizeTest.CheckpointEntriesHaveABoundedSize`.

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "base/buffer.h"
 #include "nudge/types.h"
 
 namespace nudge {
@@ -45,6 +46,8 @@ inline constexpr Token kTotalToken{0x6e75646765746f6bULL, 0x9e3779b97f4a7c15ULL}
 
 /// XXH3-128. It XORs `seed` into an input of 16 bytes, so nearby seeds with nearby inputs collide.
 [[nodiscard]] Hash128 hash_bytes(ConstBytes bytes, std::uint64_t seed = 0);
+/// As hash_bytes of the concatenated pieces.
+[[nodiscard]] Hash128 hash_chain(const BufferChain& chain);
 /// 32 hexadecimal digits.
 [[nodiscard]] std::string format_hex(const Hash128& hash);
 

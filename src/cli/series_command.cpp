@@ -60,7 +60,7 @@ SeriesRows read_series_rows(Cluster& cluster, Step first_step, Step last_step) {
       rows.steps.push_back(step);
     }
     std::ranges::copy_if(commit.reductions, std::back_inserter(rows.results), [&](const ReductionResult& result) {
-      return first_step <= result.key.step && result.key.step <= last_step && !result.values.empty();
+      return first_step <= result.key.step && result.key.step <= last_step && result.values.size() > 0;
     });
     return commit.step < last_step;
   });

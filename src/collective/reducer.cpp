@@ -104,7 +104,8 @@ void Reducer::on_commit(const CommitRecord& commit) {
   committed_step_ = commit.step;
   const std::size_t known_count = results_.size();
   for (const auto& [key, values] : commit.reductions) {
-    if (!results_.contains(key)) store_result({key, Lifetime::kPersistent, copy_doubles(values)});
+    if (key.step + kMaxReductionLag > commit.step && !results_.contains(key))
+      store_result({key, Lifetime::kPersistent, Buffer::copy_from(values.get_bytes())});
   }
   if (results_.size() > known_count) callbacks_.on_results();
   std::erase_if(own_reports_, [this](const auto& entry) { return !is_open(entry.first); });

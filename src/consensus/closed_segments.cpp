@@ -12,7 +12,7 @@ bool merge_commits(std::vector<CommitRecord>& commits, const CommitRange& range,
   const std::vector<CommitRange> missing_ranges = find_missing_ranges(commits, range);
   const Step last_step = commits.empty() ? range.previous_step : commits.back().step;
   const std::size_t former_count = commits.size();
-  std::uint64_t size_bytes = encode_history_records(commits, true).size();
+  std::uint64_t size_bytes = get_size_bytes(encode_history_records(commits, true));
   for (const CommitRecord& commit : fetched) {
     if (commit.step > last_step && size_bytes >= kHistorySegmentBytes) break;
     const auto covers_commit = [&](const CommitRange& missing) {
@@ -20,7 +20,7 @@ bool merge_commits(std::vector<CommitRecord>& commits, const CommitRange& range,
     };
     if (std::ranges::none_of(missing_ranges, covers_commit)) continue;
     commits.push_back(commit);
-    size_bytes += encode_commit_record(commit).size();
+    size_bytes += compute_commit_record_bytes(commit);
   }
   std::ranges::sort(commits, {}, &CommitRecord::step);
   return commits.size() > former_count;
@@ -143,7 +143,7 @@ void ClosedSegments::write_segment(Step base_step, const std::vector<CommitRecor
     set_missing_ranges(base_step, find_missing_ranges(commits, {base_step, *last_step}));
     callback(true);
   };
-  disk_.replace(format_history_file_name(base_step), {encode_history_records(commits, true)}, on_written);
+  disk_.replace(format_history_file_name(base_step), encode_history_records(commits, true), on_written);
 }
 
 }  // namespace nudge

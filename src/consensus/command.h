@@ -91,8 +91,16 @@ struct ClientCommand {
   NUDGE_FIELDS(epoch, kind, name, last_read_step, disk, removal_id)
 };
 
+/// Logs results ahead of their commit, so that no entry grows with the commit interval.
+struct AppendReductions {
+  Epoch epoch;
+  /// Ascending by key. The sender has seen all earlier results committed or pending in `epoch`.
+  std::vector<ReductionResult> results;
+  NUDGE_FIELDS(epoch, results)
+};
+
 using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode,
-                             SetSlowResources, ClientCommand>;
+                             SetSlowResources, ClientCommand, AppendReductions>;
 
 [[nodiscard]] inline Buffer encode_command(const Command& command) { return flatten_chain(encode(command)); }
 

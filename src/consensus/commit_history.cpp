@@ -41,7 +41,7 @@ void CommitHistory::append_commits(std::span<const CommitRecord> commits) {
     HistorySegment& segment = segments_.back().contents;
     // A gap is cut to the commits that this history lacks.
     segment.commits.emplace_back(commit).previous_step = last_step;
-    segment.size_bytes += encode_commit_record(commit).size();
+    segment.size_bytes += compute_commit_record_bytes(commit);
   }
 }
 
@@ -61,7 +61,7 @@ void CommitHistory::truncate_commits(Step last_step) {
   }
   OpenSegment& segment = segments_.back();
   std::erase_if(segment.contents.commits, [&](const CommitRecord& commit) { return commit.step > last_step; });
-  segment.contents.size_bytes = encode_history_records(segment.contents.commits, true).size();
+  segment.contents.size_bytes = get_size_bytes(encode_history_records(segment.contents.commits, true));
   if (segment.synced_count <= segment.contents.commits.size()) return;
   segment.synced_count = segment.contents.commits.size();
   segment.needs_rewrite = true;
@@ -104,8 +104,8 @@ void CommitHistory::write_next_batch() {
     write_next_batch();
   };
   const std::string name = format_history_file_name(contents.base_step);
-  if (segment.needs_rewrite) return disk_.replace(name, {encode_history_records(contents.commits, true)}, on_written);
-  disk_.write(name, segment.synced_bytes, {encode_history_records(commits, segment.synced_bytes == 0)}, on_written);
+  if (segment.needs_rewrite) return disk_.replace(name, encode_history_records(contents.commits, true), on_written);
+  disk_.write(name, segment.synced_bytes, encode_history_records(commits, segment.synced_bytes == 0), on_written);
 }
 
 void CommitHistory::complete_flush() {

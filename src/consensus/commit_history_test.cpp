@@ -112,7 +112,7 @@ class CommitHistoryTest : public testing::Test {
 };
 
 TEST_F(CommitHistoryTest, CorruptRecordHidesNoOtherCommit) {
-  const std::uint64_t record_offset = encode_history_records(create_large_commits(4, 5), true).size();
+  const std::uint64_t record_offset = get_size_bytes(encode_history_records(create_large_commits(4, 5), true));
   for (const std::uint64_t field_offset : {0, 7, 8, 1000}) {
     get_file(4).corrupt_byte(record_offset + field_offset);
     reopen_history();
@@ -182,7 +182,7 @@ TEST_F(CommitHistoryTest, FailedReadDiscardsNothing) {
 
 TEST_F(CommitHistoryTest, ReadsACommitOfOver64MiB) {
   std::vector<CommitRecord> commits = create_large_commits(19, 21);
-  commits.front().reductions.front().values.resize((65 << 20) / sizeof(double));
+  commits.front().reductions.front().values = std::vector<double>((65 << 20) / sizeof(double));
   write_commits(commits);
   reopen_history();
   EXPECT_THAT(read_steps(20), ElementsAre(20));

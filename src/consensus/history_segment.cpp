@@ -65,13 +65,16 @@ LoadedSegment interpret_read_result(Step base_step, std::error_code error, const
 
 }  // namespace
 
-Buffer encode_commit_record(const CommitRecord& commit) { return frame_record(encode(commit)); }
+std::size_t compute_commit_record_bytes(const CommitRecord& commit) {
+  return kRecordHeaderBytes + get_size_bytes(encode(commit));
+}
 
-Buffer encode_history_records(std::span<const CommitRecord> commits, bool has_file_header) {
+BufferChain encode_history_records(std::span<const CommitRecord> commits, bool has_file_header) {
   BufferChain records;
   if (has_file_header) records.push_back(encode_file_header());
-  for (const CommitRecord& commit : commits) records.push_back(encode_commit_record(commit));
-  return flatten_chain(records);
+  for (const CommitRecord& commit : commits)
+    std::ranges::move(frame_shared_record(encode(commit)), std::back_inserter(records));
+  return records;
 }
 
 std::string format_history_file_name(Step base_step) { return fmt::format("{}{:020}.log", kNamePrefix, base_step); }

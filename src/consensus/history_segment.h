@@ -38,8 +38,8 @@ struct LoadedSegment {
   bool has_damaged_bytes = false;  ///< The file is longer than its intact prefix.
 };
 
-[[nodiscard]] Buffer encode_commit_record(const CommitRecord& commit);
-[[nodiscard]] Buffer encode_history_records(std::span<const CommitRecord> commits, bool has_file_header);
+[[nodiscard]] std::size_t compute_commit_record_bytes(const CommitRecord& commit);
+[[nodiscard]] BufferChain encode_history_records(std::span<const CommitRecord> commits, bool has_file_header);
 [[nodiscard]] std::string format_history_file_name(Step base_step);
 /// Blocking. Returns the base steps, ascending.
 [[nodiscard]] std::vector<Step> list_history_segments(Disk& disk);

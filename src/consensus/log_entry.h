@@ -68,7 +68,7 @@ struct LogEntry {
 struct Snapshot {
   LogPosition position;
   Configuration configuration;
-  Buffer state;
+  BufferChain state;
   NUDGE_FIELDS(position, configuration, state)
 };
 

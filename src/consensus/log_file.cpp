@@ -5,30 +5,36 @@
 namespace nudge {
 namespace {
 
-/// Version 1 has no lineage and no sync marks.
-constexpr std::uint32_t kLogFormatVersion = 2;
+/// Version 1 has no lineage and no sync marks. Versions 1 and 2 have no pending reductions.
+constexpr std::uint32_t kLogFormatVersion = 3;
 constexpr std::uint64_t kSyncMarkCount = 2;
 constexpr std::uint64_t kSyncMarkBytes = kRecordHeaderBytes + sizeof(std::uint64_t);
 
-struct StateOfVersion1 {
+template <std::uint32_t kVersion>
+struct StateOfVersion {
   ReplicatedState state;
   Buffer members;
 
   template <typename Archive>
   void serialize(Archive& archive) {
     state.serialize_version_1(archive);
+    if constexpr (kVersion == 2) archive(state.lineage);
     archive(members);
   }
 };
+
+ReplicatedState decode_stored_state(std::uint32_t version, const Buffer& payload) {
+  if (version == 1) return decode_payload<StateOfVersion<1>>(kControlLogFileName, payload).state;
+  if (version == 2) return decode_payload<StateOfVersion<2>>(kControlLogFileName, payload).state;
+  return decode_payload<std::pair<ReplicatedState, Buffer>>(kControlLogFileName, payload).first;
+}
 
 Buffer encode_sync_mark(std::uint64_t synced_bytes) { return frame_record(encode(synced_bytes)); }
 
 std::optional<ReplicatedState> replay_log(std::uint32_t version, const Buffer& state_payload,
                                           std::span<const Buffer> entry_payloads) {
   if (state_payload.empty()) return std::nullopt;
-  ReplicatedState state =
-      version == 1 ? decode_payload<StateOfVersion1>(kControlLogFileName, state_payload).state
-                   : decode_payload<std::pair<ReplicatedState, Buffer>>(kControlLogFileName, state_payload).first;
+  ReplicatedState state = decode_stored_state(version, state_payload);
   std::vector<LogEntry> entries;
   for (const Buffer& payload : entry_payloads) {
     auto [index, entry] = decode_payload<std::pair<LogIndex, LogEntry>>(kControlLogFileName, payload);
@@ -37,6 +43,8 @@ std::optional<ReplicatedState> replay_log(std::uint32_t version, const Buffer& s
     entries.push_back(std::move(entry));
   }
   for (const LogEntry& entry : entries) state.apply_entry(entry);
+  // No commit may follow a checkpoint whose reductions are not pending.
+  if (version < 3) state.variables.erase(kCheckpointVariable);
   // A founding that never reached its first epoch has promised nothing.
   if (state.epoch == Epoch{}) return std::nullopt;
   return state;
@@ -88,7 +96,8 @@ Buffer encode_log_record(LogIndex index, const LogEntry& entry) { return frame_r
 
 void LogFile::replace_contents(const BufferChain& state, const BufferChain& records, LogPosition position,
                                Callback callback) {
-  BufferChain contents{encode_file_header(kLogFormatVersion), frame_record(state)};
+  BufferChain contents = frame_shared_record(state);
+  contents.insert(contents.begin(), encode_file_header(kLogFormatVersion));
   const std::uint64_t marks_offset = get_size_bytes(contents);
   const std::uint64_t size_bytes = marks_offset + kSyncMarkCount * kSyncMarkBytes + get_size_bytes(records);
   contents.insert(contents.end(), kSyncMarkCount, encode_sync_mark(size_bytes));

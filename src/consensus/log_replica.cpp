@@ -195,14 +195,15 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
   };
   if (first_index) return file_.append_records(std::move(records), position, callback);
   is_file_of_server_ = true;
-  file_.replace_contents({snapshot.state}, records, position, callback);
+  snapshot_bytes_ = get_size_bytes(snapshot.state);
+  file_.replace_contents(snapshot.state, records, position, callback);
 }
 
 void LogReplica::compact_log(const ReplicatedState& state, bool is_forced) {
   if (get_server() == nullptr || state.position.generation != generation_) return;
   const LogIndex index = state.position.index;
   const Snapshot& snapshot = core_->get_snapshot();
-  const bool is_oversized = appended_bytes_ >= kCompactionBytes + 2 * snapshot.state.size();
+  const bool is_oversized = appended_bytes_ >= kCompactionBytes + 2 * snapshot_bytes_;
   if (index < snapshot.position.index + (is_forced || is_oversized ? 1 : kCompactionEntryCount)) return;
   if (core_->find_term(index) != state.position.term) return;
   if (index > std::min(core_->get_commit_index(), core_->get_persisted_index())) return;
@@ -223,7 +224,7 @@ void LogReplica::save_state(const ReplicatedState& state, std::function<void()> 
 }
 
 ReplicatedState LogReplica::build_head_state() const {
-  ReplicatedState state = decode_state({core_->get_snapshot().state});
+  ReplicatedState state = decode_state(core_->get_snapshot().state);
   while (state.position.index < core_->get_last_index()) state.apply_entry(core_->get_entry(state.position.index + 1));
   return state;
 }

@@ -104,6 +104,7 @@ class LogReplica {
   LogIndex written_index_ = 0;          ///< The end of the last write that was started.
   std::uint64_t truncation_count_ = 0;  ///< Of the writes that superseded entries of earlier ones.
   std::uint64_t appended_bytes_ = 0;    ///< Since the file was last replaced.
+  std::uint64_t snapshot_bytes_ = 0;    ///< With which it was replaced.
   std::unique_ptr<RaftCore> core_;
   bool is_retired_ = false;  ///< The core is kept, because it must remember its votes if it is added again.
   Generation generation_;

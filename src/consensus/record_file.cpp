@@ -21,16 +21,16 @@ struct RecordHeader {
 
 static_assert(sizeof(RecordHeader) == kRecordHeaderBytes);
 
-std::uint64_t compute_checksum(ConstBytes payload) { return hash_bytes(payload).low; }
-
 }  // namespace
 
 Buffer encode_file_header(std::uint32_t version) { return frame_record(encode(FileHeader{.version = version})); }
 
-Buffer frame_record(const BufferChain& payload) {
-  const Buffer bytes = flatten_chain(payload);
-  const RecordHeader header{bytes.size(), compute_checksum(bytes.get_bytes())};
-  return flatten_chain({Buffer::copy_from(std::as_bytes(std::span(&header, 1))), bytes});
+Buffer frame_record(const BufferChain& payload) { return flatten_chain(frame_shared_record(payload)); }
+
+BufferChain frame_shared_record(BufferChain payload) {
+  const RecordHeader header{get_size_bytes(payload), hash_chain(payload).low};
+  payload.insert(payload.begin(), Buffer::copy_from(std::as_bytes(std::span(&header, 1))));
+  return payload;
 }
 
 std::optional<std::uint32_t> RecordReader::read_file_header(const std::string& name, std::uint32_t max_version) {
@@ -53,7 +53,7 @@ std::optional<Buffer> RecordReader::read_record() {
   std::memcpy(&header, contents_.data() + offset_, sizeof(header));
   if (header.size_bytes > contents_.size() - offset_ - sizeof(header)) return std::nullopt;
   Buffer payload = contents_.slice(offset_ + sizeof(header), header.size_bytes);
-  if (compute_checksum(payload.get_bytes()) != header.checksum) {
+  if (hash_bytes(payload.get_bytes()).low != header.checksum) {
     has_wrong_checksum_ = true;
     return std::nullopt;
   }

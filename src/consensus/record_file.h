@@ -17,6 +17,8 @@ inline constexpr std::uint64_t kRecordHeaderBytes = 16;
 [[nodiscard]] Buffer encode_file_header(std::uint32_t version = 1);
 /// A 64-bit size, a 64-bit checksum and the payload.
 [[nodiscard]] Buffer frame_record(const BufferChain& payload);
+/// The same, but without a copy of `payload`.
+[[nodiscard]] BufferChain frame_shared_record(BufferChain payload);
 
 class RecordReader {
  public:

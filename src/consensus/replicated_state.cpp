@@ -25,6 +25,11 @@ bool is_command_redundant(const ReplicatedState& state, const CommitSteps& comma
   return command.epoch != state.epoch || state.outcome != Outcome::kNone || command.commits.empty() ||
          command.commits.back().step <= state.committed_step;
 }
+bool is_command_redundant(const ReplicatedState& state, const AppendReductions& command) {
+  if (command.results.empty() || command.epoch != state.epoch || state.outcome != Outcome::kNone) return true;
+  return command.results.front().key.step <= state.committed_step ||
+         select_results_after(state.pending_reductions, command.results).empty();
+}
 bool is_command_redundant(const ReplicatedState& state, const MarkRecovered& command) {
   return command.epoch != state.epoch || state.is_recovered;
 }
@@ -81,15 +86,38 @@ void apply_command(ReplicatedState& state, const ChangeMembers& command) {
   finish_at_final_step(state);
 }
 
+void append_new_results(std::vector<ReductionResult>& results, std::span<const ReductionResult> candidates) {
+  const std::span<const ReductionResult> added = select_results_after(results, candidates);
+  results.insert(results.end(), added.begin(), added.end());
+}
+
+void apply_command(ReplicatedState& state, const AppendReductions& command) {
+  append_new_results(state.pending_reductions, command.results);
+}
+
+/// Moves the pending results of its steps into `commit`.
+void complete_commit(std::vector<ReductionResult>& pending, CommitRecord& commit) {
+  const auto end = std::ranges::partition_point(
+      pending, [&](const ReductionResult& result) { return result.key.step <= commit.step; });
+  if (end == pending.begin()) return;
+  const std::vector<ReductionResult> last_results = std::exchange(commit.reductions, {pending.begin(), end});
+  append_new_results(commit.reductions, last_results);
+  pending.erase(pending.begin(), end);
+}
+
 void apply_command(ReplicatedState& state, const CommitSteps& command) {
   std::vector<CommitRecord>& recent = state.recent_commits;
   for (const CommitRecord& commit : command.commits) {
     if (commit.previous_step != state.committed_step || commit.step <= state.committed_step) continue;
-    recent.push_back(commit);
+    complete_commit(state.pending_reductions, recent.emplace_back(commit));
     state.committed_step = commit.step;
     state.commit_epoch = state.epoch;
   }
-  const auto required = recent.end() - std::min<std::ptrdiff_t>(recent.size(), kMaxReductionLag + 1);
+  auto required = recent.end() - std::min<std::ptrdiff_t>(recent.size(), kMaxReductionLag + 1);
+  for (auto commit = required; commit != recent.end() && commit->step + kMaxReductionLag < state.committed_step;
+       ++commit) {
+    if (count_entry_results(commit->reductions) < commit->reductions.size()) required = commit + 1;
+  }
   recent.erase(recent.begin(), std::partition_point(recent.begin(), required, [&](const CommitRecord& commit) {
                  return commit.step <= command.history_step;
                }));
@@ -113,6 +141,12 @@ void apply_command(ReplicatedState& /*state*/, const DrainNode& /*command*/) {}
 void apply_command(ReplicatedState& /*state*/, const SetSlowResources& /*command*/) {}
 void apply_command(ReplicatedState& /*state*/, const ClientCommand& /*command*/) {}
 
+bool is_step_progress(const Command& command) {
+  if (const auto* variable = std::get_if<SetVariable>(&command))
+    return variable->key == kCheckpointVariable && !variable->value.empty();
+  return std::holds_alternative<CommitSteps>(command) || std::holds_alternative<AppendReductions>(command);
+}
+
 }  // namespace
 
 bool ReplicatedState::apply_entry(const LogEntry& entry) {
@@ -130,7 +164,7 @@ bool ReplicatedState::apply_entry(const LogEntry& entry) {
   if (entry.configuration) configuration = *entry.configuration;
   if (!command || is_redundant(*command)) return true;
   std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, *command);
-  return !std::holds_alternative<CommitSteps>(*command) || outcome != Outcome::kNone;
+  return !is_step_progress(*command) || outcome != Outcome::kNone;
 }
 
 void ReplicatedState::attach_members(const Buffer& encoding) {
@@ -158,7 +192,7 @@ ReplicatedState decode_state(const BufferChain& bytes) {
 }
 
 Snapshot create_snapshot(const ReplicatedState& state) {
-  return {state.position, state.configuration, flatten_chain(encode_state(state, true))};
+  return {state.position, state.configuration, encode_state(state, true)};
 }
 
 }  // namespace nudge

@@ -15,7 +15,8 @@ namespace nudge {
 
 /// Copies of a commit, voters of a log, and members of a running epoch.
 inline constexpr std::size_t kMinNodeCount = 3;
-/// The newest checkpoint, as the CommitRecord that a commit of its step would be. It is void after the next commit.
+/// The newest checkpoint, as the CommitRecord that a commit of its step would be, but without the reductions, which
+/// are in ReplicatedState::pending_reductions. It is void after the next commit.
 inline constexpr const char* kCheckpointVariable = "storage/checkpoint";
 
 /// The result of the entries up to `position`. Its size does not depend on the number of steps.
@@ -36,13 +37,16 @@ struct ReplicatedState {
   std::map<std::string, std::string> pause_reasons;  ///< By source.
 
   Step committed_step;
-  /// Consecutive, up to committed_step: at least the last kMaxReductionLag + 1, and all that a voter's history may
-  /// lack.
+  /// Consecutive, up to committed_step: all that a voter's history may lack, and the last kMaxReductionLag + 1. Of
+  /// those that exceed one entry, only the commits of that many steps are required.
   std::vector<CommitRecord> recent_commits;
   Outcome outcome = Outcome::kNone;
   std::string outcome_reason;
   std::map<std::string, std::string> variables;
   Lineage lineage;
+  /// The first persistent results after committed_step, by key and without gaps. Within an invocation, only their
+  /// commit removes them.
+  std::vector<ReductionResult> pending_reductions;
 
   /// The fields of control.log in format version 1.
   template <typename Archive>
@@ -54,13 +58,14 @@ struct ReplicatedState {
   template <typename Archive>
   void serialize(Archive& archive) {
     serialize_version_1(archive);
-    archive(lineage);
+    archive(lineage, pending_reductions);
   }
 
   /// Empty until the generation's first epoch. Null in a state from a disk: incarnations do not outlive a restart.
   MemberTablePointer members;
 
-  /// Applies the entry after `position`. Returns false if it only committed steps. Throws Error on a malformed command.
+  /// Applies the entry after `position`. Returns false if it only logged commits, reductions or a checkpoint.
+  /// Throws Error on a malformed command.
   bool apply_entry(const LogEntry& entry);
   /// Sets `members` from a MemberTable's encoding. Throws Error.
   void attach_members(const Buffer& encoding);

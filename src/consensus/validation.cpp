@@ -15,7 +15,7 @@ bool is_valid_configuration(const Configuration& configuration) {
 }
 
 void validate_snapshot(const Snapshot& snapshot) {
-  const auto [state, members] = decode<std::pair<ReplicatedState, Buffer>>({snapshot.state});
+  const auto [state, members] = decode<std::pair<ReplicatedState, Buffer>>(snapshot.state);
   static_cast<void>(View({}, {}, decode<Roster>({members})));
   if (state.position != snapshot.position || snapshot.position.index == 0 || snapshot.position.term == 0) {
     throw_error("the snapshot at index {} of term {} has an invalid position", snapshot.position.index,

@@ -104,8 +104,7 @@ std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(c
   for (const ReductionKey key : *commit.reduction_keys) {
     const ResolvedReduction* result = reducer_.find_result(key);
     if (result == nullptr) return std::nullopt;
-    const auto values = view_as<double>(result->values.get_bytes());
-    reductions.push_back({key, {values.begin(), values.end()}});
+    reductions.push_back({key, ReductionValues(result->values)});
   }
   std::ranges::sort(reductions, {}, &ReductionResult::key);
   return reductions;

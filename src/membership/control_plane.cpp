@@ -14,6 +14,11 @@
 namespace nudge {
 namespace {
 
+std::string_view find_checkpoint_text(const std::map<std::string, std::string>& variables) {
+  const auto found = variables.find(kCheckpointVariable);
+  return found == variables.end() ? std::string_view() : found->second;
+}
+
 class ReplicatedControlPlane final : public ControlPlane {
  public:
   ReplicatedControlPlane(const Platform& platform, Messenger& messenger, ControlOptions options)
@@ -124,6 +129,12 @@ class ReplicatedControlPlane final : public ControlPlane {
   }
 
   void propose_commit(Epoch epoch, CommitRecord commit) override { requests_.submit_commit(epoch, std::move(commit)); }
+  void propose_reductions(Epoch epoch, std::vector<ReductionResult> results) override {
+    requests_.submit_command("reductions", AppendReductions{epoch, std::move(results)});
+  }
+  [[nodiscard]] std::span<const ReductionResult> get_pending_reductions() const override {
+    return state_ ? std::span(state_->pending_reductions) : std::span<const ReductionResult>();
+  }
   void report_recovered(Epoch epoch) override { requests_.submit_command("recovered", MarkRecovered{epoch}); }
   void report_pause(Epoch epoch, const std::string& source, const std::string& reason) override {
     requests_.submit_command("pause/" + source, SetPause{epoch, source, reason});
@@ -270,11 +281,15 @@ class ReplicatedControlPlane final : public ControlPlane {
     update_pause_reason();
     requests_.retire_commands(state);
     replica_.compact_log(state, false);
-    if (is_significant) {
-      has_unsaved_state_ = true;
+    const std::size_t pending_count = state.pending_reductions.size();
+    has_new_variables_ |= std::exchange(pending_reduction_count_, pending_count) < pending_count;
+    if (is_significant || find_checkpoint_text(state.variables) != find_checkpoint_text(variables_)) {
       std::map<std::string, std::string> variables = erase_seed_lists(state.variables);
       has_new_variables_ |= variables_ != variables;
       variables_ = std::move(variables);
+    }
+    if (is_significant) {
+      has_unsaved_state_ = true;
       join_client_.follow_state();
       replica_.retire_if_removed(state);
       if (state.has_epoch_in_generation() && state.members != members_) follow_members(state.members);
@@ -362,7 +377,8 @@ class ReplicatedControlPlane final : public ControlPlane {
   RunStatus notified_status_;
   RunSettings notified_settings_;
   std::uint64_t notified_damage_count_ = 0;
-  bool has_new_variables_ = false;
+  std::size_t pending_reduction_count_ = 0;
+  bool has_new_variables_ = false;  ///< Or new pending reductions.
   bool has_unsaved_state_ = false;
   bool has_saved_run_ = false;
 };

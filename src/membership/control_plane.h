@@ -154,7 +154,12 @@ class ControlPlane {
   [[nodiscard]] virtual std::optional<TimePoint> get_history_verification_time() const = 0;
 
   /// From the tree root, in step order: the step is on 3 disks of `epoch`'s members. Void if the epoch has changed.
+  /// `commit` may omit the results that get_pending_reductions has had in `epoch`.
   virtual void propose_commit(Epoch epoch, CommitRecord commit) = 0;
+  /// From the tree root: `results` directly follow the acknowledged commits and get_pending_reductions.
+  virtual void propose_reductions(Epoch epoch, std::vector<ReductionResult> results) = 0;
+  /// The acknowledged results of uncommitted steps, by key. An addition causes ControlObserver::on_status_change.
+  [[nodiscard]] virtual std::span<const ReductionResult> get_pending_reductions() const = 0;
   /// From the tree root: the epoch's census is complete, so the state changes from kRecovering to kRunning.
   virtual void report_recovered(Epoch epoch) = 0;
   /// Shows the run as paused on every node until the epoch ends or `source` reports an empty `reason`.

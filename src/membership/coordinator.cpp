@@ -147,7 +147,7 @@ void Coordinator::publish_acknowledged_entries() {
   if (last_index == 0) return;
   const Snapshot& snapshot = get_core().get_snapshot();
   if (!acknowledged_ || acknowledged_->position < snapshot.position)
-    stream_.publish_state(decode_state({snapshot.state}));
+    stream_.publish_state(decode_state(snapshot.state));
   if (!acknowledged_ || acknowledged_->position.generation != head_.position.generation) return;
   std::vector<LogEntry> entries;
   for (LogIndex index = acknowledged_->position.index + 1; index <= last_index; ++index) {

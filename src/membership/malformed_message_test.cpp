@@ -90,7 +90,7 @@ TEST_F(MalformedMessageTest, UndecodableMemberTable) {
 TEST_F(MalformedMessageTest, UndecodableSnapshot) {
   state_.position.index += 100;
   for (const Buffer& state : {garbage_, flatten_chain(encode_state(state_, false))}) {
-    const Snapshot snapshot{state_.position, state_.configuration, state};
+    const Snapshot snapshot{state_.position, state_.configuration, {state}};
     send_to_all(InstallGeneration::kTraits, InstallGeneration{snapshot});
     send_raft_message({.kind = RaftMessageKind::kInstallSnapshot, .term = state_.position.term, .snapshot = snapshot});
   }

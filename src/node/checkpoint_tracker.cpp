@@ -22,6 +22,8 @@ bool CheckpointTracker::apply_variables(const std::map<std::string, std::string>
 
 void CheckpointTracker::begin_invocation(const RunSettings& former_settings, ReplicatedState& state) const {
   if (checkpoint_step_ == Step{} || state.settings != former_settings) state.variables.erase(kCheckpointVariable);
+  const auto [step, previous_step] = parse_checkpoint_steps(state.variables);
+  if (step == Step{} || previous_step != state.committed_step) state.pending_reductions.clear();
 }
 
 bool CheckpointTracker::restart_node() {

@@ -1,10 +1,9 @@
 // Large reductions must not accumulate in the replicated state or in control.log.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "consensus/log_file.h"
 #include "graph/testing/spectrum_application.h"
-#include "simulator/simulated_cluster.h"
+#include "simulator/simulation_run.h"
 #include "simulator/volume_reader.h"
 
 namespace nudge {
@@ -46,7 +45,6 @@ TEST(HistorySizeTest, ControlLogGrowsLinearlyWithTheCheckpoints) {
   }
 }
 
-// A known issue: a node takes longer than the election timeout to process an entry of about 100 MB.
 TEST(HistorySizeTest, CheckpointEntriesHaveABoundedSize) {
   const SpectrumApplication application(128);
   ClusterOptions options = create_endless_run_options(100'000);
@@ -57,8 +55,74 @@ TEST(HistorySizeTest, CheckpointEntriesHaveABoundedSize) {
   Node& node = *SimulatedCluster::find_node(cluster.get_simulator().get_machine(0));
   const std::size_t entry_bytes = node.get_control().get_variables().at(kCheckpointVariable).size();
   // The reductions between two checkpoints have 10 KiB.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(entry_bytes, 100'000U), "entry_bytes");
+  EXPECT_LT(entry_bytes, 100'000U);
 }
+
+/// Commits of 10 MiB, which the checkers compare with the reference. The parameter is the checkpoint interval.
+class LargeCommitTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr Step kFinalStep{60};
+
+  static SimulationOptions create_options() {
+    SimulationOptions options;
+    options.cluster.node_count = 4;
+    options.cluster.node.control.settings = {.final_step = kFinalStep, .commit_interval = 20};
+    options.cluster.node.max_checkpoint_interval = GetParam();
+    return options;
+  }
+
+  void SetUp() override {
+    run_.add_checkers(expected_);
+    run_.start();
+  }
+
+  void wait_for_pending_reductions() {
+    const auto has_pending_reductions = [this] {
+      Node* node = SimulatedCluster::find_node(simulator_.get_machine(1));
+      return node != nullptr && !node->get_control().get_pending_reductions().empty();
+    };
+    ASSERT_TRUE(simulator_.run_until(has_pending_reductions, 60s));
+  }
+
+  void finish_run() {
+    EXPECT_NO_THROW(run_.run_until_finished());
+    EXPECT_EQ(run_.get_cluster().get_acknowledged_step(), kFinalStep);
+  }
+
+  SpectrumApplication application_{65536};
+  ExpectedRun expected_ = compute_expected_run(application_, kFinalStep, 20);
+  SimulationRun run_{application_, create_options()};
+  Simulator& simulator_ = run_.get_cluster().get_simulator();
+};
+
+TEST_P(LargeCommitTest, NoAppendToTheLogHasAWholeCommit) {
+  std::size_t max_append_bytes = 0;
+  Volume& volume = simulator_.get_machine(0).get_volume();
+  volume.intercept_write = [&](const std::string& name, std::uint64_t offset, const BufferChain& data) {
+    if (name == kControlLogFileName && offset > 0) max_append_bytes = std::max(max_append_bytes, get_size_bytes(data));
+    return std::error_code();
+  };
+  finish_run();
+  volume.intercept_write = nullptr;
+  EXPECT_THAT(max_append_bytes, testing::AllOf(testing::Gt(1U << 20U), testing::Lt(5U << 20U)));
+}
+
+TEST_P(LargeCommitTest, NewRootCompletesThePendingReductions) {
+  ASSERT_NO_FATAL_FAILURE(wait_for_pending_reductions());
+  simulator_.get_machine(0).kill();
+  finish_run();
+}
+
+TEST_P(LargeCommitTest, ResumeRepeatsNoPendingReduction) {
+  ASSERT_NO_FATAL_FAILURE(wait_for_pending_reductions());
+  for (Machine* machine : run_.get_cluster().list_running_machines()) {
+    machine->cut_power();
+    run_.get_cluster().start_node(*machine);
+  }
+  finish_run();
+}
+
+INSTANTIATE_TEST_SUITE_P(CheckpointIntervals, LargeCommitTest, testing::Values(3, 10, 20));
 
 }  // namespace
 }  // namespace nudge

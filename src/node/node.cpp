@@ -77,7 +77,7 @@ class Node::Components final : public ControlObserver {
                     [this](const CommitRecord& checkpoint) {
                       if (is_evicted) return;
                       storage->on_checkpoint(checkpoint);
-                      release_steps(checkpoint);
+                      release_steps(add_awaited_reductions(checkpoint, control->get_pending_reductions()));
                     }),
         control(create_control_plane(
             platform, messenger,

@@ -33,7 +33,7 @@ class ReferenceRun {
     if (options.check_determinism) checker_ = std::make_unique<DeterminismChecker>(application);
     for (PatchState& patch : start.patches) patches_.push_back({PatchExecution(std::move(patch))});
     for (const auto& [key, values] : start.reductions) {
-      results_[key] = {Lifetime::kPersistent, Buffer::copy_from(as_bytes(std::span(values)))};
+      results_[key] = {Lifetime::kPersistent, Buffer::copy_from(values.get_bytes())};
     }
     if (start.step != Step{}) return;
     patches_.resize(count_initial_patches(application));

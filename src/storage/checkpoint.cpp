@@ -49,4 +49,13 @@ std::pair<Step, Step> parse_checkpoint_steps(const std::map<std::string, std::st
   return steps;
 }
 
+CommitRecord add_awaited_reductions(CommitRecord checkpoint, std::span<const ReductionResult> pending_reductions) {
+  const auto find_end = [&](std::uint64_t lag) {
+    return std::ranges::partition_point(
+        pending_reductions, [&](const ReductionResult& result) { return result.key.step + lag <= checkpoint.step; });
+  };
+  checkpoint.reductions.assign(find_end(kMaxReductionLag), find_end(0));
+  return checkpoint;
+}
+
 }  // namespace nudge

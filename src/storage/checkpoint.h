@@ -41,5 +41,8 @@ class StoredSteps {
 [[nodiscard]] std::pair<Step, Step> parse_checkpoint_steps(const std::map<std::string, std::string>& variables);
 /// Returns nothing if the variable is not set. Throws Error if it is malformed.
 [[nodiscard]] std::optional<CommitRecord> parse_checkpoint(const std::map<std::string, std::string>& variables);
+/// Adds those of `pending_reductions` to `checkpoint` that belong to it and that a later step can await.
+[[nodiscard]] CommitRecord add_awaited_reductions(CommitRecord checkpoint,
+                                                  std::span<const ReductionResult> pending_reductions);
 
 }  // namespace nudge

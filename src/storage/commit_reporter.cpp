@@ -10,11 +10,10 @@ bool is_report_complete(const StepReport& total) {
   return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reductions;
 }
 
-/// `commit` then covers all steps since the previous commit.
+/// `commit` then covers all steps since the previous commit. The log adds the reductions of the checkpoint.
 void prepend_checkpoint(const CommitRecord& checkpoint, CommitRecord& commit) {
   NUDGE_CHECK(checkpoint.step == commit.previous_step);
   commit.previous_step = checkpoint.previous_step;
-  commit.reductions.insert(commit.reductions.begin(), checkpoint.reductions.begin(), checkpoint.reductions.end());
   commit.work += checkpoint.work;
 }
 
@@ -43,6 +42,7 @@ void CommitReporter::on_view() {
   validator_.on_view();
   proposed_step_ = context_.durable_step;
   proposed_checkpoint_ = logged_checkpoint_;
+  proposed_key_ = {};
   on_commit();
   for (auto& [step, local] : local_steps_) local.is_reported = false;
 }
@@ -113,6 +113,11 @@ void CommitReporter::propose_complete_steps() {
     StepReport total = reports_.merge_reports(step);
     if (!is_report_complete(total)) return;
     const bool is_checkpoint = context_.stored_steps.is_checkpoint(total.step);
+    const std::span<const ReductionResult> unlogged =
+        select_results_after(context_.control.get_pending_reductions(), *total.reductions);
+    const std::span<const ReductionResult> entry_results = unlogged.first(count_entry_results(unlogged));
+    if (is_checkpoint ? !unlogged.empty() : entry_results.size() < unlogged.size())
+      return propose_reductions(entry_results);
     // Members read the checkpoint when they begin an epoch, and must all get the same one for their census.
     if (is_checkpoint && context_.control.get_status().state != RunState::kRunning) return;
     CommitRecord commit{.step = total.step,
@@ -120,7 +125,7 @@ void CommitReporter::propose_complete_steps() {
                         .digest = total.tally.digest,
                         .patch_count = total.tally.record_count,
                         .size_bytes = total.tally.size_bytes,
-                        .reductions = std::move(*total.reductions),
+                        .reductions = {unlogged.begin(), unlogged.end()},
                         .work = total.work.applied};
     if (proposed_step_ != Step{} && proposed_step_ == proposed_checkpoint_.step)
       prepend_checkpoint(proposed_checkpoint_, commit);
@@ -135,6 +140,13 @@ void CommitReporter::propose_complete_steps() {
     }
     proposed_step_ = total.step;
   }
+}
+
+void CommitReporter::propose_reductions(std::span<const ReductionResult> results) {
+  // The request is not ordered with others, so all earlier results must be acknowledged.
+  if (proposed_step_ != context_.durable_step || results.front().key <= proposed_key_) return;
+  proposed_key_ = results.back().key;
+  context_.control.propose_reductions(context_.view->get_epoch(), {results.begin(), results.end()});
 }
 
 void CommitReporter::report_violation() {

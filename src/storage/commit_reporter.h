@@ -51,6 +51,8 @@ class CommitReporter {
   [[nodiscard]] bool accept_report(Step step, NodeId child, const StepReport& report);
   /// On the root.
   void validate_step(Step step);
+  /// Logs `results` ahead of their checkpoint or commit, unless an earlier proposal is unacknowledged.
+  void propose_reductions(std::span<const ReductionResult> results);
   /// Fails the run if the next commit is invalid. So the commits before it are kept.
   void report_violation();
 
@@ -60,6 +62,7 @@ class CommitReporter {
   std::map<Step, LocalStep> local_steps_;
   TreeAggregator<Step, StepReport, create_traits(StorageMessage::kStepReport)> reports_;
   Step proposed_step_;
+  ReductionKey proposed_key_;  ///< The last of propose_reductions in this epoch.
   CommitRecord logged_checkpoint_;
   CommitRecord proposed_checkpoint_;
 };

@@ -82,6 +82,10 @@ class StorageCluster::TestNode final : public ControlPlane {
     log_.commits.push_back(commit);
     cluster_.notify_nodes([commit](TestNode& node) { node.storage->on_commit(commit); });
   }
+  void propose_reductions(Epoch /*epoch*/, std::vector<ReductionResult> /*results*/) override {
+    report_failure("StorageCluster has no reductions");
+  }
+  [[nodiscard]] std::span<const ReductionResult> get_pending_reductions() const override { return {}; }
   void report_pause(Epoch epoch, const std::string& source, const std::string& reason) override {
     if (epoch != log_.epoch) return;
     log_.pause_reasons[source] = reason;
