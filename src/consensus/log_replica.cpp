@@ -12,6 +12,8 @@ constexpr LogIndex kCompactionEntryCount = 2048;
 constexpr std::uint64_t kCompactionBytes = 8 << 20;
 /// libraft's deadline stays in the past while it has nothing to send to an unresponsive server.
 constexpr Duration kMinTimerDelay = 2ms;
+/// A disk counts as hung once it has been stalled for this long. One batch of a slow disk can exceed kDiskStallTimeout.
+constexpr Duration kHungDiskDelay = 8s;
 
 }  // namespace
 
@@ -35,6 +37,9 @@ LogReplica::LogReplica(const Platform& platform, Messenger& messenger, Duration 
       }) {
   messenger.subscribe<RaftEnvelope>(
       [this](NodeId source, RaftEnvelope envelope) { receive_envelope(source, std::move(envelope)); });
+  messenger.subscribe<DiskFailureNotice>([this](NodeId source, DiskFailureNotice notice) {
+    if (notice.generation == generation_) peers_[source].failure_notice_time = platform_.clock.get_time();
+  });
 }
 
 void LogReplica::create_empty_log() {
@@ -186,6 +191,8 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
   written_index_ = last_index;
   appended_bytes_ = first_index ? appended_bytes_ + get_size_bytes(records) : 0;
   auto callback = [this, position, truncation_count = truncation_count_](bool is_synced) {
+    first_error_time_ =
+        is_synced ? std::nullopt : std::optional(first_error_time_.value_or(platform_.clock.get_time()));
     if (!is_synced) return write_retry_timer_.start_unless_pending(election_timeout_ / 4);
     if (std::max(generation_, promised_generation_) != position.generation) return;
     // A pending write supersedes these entries, even if a further leader has put the same ones back since.
@@ -220,7 +227,10 @@ void LogReplica::save_state(const ReplicatedState& state, std::function<void()> 
   if (!(is_member ? is_newer || !core_ : is_newer && file_.is_intact() && !file_.is_copy())) return callback();
   is_file_of_server_ = false;
   file_.replace_contents(encode_state(state, false), {}, state.position,
-                         [callback = std::move(callback)](bool /*is_synced*/) { callback(); });
+                         [this, callback = std::move(callback)](bool is_synced) {
+                           if (is_synced) first_error_time_.reset();
+                           callback();
+                         });
 }
 
 ReplicatedState LogReplica::build_head_state() const {
@@ -270,6 +280,21 @@ Step LogReplica::get_common_history_step() const {
 bool LogReplica::is_receiving_entries(NodeId server) {
   return sender_.check_in_flight(server) &&
          peers_[server].contact_time >= platform_.clock.get_time() - election_timeout_;
+}
+
+void LogReplica::report_disk_failure() {
+  const TimePoint now = platform_.clock.get_time();
+  first_stall_time_ = platform_.disk.is_stalled() ? std::optional(first_stall_time_.value_or(now)) : std::nullopt;
+  const bool has_failed = now - first_error_time_.value_or(now) >= kDiskStallTimeout ||
+                          now - first_stall_time_.value_or(now) >= kHungDiskDelay;
+  if (has_failed && get_server() != nullptr && core_->get_leader() != NodeId{})
+    messenger_.send(core_->get_leader(), DiskFailureNotice{generation_});
+}
+
+bool LogReplica::has_failed_disk(NodeId server) const {
+  const auto found = peers_.find(server);
+  return found != peers_.end() &&
+         found->second.failure_notice_time >= platform_.clock.get_time() - 2 * election_timeout_;
 }
 
 bool LogReplica::has_quorum_since(TimePoint time) const {

@@ -24,6 +24,13 @@ struct RaftEnvelope {
   NUDGE_FIELDS(generation, history_step, send_time, echoed_time, message)
 };
 
+/// From a server to its leader, on each tick: its disk has failed, and is not merely slow.
+struct DiskFailureNotice {
+  static constexpr MessageTraits kTraits{Protocol::kConsensus, 2, Lane::kControl, MessageScope::kAlways};
+  Generation generation;
+  NUDGE_FIELDS(generation)
+};
+
 class LogReplica {
  public:
   /// `stored` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
@@ -46,6 +53,8 @@ class LogReplica {
   void write_sync_mark() {
     file_.write_sync_mark([] {});
   }
+  /// Call periodically: sends a DiskFailureNotice if the log's writes have failed or hung for a long time.
+  void report_disk_failure();
   /// Silences a server that the acknowledged `state` shows to be removed or of an earlier generation.
   void retire_if_removed(const ReplicatedState& state);
   void handle_link_reset(NodeId peer);
@@ -73,6 +82,8 @@ class LogReplica {
   [[nodiscard]] bool has_quorum_since(TimePoint time) const;
   /// On the leader: true if `server` answers heartbeats while a large message to it is in flight.
   [[nodiscard]] bool is_receiving_entries(NodeId server);
+  /// On the leader: true if `server` has just sent a DiskFailureNotice.
+  [[nodiscard]] bool has_failed_disk(NodeId server) const;
 
  private:
   struct PeerProgress {
@@ -81,6 +92,7 @@ class LogReplica {
     std::optional<TimePoint> contact_time;  ///< When the last message that it accepted was sent.
     LogPosition sent_position;  ///< The end of the last large message to it. Zero once that is known to be lost.
     Term sent_term = 0;         ///< In which that was sent.
+    std::optional<TimePoint> failure_notice_time;
   };
 
   void start_server(Generation generation, std::optional<Snapshot> snapshot);
@@ -101,10 +113,12 @@ class LogReplica {
   std::function<void()> on_change_;
   LogFile file_;
   bool is_file_of_server_ = false;
-  LogIndex written_index_ = 0;          ///< The end of the last write that was started.
-  std::uint64_t truncation_count_ = 0;  ///< Of the writes that superseded entries of earlier ones.
-  std::uint64_t appended_bytes_ = 0;    ///< Since the file was last replaced.
-  std::uint64_t snapshot_bytes_ = 0;    ///< With which it was replaced.
+  LogIndex written_index_ = 0;                 ///< The end of the last write that was started.
+  std::uint64_t truncation_count_ = 0;         ///< Of the writes that superseded entries of earlier ones.
+  std::uint64_t appended_bytes_ = 0;           ///< Since the file was last replaced.
+  std::uint64_t snapshot_bytes_ = 0;           ///< With which it was replaced.
+  std::optional<TimePoint> first_error_time_;  ///< Of the writes since the last one that was synced.
+  std::optional<TimePoint> first_stall_time_;  ///< Since which Disk::is_stalled has held.
   std::unique_ptr<RaftCore> core_;
   bool is_retired_ = false;  ///< The core is kept, because it must remember its votes if it is added again.
   Generation generation_;

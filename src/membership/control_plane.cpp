@@ -182,6 +182,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     update_pause_reason();
     history_service_.handle_tick();
     replica_.write_sync_mark();
+    replica_.report_disk_failure();
     join_client_.update_log_stamp();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();

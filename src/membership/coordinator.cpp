@@ -35,6 +35,13 @@ std::string describe_stalled_voters(const ReplicatedState& head, const std::vect
       format_server_names(slow_servers), kMinNodeCount);
 }
 
+std::string describe_kept_voters(const std::vector<Server>& voters) {
+  return fmt::format(
+      "waiting for the slow disk of {} to sync the log, because fewer than {} voters tolerate only one loss. The run "
+      "continues by itself, with or without that disk.",
+      format_server_names(voters), kTargetVoterCount);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, LogReplica& replica,
@@ -173,7 +180,10 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
         describe_shortage_remedy(head_, options.name));
   } else if (!stalled_voters.empty()) {
     announcement.state = RootState::kPaused;
-    announcement.reason = describe_stalled_voters(head_, stalled_voters);
+    const bool are_kept =
+        std::ranges::all_of(stalled_voters, [this](const Server& voter) { return voters_.is_voter_kept(voter.id); });
+    announcement.reason =
+        are_kept ? describe_kept_voters(stalled_voters) : describe_stalled_voters(head_, stalled_voters);
   }
   if (announcement.state == RootState::kPaused && head_.has_epoch_in_generation() &&
       head_.member_count <= kTargetVoterCount) {

@@ -1,6 +1,5 @@
 // Failures of a running cluster. Times are virtual, so the limits on them are deterministic.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "membership/messages.h"
 #include "membership/testing/control_cluster.h"
@@ -429,6 +428,37 @@ TEST_F(FailoverTest, FiveNodesContinueWithoutAFailingDisk) {
   }
 }
 
+TEST_F(FailoverTest, FiveNodesContinueWithoutASlowDiskThatFails) {
+  for (bool Volume::*fault : {&Volume::is_failing, &Volume::is_hung}) {
+    ControlCluster& cluster = start_cluster(5);
+    const MachineIndex coordinator = cluster.find_coordinator();
+    Machine& machine = cluster.get_machine((coordinator + 1) % 5);
+    slow_down_disk(machine);
+    cluster.get_simulator().run_for(30s);
+    machine.get_volume().*fault = true;
+    for (int second = 0; second < 28; ++second) {
+      cluster.get_simulator().run_for(1s);
+      EXPECT_THAT(cluster.get_status(coordinator).reason, testing::Not(HasSubstr("writable disk"))) << second;
+    }
+    const Step step = cluster.get_acknowledged_step();
+    cluster.get_simulator().run_for(1s);
+    EXPECT_GT(cluster.get_acknowledged_step(), step);
+  }
+}
+
+TEST_F(FailoverTest, ThreeNodesShowAPauseSoonAfterTheCoordinatorsDiskHangs) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    ControlCluster& cluster = start_cluster(3, seed);
+    cluster.get_machine(cluster.find_coordinator()).get_volume().is_hung = true;
+    cluster.get_simulator().run_for(9s);
+    for (int second = 10; second < 60; ++second) {
+      cluster.get_simulator().run_for(1s);
+      for (MachineIndex index = 0; index < 3; ++index)
+        ASSERT_EQ(cluster.get_status(index).state, RunState::kPaused) << "seed " << seed << ", second " << second;
+    }
+  }
+}
+
 TEST_F(FailoverTest, PauseNamesTheDiskOfTheReplacementOfADeadVoter) {
   ControlCluster& cluster = start_cluster(4);
   const MachineIndex coordinator = cluster.find_coordinator();
@@ -441,7 +471,6 @@ TEST_F(FailoverTest, PauseNamesTheDiskOfTheReplacementOfADeadVoter) {
               HasSubstr(fmt::format("can't be synced on n{:02}, whose", failing_index)));
 }
 
-/// Expected to fail: see the known issues in README.md.
 TEST_F(FailoverTest, VoterRestartAfterTwoDiskFailuresPausesBriefly) {
   ControlCluster& cluster = start_cluster(5);
   for (const MachineIndex index : {0, 1}) cluster.get_machine(index).get_volume().is_failing = true;
@@ -451,7 +480,7 @@ TEST_F(FailoverTest, VoterRestartAfterTwoDiskFailuresPausesBriefly) {
   const Duration restart_time = cluster.get_simulator().get_time();
   ASSERT_TRUE(cluster.wait_until_running(5, 300s));
   const double pause_seconds = to_seconds(cluster.get_simulator().get_time() - restart_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause_seconds, 30), "pause_seconds");
+  EXPECT_LT(pause_seconds, 30);
 }
 
 TEST_F(FailoverTest, ThreeNodesPauseWhileOneDiskFails) {

@@ -60,17 +60,18 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
       progress.slow_until = now + 2 * timeouts_.penalty;
     progress.committed.update_target(match_index, core.get_commit_index(), now, timeout);
     progress.appended.update_target(match_index, core.get_last_index(), now, timeout);
-    const bool is_needed = progress.committed.is_late && is_irreplaceable(server.id, head);
+    const bool is_needed =
+        progress.committed.is_late && is_irreplaceable(server.id, head) && !replica_.has_failed_disk(server.id);
     progress.is_within_margin =
         is_needed && now <= progress.committed.deadline + timeouts_.get_irreplaceable_voter_margin();
-    const bool is_kept = progress.is_within_margin || (is_needed && now <= progress.slow_until);
-    if (progress.committed.is_late && !is_kept) stalled_until_[server.id] = now + timeouts_.penalty;
+    progress.is_kept = progress.is_within_margin || (is_needed && now <= progress.slow_until);
+    if (progress.committed.is_late && !progress.is_kept) stalled_until_[server.id] = now + timeouts_.penalty;
     progress.is_awaited = match_index >= core.get_configuration_index() && !stalled_until_.contains(server.id) &&
                           !server.is_voter && is_irreplaceable(server.id, head);
   }
   restart_time_ =
       needs_restarted_voters(head) ? restart_time_.value_or(now + timeouts_.penalty) : std::optional<TimePoint>();
-  if (restart_time_ && now >= *restart_time_) {
+  if (restart_time_ && (now >= *restart_time_ || !can_regain_majority(head))) {
     // Voters that answer but can't sync keep this leader in office, and only a new generation counts the restarted
     // ones.
     platform_.process.log(LogLevel::kWarning,
@@ -98,6 +99,14 @@ bool VoterManager::needs_restarted_voters(const ReplicatedState& head) const {
            std::ranges::any_of(head.members->get_view().get_members(), is_successor);
   });
   return 2 * (syncing_count + restarted_count) > count_voters(configuration);
+}
+
+bool VoterManager::can_regain_majority(const ReplicatedState& head) const {
+  const Configuration& configuration = get_core().get_configuration();
+  const std::size_t working_count = std::ranges::count_if(configuration, [&](const Server& server) {
+    return server.is_voter && head.find_member(server.id) != nullptr && !replica_.has_failed_disk(server.id);
+  });
+  return 2 * working_count > count_voters(configuration);
 }
 
 bool VoterManager::is_irreplaceable(NodeId id, const ReplicatedState& head) const {

@@ -26,6 +26,8 @@ class VoterManager {
   void improve_configuration(const ReplicatedState& head, const std::optional<ReplicatedState>& acknowledged);
   /// The voters that hold up acknowledgements.
   [[nodiscard]] std::vector<Server> list_stalled_voters() const;
+  /// True if `voter`, one of those, is not removed yet only because the others would tolerate a single loss.
+  [[nodiscard]] bool is_voter_kept(NodeId voter) const { return progress_.at(voter).is_kept; }
 
  private:
   /// Whether a server reaches a moving log index in time.
@@ -42,6 +44,7 @@ class VoterManager {
     SyncDeadline appended;   ///< Also expires if the majority cannot sync, so that nothing is committed.
     /// The server is behind the majority, but is not replaced or reported yet. See is_irreplaceable.
     bool is_within_margin = false;
+    bool is_kept = false;      ///< The same, but it may be reported. See slow_until.
     LogIndex match_index = 0;  ///< At the last tick.
     bool is_degraded = false;  ///< At the last tick.
     /// A late sync or a degraded mark has shown that the server is only slow. If irreplaceable, it stays until then.
@@ -53,6 +56,8 @@ class VoterManager {
 
   /// True if a minority of the voters syncs, and would be a majority with the disks of those that have restarted.
   [[nodiscard]] bool needs_restarted_voters(const ReplicatedState& head) const;
+  /// True if most voters are members whose disks may be merely slow.
+  [[nodiscard]] bool can_regain_majority(const ReplicatedState& head) const;
   /// True if the cluster has 5 working voters only with the member `id`.
   [[nodiscard]] bool is_irreplaceable(NodeId id, const ReplicatedState& head) const;
   void hand_over_leadership(const ReplicatedState& head);
