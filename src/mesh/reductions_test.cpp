@@ -52,7 +52,7 @@ class Reductions : public testing::Test {
     std::vector<double> values;
     const std::vector<StepSnapshot> steps = run_simulation(simulation, 1);
     for (const ReductionResult& result : steps[0].commit.reductions) {
-      if (result.key.round != kScalarRound) values.push_back(result.values.at(0));
+      if (result.key.round != kScalarRound) values.push_back(result.values[0]);
     }
     return values;
   }
