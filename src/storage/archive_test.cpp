@@ -113,6 +113,32 @@ TEST(Archive, BacklogAtTheEndTakesFewReadsPerStep) {
   expect_archive_holds(cluster, expected_steps);
 }
 
+TEST(Archive, FinalAuditContinuesInTheNextEpoch) {
+  constexpr std::uint64_t kStepCount = 200;
+  StorageCluster cluster(3, kLayout, {.keep_last = 1, .keep_every = 1}, true);
+  ASSERT_TRUE(cluster.commit_steps(kStepCount));
+  cluster.get_simulator().run_for(60s);
+  std::set<std::string> read_manifests;
+  cluster.get_simulator().get_archive().intercept_read = [&](const std::string& name, std::uint64_t) {
+    if (parse_manifest_name(name)) read_manifests.insert(name);
+    return std::error_code();
+  };
+  cluster.update_log([](SharedLog& log) {
+    log.settings.final_step = {kStepCount};
+    log.state = RunState::kFinished;
+  });
+  const auto is_complete = [&] { return parse_archive_state(cluster.get_log().variables).completed_epoch != Epoch{}; };
+  std::set<std::string> all_read_manifests;
+  for (int epoch_count = 0; epoch_count < 6 && !is_complete(); ++epoch_count) {
+    cluster.start_epoch();
+    ASSERT_TRUE(cluster.get_simulator().run_until(
+        [&] { return is_complete() || read_manifests.size() >= kStepCount / 2; }, 60s));
+    all_read_manifests.merge(std::exchange(read_manifests, {}));
+  }
+  EXPECT_TRUE(is_complete());
+  EXPECT_EQ(all_read_manifests.size(), kStepCount);
+}
+
 TEST(Archive, CatchesUpAfterHang) {
   StorageCluster cluster(3, kLayout, kSettings, true);
   ASSERT_TRUE(cluster.commit_steps(3));

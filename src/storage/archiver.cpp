@@ -58,7 +58,7 @@ void Archiver::on_view() {
   mounts_.on_view();
   consumers_.on_view();
   probe_timer_.cancel();
-  progress_ = {};
+  const Progress former = std::exchange(progress_, {});
   if (!context_.is_root()) return;
   const Variables& variables = context_.control.get_variables();
   if (context_.control.get_status().state != RunState::kFailed && variables.contains(kArchiveFailureVariable)) {
@@ -73,6 +73,15 @@ void Archiver::on_view() {
   state_.kept_steps.erase_after(progress_.released_step);
   // The retention state is logged separately, and release 0.1 logged nothing else.
   progress_.scanned_step = state_.kept_steps.get_last_step();
+  // Otherwise the final audit would never end if it takes longer than an epoch.
+  const bool has_defect = !former.unchecked_steps.empty() || !former.incomplete_steps.empty() ||
+                          !former.lost_steps.empty() || !lost_steps.empty();
+  if (former.is_final_audit && !has_defect && context_.has_run_ended() &&
+      former.scanned_step == context_.committed_step) {
+    progress_.is_final_audit = true;
+    progress_.audited_step = former.audited_step;
+    progress_.audit_step_count = former.audit_step_count;
+  }
   start_next_job();
 }
 
