@@ -156,6 +156,24 @@ def test_own_source_directory_may_lack_the_commit(processes: ProcessGroup, tmp_p
     start_job(7).wait_for_refusal("step 7 is not committed")
 
 
+@pytest.mark.parametrize("step, expected_cause", [(7, "step 7 was not stored"), (4, "step 4 was dropped")])
+def test_all_nodes_refuse_a_step_that_only_some_know_to_be_unsaved(processes: ProcessGroup, tmp_path: Path, step: int,
+                                                                   expected_cause: str) -> None:
+    source = tmp_path / "source"
+    run_steps(source, 4, "--scale", 2, "--commit-interval", 4, "--keep-last", 1)
+    shutil.copytree(source, tmp_path / "earlier")
+    run_steps(source, 12)
+    job = Job(processes, tmp_path / "continued", 3)
+    directories = [tmp_path / "earlier/n00", tmp_path / "earlier/n01", source / "n02"]
+    for index, directory in enumerate(directories):
+        job.start_node(index, "--from", directory, "--from-step", step)
+    job.wait_for_refusal(expected_cause)
+    job.nodes.clear()
+    for index, directory in enumerate(directories):
+        job.start_node(index, "--from", directory, "--from-step", 12, "--steps", 13)
+    job.wait_for_success()
+
+
 def test_empty_node_with_from_inherits_the_step_count(processes: ProcessGroup, tmp_path: Path) -> None:
     run_steps(tmp_path / "source", 12)
     job = Job(processes, tmp_path / "continued", 3)

@@ -75,8 +75,15 @@ SourceRun::SourceRun(const SourceOptions& options, const std::string& recorded_d
     origin_.digest = recorded_digest;
     return;
   }
-  commit_ = stored_->read_commit(step);
-  if (!is_one_node_ || step <= stored_->get_node_step()) stored_->check_is_saved(step);
+  try {
+    commit_ = stored_->read_commit(step);
+    if (!is_one_node_ || step <= stored_->get_node_step()) stored_->check_is_saved(step);
+  } catch (const Error& error) {
+    if (!is_one_node_ || !options.step) throw;
+    // Throws for a corrupt commit, which concerns only this node.
+    stored_->read_commits(step, [](const CommitRecord&) { return false; });
+    throw UnsavedOriginError(error.what());
+  }
   origin_.digest = format_hex(commit_.digest);
 }
 

@@ -9,6 +9,11 @@
 
 namespace nudge {
 
+/// The directory of one node shows that the step is not saved, which other nodes may be unable to tell from theirs.
+struct UnsavedOriginError : Error {
+  using Error::Error;
+};
+
 /// Never writes to the source. The methods block and throw Error. Only convert_record is thread-safe.
 class SourceRun {
  public:

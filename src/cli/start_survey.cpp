@@ -53,10 +53,17 @@ StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& c
 
   const std::filesystem::path readable_directory = sources.archive_read_error.empty() ? directory : "";
   keep_stored_settings(readable_directory, config.run);
-  if (const std::optional<RunOrigin> origin = prepare_node_source(config, readable_directory, create_application)) {
-    sources.rank.origin_step = origin->step;
-    sources.origin_digest = origin->digest;
-    sources.rank.has_origin_digest = !origin->digest.empty();
+  try {
+    if (const std::optional<RunOrigin> origin = prepare_node_source(config, readable_directory, create_application)) {
+      sources.rank.origin_step = origin->step;
+      sources.origin_digest = origin->digest;
+      sources.rank.has_origin_digest = !origin->digest.empty();
+    }
+  } catch (const UnsavedOriginError& error) {
+    // An exit would leave the nodes that lack the commit waiting for this one.
+    sources.rank.origin_step = Step{config.run.source.step.value()};
+    sources.origin_error = error.what();
+    print_to_stderr("{}{}\n", kWarningPrefix, sources.origin_error);
   }
   check_input_files(config.data_directory);
   check_input_files(readable_directory);

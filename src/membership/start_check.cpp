@@ -79,6 +79,7 @@ void check_start_sources(const ReplicatedState& state, bool has_stored_log, Join
   if (has_stored_log) return;
   const RunKey key = create_run_key(state.identity, state.variables);
   for (const JoinRequest* joiner : joiners) {
+    if (!joiner->sources.origin_error.empty()) throw_error("{}: {}", joiner->member.name, joiner->sources.origin_error);
     if (joiner->sources.rank.origin_step > Step{}) check_joiner_origin(key, *joiner);
   }
 }

@@ -30,8 +30,9 @@ struct StartSources {
   bool has_matching_archive = false;  ///< The archive has steps of this node's run identity.
   std::string archive_read_error;     ///< If not empty, the archive may have any step.
   std::string founding_error;         ///< If not empty, this node can only take part in a run that has saved steps.
+  std::string origin_error;           ///< If not empty, rank.origin_step is not saved, so no run may start from it.
   NUDGE_FIELDS(rank, origin_digest, archive_directory, is_archive_named, has_matching_archive, archive_read_error,
-               founding_error)
+               founding_error, origin_error)
 };
 
 /// What has determined a scale, on this node or on the peer from which it was adopted. Later values take precedence.
