@@ -5,7 +5,7 @@ A model tester named these without reproducing them.
 | lead | verdict |
 |---|---|
 | `PeerArchiveReader` waits for ever for a peer whose mount hangs. | Refuted. The peer reads through its `TimeoutDisk`, and answers with an error after 60 s, and at once thereafter. The next peer is then asked. Test: `Archive.ReadThroughPeersWhoseMountsHangTimesOut`. |
-| `status` shows the stored `finished` while a resume loads its application. | True by the code, and left. It is the state of the last invocation, and the new one may still be refused. The lock does not tell a start from an exit or a `prune`, for which `finished` is right. Its effect on [consumers](deletion-a-consumer-during-resume.md) is fixed. |
+| `status` shows the stored `finished` while a resume loads its application. | [Fixed](status-during-resume.md). |
 | An output makes a claimed archive foreign. | [Fixed](identity-j-output-before-first-archived-step.md). |
 | One `prune` took 100 s. | Not reproduced. Pruning 1,485 of 1,500 archived steps took 1.6 s at a load average of 40. |
 | `cp -al` of a live cluster shares `node.log` and `stderr.log`. | True by the code, and left. The snapshot's logs grow until either side starts a node, which copies them first. No step or state is read from them. |

@@ -12,4 +12,4 @@
 
 - After a rollback to the archive, a smaller `--commit-interval` commits steps before a live consumer's position that it has never seen.
   It does not get them, as a watch only moves forward. The commit that it did get covered those steps. Unchanged.
-- `drain` compares addresses as text, and refuses another spelling of an IPv6 address. The name or the address in `status` works. Unchanged.
+- `drain` refused another spelling of an IPv6 address. [Fixed](drain-ipv6-spelling.md).

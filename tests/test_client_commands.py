@@ -3,14 +3,18 @@
 import fcntl
 import secrets
 import signal
+import socket
 import subprocess
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
-from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, get_status, run_nudge,
-                             wait_until)
+from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, LocalCluster, ProcessGroup,
+                             get_status, run_nudge, wait_until)
 from network_namespaces import require_namespaces
+from test_archive_faults import preload_library
 from test_settings import list_verified_steps
 
 
@@ -176,6 +180,23 @@ def test_consumer_takes_no_position_from_a_node_without_coordinator(start_cluste
     assert "may be stale" in watch.read_stderr()
 
 
+def test_drain_accepts_another_spelling_of_an_ipv6_address(start_cluster: Callable[..., LocalCluster],
+                                                           processes: ProcessGroup, tmp_path: Path) -> None:
+    try:
+        socket.socket(socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("the kernel has no IPv6")
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(3)
+    port = processes.reserve_address().rpartition(":")[2]
+    node = processes.start_nudge("node", SMALL_WORKLOAD, "--listen", f"[::ffff:127.0.0.1]:{port}", "--join",
+                                 cluster.nodes[0]["address"], "--data-dir", tmp_path / "added", "--secret-file",
+                                 cluster.directory / "secret")
+    wait_until(lambda: len(cluster.get_status()["nodes"]) == 4, "the node has joined")
+    run_nudge("drain", *cluster.get_connect_arguments(), f"[0:0:0:0:0:FFFF:7F00:1]:{port}")
+    node.wait_for_exit()
+
+
 def test_drain_tells_nodes_with_one_name_apart(start_cluster):
     cluster = start_cluster(5)
     cluster.run.wait_for_lines(1)
@@ -239,6 +260,37 @@ def test_consumer_that_starts_during_a_resume_is_registered(start_cluster, data_
                 assert cluster.get_status()["consumers"] == {"spectra": first_step - 1}
             finally:
                 watch.kill()
+
+
+STOP_AT_WORKLOAD_SOURCE = """
+#include <signal.h>
+#include <string.h>
+void* fopen(const char* path, const char* mode);
+void* fopen64(const char* path, const char* mode) {
+  if (strstr(path, ".toml")) raise(SIGSTOP);
+  return fopen(path, mode);
+}
+"""
+
+
+@pytest.mark.parametrize("command", ["run", "node"])
+def test_status_shows_a_resume_that_loads_its_workload(processes: ProcessGroup, data_directory: Path, tmp_path: Path,
+                                                       monkeypatch: pytest.MonkeyPatch, command: str) -> None:
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 3, "--data-dir", data_directory)
+    address = processes.reserve_address()
+    options = ["--data-dir", data_directory] if command == "run" else [
+        "--data-dir", data_directory / "n00", "--listen", address, "--join", address, "--secret-file",
+        data_directory / "secret"]
+    with monkeypatch.context() as patch:
+        preload_library(STOP_AT_WORKLOAD_SOURCE, tmp_path, patch)
+        resume = processes.start_nudge(command, SMALL_WORKLOAD, "--steps", 6, *options)
+    resume.wait_for_output(lambda: ") T " in Path(f"/proc/{resume.process.pid}/stat").read_text(),
+                           "the resume opens its workload")
+    status = get_status("--data-dir", data_directory)
+    assert (status["state"], status["reason"], status["committed_step"]) == ("paused", "the nodes are starting", 3)
+    resume.process.kill()
+    resume.process.wait()
+    assert get_status("--data-dir", data_directory)["state"] == "finished"
 
 
 def test_consumer_is_archived_although_the_registering_node_dies(start_cluster, tmp_path):

@@ -176,7 +176,7 @@ std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome
 
 HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeIdentity& identity, NodeStart& start,
                             const std::string& secret, ProcessState& state,
-                            const std::shared_ptr<TimelineRecorder>& timeline) {
+                            const std::shared_ptr<TimelineRecorder>& timeline, EndpointFile& endpoint_file) {
   NodeSource source(config.run.source, workload, identity.run);
   std::jthread shutdown_deadline;  // It outlives the disks.
   Host host({.listen_address = config.listen_address,
@@ -225,6 +225,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   FaultMonitor fault_monitor(config, workload, state, host, node, secret);
   node.start();
   supervisor.start();
+  endpoint_file.finish_start();
   HostOutcome outcome = host.run();
   // After an eviction, the next incarnation continues the drain.
   config.is_draining |= service.is_draining();
@@ -323,7 +324,9 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   // The lock comes first: it waits for a killed predecessor, which also holds the port.
   EndpointFile endpoint_file(config.data_directory);
   resolve_addresses(config, secret);
-  endpoint_file.publish({{config.advertised_address}, config.secret_file});
+  endpoint_file.publish({.addresses = {config.advertised_address},
+                         .secret_file = config.secret_file,
+                         .is_starting = !state.is_reexecuted});
   check_output_path(config.run.workload.report_path);
   initialize_settings(config.run, config.process.consumers);
   const StartSurvey survey = survey_start_sources(config, create_application);
@@ -356,7 +359,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   const auto timeline = std::make_shared<TimelineRecorder>();
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
-    outcome = run_incarnation(config, workload, identity, start, secret, state, timeline);
+    outcome = run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
     if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
       config.is_new_run = false;
       continue;

@@ -84,6 +84,7 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   options.directory = std::filesystem::absolute(options.directory);
   check_source_is_separate(options.run, options.directory);
   EndpointFile endpoint_file(options.directory);
+  endpoint_file.publish({.is_starting = true});
   const std::filesystem::path& report_path = options.run.workload.report_path;
   check_output_path(report_path);
   check_output_path(options.dashboard_path);
@@ -105,13 +106,13 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
 
   install_stop_handlers();
   LocalCluster nodes(options.directory, is_copied, secret_file, options.run, options.process);
-  endpoint_file.publish({nodes.list_addresses(), secret_file});
+  endpoint_file.publish({.addresses = nodes.list_addresses(), .secret_file = secret_file, .is_starting = true});
   RunStatus status;
   std::optional<std::string> exit_failure;
   {
     RunFollower follower(workload.final_step, nodes);
     const std::optional<RunStatus> reported_status =
-        follower.follow_nodes(secret_file, [&] { claim_run_directory(options.directory); });
+        follower.follow_nodes(secret_file, endpoint_file, [&] { claim_run_directory(options.directory); });
     const bool is_complete = reported_status && reported_status->committed_step >= workload.final_step;
     exit_failure = follower.wait_for_nodes(is_complete || !options.run.archive_directory.empty());
     nodes.send_signal(SIGKILL);

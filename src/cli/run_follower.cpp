@@ -57,19 +57,25 @@ RunFollower::RunFollower(Step final_step, LocalCluster& nodes) : final_step_(fin
 }
 
 std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& secret_file,
-                                                   std::function<void()> on_running) {
+                                                   EndpointFile& endpoint_file, std::function<void()> on_running) {
   Cluster cluster({.addresses = nodes_.list_addresses(), .secret_file = secret_file});
   const std::jthread signal_forwarder(forward_stop_signals, std::ref(nodes_));
+  // A write to stdout may block until the run has ended.
+  const CommitConsumer consume_commit = [&](const CommitRecord& commit) {
+    endpoint_file.finish_start();
+    return print_commit_(commit);
+  };
   while (!is_abort_requested()) {
     PollResult poll;
     try {
-      poll = cluster.poll_commits(next_step_, display_.is_update_due(), print_commit_);
+      poll = cluster.poll_commits(next_step_, display_.is_update_due(), consume_commit);
     } catch (const LostCommitsError& error) {
       // The run needs no old commit.
       display_.show_message(fmt::format("{}{}", kWarningPrefix, error.what()));
       next_step_ = error.range.last_step + 1;
       continue;
     }
+    if (poll.is_reachable) endpoint_file.finish_start();
     if (on_running && poll.status.state == RunState::kRunning) std::exchange(on_running, {})();
     if (!poll.is_last) display_.show_status(poll.status);
     if (poll.totals) display_.show_progress(next_step_ - 1, final_step_, *poll.totals);

@@ -9,6 +9,7 @@
 #include "cli/local_cluster.h"
 #include "cli/progress.h"
 #include "client/cluster.h"
+#include "client/endpoint_file.h"
 
 namespace nudge {
 
@@ -24,7 +25,7 @@ class RunFollower {
 
   /// Returns nothing if the nodes were gone before they reported the end. Calls `on_running` once, if the run begins.
   [[nodiscard]] std::optional<RunStatus> follow_nodes(const std::filesystem::path& secret_file,
-                                                      std::function<void()> on_running);
+                                                      EndpointFile& endpoint_file, std::function<void()> on_running);
   /// Asks the nodes to exit. If `is_storing`, they first complete the archive and the repair, which may take any time.
   /// Returns the error of a node that failed.
   [[nodiscard]] std::optional<std::string> wait_for_nodes(bool is_storing);

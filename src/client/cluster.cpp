@@ -28,6 +28,7 @@ constexpr std::size_t kMaxQueryWidth = 256;
 /// The wait for the copy count, which nodes determine anew after each membership change.
 constexpr Duration kCopyCountTimeout = 3s;
 constexpr Duration kDirectoryCheckInterval = 500ms;
+constexpr const char* kStartingReason = "the nodes are starting";
 
 /// True if the run had not ended when `stored` was written, and can commit without these directories.
 bool may_run_elsewhere(const StoredCluster& stored) {
@@ -335,13 +336,16 @@ StatusReply Cluster::get_status() {
   if (location_.directories.empty()) throw_error("cannot reach the cluster: {}", describe_unreachability());
 
   StoredCluster stored = open_directories();
-  if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, "the nodes are starting"}};
+  if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, kStartingReason}};
   StatusReply reply{.status = stored.get_status(),
                     .final_step = stored.get_final_step(),
                     .consumers = list_consumers(stored.get_run().variables),
                     .identity = stored.get_run().identity,
                     .settings = read_stored_settings(stored.get_run().settings, stored.get_run().variables)};
   reply.variables = stored.get_run().variables;
+  // The stored end is that of the former invocation.
+  if (has_ended(reply.status.state) && find_endpoints(location_.directories).endpoints.is_starting)
+    reply.status = {RunState::kPaused, kStartingReason, reply.status.committed_step};
   StoredCopyCount count = stored.count_copies();
   reply.min_copies = count.min_copies;
   reply.copy_warnings = std::move(count.warnings);

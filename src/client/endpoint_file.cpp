@@ -99,8 +99,11 @@ EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(direc
 EndpointFile::~EndpointFile() { close(descriptor_); }
 
 void EndpointFile::publish(const Endpoints& endpoints) {
+  endpoints_ = endpoints;
+  const std::filesystem::path& secret_file = endpoints.secret_file;
   const nlohmann::json content = {{"addresses", endpoints.addresses},
-                                  {"secret_file", std::filesystem::absolute(endpoints.secret_file)},
+                                  {"secret_file", secret_file.empty() ? secret_file : absolute(secret_file)},
+                                  {"is_starting", endpoints.is_starting ? 1 : 0},
                                   {"directory_inode", read_inode(path_.parent_path())}};
   const std::string text = content.dump() + "\n";
   if (pwrite(descriptor_, text.data(), text.size(), 0) != std::ssize(text)) {
@@ -108,10 +111,20 @@ void EndpointFile::publish(const Endpoints& endpoints) {
   }
 }
 
+void EndpointFile::finish_start() {
+  if (!endpoints_.is_starting) return;
+  try {
+    publish({endpoints_.addresses, endpoints_.secret_file});
+  } catch (const Error&) {
+    return;
+  }
+}
+
 Endpoints read_endpoints(const std::filesystem::path& directory) {
   try {
     const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kFileName));
-    return {content.at("addresses").get<std::vector<Address>>(), content.at("secret_file").get<std::string>()};
+    return {content.at("addresses").get<std::vector<Address>>(), content.at("secret_file").get<std::string>(),
+            content.value("is_starting", 0) != 0};
   } catch (const nlohmann::json::exception&) {
     return {};  // The file is empty while a process starts, and is never synced.
   }
@@ -135,6 +148,7 @@ DirectoryUse find_endpoints(const std::vector<std::filesystem::path>& directorie
     if (!is_directory_in_use(directory)) continue;
     use.is_in_use = true;
     const Endpoints endpoints = read_endpoints(directory);
+    use.endpoints.is_starting |= endpoints.is_starting;
     if (addresses.empty()) use.endpoints.secret_file = endpoints.secret_file;
     for (const Address& address : endpoints.addresses) {
       if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);

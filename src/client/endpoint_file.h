@@ -13,6 +13,7 @@ namespace nudge {
 struct Endpoints {
   std::vector<Address> addresses;
   std::filesystem::path secret_file;
+  bool is_starting = false;  ///< The process has begun an invocation, and its nodes do not answer yet.
 };
 
 /// Holds the lock on a directory's endpoints.json. The file counts only while it is locked, so the addresses of a
@@ -25,9 +26,13 @@ class EndpointFile {
   EndpointFile& operator=(const EndpointFile&) = delete;
   ~EndpointFile();
 
+  /// A later call must not shorten the addresses or the path, as it overwrites the file in place.
   void publish(const Endpoints& endpoints);
+  /// Clears Endpoints::is_starting. Ignores a write error, as a node continues without its disk.
+  void finish_start();
 
  private:
+  Endpoints endpoints_;
   std::filesystem::path path_;
   int descriptor_ = -1;
   FileHandle host_lock_;  ///< Only on a file system without locks.

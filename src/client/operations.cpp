@@ -6,6 +6,7 @@
 #include "base/history_gap.h"
 #include "consensus/replicated_state.h"
 #include "storage/archive_format.h"
+#include "transport/listener.h"
 
 namespace nudge {
 namespace {
@@ -27,7 +28,8 @@ void check_deadline(TimePoint deadline, const RunStatus& status) {
 }
 
 Member find_drainable_member(const std::vector<Member>& members, const std::string& node) {
-  auto target = std::ranges::find(members, node, &Member::address);
+  auto target = std::ranges::find(members, normalize_address(node),
+                                  [](const Member& member) { return normalize_address(member.address); });
   if (target == members.end()) {
     if (const auto count = std::ranges::count(members, node, &Member::name); count > 1)
       throw_error("{} nodes are named {}: give the address of the one to drain", count, node);

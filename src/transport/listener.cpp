@@ -21,6 +21,17 @@ HostAndPort split_address(const Address& address) {
   throw_error("invalid address '{}': expected HOST:PORT with a port from 0 to 65535", address);
 }
 
+Address normalize_address(const Address& address) {
+  try {
+    const auto [host, port] = split_address(address);
+    std::error_code error;
+    const asio::ip::address_v6 ip_address = asio::ip::make_address_v6(host, error);
+    return error ? address : fmt::format("[{}]:{}", ip_address.to_string(), port);
+  } catch (const Error&) {
+    return address;
+  }
+}
+
 BoundAcceptor open_tcp_acceptor(asio::io_context& io_context, const Address& address) {
   const auto [host, port] = split_address(address);
   try {

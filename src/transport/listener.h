@@ -17,6 +17,8 @@ struct HostAndPort {
 
 /// Splits HOST:PORT or [IPV6]:PORT. Throws Error.
 [[nodiscard]] HostAndPort split_address(const Address& address);
+/// Gives all spellings of [IPV6]:PORT the same form. Returns any other text unchanged.
+[[nodiscard]] Address normalize_address(const Address& address);
 
 struct BoundAcceptor {
   StreamAcceptor acceptor;
