@@ -54,9 +54,15 @@ has_control_file() { [[ $(ls "$control_directory") == *"$1"* ]]; }
 
 # Also in the epilog. Creates a file in exited-hosts after the last task of this host, however the tasks have ended.
 record_task_exit() {
-  local rank
-  touch "$control_directory/exited-tasks/$SLURM_PROCID"
-  for rank in ${SLURM_GTIDS//,/ }; do [[ -e $control_directory/exited-tasks/$rank ]] || return 0; done
+  local directory=$control_directory/exited-tasks/$SLURMD_NODENAME group task_count repeat_count host_count=0 files
+  mkdir -p "$directory" && touch "$directory/$SLURM_PROCID" || return 0
+  # The format is 2(x3),1. An epilog has the SLURM_GTIDS of the batch script.
+  for group in ${SLURM_STEP_TASKS_PER_NODE//,/ }; do
+    read -r task_count repeat_count <<<"${group//[^0-9]/ }"
+    (((host_count += ${repeat_count:-1}) > SLURM_NODEID)) && break
+  done
+  files=("$directory"/*)
+  ((${#files[@]} == task_count)) || return 0
   touch "$control_directory/exited-hosts/$SLURMD_NODENAME"
 }
 

@@ -305,11 +305,14 @@ def test_nodes_exit_if_the_heartbeat_file_blocks(slurm: SlurmCluster, tmp_path: 
 
 
 def test_job_with_a_failed_host_is_requeued_after_all_nodes_die(four_hosts: SlurmCluster, tmp_path: Path) -> None:
-    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3")
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3", "--ntasks-per-node=2")
     job_id = get_job_id(four_hosts)
     fail_host(four_hosts, 2)
-    for pid in list_node_pids(four_hosts, 0) + list_node_pids(four_hosts, 1):
-        os.kill(pid, signal.SIGKILL)
+    pids = list_node_pids(four_hosts, 1) + list_node_pids(four_hosts, 0)
+    for index, expected_hosts in enumerate([[], ["h1"], ["h1"], ["h0", "h1"]]):
+        os.kill(pids[index], signal.SIGKILL)
+        wait_until(lambda: (tmp_path / "job.log").read_text().count(": Killed") > index, "the task's epilog has ended")
+        assert sorted(os.listdir(tmp_path / f"job-{job_id}-0" / "exited-hosts")) == expected_hosts
     wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
 
 
