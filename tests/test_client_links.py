@@ -379,6 +379,43 @@ def test_watch_reads_all_steps_after_its_callback_stops_the_run(start_cluster: S
     assert result.stdout.splitlines() == cluster.run.wait_for_exit(EXIT_RESUMABLE)
 
 
+def test_nodes_wait_for_a_watcher_that_is_slow_within_one_read_window(processes: ProcessGroup, data_directory: Path,
+                                                                      tmp_path: Path) -> None:
+    workload = tmp_path / "workload.toml"
+    workload.write_text("[mesh]\npatches_per_node = 96\npatch_cells = 4\nfields = 1\n")
+    cluster = LocalCluster(processes, data_directory, workload, 3, "--scale", 1, "--steps", ENDLESS_STEP_COUNT,
+                           "--archive", tmp_path / "archive")
+    cluster.run.wait_for_lines(2)
+    result = run_program("slow_watcher", cluster.nodes[0]["address"], cluster.directory / "secret")
+    assert result.stdout.splitlines() == cluster.run.wait_for_exit(EXIT_RESUMABLE)
+
+
+def test_request_from_the_patch_callback_is_refused(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    result = run_program("slow_watcher", cluster.nodes[0]["address"], cluster.directory / "secret", "--nested",
+                         expected_code=1)
+    assert "from the callback of read_step" in result.stderr
+
+
+def test_queries_do_not_wait_for_a_silent_former_member(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(4)
+    cluster.wait_for_status(state="running", node_count=4)
+    cluster.run.wait_for_lines(1)
+    argv = [BINARY_DIRECTORY / "repeated_reader", cluster.nodes[0]["address"], cluster.directory / "secret"]
+    with subprocess.Popen(argv, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        def measure_read_time() -> float:
+            assert reader.stdin and reader.stdout
+            start_time = time.monotonic()
+            print(1, file=reader.stdin, flush=True)
+            assert int(reader.stdout.readline()) > 0
+            return time.monotonic() - start_time
+
+        measure_read_time()
+        cluster.signal_node(3, signal.SIGSTOP)
+        cluster.wait_for_status(state="running", node_count=3)
+        wait_until(lambda: measure_read_time() < 1, "a read takes less than kQueryTimeout")
+
+
 def test_library_reads_from_more_nodes_than_its_hard_descriptor_limit(start_cluster: StartCluster) -> None:
     node_count = 32
     cluster = start_cluster(node_count)

@@ -89,11 +89,14 @@ def test_job_that_falls_behind_during_a_write_adds_no_step(processes: ProcessGro
     assert not get_manifest_path(archive, 8).exists()
 
 
+@pytest.mark.parametrize("has_watch", [False, True])
 def test_job_that_is_behind_does_not_restore_a_removed_consumer(processes: ProcessGroup, archive: Path,
-                                                                tmp_path: Path) -> None:
+                                                                tmp_path: Path, has_watch: bool) -> None:
     run_steps(tmp_path / "first", 4, "--archive", archive, "--consumer", "reader")
     first = LocalCluster(processes, tmp_path / "first", SMALL_WORKLOAD, 3, "--steps", 200, "--cost-scale", 50)
     first.run.wait_for_lines(5)
+    if has_watch:
+        processes.start_nudge("watch", *first.get_connect_arguments(), "--consumer", "reader").wait_for_lines(5)
     for index in range(3):
         first.signal_node(index, signal.SIGSTOP)
     second = LocalCluster(processes, tmp_path / "second", SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT,

@@ -215,6 +215,34 @@ def test_consumer_waits_for_a_late_founding(processes: ProcessGroup, data_direct
     watch.wait_for_lines(3)
 
 
+def test_consumer_counts_its_timeout_from_the_last_contact(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(1))
+    cluster.nodes[0].wait_for_stderr("paused")
+    watch = processes.start_nudge("watch", *cluster.location, "--consumer", "analysis", "--timeout", 11)
+    with pytest.raises(subprocess.TimeoutExpired):
+        watch.process.wait(12)
+    cluster.kill_node(0)
+    with pytest.raises(subprocess.TimeoutExpired):
+        watch.process.wait(3)
+    cluster.start_nodes(range(3))
+    watch.wait_for_lines(3)
+
+
+def test_python_client_outlives_the_node_of_its_directory(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 4)
+    cluster.start_nodes(range(4), "--nodes", 4)
+    cluster.wait_until_running()
+    client = nudge.Client(cluster.get_directory(3), program=NUDGE)
+    steps = client.watch_steps()
+    patch_ids = [patch.id for patch in client.read_patches(next(steps).step)]
+    cluster.kill_node(3)
+    step = cluster.wait_until_running()["committed_step"] + 10
+    cluster.wait_until_running(step)
+    assert [patch.id for patch in client.read_patches(step)] == patch_ids
+    steps.close()
+
+
 def test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted(processes: ProcessGroup, data_directory: Path,
                                                                     tmp_path: Path) -> None:
     cluster = NodeProcesses(processes, data_directory, 4)

@@ -95,7 +95,8 @@ class Client {
   /// The steps that retention has kept, in ascending order. Reads no patch. Throws if only stale nodes answer.
   [[nodiscard]] std::vector<SavedStep> list_saved_steps();
   /// Passes the verified patches of a saved step in id order, possibly on another thread. A step that is only in the
-  /// archive needs that in `directories`, or under the same path as on the nodes.
+  /// archive needs that in `directories`, or under the same path as on the nodes. `consume_patch` must not call this
+  /// Client.
   void read_step(Step step, const std::function<void(const PatchData&)>& consume_patch);
 
   /// Ends the run at a committed step, from which it can resume. Returns that step.

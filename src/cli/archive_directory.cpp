@@ -3,9 +3,12 @@
 #include <unistd.h>
 
 #include <limits>
+#include <thread>
 
 #include "cli/offline_archiver.h"
+#include "client/endpoint_file.h"
 #include "client/stored_cluster.h"
+#include "node/invocation_settings.h"
 #include "platform/blocking_call.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
@@ -35,6 +38,35 @@ std::string describe_incomplete_archive(const std::filesystem::path& archive_dir
                      archive_directory.string(), error.what());
 }
 
+/// Repeats `attempt` every second while it throws Error. Rethrows a PermanentArchiveError, or the last Error.
+void retry_archiving(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory,
+                     const std::function<bool()>& may_retry, const std::function<void()>& attempt) {
+  Step last_step;
+  try {
+    const StoredCluster stored({data_directory});
+    if (stored.has_run()) last_step = stored.get_run().committed_step;
+  } catch (const Error& error) {
+    throw PermanentArchiveError(error.what());
+  }
+  if (last_step == Step{}) return;
+  for (bool is_first = true;; is_first = false, std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    try {
+      probe_archive_directory(archive_directory);
+      return attempt();
+    } catch (const PermanentArchiveError&) {
+      throw;
+    } catch (const Error& error) {
+      if (is_first) {
+        for (const std::filesystem::path& directory : expand_directories({data_directory}))
+          capture_error([&] { DirectoryWriter(directory).replace_file(kUnarchivedEndName, encode(last_step)); });
+      }
+      if (!may_retry()) throw;
+      if (is_first)
+        print_to_stderr("{}{}. Retrying\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
+    }
+  }
+}
+
 }  // namespace
 
 std::string describe_unwritable_archive(const std::filesystem::path& archive_directory) {
@@ -55,11 +87,12 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 }
 
 std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
-                                            const std::filesystem::path& data_directory, const RunStatus& status) {
+                                            const std::filesystem::path& data_directory, const RunStatus& status,
+                                            const std::function<bool()>& may_retry) {
   if (archive_directory.empty()) return std::nullopt;
   try {
-    probe_archive_directory(archive_directory);
-    archive_remaining_steps(data_directory, archive_directory, status);
+    retry_archiving(archive_directory, data_directory, may_retry,
+                    [&] { archive_remaining_steps(data_directory, archive_directory, status); });
     return std::nullopt;
   } catch (const Error& error) {
     return describe_incomplete_archive(archive_directory, error);
@@ -82,16 +115,21 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
   if (!loss.empty()) throw Error(loss);
 }
 
-void contribute_to_archive(const std::filesystem::path& archive_directory,
-                           const std::filesystem::path& data_directory) {
-  if (archive_directory.empty()) return;
+std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
+                                                 const std::filesystem::path& data_directory, TimePoint deadline) {
+  if (archive_directory.empty()) return std::nullopt;
+  const auto may_retry = [deadline] { return std::chrono::steady_clock::now() < deadline; };
   try {
-    probe_archive_directory(archive_directory);
-    const StepSet steps = contribute_remaining_steps(data_directory, archive_directory);
-    if (!steps.is_empty()) print_to_stderr("archived {} from the nodes' disks\n", steps.format_steps());
-  } catch (const Error& error) {
+    retry_archiving(archive_directory, data_directory, may_retry, [&] {
+      const StepSet steps = contribute_remaining_steps(data_directory, archive_directory);
+      if (!steps.is_empty()) print_to_stderr("archived {} from the nodes' disks\n", steps.format_steps());
+    });
+  } catch (const PermanentArchiveError& error) {
     print_to_stderr("{}{}\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
+  } catch (const Error& error) {
+    return describe_incomplete_archive(archive_directory, error);
   }
+  return std::nullopt;
 }
 
 }  // namespace nudge

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -22,13 +23,17 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 /// For `run`, whose nodes cannot archive without a quorum. Returns the error, if the archive still lacks a kept step.
 [[nodiscard]] std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
                                                           const std::filesystem::path& data_directory,
-                                                          const RunStatus& status);
+                                                          const RunStatus& status,
+                                                          const std::function<bool()>& may_retry);
 
 /// For a `run` that has finished. Throws Error if the archive lacks a kept step, or if the last step is corrupt there.
 void check_archive_is_complete(const std::filesystem::path& archive_directory,
                                const std::filesystem::path& data_directory);
 
-/// For a `node` that exits before its cluster has completed the archive. Prints the outcome.
-void contribute_to_archive(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory);
+/// For a `node` that exits before its cluster has completed the archive. Returns the error of an archive that still
+/// fails at `deadline`, and prints any other outcome.
+[[nodiscard]] std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
+                                                               const std::filesystem::path& data_directory,
+                                                               TimePoint deadline);
 
 }  // namespace nudge

@@ -9,6 +9,7 @@
 #include "cli/call_table.h"
 #include "cli/commands.h"
 #include "cli/crash_report.h"
+#include "cli/exit_deadlines.h"
 #include "cli/fault_monitor.h"
 #include "cli/node_supervisor.h"
 #include "cli/output.h"
@@ -370,12 +371,16 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
     workload_options.step_count = workload.final_step.value;
     identity = build_node_identity(*workload.application, workload.scale);
   }
+  std::optional<std::string> archive_failure;
   // `run` archives from the directories of all its nodes at once.
   if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
-    contribute_to_archive(config.run.archive_directory, config.data_directory);
+    const TimePoint deadline = compute_retry_deadline(find_wall_deadline(state.start_time, config.process.wall_time_s),
+                                                      outcome.exit_code == ExitCode::kResumable);
+    archive_failure = contribute_to_archive(config.run.archive_directory, config.data_directory, deadline);
   }
   if (is_slurm_task()) report_job_end(config, state);
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
+  if (archive_failure) throw Error(*archive_failure);
   // The control plane ends a node before the run ends only when it is drained.
   if (!state.end_status && outcome.exit_code == ExitCode::kFinished) {
     write_text_file(config.data_directory / kDrainedFileName, "");

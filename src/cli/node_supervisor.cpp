@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "cli/exit_deadlines.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/slurm.h"
@@ -18,10 +19,6 @@ using namespace std::chrono_literals;
 
 /// For the report and the timeline, which are written on the event loop.
 constexpr Duration kOutputFileTimeout = 10s;
-/// The stop begins a tenth of --wall-time before it ends, and at most this long, to leave time for the archive.
-constexpr Duration kMaxWallTimeMargin = 10min;
-/// The retries of a failing archive end this long before --wall-time does, so that the cause is still reported.
-constexpr Duration kArchiveExitMargin = 5s;
 constexpr Duration kActivityReportInterval = 1s;
 /// Of a running cluster, which bounds the load on the shared file system.
 constexpr std::size_t kActivityReporterCount = 7;
@@ -115,15 +112,12 @@ void NodeSupervisor::complete_invocation(const std::function<void()>& callback) 
 }
 
 std::optional<TimePoint> NodeSupervisor::find_exit_deadline() const {
-  if (config_.process.wall_time_s <= 0) return std::nullopt;
-  return state_.start_time + from_seconds(config_.process.wall_time_s) - kArchiveExitMargin;
+  return find_wall_deadline(state_.start_time, config_.process.wall_time_s);
 }
 
 TimePoint NodeSupervisor::compute_archive_deadline() const {
-  if (const std::optional<TimePoint> deadline = find_exit_deadline()) return *deadline;
-  // A stop or a batch job has an unknown time limit, which the scheduler enforces, and may lose the nodes' disks.
   const bool is_stopped = get_exit_code(end_status_.value(), final_step_.value()) == ExitCode::kResumable;
-  return std::chrono::steady_clock::now() + (is_stopped || is_slurm_task() ? kMaxWallTimeMargin : Duration::zero());
+  return compute_retry_deadline(find_exit_deadline(), is_stopped, Duration::zero());
 }
 
 void NodeSupervisor::exit_process(ExitCause cause) {

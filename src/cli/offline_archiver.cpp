@@ -32,7 +32,7 @@ CatalogPointer load_catalog_blocking(Disk& disk, Step step, std::vector<SegmentF
 }
 
 void throw_if_foreign(const std::string& difference) {
-  if (!difference.empty()) throw Error(describe_foreign_archive(difference));
+  if (!difference.empty()) throw PermanentArchiveError(describe_foreign_archive(difference));
 }
 
 /// The segments of the nodes in one directory.
@@ -87,14 +87,17 @@ class OfflineArchiver {
     // The run has gone on without these disks.
     if (!archived_steps.empty() && archived_steps.back() > stored_.get_run().committed_step) return;
     std::optional<std::string> first_error;
+    bool is_permanent = true;
     const std::vector<Step> steps = list_missing_steps();
     for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
       try {
         write_step(create_manifest(*step), allows_contributions);
       } catch (const std::runtime_error& error) {
         if (!first_error) first_error = fmt::format("cannot archive step {}: {}", *step, error.what());
+        is_permanent &= dynamic_cast<const PermanentArchiveError*>(&error) != nullptr;
       }
     }
+    if (first_error && is_permanent) throw PermanentArchiveError(*first_error);
     if (first_error) throw Error(*first_error);
   }
 
@@ -228,7 +231,7 @@ class OfflineArchiver {
     const ArchivePart& part = manifest.parts.front();
     if (!allows_contribution) {
       writer_.remove_file(part.file_name);
-      throw Error(loss);
+      throw PermanentArchiveError(loss);
     }
     if (part.batches.empty()) return;
     writer_.replace_file(part.file_name + kContributionExtension, encode_manifest(manifest));
@@ -356,10 +359,16 @@ void archive_remaining_steps(const std::filesystem::path& data_directory,
 StepSet contribute_remaining_steps(const std::filesystem::path& data_directory,
                                    const std::filesystem::path& archive_directory) {
   OfflineArchiver archiver(data_directory, archive_directory);
-  archiver.write_missing_steps(true);
-  if (const std::error_code error = capture_error([&] { archiver.combine_contributions(); })) {
-    throw_error("cannot combine the nodes' parts: {}", error.message());
+  // The failure of one step must not keep the others from being published.
+  std::exception_ptr failure;
+  try {
+    archiver.write_missing_steps(true);
+  } catch (const Error&) {
+    failure = std::current_exception();
   }
+  const std::error_code error = capture_error([&] { archiver.combine_contributions(); });
+  if (failure) std::rethrow_exception(failure);
+  if (error) throw_error("cannot combine the nodes' parts: {}", error.message());
   archiver.write_outcome(archiver.get_stored_status());
   return archiver.get_published_steps();
 }

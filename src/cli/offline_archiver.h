@@ -8,6 +8,12 @@
 
 namespace nudge {
 
+/// The data directories lack records, or the archive is that of another run. A retry would not help.
+class PermanentArchiveError : public Error {
+ public:
+  using Error::Error;
+};
+
 /// Archives the kept steps in `data_directory` that the archive lacks, and the last step. The directory holds all of
 /// the cluster's disks, with at least one copy of each record. Also records `status`. Throws Error.
 void archive_remaining_steps(const std::filesystem::path& data_directory,

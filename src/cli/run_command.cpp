@@ -4,6 +4,7 @@
 #include "cli/archive_directory.h"
 #include "cli/commands.h"
 #include "cli/crash_report.h"
+#include "cli/exit_deadlines.h"
 #include "cli/local_cluster.h"
 #include "cli/output.h"
 #include "cli/progress.h"
@@ -78,6 +79,7 @@ void save_dashboard(const RunCommandOptions& options, const RunStatus& status) {
 }
 
 ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactory& create_application) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
   redirect_application_output();
   ignore_broken_pipes();
   RunCommandOptions options = arguments;
@@ -127,8 +129,16 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
     if (!report) print_to_stderr("no report was written, as no node saw the end of the run\n");
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
+  const TimePoint deadline =
+      compute_retry_deadline(find_wall_deadline(start_time, options.process.wall_time_s), code == ExitCode::kResumable);
+  // Nodes that have failed may have done so after their own retries.
+  const auto may_retry = [&] {
+    return code != ExitCode::kFailed && !exit_failure && !is_abort_requested() &&
+           std::chrono::steady_clock::now() < deadline;
+  };
   const std::optional<std::string> archive_failure =
-      is_abort_requested() ? std::nullopt : complete_archive(options.run.archive_directory, options.directory, status);
+      is_abort_requested() ? std::nullopt
+                           : complete_archive(options.run.archive_directory, options.directory, status, may_retry);
   if (code == ExitCode::kFailed) {
     print_node_crash_report(options.directory, status.reason);
     throw Error(format_outcome(status, workload.final_step));

@@ -1,5 +1,6 @@
 #include "client/client_cache.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -31,7 +32,8 @@ ClientCache read_client_cache() {
     return {{{json.at("key_hash").get<std::uint64_t>()},
              {json.at("run_id").get<std::uint64_t>()},
              {json.at("campaign_id").get<std::uint64_t>()}},
-            json.at("addresses").get<std::vector<Address>>()};
+            json.at("addresses").get<std::vector<Address>>(),
+            absl::HexStringToBytes(json.at("secret_file").get<std::string>())};
   } catch (const nlohmann::json::exception&) {
     return {};
   }
@@ -45,7 +47,9 @@ void write_client_cache(const ClientCache& cache) {
   file << nlohmann::json{{"key_hash", cache.run.key_hash.value},
                          {"run_id", cache.run.run_id.value},
                          {"campaign_id", cache.run.campaign_id.value},
-                         {"addresses", cache.addresses}};
+                         {"addresses", cache.addresses},
+                         // A path need not be UTF-8.
+                         {"secret_file", absl::BytesToHexString(cache.secret_file.native())}};
   file.close();
   std::error_code ignored_error;
   if (file) std::filesystem::rename(partial_path, path, ignored_error);

@@ -12,6 +12,7 @@ namespace nudge {
 struct ClientCache {
   RunTag run;
   std::vector<Address> addresses;
+  std::filesystem::path secret_file;  ///< A directory names it only while its node runs.
 };
 
 /// From the file that NUDGE_CLIENT_CACHE names. Empty without that variable, or if the file is missing or malformed.

@@ -41,6 +41,14 @@ bool is_current(const StatusReply& reply) {
   return reply.status.state == RunState::kRunning || has_ended(reply.status.state);
 }
 
+/// Empty unless `reply` lists all members.
+std::map<Address, DiskId> map_member_disks(const StatusReply& reply) {
+  std::map<Address, DiskId> disks;
+  if (reply.members.size() < reply.member_count) return disks;
+  for (const Member& member : reply.members) disks.emplace(member.address, member.disk);
+  return disks;
+}
+
 auto get_recency(const StatusReply& reply) {
   return std::tuple(reply.epoch, reply.status.committed_step, is_current(reply), !reply.status.coordinator.empty());
 }
@@ -69,8 +77,12 @@ Cluster::Cluster(ClusterLocation location)
   const ClientCache cache = read_client_cache();
   cached_tag_ = cache.run;
   pin_.set_tag(cache.run);
-  if (location_.addresses.empty()) return;
+  if (std::error_code error; !connection_ && !std::filesystem::exists(cache.secret_file, error)) return;
   for (const Address& address : cache.addresses) addresses_.add_address(address);
+  has_cached_members_ = !cache.addresses.empty();
+  if (connection_) return;
+  secret_file_ = cache.secret_file;
+  refresh_addresses();
 }
 
 Cluster::~Cluster() { end_session(); }
@@ -104,7 +116,7 @@ void Cluster::read_directory_commits(const StoredCluster& stored, Step first_ste
 
 void Cluster::write_cache() {
   cached_tag_ = pin_.get_tag();
-  write_client_cache({cached_tag_, addresses_.get_addresses()});
+  write_client_cache({cached_tag_, addresses_.get_addresses(), secret_file_});
 }
 
 bool Cluster::has_voter_directories(const std::set<DiskId>& known_disks) {
@@ -130,16 +142,17 @@ void Cluster::refresh_addresses() {
   DirectoryUse use{true, {location_.addresses, location_.secret_file}};
   if (location_.addresses.empty()) use = find_endpoints(location_.directories);
   // The members that a local node has made known outlive it.
-  is_in_use_ =
-      use.is_in_use || (!addresses_.empty() && member_epoch_ != Epoch{} && may_run_elsewhere(open_directories()));
+  is_in_use_ = use.is_in_use || (!addresses_.empty() && (member_epoch_ != Epoch{} || has_cached_members_) &&
+                                 may_run_elsewhere(open_directories()));
   if (!is_in_use_) addresses_ = {};
   for (const Address& address : use.endpoints.addresses) addresses_.add_address(address);
   pin_.set_configured_addresses(use.endpoints.addresses);
   // The nodes of a directory may resume with another secret.
-  if (use.endpoints.addresses.empty() || (connection_ && !location_.addresses.empty())) return;
+  if (connection_ ? use.endpoints.addresses.empty() || !location_.addresses.empty() : addresses_.empty()) return;
+  if (!use.endpoints.addresses.empty()) secret_file_ = use.endpoints.secret_file;
   std::string secret;
   try {
-    secret = read_secret_file(use.endpoints.secret_file);
+    secret = read_secret_file(secret_file_);
   } catch (const Error&) {
     if (!connection_) throw;
     return;
@@ -207,7 +220,21 @@ std::string Cluster::describe_unreachability() {
 
 std::optional<StatusReply> Cluster::query_group(const std::vector<Address>& group, const StatusRequest& request,
                                                 Duration timeout) {
-  auto replies = connection_->call_all(group, request, timeout, [](const StatusReply&) { return false; });
+  // A former member may be silent for good, so the replies of the current ones suffice.
+  std::set<DiskId> answered_disks;
+  const auto is_sufficient = [&](const StatusReply& reply) {
+    answered_disks.insert(reply.disk_id);
+    if (!is_current(reply)) return false;
+    const bool is_known = reply.epoch == member_epoch_ && reply.run.run_id == member_run_id_;
+    const std::map<Address, DiskId> listed_disks = is_known ? std::map<Address, DiskId>{} : map_member_disks(reply);
+    const std::map<Address, DiskId>& disks = is_known ? member_disks_ : listed_disks;
+    std::set<DiskId> asked_disks;
+    for (const Address& address : group) {
+      if (disks.contains(address)) asked_disks.insert(disks.at(address));
+    }
+    return asked_disks == answered_disks;
+  };
+  auto replies = connection_->call_all(group, request, timeout, is_sufficient);
   const auto best = std::ranges::max_element(replies, {}, [](const std::optional<StatusReply>& reply) {
     return reply ? std::optional(get_recency(*reply)) : std::nullopt;
   });
@@ -254,6 +281,7 @@ void Cluster::add_member_addresses(const StatusReply& reply) {
   if (has_members_of(reply.epoch)) return;
   member_run_id_ = pin_.get_tag().run_id;
   member_epoch_ = reply.epoch;
+  member_disks_ = map_member_disks(reply);
   backup_addresses_ = interleave_failure_domains(reply.members);
   backup_addresses_.resize(std::min(backup_addresses_.size(), kMinNodeCount));
   write_cache();

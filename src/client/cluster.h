@@ -153,6 +153,7 @@ class Cluster {
   std::unique_ptr<ClientConnection> connection_;  ///< Null until there is an address.
   std::string secret_;                            ///< Of connection_.
   AddressList addresses_;
+  std::map<Address, DiskId> member_disks_;  ///< Of member_epoch_.
   std::optional<Address> session_address_;
   std::vector<Address> backup_addresses_;  ///< The members that also get renewals, in case that node fails.
   std::set<Address> renewed_addresses_;    ///< Have got a renewal since the last end_session.
@@ -160,6 +161,8 @@ class Cluster {
   std::size_t failure_count_ = 0;  ///< The nodes that have not answered since the last successful poll.
   bool has_had_contact_ = false;
   bool is_in_use_ = false;
+  bool has_cached_members_ = false;
+  std::filesystem::path secret_file_;
   /// The committed step of paused nodes that have announced their exit on a `stop`.
   std::optional<Step> paused_stop_step_;
   Epoch member_epoch_;   ///< The latest one whose members are in addresses_.

@@ -125,7 +125,13 @@ void ClientConnection::read_step(const std::vector<Address>& addresses, const Co
   if (!error.empty()) throw Error(error);
 }
 
+void ClientConnection::check_is_outside_loop() const {
+  if (std::this_thread::get_id() != loop_thread_.get_id()) return;
+  throw_error("a Client cannot be called from the callback of read_step: call it afterwards, or use a second Client");
+}
+
 std::vector<Address> ClientConnection::take_timed_out_addresses() {
+  check_is_outside_loop();
   const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
   return reader_.take_timed_out_addresses();
 }
@@ -143,6 +149,7 @@ void ClientConnection::record_link_failure(NodeId peer, Address address, LinkFai
 }
 
 std::vector<Address> ClientConnection::reserve_links(std::span<const Address> addresses) {
+  check_is_outside_loop();
   const std::lock_guard loop_guard(host_.get_event_loop().get_lock());
   std::vector<LinkPool::Lease> links;
   for (const Address& address : addresses) {

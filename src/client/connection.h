@@ -99,6 +99,8 @@ class ClientConnection {
     }
   }
 
+  /// Throws Error on the event loop, which cannot wait for itself.
+  void check_is_outside_loop() const;
   void update_pin(const std::vector<RunPin::Responder>& responders);
   [[nodiscard]] RunTag get_pinned_tag() const { return pin_ != nullptr ? pin_->get_tag() : RunTag{}; }
   template <typename Reply>

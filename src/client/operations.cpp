@@ -115,13 +115,15 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
 /// The status of the stopped cluster, or of a node that is in contact with the coordinator.
 StatusReply wait_for_current_status(Cluster& cluster, const WatchOptions& options) {
   const TimePoint start_time = std::chrono::steady_clock::now();
+  TimePoint contact_time = start_time;
   const auto can_retry = [&] {
-    const Duration elapsed_time = std::chrono::steady_clock::now() - start_time;
+    const Duration elapsed_time = std::chrono::steady_clock::now() - contact_time;
     return elapsed_time < options.timeout && (cluster.has_had_contact() || elapsed_time < kFirstContactTimeout);
   };
   while (true) {
     if (!cluster.is_stopped() && !cluster.query_nodes(0) && can_retry()) continue;
     StatusReply reply = cluster.get_status();
+    contact_time = std::chrono::steady_clock::now();
     if (cluster.is_stopped() || has_ended(reply.status.state)) return reply;
     try {
       if (reply.epoch != Epoch{}) return cluster.query_current_cluster();

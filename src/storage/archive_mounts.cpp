@@ -112,15 +112,20 @@ void ArchiveMounts::read_owner_manifest(Disk::ReadCallback callback) {
   send_file_request({FileRequest::Kind::kReadOwner}, std::move(callback));
 }
 
+Step find_newest_listed_step(const Buffer& names) {
+  const std::string text(reinterpret_cast<const char*>(names.get_bytes().data()), names.size());
+  Step step;
+  for (const auto name : absl::StrSplit(text, '\0'))
+    step = std::max(step, parse_manifest_name(std::string(name)).value_or(Step{}));
+  return step;
+}
+
 void ArchiveMounts::find_newest_step(const std::function<void(std::error_code, Step)>& callback) {
   const TimePoint now = context_.platform.clock.get_time();
   if (now < listing_expiry_time_) return callback({}, newest_listed_step_);
   send_file_request({FileRequest::Kind::kReadEntryNames}, [=, this](std::error_code error, const Buffer& names) {
-    const std::string text(reinterpret_cast<const char*>(names.get_bytes().data()), names.size());
-    newest_listed_step_ = {};
-    for (const auto name : absl::StrSplit(text, '\0'))
-      newest_listed_step_ = std::max(newest_listed_step_, parse_manifest_name(std::string(name)).value_or(Step{}));
-    listing_expiry_time_ = now + kListingLifetimePerEntry * std::ranges::count(text, '\0');
+    newest_listed_step_ = find_newest_listed_step(names);
+    listing_expiry_time_ = now + kListingLifetimePerEntry * std::ranges::count(names.get_bytes(), std::byte{0});
     callback(error, newest_listed_step_);
   });
 }

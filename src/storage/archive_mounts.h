@@ -73,4 +73,7 @@ class ArchiveMounts {
   std::map<std::uint64_t, Disk::ReadCallback> callbacks_;  ///< By request id.
 };
 
+/// Of the manifests in `names`, a result of Disk::read_entry_names.
+[[nodiscard]] Step find_newest_listed_step(const Buffer& names);
+
 }  // namespace nudge

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kReadWindowBytes = 32 << 20;
 /// A shorter call of the consumer is not worth a pass over all requests.
 constexpr Duration kMinBlockedTime = 1ms;
+/// The event loop sends the client's session renewals between these intervals.
+constexpr Duration kConsumerTimeSlice = 200ms;
 constexpr double kMinBytesPerSecond = 5e6;
 
 }  // namespace
@@ -30,7 +32,8 @@ class ClusterReader::Implementation {
       : clock_(clock),
         messenger_(messenger),
         link_pool_(link_pool),
-        timeout_timer_(clock, [this] { expire_requests(); }) {
+        timeout_timer_(clock, [this] { expire_requests(); }),
+        consume_timer_(clock, [this] { advance_read(); }) {
     messenger.subscribe<ListReply>([this](NodeId, const ListReply& reply) { receive_listing(reply); });
     messenger.subscribe<RecordsReply>([this](NodeId, RecordsReply reply) { receive_records(std::move(reply)); });
     messenger.add_link_failure_handler(
@@ -218,7 +221,7 @@ class ClusterReader::Implementation {
       request_window();
     }
     send_list_requests();
-    if (!read_->requests.empty()) return;
+    if (!read_->requests.empty() || consume_timer_.is_pending()) return;
     read_->has_progress && read_->has_link_failure ? repeat_listing() : finish_read(describe_failure());
   }
 
@@ -226,6 +229,10 @@ class ClusterReader::Implementation {
     const TimePoint start_time = clock_.get_time();
     auto& entries = read_->entries;
     for (auto entry = entries.begin(); entry != entries.end() && entry->second.record; entry = entries.erase(entry)) {
+      if (clock_.get_time() - start_time > kConsumerTimeSlice) {
+        consume_timer_.start(1ms);
+        break;
+      }
       read_->consume_record(*entry->second.record);
       read_->last_patch = entry->first;
       read_->has_progress = true;
@@ -291,6 +298,7 @@ class ClusterReader::Implementation {
 
   void finish_read(const std::string& error) {
     timeout_timer_.cancel();
+    consume_timer_.cancel();
     std::exchange(read_, nullptr)->on_completion(error);
   }
 
@@ -298,6 +306,7 @@ class ClusterReader::Implementation {
   Messenger& messenger_;
   LinkPool* link_pool_;
   Timer timeout_timer_;
+  Timer consume_timer_;
   Duration request_timeout_ = kMinReadRequestTimeout;
   std::vector<Address> timed_out_addresses_;
   std::unique_ptr<StepRead> read_;

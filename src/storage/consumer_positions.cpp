@@ -149,7 +149,11 @@ void ConsumerPositionWriter::begin_round() {
   };
   // Without the identity file, the archive has no step yet, or is not mounted.
   archive_.value().read(kArchiveIdentityName, 0, 1, [this, end_round](std::error_code error, const Buffer& bytes) {
-    error || bytes.empty() ? end_round() : write_positions(end_round);
+    if (error || bytes.empty()) return end_round();
+    archive_.value().read_entry_names([this, end_round](std::error_code listing_error, const Buffer& names) {
+      const bool is_behind = find_newest_listed_step(names) > control_.get_status().committed_step;
+      listing_error || is_behind ? end_round() : write_positions(end_round);
+    });
   });
 }
 
