@@ -415,6 +415,13 @@ def test_queries_do_not_wait_for_a_silent_former_member(start_cluster: StartClus
         cluster.wait_for_status(state="running", node_count=3)
         wait_until(lambda: measure_read_time() < 1, "a read takes less than kQueryTimeout")
 
+    def measure_command_time() -> float:
+        start_time = time.monotonic()
+        get_status(*cluster.get_connect_arguments())
+        return time.monotonic() - start_time
+
+    wait_until(lambda: measure_command_time() < 1, "a command takes less than kFlushTimeout")
+
 
 def test_library_reads_from_more_nodes_than_its_hard_descriptor_limit(start_cluster: StartCluster) -> None:
     node_count = 32

@@ -235,12 +235,27 @@ def test_python_client_outlives_the_node_of_its_directory(processes: ProcessGrou
     cluster.wait_until_running()
     client = nudge.Client(cluster.get_directory(3), program=NUDGE)
     steps = client.watch_steps()
-    patch_ids = [patch.id for patch in client.read_patches(next(steps).step)]
+    next(steps)
     cluster.kill_node(3)
     step = cluster.wait_until_running()["committed_step"] + 10
     cluster.wait_until_running(step)
-    assert [patch.id for patch in client.read_patches(step)] == patch_ids
+    expected_patches = nudge.Client(cluster.get_directory(0), program=NUDGE).read_patches(step)
+    assert [patch.id for patch in client.read_patches(step)] == [patch.id for patch in expected_patches]
     steps.close()
+
+
+def test_watch_ends_after_a_final_step_that_outlasts_the_nodes(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(1), step_count=1)
+    cluster.nodes[0].wait_for_stderr("paused")
+    with subprocess.Popen([NUDGE, "watch", *cluster.location, "--acknowledge", "--timeout", "20"], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watch:
+        assert "paused" in watch.stderr.readline()
+        cluster.start_nodes(range(1, 3), step_count=1)
+        assert watch.stdout.readline().startswith("step 1 ")
+        cluster.wait_for_exits(0)
+        error = watch.communicate("\n")[1]
+    assert watch.returncode == 0, error
 
 
 def test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted(processes: ProcessGroup, data_directory: Path,

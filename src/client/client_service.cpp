@@ -289,6 +289,7 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     if (is_run_stopping_ && reply.status.state == RunState::kPaused) reply.status.reason = kClientStopReason;
     if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
     if (view_) reply.epoch = view_->get_epoch();
+    if (view_) reply.final_step = node_.get_control().get_settings().final_step;
     if (reply.commits.empty())
       reply.lost_range = find_lost_commits(node_.get_control().get_variables(), reply.epoch, request.first_step);
     send_tagged_reply(node_, client, std::move(reply));

@@ -417,6 +417,9 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   } else if (reply->status.reason == kClientStopReason) {
     paused_stop_step_ = std::max(paused_stop_step_.value_or(Step{}), reply->status.committed_step);
   }
+  end_status_ = has_ended(reply->status.state) ? std::optional(reply->status) : std::nullopt;
+  if (!end_status_ && reply->final_step != Step{} && reply->status.committed_step >= reply->final_step)
+    end_status_ = {RunState::kFinished, "", reply->status.committed_step};
   PollResult result{reply->status, true, reply->is_last, std::move(reply->totals)};
   for (const CommitRecord& commit : reply->commits) {
     if (commit.previous_step >= next_step || commit.step < next_step) {
@@ -462,6 +465,7 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
   }
   if (location_.directories.empty() && paused_stop_step_ && next_step > *paused_stop_step_)
     return {{RunState::kPaused, kClientStopReason, *paused_stop_step_}, false, true};
+  if (end_status_ && next_step > end_status_->committed_step && !query_nodes(0)) return {*end_status_, false, true};
   std::this_thread::sleep_for(has_had_contact_ ? 200ms : 10ms);
   return {{RunState::kPaused, describe_unreachability(), next_step - 1}};
 }

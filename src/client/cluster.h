@@ -165,8 +165,9 @@ class Cluster {
   std::filesystem::path secret_file_;
   /// The committed step of paused nodes that have announced their exit on a `stop`.
   std::optional<Step> paused_stop_step_;
-  Epoch member_epoch_;   ///< The latest one whose members are in addresses_.
-  RunId member_run_id_;  ///< Of member_epoch_. Each job of a campaign counts its epochs from 1.
+  std::optional<RunStatus> end_status_;  ///< Set if the last poll has shown that no further step commits.
+  Epoch member_epoch_;                   ///< The latest one whose members are in addresses_.
+  RunId member_run_id_;                  ///< Of member_epoch_. Each job of a campaign counts its epochs from 1.
 };
 
 }  // namespace nudge

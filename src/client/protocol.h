@@ -81,7 +81,8 @@ struct CommitsReply {
   Epoch epoch;
   std::optional<CommitRange> lost_range;  ///< Set if no member has the first commit requested.
   RunTag run;
-  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, lost_range, run)
+  Step final_step;  ///< Zero if the node has no view.
+  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, lost_range, run, final_step)
 };
 
 /// Answered when there is a commit from `first_step` on, the status changes, or kMaxPollTime has passed.

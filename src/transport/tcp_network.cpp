@@ -151,7 +151,8 @@ class LinkTable final : public TcpNetwork {
       bool is_waiting = false;
       for (const LinkPointer& link : copy_links()) {
         link->begin_shutdown();
-        is_waiting |= link->enqueued_bytes > 0;
+        // A client has no more use for its requests to a node that has never answered.
+        is_waiting |= link->enqueued_bytes > 0 && (link->has_opened || !listeners_.empty());
       }
       if (!is_waiting) return;
       context_.io_context.run_one_until(deadline);
