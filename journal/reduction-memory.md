@@ -12,7 +12,22 @@ The test's nodes use 58 to 67 MiB instead of 199.
 **A third cause** made that test fail under load, at 110 MiB. A thief returned its results by elapsed time alone, and a loan's limit counts
 only its inputs. Results now leave at 1 MiB too. In 12 runs on 2 crowded cores, the peak was 58 to 89 MiB before, growing with the lent tasks, and 58 to 64 after.
 
-**Open.** That does not suffice for the tester's case, which uses 419 MiB, or 317 MiB with 9 patches. It needs a
-smaller representation of vector sums, or a step window that counts their bytes.
+**Fixes of the rest.** The tester's case still used 419 MiB. These changes were measured in this order, in single runs on a loaded machine:
 
-**Tests.** `test_contributions_are_not_retained_per_patch`. `test_memory_bound_holds_with_a_large_sum` is expected to fail.
+| change | case | peak, MiB |
+|---|---|---|
+| Elements are packed into about 14 bytes, in blocks that copies share. | 524,288 elements, one step | 278 to 110 |
+| A loan counts its contributions, and is limited to 4 times the owner's patches plus 4 MiB. | the tester's | 139 to 81 |
+| Commits [share their values](large-log-entries.md), and unresolved long reductions close the step window. | 524,288 elements, one step | 110 to 78 |
+| Reductions and log entries bypass the shared memory of local links, where the root had a copy per peer. | 65,536 elements, 8 nodes of which one lags | 230 to 67 |
+
+The old and new sums gave the same bits for 100,000 random vectors of terms.
+
+**Cost.** Adding a scalar contribution takes 77 ns instead of 40, and an element of a long one 31 ns instead of 24.
+
+**Open.** A persistent result stays in the control log's snapshot for 5 commits, and the log grows to twice that before it is compacted. With the copies in transit,
+20 steps on 3 nodes take 91 MiB at 131,072 elements, 149 at 262,144, 261 at 524,288 and 385 at 1,048,576. The tester's case takes 130 MiB with
+`--commit-interval 20`, and 119 MiB on 16 nodes. Stopping at the next commit while uncommitted results exceed 4 MiB gained nothing, and was dropped.
+
+**Tests.** `test_contributions_are_not_retained_per_patch`, `test_memory_bound_holds_with_a_large_sum`, `test_large_sums_do_not_accumulate_while_one_node_lags`
+and `test_skipped_round_is_named_if_its_size_stops_later_steps`. `test_memory_bound_holds_with_a_sum_of_a_million_elements` is expected to fail.

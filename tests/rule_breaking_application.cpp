@@ -46,6 +46,7 @@ class RuleBreakingApplication final : public Application {
  public:
   explicit RuleBreakingApplication(Parameters input)
       : mistake_(input.get_string("mistake", "")),
+        unawaited_value_count_(input.get_integer("unawaited_value_count", 0, 0, 1 << 20)),
         aftermath_(input.get_string("aftermath", "")),
         table_bytes_(input.get_integer("table_bytes", 2048)) {}
 
@@ -148,6 +149,8 @@ class RuleBreakingApplication final : public Application {
     for (int count = is_faulty(stage, "repeated_contribute") ? 2 : 1; count > 0; --count) {
       task.contribute(get_stage_number(stage, "reused_round"), view_as<double>(value));
     }
+    if (unawaited_value_count_ > 0 && stage.stage_index == kLastStageIndex && !is_faulty(stage, "skipped_round"))
+      task.contribute(kUnawaitedRound, std::vector(unawaited_value_count_, 1.0));
   }
 
   void run_update(TaskContext& task) const {
@@ -207,6 +210,7 @@ class RuleBreakingApplication final : public Application {
   }
 
   std::string mistake_;
+  std::size_t unawaited_value_count_;
   std::string aftermath_;  ///< What happens in the steps after kFaultyStep.
   std::uint64_t table_bytes_;
 };

@@ -110,6 +110,12 @@ def test_rule_is_checked_across_tree_levels(mistake: str, options: tuple[object,
     assert "step 3" not in result.stdout
 
 
+def test_skipped_round_is_named_if_its_size_stops_later_steps(run_command: Runner) -> None:
+    result = run_command("simulate", "--steps", 20, "--commit-interval", 20, mistake="skipped_round",
+                         unawaited_value_count=65536, expected_code=1)
+    assert "reduction round 9 of step 3" in result.stderr
+
+
 @pytest.mark.parametrize("command", COMMANDS)
 @pytest.mark.parametrize("mistake, table_bytes", [("write_byte", 200_000), ("write_block", 600_000)])
 def test_write_to_large_input_leaves_readable_steps(mistake: str, table_bytes: int, command: str, run_command: Runner,

@@ -1,9 +1,13 @@
 #include "collective/reducer.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace nudge {
 namespace {
+
+/// One more step may start after that in which a node's open reductions exceed this many elements.
+constexpr std::size_t kMaxOpenElementCount = 32768;
 
 struct ResultsMessage {
   static constexpr MessageTraits kTraits{Protocol::kReduction, 2};
@@ -109,6 +113,8 @@ void Reducer::on_commit(const CommitRecord& commit) {
   }
   if (results_.size() > known_count) callbacks_.on_results();
   std::erase_if(own_reports_, [this](const auto& entry) { return !is_open(entry.first); });
+  open_element_count_ = 0;
+  for (const auto& [key, own] : own_reports_) open_element_count_ += own.element_count;
   reports_.close_rounds_if([this](ReductionKey key) { return !is_open(key); });
   std::erase_if(results_, [&](const auto& entry) { return entry.first.step + kMaxReductionLag <= commit.step; });
   step_results_.drop_steps_through(commit.step);
@@ -117,9 +123,11 @@ void Reducer::on_commit(const CommitRecord& commit) {
 void Reducer::add_contribution(const Contribution& contribution, const Token& token) {
   if (!is_open(contribution.key)) return;
   const auto [entry, is_new] = own_reports_.try_emplace(contribution.key);
-  auto& [report, is_reported] = entry->second;
+  auto& [report, is_reported, element_count] = entry->second;
   if (is_new) report.partial = PartialReduction(contribution);
   is_reported = false;
+  open_element_count_ -= std::exchange(element_count, std::max(element_count, contribution.values.size()));
+  open_element_count_ += element_count;
   try {
     report.partial.add_contribution(contribution, token);
     report.token_sum += token;
@@ -138,6 +146,17 @@ void Reducer::forward_partials() {
     reports_.set_own_report(key, own.report);
   }
   reports_.forward_reports();
+}
+
+Step Reducer::find_step_limit() const {
+  constexpr Step kNoLimit{std::numeric_limits<std::uint64_t>::max()};
+  if (open_element_count_ <= kMaxOpenElementCount) return kNoLimit;
+  std::size_t element_count = 0;
+  for (const auto& [key, own] : own_reports_) {
+    element_count += own.element_count;
+    if (element_count > kMaxOpenElementCount) return key.step + 1;
+  }
+  return kNoLimit;
 }
 
 const ResolvedReduction* Reducer::find_result(ReductionKey key) const {
@@ -202,7 +221,7 @@ void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector
 }
 
 void Reducer::store_result(const ResolvedReduction& result) {
-  own_reports_.erase(result.key);
+  if (const auto own = own_reports_.extract(result.key)) open_element_count_ -= own.mapped().element_count;
   reports_.close_round(result.key);
   if (result.lifetime == Lifetime::kStep) return step_results_.add_value(result.key, result, result.values.size());
   results_[result.key] = result;

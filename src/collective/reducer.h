@@ -53,6 +53,11 @@ class Reducer {
   void forward_partials();
   /// True if this node has contributed to a reduction whose result it does not know.
   [[nodiscard]] bool has_open_contributions() const { return !own_reports_.empty(); }
+  /// The last step that may start. Ancestors in the tree hold this node's partial results until the slowest node has
+  /// contributed, so large ones keep it from running ahead.
+  [[nodiscard]] Step find_step_limit() const;
+  /// Requires has_open_contributions.
+  [[nodiscard]] ReductionKey get_oldest_open_key() const { return own_reports_.begin()->first; }
   /// Null if the result is unknown or spilled.
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const;
   [[nodiscard]] bool has_result(ReductionKey key) const {
@@ -71,6 +76,7 @@ class Reducer {
   struct OwnReport {
     Report report;
     bool is_reported = false;
+    std::size_t element_count = 0;
   };
   /// A step, and whether a persistent reduction of it has carried loads.
   using LoadPosition = std::pair<Step, bool>;
@@ -92,6 +98,7 @@ class Reducer {
   TreePosition tree_;
   Step committed_step_;
   std::map<ReductionKey, OwnReport> own_reports_;
+  std::size_t open_element_count_ = 0;  ///< Of all `own_reports_`.
   TreeAggregator<ReductionKey, Report, MessageTraits{Protocol::kReduction, 1}> reports_;
   std::map<ReductionKey, ResolvedReduction> results_;  ///< The persistent ones.
   SpillMap<ReductionKey, ResolvedReduction> step_results_;

@@ -196,7 +196,7 @@ bool Engine::deliver_message(PatchMessage& message) {
 
 void Engine::deliver_results() {
   core_.deliver_results();
-  wake_workers();
+  open_window();
   router_.flush_all();
   report_progress();
 }

@@ -34,6 +34,8 @@ std::optional<ReductionKey> StepWindow::find_awaited_commit_reduction(Step oldes
       if (key.step > committed_step_ && reducer_.find_result(key) == nullptr) return key;
     }
   }
+  if (oldest_live_step != kMaxStep && oldest_live_step > reducer_.find_step_limit())
+    return reducer_.get_oldest_open_key();
   return std::nullopt;
 }
 

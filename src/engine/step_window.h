@@ -27,7 +27,9 @@ class StepWindow {
   [[nodiscard]] Step get_commit_step(Step step) const;
   /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
   [[nodiscard]] Step get_storage_limit() const;
-  [[nodiscard]] Step get_limit() const { return std::min({get_storage_limit(), gate_step_, failed_step_ - 1}); }
+  [[nodiscard]] Step get_limit() const {
+    return std::min({get_storage_limit(), gate_step_, failed_step_ - 1, reducer_.find_step_limit()});
+  }
   /// True if all stored steps before `step` are committed.
   [[nodiscard]] bool is_committed_before(Step step) const { return get_previous_commit_step(step) == committed_step_; }
 

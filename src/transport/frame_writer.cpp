@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "transport/messenger.h"
 
 namespace nudge {
 namespace {
@@ -13,6 +14,13 @@ constexpr std::size_t kMaxMixedFrameDataBytes = std::size_t{16} << 10U;
 
 void append_bytes(std::vector<std::byte>& output, ConstBytes bytes) {
   output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+/// Reduction results and log entries go to many peers, which keep them. In arenas the sender would hold a copy for
+/// each peer, while all sockets send from one.
+bool is_shareable(MessageType type) {
+  const auto protocol = static_cast<Protocol>(type >> 8U);
+  return protocol != Protocol::kReduction && protocol != Protocol::kConsensus && protocol != Protocol::kMembership;
 }
 
 }  // namespace
@@ -62,6 +70,7 @@ void FrameWriter::consume_output(std::size_t size_bytes) {
 
 std::size_t FrameWriter::add_shared_segment(LaneQueue& queue, ArenaWriter& arena) {
   const WireMessage& message = queue.messages.front();
+  if (!is_shareable(message.type)) return 0;
   const std::size_t size_bytes = get_size_bytes(message.payload);
   const auto offset = arena.store_message(message.payload, get_end_alignment(message.lane, size_bytes));
   if (!offset) return 0;
