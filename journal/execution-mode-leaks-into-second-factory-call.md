@@ -4,9 +4,12 @@
 
 **Cause.** Added nodes and `--from` call the factory twice, and the second call began in the mode of the first. The fingerprint is taken afterwards, so it was equal.
 
-**Fix.** Each call begins in the mode of `main`, with its traps. That alone would break a factory that sets the mode only once per process. So if a call does not
-arrive at the mode of the former one, it is repeated in that mode.
+**Fix.** Each call begins in the mode of `main`, with its traps. That alone would break a factory that sets the mode only once per process. So a second call with the
+same options, as under `--from`, returns the first application. One with another scale is refused unless it arrives at the same mode.
 
-**Left.** A factory that computes constants and then sets the mode only once per process gets other constants in the second call. It depends on hidden state.
+**Failed attempt.** Such a call was repeated in the mode of the first. A second model tester showed that this is the old leak if the constants precede the mode.
+The runtime cannot tell which of the two orders a factory has.
 
-**Test.** `test_unchanged_program_continues_with_the_digests_of_the_reference` with `mode_after_constant`, and with `mode_set_once` for the second case.
+**Cost.** A factory that sets the mode once and before its constants worked on added nodes, and now needs the upgrade step or `--scale`.
+
+**Tests.** `test_unchanged_program_continues_with_the_digests_of_the_reference` with the three `mode` cases, `test_added_node_has_the_constants_of_the_founders_or_is_refused`.

@@ -17,11 +17,14 @@ class TableApplication final : public Application {
     merge_step_ = input.get_integer("merge_step", 0, 0, 100);
     const bool sets_mode_once = input.get_boolean("sets_mode_once", false);
     static bool is_mode_set = false;
-    if (sets_mode_once && !std::exchange(is_mode_set, true)) std::fesetround(FE_UPWARD);
+    const auto set_mode = [&] {
+      if (!std::exchange(is_mode_set, sets_mode_once)) std::fesetround(FE_UPWARD);
+    };
+    if (input.get_boolean("sets_mode_first", false)) set_mode();
     const volatile double divisor = 3;
     const volatile double quotient = 1 / divisor;
     increment_ = quotient;
-    if (!sets_mode_once) std::fesetround(FE_UPWARD);
+    set_mode();
   }
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return {}; }

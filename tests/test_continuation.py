@@ -7,8 +7,8 @@ import tarfile
 
 import pytest
 
-from cluster_harness import (BINARY_DIRECTORY, NUDGE, REPOSITORY, SMALL_WORKLOAD, LocalCluster, compute_reference,
-                             get_status, run_nudge, run_program)
+from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, LocalCluster,
+                             compute_reference, get_status, run_nudge, run_program, wait_until)
 import nudge
 
 PROGRAM = "changing_application"
@@ -68,16 +68,37 @@ def test_the_last_step_of_a_data_directory_may_be_only_archived(tmp_path):
 
 @pytest.mark.parametrize("program, values", [
     (PROGRAM, {"has_refined_row": True, "corner_ghosts": True, "max_level": 1}),
-    ("table_application", {"merge_step": 1, "sets_mode_once": True}),
+    ("table_application", {"merge_step": 1, "sets_mode_first": True}),
     ("table_application", {"sets_mode_once": False}),
     ("table_application", {"sets_mode_once": True}),
-], ids=["one_refined_axis", "merged_last_patch", "mode_after_constant", "mode_set_once"])
+    ("table_application", {"sets_mode_once": True, "sets_mode_first": True}),
+], ids=["one_refined_axis", "merged_last_patch", "mode_after_constant", "mode_set_once", "mode_set_once_and_first"])
 def test_unchanged_program_continues_with_the_digests_of_the_reference(tmp_path, data_directory, program, values):
     path = write_input(tmp_path / "input.toml", **values)
     run_program(program, "run", path, "--nodes", 3, "--steps", 3, "--data-dir", tmp_path / "source")
     result = run_program(program, "run", path, "--nodes", 3, "--steps", 6, "--data-dir", data_directory, "--from",
                          tmp_path / "source")
     assert result.stdout == run_program(program, "reference", path, "--steps", 6).stdout
+
+
+@pytest.mark.parametrize("sets_mode_once", [False, True])
+def test_added_node_has_the_constants_of_the_founders_or_is_refused(processes, tmp_path, sets_mode_once):
+    path = write_input(tmp_path / "input.toml", sets_mode_once=sets_mode_once)
+    run = processes.start_process(BINARY_DIRECTORY / "table_application", "run", path, "--nodes", 3, "--scale", 7,
+                                  "--steps", ENDLESS_STEP_COUNT, "--keep-last", 1, "--data-dir", tmp_path / "run")
+    run.wait_for_lines(1)
+    address = get_status("--data-dir", tmp_path / "run")["nodes"][0]["address"]
+    node = processes.start_process(BINARY_DIRECTORY / "table_application", "node", path, "--listen",
+                                   processes.reserve_address(), "--join", address, "--data-dir", tmp_path / "added",
+                                   "--secret-file", tmp_path / "run" / "secret")
+    if sets_mode_once:
+        node.wait_for_exit(1)
+        assert "Set the mode in main, or in every call" in node.read_stderr()
+        return
+    wait_until(lambda: len(get_status("--data-dir", tmp_path / "run")["nodes"]) == 4, "the node has joined")
+    run_nudge("drain", "--data-dir", tmp_path / "run", "n02")
+    run.wait_for_more_lines(50)
+    assert len({line.split()[2] for line in run.read_lines()}) == 1
 
 
 @pytest.mark.parametrize("patch_count", [5, 7])

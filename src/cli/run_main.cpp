@@ -2,6 +2,9 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <map>
+#include <optional>
+#include <tuple>
 
 #include "cli/commands.h"
 #include "graph/application_scope.h"
@@ -24,15 +27,22 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   };
   // Some processes create the application twice, and its constants must equal those of the others.
   const ApplicationMode main_mode;
+  std::optional<ApplicationMode> run_mode;
+  std::map<std::tuple<std::filesystem::path, std::uint64_t, double>, std::shared_ptr<const Application>> applications;
   const ApplicationFactory create_in_main_mode = [&](const ApplicationOptions& options) {
-    const ApplicationMode former_mode;
+    const auto key = std::tuple(options.workload_path, options.scale, options.cost_scale);
+    if (applications.contains(key)) return applications.at(key);
     main_mode.restore_mode();
     auto application = create_with_traps(options);
-    if (former_mode == main_mode || ApplicationMode() == former_mode) return application;
-    // The factory sets its mode only in its first call, and relies on it afterwards.
-    application.reset();
-    former_mode.restore_mode();
-    return create_with_traps(options);
+    if (!run_mode) run_mode.emplace();
+    if (!ApplicationMode().has_same_arithmetic(*run_mode)) {
+      throw_error(
+          "the function that creates the application set another floating-point mode in its first call. "
+          "Set the mode in main, or in every call");
+    }
+    run_mode->restore_mode();
+    if (!run_mode->has_same_arithmetic(main_mode)) applications = {{key, application}};
+    return application;
   };
   CommandLine command_line(create_in_main_mode);
   add_run_command(command_line);

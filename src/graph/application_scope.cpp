@@ -84,8 +84,9 @@ ApplicationMode::ApplicationMode() {
   resume_application_traps();
   fegetmode(&mode_);
   suspend_application_traps();
+  fegetmode(&mode_without_traps_);
 #ifdef __x86_64__
-  mode_.__mxcsr &= ~unsigned{_MM_EXCEPT_MASK};
+  mode_without_traps_.__mxcsr &= ~unsigned{_MM_EXCEPT_MASK};
 #endif
 }
 
@@ -95,8 +96,8 @@ void ApplicationMode::restore_mode() const {
   suspend_application_traps();
 }
 
-bool ApplicationMode::operator==(const ApplicationMode& other) const {
-  return std::memcmp(&mode_, &other.mode_, sizeof(mode_)) == 0;
+bool ApplicationMode::has_same_arithmetic(const ApplicationMode& other) const {
+  return std::memcmp(&mode_without_traps_, &other.mode_without_traps_, sizeof(femode_t)) == 0;
 }
 
 ApplicationScope::ApplicationScope() {

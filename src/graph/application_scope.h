@@ -24,10 +24,12 @@ class ApplicationMode {
   ApplicationMode();
 
   void restore_mode() const;
-  bool operator==(const ApplicationMode& other) const;
+  /// Ignores the traps.
+  [[nodiscard]] bool has_same_arithmetic(const ApplicationMode& other) const;
 
  private:
   femode_t mode_{};
+  femode_t mode_without_traps_{};
 };
 
 /// Encloses one call of application code, so that neither its floating-point mode (rounding, flush to zero, traps) nor
