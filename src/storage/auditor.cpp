@@ -71,7 +71,11 @@ void Auditor::Findings::merge_result(const Findings& other) {
   min_failure_domains = std::min(min_failure_domains, other.min_failure_domains);
   incomplete_segment_count += other.incomplete_segment_count;
   missing_bytes += other.missing_bytes;
-  for (const auto& [step, sum] : other.record_sums) record_sums[step] += sum;
+  last_unavailable_step = std::max(last_unavailable_step, other.last_unavailable_step);
+  for (const auto& [step, sums] : other.record_sums) {
+    record_sums[step].all += sums.all;
+    record_sums[step].available += sums.available;
+  }
 }
 
 Auditor::Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber,
@@ -275,12 +279,15 @@ Auditor::Findings Auditor::order_repairs(const std::vector<NodeId>& unwritable_i
   for (const auto& [segment, copies] : std::exchange(copies_, {})) {
     const RepairPlan plan = plan_repair(*context_.view, ring, copies, unwritable_ids);
     for (const auto& [source, order] : plan.orders) context_.messenger.send(context_.view->get_id(source), order);
-    Findings of_segment{plan.copy_count, plan.domain_count, plan.needs_repair ? 1U : 0U, plan.missing_bytes};
+    Findings of_segment{plan.copy_count, plan.domain_count, plan.needs_repair ? 1U : 0U, plan.missing_bytes,
+                        plan.last_unavailable_step};
     // A checkpoint is no saved step.
     if (segment.is_checkpoint()) of_segment.min_copies = of_segment.min_failure_domains = kReplicaCount;
     for (const auto& [holder, copy] : copies) {
       for (const auto& [step, sum] : copy.record_sums) {
-        of_segment.record_sums[step] = std::max(of_segment.record_sums[step], sum);
+        StepSums& sums = of_segment.record_sums[step];
+        sums.all = std::max(sums.all, sum);
+        if (copy.is_available) sums.available = std::max(sums.available, sum);
       }
     }
     findings.merge_result(of_segment);
@@ -339,6 +346,12 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
   is_round_running_ = false;
   const bool is_scanned = loss_detector_.is_scan_complete();
   if (!is_scanned && scope.counted_steps.last_step > scope.counted_steps.after_step) return round_timer_.start({});
+  if (findings.last_unavailable_step != Step{} &&
+      !loss_detector_.are_records_available(findings.last_unavailable_step)) {
+    findings.min_copies = findings.min_failure_domains = 0;
+    findings.incomplete_segment_count = std::max<std::uint64_t>(findings.incomplete_segment_count, 1);
+    loss_detector_.request_scan();
+  }
   const HistoryCopies history =
       count_history_copies(*context_.view, list_incomplete_histories(survey, scope.last_step), survey.unwritable_ids);
   findings.merge_result({history.min_copies, history.min_failure_domains});

@@ -68,9 +68,11 @@ class Auditor {
     std::uint32_t min_failure_domains = kReplicaCount;
     std::uint64_t incomplete_segment_count = 0;
     std::uint64_t missing_bytes = 0;
-    std::map<Step, RecordSum> record_sums;
+    Step last_unavailable_step;  ///< See RepairPlan.
+    std::map<Step, StepSums> record_sums;
     void merge_result(const Findings& other);
-    NUDGE_FIELDS(min_copies, min_failure_domains, incomplete_segment_count, missing_bytes, record_sums)
+    NUDGE_FIELDS(min_copies, min_failure_domains, incomplete_segment_count, missing_bytes, last_unavailable_step,
+                 record_sums)
   };
 
   void schedule_round();

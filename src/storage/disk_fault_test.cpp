@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulator/volume_reader.h"
+#include "storage/auditor.h"
 #include "storage/disk_forecast.h"
 #include "storage/testing/storage_cluster.h"
 
@@ -280,6 +281,42 @@ TEST(DiskFault, DiscardedSegmentOnAHungDiskNeedsNoCopies) {
   ASSERT_TRUE(cluster.commit_steps(1));
   cluster.get_simulator().run_for(30s);
   EXPECT_TRUE(cluster.wait_for_min_copies(3));
+}
+
+/// Only disk 0 appends the next step to the open segments, so their writers store its records again in new ones.
+void commit_step_with_superseded_batches(StorageCluster& cluster, std::size_t node_count) {
+  for (std::size_t index = 1; index < node_count; ++index) {
+    Volume& volume = get_volume(cluster, index);
+    volume.intercept_write = [files = volume.files](const std::string& name, std::uint64_t, const BufferChain&) {
+      return is_segment_name(name) && files.contains(name) ? std::make_error_code(std::errc::file_too_large)
+                                                           : std::error_code();
+    };
+  }
+  ASSERT_TRUE(cluster.commit_steps(1));
+  for (std::size_t index = 1; index < node_count; ++index) get_volume(cluster, index).intercept_write = nullptr;
+}
+
+TEST(DiskFault, SupersededBatchesOnAHungDiskNeedNoCopies) {
+  StorageCluster cluster(4, kDiskFaultLayout, {.final_step = {2}});
+  ASSERT_TRUE(cluster.commit_steps(1));
+  ASSERT_TRUE(cluster.wait_for_min_copies(3));
+  commit_step_with_superseded_batches(cluster, 4);
+  get_volume(cluster, 0).is_hung = true;
+  cluster.get_simulator().run_for(100s);
+  EXPECT_THAT(list_warnings(cluster), Contains(HasSubstr("do not count")));
+  EXPECT_TRUE(cluster.wait_for_min_copies(3));
+  EXPECT_FALSE(is_repair_unfinished(cluster.get_log().variables));
+  EXPECT_EQ(count_copies_on(cluster, {1, 2, 3}), 3);
+}
+
+TEST(DiskFault, RecordsThatOnlyHungDisksHoldHaveNoCopy) {
+  StorageCluster cluster(6, {.patch_count = 6});
+  ASSERT_TRUE(cluster.commit_steps(1));
+  for (const std::size_t index : {1, 3, 5}) get_volume(cluster, index).is_hung = true;
+  cluster.get_simulator().run_for(100s);
+  ASSERT_EQ(count_copies_on(cluster, {0, 2, 4}), 0);
+  EXPECT_TRUE(cluster.wait_for_min_copies(0));
+  EXPECT_TRUE(is_repair_unfinished(cluster.get_log().variables));
 }
 
 TEST(DiskFault, ThreeHungReplicasOfOneSegmentAreReplaced) {

@@ -40,6 +40,7 @@ void DistinctRecordCounter::count_records(std::vector<Step> steps, std::function
 
 void DistinctRecordCounter::list_local_patches(const std::vector<Step>& steps,
                                                std::function<void(PatchSets)> callback) {
+  if (!store_.get_disk_problem().empty()) return callback({});
   std::vector<std::pair<SegmentId, BatchLocation>> batches;
   for (const auto& [id, segment] : store_.get_segments()) {
     for (const BatchLocation& batch : segment.get_batches()) {

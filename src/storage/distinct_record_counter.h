@@ -9,7 +9,7 @@
 
 namespace nudge {
 
-/// The members read the steps' metadata, and the tree merges the patch ids.
+/// The members with a working disk read the steps' metadata, and the tree merges the patch ids.
 class DistinctRecordCounter {
  public:
   using RecordCounts = std::map<Step, std::uint64_t>;

@@ -28,6 +28,7 @@ void LossDetector::prepare_page(const std::function<void(StepPage)>& callback) {
     scanned_step_ = {};
     scan_end_step_ = context_.committed_step;
     lost_step_count_ = 0;
+    needs_unavailable_record_ = false;
   }
   if (is_scan_complete()) return callback({});
   load_commits([this, callback] {
@@ -56,10 +57,10 @@ void LossDetector::load_commits(const std::function<void()>& on_completion) {
   context_.control.read_commits(loaded_step_ + 1, kCommitsPerPage, context_.bind_to_epoch(add_commits));
 }
 
-void LossDetector::check_page(const StepPage& page, const std::map<Step, RecordSum>& record_sums,
+void LossDetector::check_page(const StepPage& page, const std::map<Step, StepSums>& record_sums,
                               std::function<void()> on_completion) {
   scanned_step_ = std::max(scanned_step_, page.last_step);
-  std::vector<SavedCommit> listed_commits;
+  std::vector<std::pair<SavedCommit, StepSums>> listed_commits;
   std::vector<Step> listed_steps;
   std::uint64_t listed_record_count = 0;
   for (auto commit = std::ranges::upper_bound(saved_commits_, page.after_step, {}, &SavedCommit::step);
@@ -69,25 +70,32 @@ void LossDetector::check_page(const StepPage& page, const std::map<Step, RecordS
       break;
     }
     const auto found = record_sums.find(commit->step);
-    const RecordSum sum = found == record_sums.end() ? RecordSum{} : found->second;
-    if (sum.record_count < commit->sum.record_count) {
-      check_record_count(*commit, sum.record_count);
-    } else if (sum != commit->sum) {
-      listed_commits.push_back(*commit);
+    const StepSums sums = found == record_sums.end() ? StepSums{} : found->second;
+    if (sums.all.record_count < commit->sum.record_count) {
+      check_record_count(*commit, sums.all.record_count, false);
+    } else if (sums.available.record_count < commit->sum.record_count) {
+      check_record_count(*commit, sums.available.record_count, true);
+    } else if (sums.available != commit->sum) {
+      listed_commits.emplace_back(*commit, sums);
       listed_steps.push_back(commit->step);
-      listed_record_count += sum.record_count;
+      listed_record_count += sums.available.record_count;
     }
   }
   counter_.count_records(std::move(listed_steps),
                          [this, listed_commits, on_completion = std::move(on_completion)](auto record_counts) {
-                           for (const SavedCommit& commit : listed_commits)
-                             check_record_count(commit, record_counts[commit.step]);
+                           for (const auto& [commit, sums] : listed_commits)
+                             check_record_count(commit, record_counts[commit.step], sums.available != sums.all);
                            on_completion();
                          });
 }
 
-void LossDetector::check_record_count(const SavedCommit& commit, std::uint64_t record_count) {
+void LossDetector::check_record_count(const SavedCommit& commit, std::uint64_t record_count,
+                                      bool omits_unavailable_records) {
   if (record_count >= commit.sum.record_count || !context_.retention.is_saved(commit.step)) return;
+  if (omits_unavailable_records) {
+    needs_unavailable_record_ = true;
+    return;
+  }
   if (lost_step_count_++ > 0 && first_lost_step_ < commit.step) return;
   first_lost_step_ = commit.step;
   first_loss_ = fmt::format(

@@ -17,6 +17,13 @@ struct StepPage {
   NUDGE_FIELDS(after_step, last_step)
 };
 
+/// Of the records of one step.
+struct StepSums {
+  RecordSum all;
+  RecordSum available;  ///< Without those that only stalled or failed disks hold.
+  NUDGE_FIELDS(all, available)
+};
+
 /// A scan by the root compares the members' records with the commits of all saved steps, one page per audit round. A
 /// step is complete if their count and digest equal the commit's. If they differ because of duplicates, the step is
 /// listed.
@@ -32,13 +39,17 @@ class LossDetector {
   /// epoch.
   void prepare_page(const std::function<void(StepPage)>& callback);
   /// May leave the end of `page` to the next round. Calls back only in this epoch.
-  void check_page(const StepPage& page, const std::map<Step, RecordSum>& record_sums,
+  void check_page(const StepPage& page, const std::map<Step, StepSums>& record_sums,
                   std::function<void()> on_completion);
 
   /// False until the last scan that began has covered every step that was committed then.
   [[nodiscard]] bool is_scan_complete() const { return scanned_step_ >= scan_end_step_; }
   /// Names the incomplete steps that this scan has found. Empty if there is none.
   [[nodiscard]] std::string describe_lost_steps() const;
+  /// True if this scan has covered `last_step`, and has found all records on working disks.
+  [[nodiscard]] bool are_records_available(Step last_step) const {
+    return last_step <= scanned_step_ && lost_step_count_ == 0 && !needs_unavailable_record_;
+  }
 
  private:
   struct SavedCommit {
@@ -48,7 +59,8 @@ class LossDetector {
 
   /// Stops early if this node's commit history is still being fetched.
   void load_commits(const std::function<void()>& on_completion);
-  void check_record_count(const SavedCommit& commit, std::uint64_t record_count);
+  /// With `omits_unavailable_records`, stalled or failed disks hold records of the step beyond `record_count`.
+  void check_record_count(const SavedCommit& commit, std::uint64_t record_count, bool omits_unavailable_records);
 
   StorageContext& context_;
   DistinctRecordCounter counter_;
@@ -57,6 +69,7 @@ class LossDetector {
   Step scanned_step_;
   Step scan_end_step_;
   bool is_scan_requested_ = false;
+  bool needs_unavailable_record_ = false;
   std::uint64_t lost_step_count_ = 0;
   Step first_lost_step_;
   std::string first_loss_;  ///< Describes first_lost_step_.

@@ -28,10 +28,9 @@ RepairPriority get_repair_priority(std::size_t copy_count, bool is_replica) {
   return copy_count <= 1 ? RepairPriority::kSecondCopy : RepairPriority::kThirdCopy;
 }
 
-}  // namespace
-
-RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies& copies,
-                       const std::vector<NodeId>& unwritable) {
+/// Takes the batches of all `copies` as needed.
+RepairPlan plan_complete_copies(const View& view, const PlacementRing& ring, const Copies& copies,
+                                const std::vector<NodeId>& unwritable) {
   CopySegment order{.segment = copies.begin()->second.segment};
   std::vector<Extent> needed;
   for (const auto& [rank, copy] : copies) {
@@ -82,6 +81,30 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
     plan.missing_bytes += count_missing_bytes(order.target_extents);
     plan.orders.emplace_back(choose_source(copies, order), order);
   }
+  return plan;
+}
+
+/// Keeps the orders of `plan`.
+void replace_counts(RepairPlan& plan, const RepairPlan& counted_plan) {
+  plan.copy_count = counted_plan.copy_count;
+  plan.domain_count = counted_plan.domain_count;
+  plan.needs_repair = counted_plan.needs_repair;
+}
+
+}  // namespace
+
+RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies& copies,
+                       const std::vector<NodeId>& unwritable) {
+  RepairPlan plan = plan_complete_copies(view, ring, copies, unwritable);
+  // No audit counts the records of a checkpoint, so all its batches are needed.
+  if (plan.copy_count > 0 || copies.begin()->second.segment.is_checkpoint()) return plan;
+  Copies available_copies;
+  for (const auto& [rank, copy] : copies) {
+    if (copy.is_available) available_copies.emplace(rank, copy);
+    plan.last_unavailable_step = std::max(plan.last_unavailable_step, copy.last_step);
+  }
+  replace_counts(
+      plan, available_copies.empty() ? RepairPlan{} : plan_complete_copies(view, ring, available_copies, unwritable));
   return plan;
 }
 

@@ -57,6 +57,9 @@ struct RepairPlan {
   std::uint32_t domain_count = kReplicaCount;  ///< The same for the failure domains of those copies.
   /// There are orders, or fewer than 3 complete copies are on members that stay.
   bool needs_repair = false;
+  /// Unless it is 0, only stalled or failed disks hold some batches up to this step. The fields above omit those
+  /// batches, whose records another segment may have too.
+  Step last_unavailable_step;
   std::uint64_t missing_bytes = 0;                   ///< What the orders' targets lack.
   std::vector<std::pair<Rank, CopySegment>> orders;  ///< With the member that executes each.
 };
