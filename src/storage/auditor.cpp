@@ -325,21 +325,24 @@ std::vector<IncompleteHistory> Auditor::list_incomplete_histories(const DiskSurv
   return histories;
 }
 
-bool Auditor::detect_lost_commits(const std::vector<CommitRange>& absent_ranges) {
+bool Auditor::detect_lost_commits(const std::vector<CommitRange>& absent_ranges, bool is_import_pending) {
   const TimePoint now = context_.platform.clock.get_time();
   if (std::exchange(absent_ranges_, absent_ranges) != absent_ranges) absence_start_time_ = now;
+  if (is_import_pending) pending_import_time_ = now;
+  const bool is_overdue = !absent_ranges.empty() && now - absence_start_time_ >= kAbsentCommitTimeout;
   const bool was_loss_logged =
-      std::exchange(has_lost_commits_, !absent_ranges.empty() && now - absence_start_time_ >= kAbsentCommitTimeout);
+      std::exchange(has_lost_commits_, is_overdue && now - pending_import_time_ >= kAbsentCommitTimeout);
   if (has_lost_commits_ || context_.control.get_variables().contains(kLostCommitsVariable)) {
     context_.control.set_variable(
         kLostCommitsVariable, has_lost_commits_ ? format_lost_commits(context_.view->get_epoch(), absent_ranges) : "",
         context_.view->get_epoch());
   }
-  if (!has_lost_commits_) return false;
-  const std::string loss = describe_lost_commits(absent_ranges.front());
-  if (!was_loss_logged) context_.log(LogLevel::kError, "{}", loss);
+  if (!is_overdue) return false;
+  std::string loss = describe_lost_commits(absent_ranges.front());
+  if (!has_lost_commits_) loss += ", or make the --archive directory or the source of --from readable";
+  if (has_lost_commits_ && !was_loss_logged) context_.log(LogLevel::kError, "{}", loss);
   redundancy_ = Redundancy{.warnings = {loss}};
-  return true;
+  return has_lost_commits_;
 }
 
 void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Findings findings) {
@@ -356,9 +359,11 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
       count_history_copies(*context_.view, list_incomplete_histories(survey, scope.last_step), survey.unwritable_ids);
   findings.merge_result({history.min_copies, history.min_failure_domains});
   const bool is_import_pending =
-      std::ranges::any_of(survey.incomplete_histories, &HistoryHealth::is_import_pending, &IncompleteHistory::health);
-  const std::string history_progress = describe_history_progress(
-      history, detect_lost_commits(is_import_pending ? std::vector<CommitRange>() : history.absent_ranges));
+      !history.absent_ranges.empty() &&
+      std::ranges::any_of(survey.incomplete_histories, &HistoryHealth::is_import_pending, &IncompleteHistory::health) &&
+      may_import_commits(context_.control.get_variables(), history.absent_ranges.front());
+  const std::string history_progress =
+      describe_history_progress(history, detect_lost_commits(history.absent_ranges, is_import_pending));
   const bool is_counted = is_scanned && history.unchecked_file_count == 0 && history.absent_ranges.empty();
   if (is_counted) {
     std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });

@@ -88,7 +88,8 @@ class Auditor {
   [[nodiscard]] std::vector<IncompleteHistory> list_incomplete_histories(const DiskSurvey& survey,
                                                                          Step last_step) const;
   /// Returns true, and reports the loss, once the same `absent_ranges` have had no copy for kAbsentCommitTimeout.
-  bool detect_lost_commits(const std::vector<CommitRange>& absent_ranges);
+  /// With `is_import_pending`, only `status` names them, and clients wait.
+  bool detect_lost_commits(const std::vector<CommitRange>& absent_ranges, bool is_import_pending);
   [[nodiscard]] bool has_draining_member() const;
 
   StorageContext& context_;
@@ -120,6 +121,7 @@ class Auditor {
   bool has_lost_steps_ = false;
   std::vector<CommitRange> absent_ranges_;
   TimePoint absence_start_time_;
+  TimePoint pending_import_time_;  ///< Of the last round that expected an import of absent commits.
   bool has_lost_commits_ = false;
 };
 

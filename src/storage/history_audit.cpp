@@ -4,6 +4,8 @@
 #include <set>
 #include <sstream>
 
+#include "storage/archive_validator.h"
+
 namespace nudge {
 namespace {
 
@@ -82,6 +84,16 @@ HistoryCopies count_history_copies(const View& view, const std::vector<Incomplet
         (range.last_step.value - range.previous_step.value) * (view.get_size() - holders.size());
   }
   return copies;
+}
+
+bool may_import_commits(const std::map<std::string, std::string>& variables, const CommitRange& range) {
+  const RetentionState retention = parse_retention_state(variables);
+  if (range.previous_step < retention.origin_step) return true;
+  const ArchiveState archive = parse_archive_state(variables);
+  const bool is_replacement_confirmed =
+      archive.marked_step != Step{} && std::ranges::count(archive.failures, describe_unconfirmed_archive()) == 0;
+  return !is_replacement_confirmed &&
+         range.previous_step < std::max(retention.archived, archive.kept_steps.get_last_step());
 }
 
 std::string format_lost_commits(Epoch epoch, const std::vector<CommitRange>& ranges) {

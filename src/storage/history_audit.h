@@ -43,4 +43,8 @@ struct HistoryCopies {
                                                            Epoch epoch, Step step);
 [[nodiscard]] std::string describe_lost_commits(const CommitRange& range);
 
+/// False if the first commit of `range` is later than all that the archive and the source of --from have received, or
+/// if the operator has confirmed a directory that lacks the run's archived steps.
+[[nodiscard]] bool may_import_commits(const std::map<std::string, std::string>& variables, const CommitRange& range);
+
 }  // namespace nudge
