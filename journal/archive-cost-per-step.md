@@ -5,9 +5,8 @@
 | symptom | cause | fix | result |
 |---|---|---|---|
 | With 60,000 directory entries, a step took 79 ms instead of 10. | The check for a later job listed the directory before each manifest. | A listing is reused for 50 µs per entry. Since an archive of [two writers](identity-f-survivor-skips-archive-check.md) resumes, a late notice harms no step. | 7 ms, against 8 ms without the entries. |
-| A run of 3,000 tiny steps with `--keep-every 1` had not ended after 200 s. | The backlog at the end is written newest first, and each write tried to read every missing earlier manifest. | A write starts its search at the manifest that the last one found. | A run of 1,500 steps takes 32 s on a loaded machine. |
+| A run of 3,000 tiny steps with `--keep-every 1` had not ended after 200 s. | The backlog at the end is written newest first, and each write tried to read every missing earlier manifest. | After the newest step, the others are written [oldest first](archive-backlog-manifests.md). | Under 20 reads of manifests per step. |
 
-Each figure is of one run. Each manifest of such a backlog still holds all commits since the last manifest that existed, so that
-it can be resumed alone. The 1,500 steps left 137 MB after a `prune`.
+Each figure is of one run.
 
 **Test.** `Archive.BacklogAtTheEndTakesFewReadsPerStep`. The reuse of a listing has none.

@@ -79,7 +79,8 @@ class OfflineArchiver {
         archive_(open_directory_read_only(archive_directory)),
         writer_(archive_directory, FileAccess::kShared) {}
 
-  /// Newest first: the next invocation resumes from that one. Throws the first Error after trying all steps.
+  /// The newest comes first, as the next invocation resumes from it. The others follow oldest first, so that their
+  /// manifests repeat few commits. Throws the first Error after trying all steps.
   void write_missing_steps(bool allows_contributions) {
     if (!stored_.has_run()) return;
     throw_if_foreign(describe_owner_difference(*archive_, get_run_key()));
@@ -88,10 +89,12 @@ class OfflineArchiver {
     if (!archived_steps.empty() && archived_steps.back() > stored_.get_run().committed_step) return;
     std::optional<std::string> first_error;
     bool is_permanent = true;
-    const std::vector<Step> steps = list_missing_steps();
+    std::vector<Step> steps = list_missing_steps();
+    bool has_written_step = false;
     for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
       try {
         write_step(create_manifest(*step), allows_contributions);
+        if (!std::exchange(has_written_step, true)) std::reverse(std::next(step), steps.rend());
       } catch (const std::runtime_error& error) {
         if (!first_error) first_error = fmt::format("cannot archive step {}: {}", *step, error.what());
         is_permanent &= dynamic_cast<const PermanentArchiveError*>(&error) != nullptr;

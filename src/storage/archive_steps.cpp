@@ -115,20 +115,16 @@ void ArchiveSteps::verify_parts(const ArchiveRequest& request, std::size_t remai
 
 void ArchiveSteps::write_step(Step step, StepSet kept_steps, std::function<void()> callback) {
   NUDGE_CHECK(kept_steps.contains(step));
-  // A backlog is written newest first, and the last write has already searched the kept steps below it.
-  const bool has_searched = preceding_manifest_step_ < step && step < step_;
-  const Step max_previous_step = has_searched ? preceding_manifest_step_ : step - 1;
   step_ = step;
   kept_steps_ = std::move(kept_steps);
   kept_steps_.erase_after(step);
   manifest_ = {.run_identity = context_.control.get_run_identity()};
   exclusion_count_ = 0;
   on_written_ = std::move(callback);
-  copy_earlier_commits(kept_steps_.find_floor(max_previous_step));
+  copy_earlier_commits(kept_steps_.find_floor(step - 1));
 }
 
 void ArchiveSteps::copy_earlier_commits(Step previous_step) {
-  preceding_manifest_step_ = previous_step;
   if (previous_step == Step{}) return collect_commits({1});
   load_manifest(previous_step, [=, this](const ArchiveManifest& previous, const std::string& defect) {
     if (!defect.empty()) return copy_earlier_commits(kept_steps_.find_floor(previous_step - 1));

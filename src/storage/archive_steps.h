@@ -59,7 +59,6 @@ class ArchiveSteps {
 
   // Of the current write.
   Step step_;
-  Step preceding_manifest_step_;  ///< The kept steps between it and `step_` had no intact manifest.
   StepSet kept_steps_;
   ArchiveManifest manifest_;
   std::size_t exclusion_count_ = 0;

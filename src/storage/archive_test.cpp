@@ -54,6 +54,22 @@ TEST(Archive, FuzzedManifestIsReadUnchangedOrRefused) {
   }
 }
 
+TEST(Archive, ManifestsOfABacklogTakeLinearSpace) {
+  constexpr std::uint64_t kStepCount = 200;
+  StorageCluster cluster(3, {.patch_count = 3}, {.keep_every = 1}, true);
+  Volume& archive = cluster.get_simulator().get_archive();
+  archive.capacity_bytes = 1000;
+  ASSERT_TRUE(cluster.commit_steps(kStepCount));
+  archive.capacity_bytes = 1 << 30;
+  ASSERT_TRUE(cluster.finish_run());
+  const std::vector<Step> steps = list_archived_steps(cluster.get_archive());
+  ASSERT_EQ(steps.size(), kStepCount);
+  expect_archive_holds(cluster, steps);
+  std::uint64_t commit_count = 0;
+  for (const Step step : steps) commit_count += read_manifest(cluster.get_archive(), step).commits.size();
+  EXPECT_LE(commit_count, (kMaxReductionLag + 3) * kStepCount);
+}
+
 TEST(Archive, FullArchiveLosesNoStep) {
   StorageCluster cluster(4, kLayout, kSettings, true);
   Volume& archive = cluster.get_simulator().get_archive();

@@ -157,9 +157,11 @@ void Archiver::start_next_job() {
 }
 
 Step Archiver::select_unchecked_step() const {
-  // After the end, the batch job may be killed soon, and the next one resumes from the newest step. Failures
+  // After the end, the batch job may be killed soon, and the next one resumes from the newest step. The others
+  // follow oldest first, because a manifest holds all commits since the previous one that exists. Failures
   // alternate the order, so that one step that the archive refuses does not block the others.
-  const bool selects_newest = progress_.end_time.has_value() != (progress_.failure_count % 2 == 1);
+  const bool prefers_newest = progress_.end_time && *progress_.unchecked_steps.rbegin() > progress_.resume_step;
+  const bool selects_newest = prefers_newest != (progress_.failure_count % 2 == 1);
   return selects_newest ? *progress_.unchecked_steps.rbegin() : *progress_.unchecked_steps.begin();
 }
 
@@ -204,6 +206,7 @@ void Archiver::store_step(Step step) {
   const auto on_stored = [this, step] {
     progress_.unchecked_steps.erase(step);
     progress_.incomplete_steps.erase(step);
+    if (progress_.end_time) progress_.resume_step = std::max(progress_.resume_step, step);
     if (progress_.incomplete_steps.empty()) {
       const std::set<Step>& steps = progress_.unchecked_steps;
       state_.stored_step =

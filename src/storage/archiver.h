@@ -50,6 +50,7 @@ class Archiver {
     std::string error;                   ///< Of the last failed job, until there is progress.
     std::uint32_t failure_count = 0;     ///< Since the last progress, or the end of the run.
     std::optional<TimePoint> end_time;
+    Step resume_step;                     ///< The newest one that has been stored or checked since `end_time`.
     std::uint32_t final_audit_count = 0;  ///< Of those that have found a lost step.
     bool is_final_audit = false;          ///< After the final step, one audit covers every part of every kept step.
   };
