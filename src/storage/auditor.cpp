@@ -78,11 +78,12 @@ void Auditor::Findings::merge_result(const Findings& other) {
   }
 }
 
-Auditor::Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber,
+Auditor::Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber, const Pruner& pruner,
                  std::function<void()> on_round)
     : context_(context),
       store_(store),
       scrubber_(scrubber),
+      pruner_(pruner),
       on_round_(std::move(on_round)),
       inventory_wave_(context.messenger, context.tree,
                       [this](const Scope& scope, auto callback) { send_inventories(scope, callback); }),
@@ -216,15 +217,22 @@ SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& sco
                    segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount};
   copy.is_available = store_.get_disk_problem().empty();
   const bool is_checkpoint = segment.get_id().is_checkpoint();
+  std::uint64_t listed_record_count = 0;
   for (const BatchLocation& batch : segment.get_batches()) {
     const bool is_needed = is_checkpoint ? batch.step == scope.checkpoint_step
                                          : batch.step <= scope.last_step && !scope.retention.is_dropped(batch.step);
+    if (is_needed) listed_record_count += batch.record_count;
     if (!is_needed || !covers_extent(copy.intact_extents, {batch.offset, batch.get_end_offset()})) continue;
     copy.needed_end = batch.get_end_offset();
     copy.last_step = std::max(copy.last_step, batch.step);
-    if (scope.counted_steps.contains(batch.step) && covers_extent(copy.intact_extents, {0, copy.needed_end})) {
-      copy.record_sums[batch.step] += {batch.record_count, batch.digest};
-    }
+    if (!covers_extent(copy.intact_extents, {0, copy.needed_end})) continue;
+    copy.record_count += batch.record_count;
+    if (scope.counted_steps.contains(batch.step)) copy.record_sums[batch.step] += {batch.record_count, batch.digest};
+  }
+  // Repair omits the steps after `last_step`, which may still commit with the records in this copy.
+  if (const std::optional<SegmentId> output = pruner_.find_blocked_output(segment);
+      output && std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step <= scope.last_step) {
+    copy.blocked_compaction = {*output, listed_record_count};
   }
   return copy;
 }
@@ -276,8 +284,14 @@ Auditor::Findings Auditor::order_repairs(const std::vector<NodeId>& unwritable_i
   Findings findings;
   if (copies_.empty()) return findings;
   const PlacementRing ring(*context_.view);
+  const CopiesBySegment uncompacted_copies = extract_uncompacted_copies(copies_);
   for (const auto& [segment, copies] : std::exchange(copies_, {})) {
-    const RepairPlan plan = plan_repair(*context_.view, ring, copies, unwritable_ids);
+    const RepairPlan plan =
+        uncompacted_copies.contains(segment)
+            ? plan_compacted_repair(*context_.view, ring, copies, uncompacted_copies.at(segment), unwritable_ids)
+            : plan_repair(*context_.view, ring, copies, unwritable_ids);
+    for (const auto& [holder, deletion] : plan.deletions)
+      context_.messenger.send(context_.view->get_id(holder), deletion);
     for (const auto& [source, order] : plan.orders) context_.messenger.send(context_.view->get_id(source), order);
     Findings of_segment{plan.copy_count, plan.domain_count, plan.needs_repair ? 1U : 0U, plan.missing_bytes,
                         plan.last_unavailable_step};

@@ -7,6 +7,7 @@
 #include "storage/history_audit.h"
 #include "storage/loss_detector.h"
 #include "storage/messages.h"
+#include "storage/pruner.h"
 #include "storage/redundancy_warnings.h"
 #include "storage/repair_plan.h"
 #include "storage/scrubber.h"
@@ -26,7 +27,8 @@ inline constexpr const char* kRepairProgressVariable = "storage/repair_progress"
 class Auditor {
  public:
   /// `on_round` is called on every member before a round's orders are sent.
-  Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber, std::function<void()> on_round);
+  Auditor(StorageContext& context, const ReplicaStore& store, const Scrubber& scrubber, const Pruner& pruner,
+          std::function<void()> on_round);
 
   void on_view();
   /// On any member, after one of its copies has ceased to count. With `is_count_valid`, the last round's
@@ -95,11 +97,12 @@ class Auditor {
   StorageContext& context_;
   const ReplicaStore& store_;
   const Scrubber& scrubber_;
+  const Pruner& pruner_;
   std::function<void()> on_round_;
   TreeWave<Scope, DiskSurvey, create_traits(StorageMessage::kInventoryWave)> inventory_wave_;
   TreeWave<std::vector<NodeId>, Findings, create_traits(StorageMessage::kEvaluationWave)> evaluation_wave_;
   std::function<void()> join_inventory_reply_;
-  std::map<SegmentId, std::map<Rank, SegmentCopy>> copies_;  ///< Of the segments whose home this node is.
+  CopiesBySegment copies_;  ///< Of the segments whose home this node is.
   std::optional<Step> uncovered_corrupt_step_;
   std::uint64_t history_damage_count_ = 0;
   bool has_had_view_ = false;

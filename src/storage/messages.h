@@ -46,6 +46,7 @@ enum class StorageMessage : std::uint8_t {
   kDiskForecast,
   kFinalProbeWave,
   kFinalProbeWaveReply,
+  kDeleteCompactedSegment,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,

@@ -31,7 +31,10 @@ Pruner::Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::Corrup
       on_replacement_(std::move(on_replacement)),
       marks_(read_prune_marks(context.platform.disk)),
       pass_timer_(context.platform.clock, [this] { begin_pass(); }),
-      mark_timer_(context.platform.clock, [this] { on_view(); }) {}
+      mark_timer_(context.platform.clock, [this] { on_view(); }) {
+  context.messenger.subscribe<DeleteCompactedSegment>(
+      [this](NodeId, const DeleteCompactedSegment& order) { delete_compacted_segment(order); });
+}
 
 void Pruner::on_view() {
   for (const PruneMark& mark : std::exchange(marks_, {})) {
@@ -71,6 +74,21 @@ bool Pruner::request_compaction(const SegmentId& id) {
   pass_interval_ = kMinPassInterval;
   if (!is_in_pass_) pass_timer_.start(Duration::zero());
   return true;
+}
+
+std::optional<SegmentId> Pruner::find_blocked_output(const SegmentIndex& segment) const {
+  if (rule_count_ == 0 || !needs_compaction(segment) || has_output_space(segment) || !is_replaceable(segment) ||
+      !store_.is_fully_indexed(segment)) {
+    return std::nullopt;
+  }
+  return compute_compacted_id(segment, context_.retention.get_logged_state());
+}
+
+void Pruner::delete_compacted_segment(const DeleteCompactedSegment& order) {
+  const SegmentIndex* segment = store_.find_segment(order.segment);
+  // The segment may have gained batches since the audit round.
+  if (segment != nullptr && compute_compacted_id(*segment, context_.retention.get_logged_state()) == order.output)
+    store_.remove_compacted_source(*segment);
 }
 
 /// Without the voters' logs, `recover` continues from the step that the other nodes have on their disks. It is behind
@@ -140,16 +158,24 @@ bool Pruner::needs_compaction(const SegmentIndex& segment) const {
 }
 
 bool Pruner::can_compact(const SegmentIndex& segment) const {
+  return is_replaceable(segment) && has_output_space(segment);
+}
+
+bool Pruner::is_replaceable(const SegmentIndex& segment) const {
   // A writer's next records refer to the chunks of its newest ones by their offsets.
   const bool is_in_use =
       context_.find_member(segment.get_id().writer) != nullptr &&
       std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step >= context_.committed_step;
-  const std::uint64_t kept_bytes = segment.get_batches().back().get_end_offset() -
-                                   count_pruned_bytes(segment, context_.retention.get_logged_state());
   const bool has_recent_drop = std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
     return batch.step >= store_.get_deletion_limit() && context_.retention.get_logged_state().is_dropped(batch.step);
   });
-  return !is_in_use && !has_recent_drop && kept_bytes + kBatchTargetBytes < context_.platform.disk.get_free_bytes();
+  return !is_in_use && !has_recent_drop;
+}
+
+bool Pruner::has_output_space(const SegmentIndex& segment) const {
+  const std::uint64_t kept_bytes = segment.get_batches().back().get_end_offset() -
+                                   count_pruned_bytes(segment, context_.retention.get_logged_state());
+  return kept_bytes + kBatchTargetBytes < context_.platform.disk.get_free_bytes();
 }
 
 }  // namespace nudge

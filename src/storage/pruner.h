@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "consensus/prune_marks.h"
+#include "storage/repair_plan.h"
 #include "storage/replica_store.h"
 
 namespace nudge {
@@ -26,6 +27,8 @@ class Pruner {
   /// to. Repair must not copy it then: holders whose passes alternate would restore it for each other without end.
   /// Returns false for a segment that keeps returning, since some holder needs repair to complete it.
   [[nodiscard]] bool request_compaction(const SegmentId& id);
+  /// The id of the segment that would replace `segment`, if only a lack of space prevents its compaction.
+  [[nodiscard]] std::optional<SegmentId> find_blocked_output(const SegmentIndex& segment) const;
 
  private:
   void update_deletion_limit();
@@ -35,6 +38,9 @@ class Pruner {
                          const std::optional<SegmentIndex>& compacted);
   [[nodiscard]] bool needs_compaction(const SegmentIndex& segment) const;
   [[nodiscard]] bool can_compact(const SegmentIndex& segment) const;
+  [[nodiscard]] bool is_replaceable(const SegmentIndex& segment) const;
+  [[nodiscard]] bool has_output_space(const SegmentIndex& segment) const;
+  void delete_compacted_segment(const DeleteCompactedSegment& order);
 
   StorageContext& context_;
   ReplicaStore& store_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "storage/prune_files.h"
 #include "storage/segment_format.h"
 #include "storage/testing/matchers.h"
@@ -76,6 +74,12 @@ TEST_F(PrunerTest, CorruptCopyIsReplaced) {
   EXPECT_EQ(cluster_.verify_step({20}).corrupt_copy_count, 0);
 }
 
+void expect_steady_copy_count(StorageCluster& cluster) {
+  ASSERT_TRUE(cluster.wait_for_min_copies(3));
+  const auto lacks_copies = [&] { return cluster.get_redundancy().value_or(Redundancy{}).min_copies < 3; };
+  EXPECT_FALSE(cluster.get_simulator().run_until(lacks_copies, 12min));
+}
+
 class FullDiskPrunerTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -95,9 +99,38 @@ class FullDiskPrunerTest : public testing::Test {
 
 TEST_F(FullDiskPrunerTest, RepairRestoresThreeCopies) { EXPECT_TRUE(cluster_.wait_for_min_copies(3)); }
 
-// Expected failure: see journal/prune-full-disk.md.
 TEST_F(FullDiskPrunerTest, FreesSpaceOnTheFullDisk) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_full_volume().get_used_bytes(), former_bytes_), "former_bytes_");
+  EXPECT_LT(get_full_volume().get_used_bytes(), former_bytes_);
+  OfflineReader reader({cluster_.list_running_disks().at(4)});
+  for (Step step{1}; step < Step{44}; step = step + 2)
+    EXPECT_TRUE(reader.list_intact_records(0, step).empty()) << step.value;
+  for (Step step{2}; step <= Step{46}; step = step + 2) EXPECT_GE(cluster_.verify_step(step).min_copies, 3);
+  expect_steady_copy_count(cluster_);
+}
+
+TEST_F(PrunerTest, FullDiskKeepsAndCountsTheThirdCopy) {
+  ASSERT_TRUE(cluster_.commit_steps(1));
+  restart_nodes();
+  Volume& volume = cluster_.get_machine(2).get_volume();
+  volume.capacity_bytes = volume.get_used_bytes();
+  log_rule();
+  cluster_.get_simulator().run_for(100s);
+  expect_steady_copy_count(cluster_);
+  for (const Step step : {Step{20}, Step{40}, Step{45}}) EXPECT_EQ(cluster_.verify_step(step).min_copies, 3);
+}
+
+TEST(FullDiskPruner, KeepsTheOnlyCopyOfItsFailureDomain) {
+  StorageCluster cluster(5, {.patch_count = 10});
+  cluster.set_failure_domains({"a", "a", "b", "b", "c"});
+  cluster.start_epoch();
+  ASSERT_TRUE(cluster.commit_steps(45));
+  Volume& volume = cluster.get_machine(4).get_volume();
+  volume.capacity_bytes = volume.get_used_bytes();
+  cluster.update_log([](SharedLog& log) { log.variables.insert(format_prune_variable({{44}, 2})); });
+  ASSERT_TRUE(cluster.commit_steps(2));
+  cluster.get_simulator().run_for(100s);
+  expect_steady_copy_count(cluster);
+  EXPECT_EQ(cluster.export_from_disks({cluster.list_running_disks().at(4)}, {20}), cluster.get_expected_export({20}));
 }
 
 TEST_F(PrunerTest, MarkThatTheLogHasNotAdoptedIsDiscarded) {

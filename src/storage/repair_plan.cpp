@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/redundancy_warnings.h"
+
 namespace nudge {
 namespace {
 
@@ -91,6 +93,14 @@ void replace_counts(RepairPlan& plan, const RepairPlan& counted_plan) {
   plan.needs_repair = counted_plan.needs_repair;
 }
 
+/// Null unless a working disk has all records of the output of `compaction`, and keeps that segment.
+const SegmentCopy* find_whole_output(const Copies& output_copies, const BlockedCompaction& compaction) {
+  for (const auto& [rank, copy] : output_copies) {
+    if (copy.is_available && !copy.blocked_compaction && copy.record_count == compaction.record_count) return &copy;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies& copies,
@@ -105,6 +115,42 @@ RepairPlan plan_repair(const View& view, const PlacementRing& ring, const Copies
   }
   replace_counts(
       plan, available_copies.empty() ? RepairPlan{} : plan_complete_copies(view, ring, available_copies, unwritable));
+  return plan;
+}
+
+CopiesBySegment extract_uncompacted_copies(CopiesBySegment& copies_by_segment) {
+  CopiesBySegment extracted;
+  for (auto& [segment, copies] : copies_by_segment) {
+    std::erase_if(copies, [&](const auto& entry) {
+      const std::optional<BlockedCompaction>& compaction = entry.second.blocked_compaction;
+      if (!compaction) return false;
+      const auto output = copies_by_segment.find(compaction->output);
+      return output != copies_by_segment.end() && find_whole_output(output->second, *compaction) != nullptr &&
+             extracted[compaction->output].insert(entry).second;
+    });
+  }
+  std::erase_if(copies_by_segment, [](const auto& entry) { return entry.second.empty(); });
+  return extracted;
+}
+
+RepairPlan plan_compacted_repair(const View& view, const PlacementRing& ring, Copies copies,
+                                 const Copies& uncompacted_copies, const std::vector<NodeId>& unwritable) {
+  // Their holders may have room for a batch, but not for the output.
+  std::vector<NodeId> excluded_ids = unwritable;
+  for (const auto& [rank, copy] : uncompacted_copies) excluded_ids.push_back(view.get_id(rank));
+  RepairPlan plan = plan_repair(view, ring, copies, excluded_ids);
+  const bool is_sufficient = !plan.needs_repair && plan.domain_count >= count_available_domains(view);
+  for (const auto& [rank, copy] : uncompacted_copies) {
+    const BlockedCompaction compaction = copy.blocked_compaction.value_or(BlockedCompaction{});
+    if (is_sufficient) {
+      plan.deletions.emplace_back(rank, DeleteCompactedSegment{copy.segment, compaction.output});
+    } else if (copy.is_available && copy.record_count == compaction.record_count) {
+      copies.insert_or_assign(rank, *find_whole_output(copies, compaction));
+    }
+  }
+  const bool has_orders = !plan.orders.empty();
+  replace_counts(plan, plan_repair(view, ring, copies, excluded_ids));
+  plan.needs_repair |= has_orders;
   return plan;
 }
 

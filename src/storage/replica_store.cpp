@@ -298,11 +298,7 @@ void ReplicaStore::delete_dropped_segments() {
 }
 
 bool ReplicaStore::replace_segment(const SegmentIndex& source, const SegmentIndex& compacted) {
-  const SegmentIndex* current = find_segment(source.get_id());
-  if (current == nullptr || current->get_batches().size() != source.get_batches().size() ||
-      has_unfinished_append(source.get_id()) || !is_fully_indexed(*current)) {
-    return false;
-  }
+  if (!remove_compacted_source(source)) return false;
   for (const BatchLocation& batch : compacted.get_batches()) {
     // Repair or an interrupted compaction may have indexed a part of it.
     segments_
@@ -310,10 +306,20 @@ bool ReplicaStore::replace_segment(const SegmentIndex& source, const SegmentInde
                      BatchHeader{compacted.get_id(), compacted.get_replicas()})
         .first->second.add_batch(batch);
   }
-  segments_.erase(source.get_id());
+  return true;
+}
+
+bool ReplicaStore::remove_compacted_source(const SegmentIndex& source) {
+  const SegmentId id = source.get_id();
+  const SegmentIndex* current = find_segment(id);
+  if (current == nullptr || current->get_batches().size() != source.get_batches().size() || has_unfinished_append(id) ||
+      !is_fully_indexed(*current)) {
+    return false;
+  }
+  segments_.erase(id);
   catalogs_.clear();
-  replacement_deadlines_[source.get_id()] = context_.platform.clock.get_time() + kRepairIdleTimeout;
-  remove_file(source.get_id());
+  replacement_deadlines_[id] = context_.platform.clock.get_time() + kRepairIdleTimeout;
+  remove_file(id);
   return true;
 }
 

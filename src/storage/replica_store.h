@@ -61,6 +61,8 @@ class ReplicaStore {
   void set_compaction_output(std::optional<SegmentId> id) { compaction_output_ = id; }
   /// Indexes the synced file of `compacted`, and deletes `source`. Returns false instead if `source` has changed.
   bool replace_segment(const SegmentIndex& source, const SegmentIndex& compacted);
+  /// Deletes `source`, whose saved records another segment has. Returns false instead if `source` has changed.
+  bool remove_compacted_source(const SegmentIndex& source);
   /// Deletes the file of `id`, unless it is indexed or being appended to.
   void remove_unindexed_file(const SegmentId& id);
 

@@ -223,13 +223,13 @@ class NodeStorage final : public Storage {
       context_, [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
   SegmentCopier copier_{context_, store_, [this](const SegmentId& id) { return pruner_.request_compaction(id); }};
   Scrubber scrubber_{context_.platform.clock, store_};
-  Auditor auditor_{context_, store_, scrubber_, [this] { copier_.discard_queued_orders(); }};
+  Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },
+                 [this] { auditor_.request_audit(); }};
+  Auditor auditor_{context_, store_, scrubber_, pruner_, [this] { copier_.discard_queued_orders(); }};
   FinalDiskCheck final_disk_check_{context_, store_, auditor_};
   PlacementRotator rotator_{context_, store_};
   ScrubSurvey scrub_survey_{context_, scrubber_};
   Archiver archiver_{context_, store_, [this] { log_retention(); }};
-  Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },
-                 [this] { auditor_.request_audit(); }};
   DiskForecaster forecaster_{context_};
   Timer progress_timer_{context_.platform.clock, [this] { report_progress(); }};
   Timer retention_timer_{context_.platform.clock, [this] { log_retention(); }};
