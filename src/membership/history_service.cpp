@@ -70,6 +70,7 @@ HistoryHealth HistoryService::get_health() const {
   const CommitRange unsynced{history_.get_synced_step(), get_required_step()};
   if (unsynced.previous_step < unsynced.last_step) health.missing_ranges.push_back(unsynced);
   health.is_import_pending = importer_.is_import_pending();
+  if (state_) health.trimmed_step = get_trimmed_step(*state_);
   return health;
 }
 

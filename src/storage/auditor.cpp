@@ -372,12 +372,14 @@ void Auditor::finish_round(const Scope& scope, const DiskSurvey& survey, Finding
   const HistoryCopies history =
       count_history_copies(*context_.view, list_incomplete_histories(survey, scope.last_step), survey.unwritable_ids);
   findings.merge_result({history.min_copies, history.min_failure_domains});
+  const std::vector<CommitRange> unreadable_ranges =
+      select_unreadable_ranges(history.absent_ranges, survey.incomplete_histories);
   const bool is_import_pending =
-      !history.absent_ranges.empty() &&
+      !unreadable_ranges.empty() &&
       std::ranges::any_of(survey.incomplete_histories, &HistoryHealth::is_import_pending, &IncompleteHistory::health) &&
-      may_import_commits(context_.control.get_variables(), history.absent_ranges.front());
+      may_import_commits(context_.control.get_variables(), unreadable_ranges.front());
   const std::string history_progress =
-      describe_history_progress(history, detect_lost_commits(history.absent_ranges, is_import_pending));
+      describe_history_progress(history, detect_lost_commits(unreadable_ranges, is_import_pending));
   const bool is_counted = is_scanned && history.unchecked_file_count == 0 && history.absent_ranges.empty();
   if (is_counted) {
     std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });

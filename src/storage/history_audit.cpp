@@ -86,6 +86,16 @@ HistoryCopies count_history_copies(const View& view, const std::vector<Incomplet
   return copies;
 }
 
+std::vector<CommitRange> select_unreadable_ranges(std::vector<CommitRange> absent_ranges,
+                                                  const std::vector<IncompleteHistory>& histories) {
+  for (CommitRange& range : absent_ranges) {
+    for (const IncompleteHistory& history : histories)
+      range.last_step = std::min(range.last_step, history.health.trimmed_step);
+  }
+  std::erase_if(absent_ranges, [](const CommitRange& range) { return range.last_step <= range.previous_step; });
+  return absent_ranges;
+}
+
 bool may_import_commits(const std::map<std::string, std::string>& variables, const CommitRange& range) {
   const RetentionState retention = parse_retention_state(variables);
   if (range.previous_step < retention.origin_step) return true;

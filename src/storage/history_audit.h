@@ -43,6 +43,11 @@ struct HistoryCopies {
                                                            Epoch epoch, Step step);
 [[nodiscard]] std::string describe_lost_commits(const CommitRange& range);
 
+/// Cuts off the commits that a member's replicated state still has. These accumulate while its history can't be
+/// continued.
+[[nodiscard]] std::vector<CommitRange> select_unreadable_ranges(std::vector<CommitRange> absent_ranges,
+                                                                const std::vector<IncompleteHistory>& histories);
+
 /// False if the first commit of `range` is later than all that the archive and the source of --from have received, or
 /// if the operator has confirmed a directory that lacks the run's archived steps.
 [[nodiscard]] bool may_import_commits(const std::map<std::string, std::string>& variables, const CommitRange& range);
