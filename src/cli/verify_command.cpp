@@ -4,6 +4,7 @@
 
 #include "base/history_gap.h"
 #include "cli/commands.h"
+#include "client/deletion_detector.h"
 #include "client/stored_cluster.h"
 #include "storage/archive_format.h"
 
@@ -21,14 +22,41 @@ void bind_options(CLI::App& command, VerifyOptions& options) {
   command.require_option();
 }
 
-/// Prints one line. Returns false if the step has a corrupt copy or too few copies.
-bool print_verification(Step step, const char* location, const StepVerification& result, std::uint32_t required_count) {
+/// Prints one line.
+void print_verification(Step step, const char* location, const StepVerification& result, std::uint32_t required_count) {
   std::string problems;
   if (result.min_copies < required_count) problems += fmt::format(", expected {}", required_count);
   if (result.corrupt_copy_count > 0) problems += fmt::format(", {} corrupt record copies", result.corrupt_copy_count);
   if (!result.loss.empty()) problems += fmt::format(", lost: {}", result.loss);
   fmt::print("step {}: {} copies {}{}\n", step, result.min_copies, location, problems);
-  return problems.empty();
+}
+
+/// The copies of one committed step. A result is absent if the step is not saved in that location.
+struct CommitVerification {
+  CommitVerification(StoredCluster& stored, const CommitRecord& commit)
+      : on_nodes(stored.verify_on_nodes(commit)), in_archive(stored.verify_in_archive(commit)) {}
+
+  [[nodiscard]] bool is_intact() const {
+    return (!on_nodes || (on_nodes->min_copies >= kReplicaCount && on_nodes->corrupt_copy_count == 0)) &&
+           (!in_archive || (in_archive->min_copies > 0 && in_archive->corrupt_copy_count == 0));
+  }
+
+  std::optional<StepVerification> on_nodes;
+  std::optional<StepVerification> in_archive;
+};
+
+using VerifiedCommits = std::vector<std::pair<CommitRecord, CommitVerification>>;
+
+/// Verifies the damaged steps again, in the current files, until no concurrent `prune` can have caused the damage.
+void confirm_damage(const std::vector<std::filesystem::path>& directories, DeletionDetector detector,
+                    VerifiedCommits& results) {
+  const auto is_intact = [](const auto& entry) { return entry.second.is_intact(); };
+  while (!std::ranges::all_of(results, is_intact) && detector.needs_reread()) {
+    StoredCluster current(directories);
+    for (auto& [commit, result] : results) {
+      if (!result.is_intact() && commit.step <= current.get_run().committed_step) result = {current, commit};
+    }
+  }
 }
 
 /// Prints one line for each. Returns those that count as damage.
@@ -73,6 +101,7 @@ std::string describe_repair(const std::set<Step>& damaged_steps, const std::set<
 ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& /*create_application*/) {
   std::vector<std::filesystem::path> directories = options.directories;
   std::ranges::copy(options.archive_directories, std::back_inserter(directories));
+  DeletionDetector detector(directories);
   StoredCluster stored(directories);
   const std::vector<std::string> corrupt_files = stored.list_corrupt_control_files();
   for (const std::string& path : corrupt_files) fmt::print("{}: corrupt control file\n", path);
@@ -85,19 +114,32 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
     saved_steps.insert(step);
     if (!is_intact) damaged_steps.insert(step);
   };
-  Step next_step{1};
-  const auto verify_commit = [&](const CommitRecord& commit) {
+  const auto report_commit = [&](const CommitRecord& commit, const CommitVerification& result) {
     if (is_history_gap(commit)) {
       fmt::print("step {}: {}\n", commit.step, describe_history_gap(commit));
       count_step(commit.step, false);
     }
-    const std::optional<StepVerification> on_nodes = stored.verify_on_nodes(commit);
-    const std::optional<StepVerification> in_archive = stored.verify_in_archive(commit);
-    bool is_intact = !on_nodes || print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount);
-    is_intact &= !in_archive || print_verification(commit.step, "in the archive", *in_archive, 1);
+    const auto& [on_nodes, in_archive] = result;
+    if (on_nodes) print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount);
+    if (in_archive) print_verification(commit.step, "in the archive", *in_archive, 1);
     if (on_nodes && on_nodes->min_copies > 0) readable_steps.insert(commit.step);
     if (in_archive && in_archive->min_copies > 0) archived_steps.insert(commit.step);
-    if (on_nodes || in_archive) count_step(commit.step, is_intact);
+    if (on_nodes || in_archive) count_step(commit.step, result.is_intact());
+  };
+  VerifiedCommits deferred_results;  // From the first damaged step on.
+  const auto report_deferred_results = [&] {
+    confirm_damage(directories, detector, deferred_results);
+    for (const auto& [commit, result] : std::exchange(deferred_results, {})) report_commit(commit, result);
+  };
+  Step next_step{1};
+  const auto verify_commit = [&](const CommitRecord& commit) {
+    const CommitVerification result(stored, commit);
+    if (deferred_results.empty() && result.is_intact()) {
+      report_commit(commit, result);
+    } else {
+      // The reductions may be large, and are not verified.
+      deferred_results.emplace_back(commit, result).first.reductions = std::vector<ReductionResult>();
+    }
     next_step = commit.step + 1;
     return true;
   };
@@ -105,6 +147,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
     try {
       stored.read_commits(next_step, verify_commit);
     } catch (const Error& error) {
+      report_deferred_results();
       // A damaged manifest holds the commits up to its own step only.
       const auto damaged_step = std::ranges::lower_bound(stored.get_archived_steps(), next_step);
       if (damaged_step == stored.get_archived_steps().end()) throw;
@@ -113,6 +156,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
       next_step = *damaged_step + 1;
     }
   }
+  report_deferred_results();
   const std::size_t saved_count = saved_steps.size();
   if (!damaged_steps.empty()) {
     throw_error("{} of {} saved steps have corrupt or missing copies: {}{}", damaged_steps.size(), saved_count,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/history_gap.h"
+#include "client/deletion_detector.h"
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
 #include "consensus/directory_key.h"
@@ -221,13 +222,27 @@ bool StoredCluster::is_one_node() const {
 void StoredCluster::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                               const RecordSelection& selection) {
   check_is_saved(commit.step);
-  try {
-    open_combined_reader().read_step(commit, consume_record, selection);
-  } catch (const Error&) {
-    // The step may have been dropped during the read.
-    const StoredCluster current(directories_);
-    if (current.has_run() && commit.step <= current.get_run().committed_step) current.check_is_saved(commit.step);
-    throw;
+  std::optional<PatchId> last_patch;
+  bool is_consuming = false;
+  const auto consume_new_record = [&](const PatchRecord& record) {
+    if (last_patch && record.patch <= *last_patch) return;
+    last_patch = record.patch;
+    is_consuming = true;
+    consume_record(record);
+    is_consuming = false;
+  };
+  std::optional<DeletionDetector> detector;
+  for (std::unique_ptr<StoredCluster> current;;) {
+    try {
+      return (current ? *current : *this).open_combined_reader().read_step(commit, consume_new_record, selection);
+    } catch (const Error&) {
+      // The step may have been dropped during the read, or its segments compacted.
+      if (is_consuming || (detector && !detector->needs_reread())) throw;
+      if (!detector) detector.emplace(directories_);
+      current = std::make_unique<StoredCluster>(directories_);
+      if (!current->has_run() || commit.step > current->get_run().committed_step) throw;
+      current->check_is_saved(commit.step);
+    }
   }
 }
 

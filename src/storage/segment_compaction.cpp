@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <deque>
 
 #include "storage/join.h"
@@ -149,6 +150,11 @@ SegmentId compute_compacted_id(const SegmentIndex& source, const RetentionState&
                                std::uint64_t salvage_nonce) {
   const Buffer key = flatten_chain(encode(source.get_id(), salvage_nonce, list_unpruned_batches(source, retention)));
   return {source.get_id().writer, hash_bytes(key.get_bytes()).low | kCompactedSequenceBit};
+}
+
+bool is_compacted_segment_name(const std::string& file_name) {
+  const std::string sequence = file_name.substr(file_name.rfind('-') + 1);
+  return is_segment_name(file_name) && std::strtoull(sequence.c_str(), nullptr, 10) >= kCompactedSequenceBit;
 }
 
 void compact_segment(Disk& disk, const SegmentIndex& source, const RetentionState& retention,

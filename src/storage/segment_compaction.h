@@ -17,6 +17,8 @@ namespace nudge {
 /// need not coordinate: their results are copies of one segment again.
 [[nodiscard]] SegmentId compute_compacted_id(const SegmentIndex& source, const RetentionState& retention,
                                              std::uint64_t salvage_nonce = 0);
+/// True if `file_name` is that of a segment with such an id.
+[[nodiscard]] bool is_compacted_segment_name(const std::string& file_name);
 
 /// Copies the records of the steps that are not pruned to a new segment on `disk`, and syncs and verifies it. Passes
 /// its index, or nothing if a read or a write fails, which may leave a part of the file. `source` is not deleted.
