@@ -8,7 +8,7 @@ A model tester named these without reproducing them.
 | `status` shows the stored `finished` while a resume loads its application. | [Fixed](status-during-resume.md). |
 | An output makes a claimed archive foreign. | [Fixed](identity-j-output-before-first-archived-step.md). |
 | One `prune` took 100 s. | Not reproduced. Pruning 1,485 of 1,500 archived steps took 1.6 s at a load average of 40. |
-| `cp -al` of a live cluster shares `node.log` and `stderr.log`. | True by the code, and left. The snapshot's logs grow until either side starts a node, which copies them first. No step or state is read from them. |
+| `cp -al` of a live cluster shares `node.log` and `stderr.log`. | Reproduced, and [fixed for `node.log`](deletion-20-live-snapshot.md). No step or state is read from them. |
 
 ## Random operator sequences
 

@@ -48,6 +48,7 @@ LinuxProcess::LinuxProcess(EventLoop& loop, const std::filesystem::path& log_fil
       random_generator_(create_random_generator()),
       node_id_{std::max<std::uint64_t>(random_generator_(), 1)},
       initial_cpu_time_(read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID)),
+      log_file_(log_file),
       logger_(log_file.empty() ? nullptr : open_log(log_file, node_id_)),
       log_level_(log_level) {}
 
@@ -63,11 +64,21 @@ std::uint64_t LinuxProcess::get_peak_rss_bytes() const {
 
 void LinuxProcess::log(LogLevel level, const std::string& message) {
   if (logger_ == nullptr || level < log_level_) return;
+  if (has_other_hard_link(log_file_)) unshare_log_file();
   constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err};
   logger_->log(kLevels.at(static_cast<std::size_t>(level)),
                nlohmann::json(message).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   // The owner of a stopped loop prints the reason itself.
   if (level >= LogLevel::kWarning && !loop_.is_stopped()) std::fputs((kWarningPrefix + message + "\n").c_str(), stderr);
+}
+
+void LinuxProcess::unshare_log_file() {
+  try {
+    logger_ = open_log(log_file_, node_id_);
+  } catch (const Error&) {
+    // The former file stays in use until the next message.
+    return;
+  }
 }
 
 void LinuxProcess::restart() { stop_loop({.is_restart = true, .reason = "restarting as a new incarnation"}); }

@@ -44,12 +44,15 @@ class LinuxProcess final : public Process {
   [[nodiscard]] const HostOutcome& get_outcome() const { return outcome_; }
 
  private:
+  /// Continues the log in a copy of its file, so that a hard-linked snapshot stays unchanged.
+  void unshare_log_file();
   void stop_loop(HostOutcome outcome);
 
   EventLoop& loop_;
   std::mt19937_64 random_generator_;
   NodeId node_id_;
   Duration initial_cpu_time_;
+  std::filesystem::path log_file_;
   std::shared_ptr<spdlog::logger> logger_;
   LogLevel log_level_;
   HostOutcome outcome_;
