@@ -7,4 +7,5 @@
 - **Fix:** Damage counts only if no rule, compaction or deletion has changed the directories meanwhile. Otherwise the reader opens them again:
   `verify` repeats the damaged steps, and a read continues after its last record. Cost: after a damaged step, `verify` prints the remaining
   lines at its end, and a read of a lost step is tried twice.
+- **The same mistake:** `status` of a stopped cluster once counted 2 copies during a `prune`. It counts again too, which has no test.
 - **Tests:** `test_verify_during_a_prune_reports_no_damage` and `test_kept_step_is_compacted_during_a_read` failed without the fix.

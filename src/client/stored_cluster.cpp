@@ -252,6 +252,14 @@ std::uint32_t StoredCluster::count_commit_copies(Step step, std::uint32_t max_co
 }
 
 StoredCopyCount StoredCluster::count_copies() {
+  DeletionDetector detector(directories_);
+  StoredCopyCount count = count_listed_copies();
+  while (count.min_copies < kReplicaCount && detector.needs_reread())
+    count = StoredCluster(directories_).count_listed_copies();
+  return count;
+}
+
+StoredCopyCount StoredCluster::count_listed_copies() {
   const Step last_step = get_run().committed_step;
   if (last_step == parse_retention_state(get_run().variables).origin_step) return {};
   Step first_step{1};

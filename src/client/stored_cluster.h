@@ -94,6 +94,7 @@ class StoredCluster {
   };
 
   [[nodiscard]] ArchiveEnd read_archive_end(const RunIdentity& identity, const Variables& variables) const;
+  [[nodiscard]] StoredCopyCount count_listed_copies();
   void add_directory(const std::filesystem::path& directory);
   [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_archived(Step step) const;

@@ -294,5 +294,23 @@ TEST(StepSet, AgreesWithASortedList) {
   }
 }
 
+TEST(SlowArchive, AuditsStarveNeitherWritesNorTheExit) {
+  StorageCluster cluster(3, {.patch_count = 3}, {.keep_last = 1, .keep_every = 1}, true);
+  ASSERT_TRUE(cluster.commit_steps(20));
+  Simulator& simulator = cluster.get_simulator();
+  simulator.run_for(20s);
+  // The reads of an audit take longer than the interval of the probes.
+  Volume& archive = simulator.get_archive();
+  archive.slowdown = to_seconds(2s) / to_seconds(HardwareProfile{}.read_latency);
+  archive.intercept_read = [&, slowdown = archive.slowdown](const std::string& name, std::uint64_t) {
+    if (const std::optional<Step> step = parse_manifest_name(name)) archive.slowdown = *step <= Step{20} ? slowdown : 1;
+    return std::error_code();
+  };
+  simulator.run_for(60s);
+  ASSERT_TRUE(cluster.commit_steps(1));
+  EXPECT_TRUE(simulator.run_until([&] { return archive.files.contains(format_manifest_name({21})); }, 300s));
+  EXPECT_TRUE(cluster.finish_run());
+}
+
 }  // namespace
 }  // namespace nudge

@@ -16,6 +16,9 @@ constexpr Duration kMinMountProbeInterval = 5s;
 /// Bounds the load of the probes on the file server.
 constexpr Duration kMountProbeIntervalPerMember = 20ms;
 constexpr std::uint64_t kAuditedStepsPerProbe = 16;
+/// After an audit, probes start no other one for this multiple of its duration, so that a slow archive has time for
+/// writes.
+constexpr int kAuditPauseFactor = 3;
 /// After the end of the run.
 constexpr Duration kMinFinalRetryTime = 30s;
 /// Evicted nodes may hold the missing records. After a network outage, their links must time out and open again.
@@ -193,8 +196,10 @@ void Archiver::probe_directory() {
   progress_.is_probe_due = progress_.is_release_suspended = false;
   for (const auto& [step, error] : progress_.incomplete_steps) progress_.unchecked_steps.insert(step);
   validator_.claim_directory(find_newest_released_step(), [this] {
-    progress_.audit_step_count = std::max(progress_.audit_step_count, kAuditedStepsPerProbe);
-    progress_.is_audit_due = true;
+    if (context_.platform.clock.get_time() >= progress_.next_audit_time) {
+      progress_.audit_step_count = std::max(progress_.audit_step_count, kAuditedStepsPerProbe);
+      progress_.is_audit_due = true;
+    }
     consumers_.set_validated(true);
     schedule_probe(Duration::max());
     finish_job();
@@ -246,6 +251,7 @@ void Archiver::release_step(Step step) {
 }
 
 void Archiver::audit_steps() {
+  const TimePoint start_time = context_.platform.clock.get_time();
   const auto is_present_by_step = std::make_shared<std::map<Step, bool>>();
   const std::uint64_t step_count = std::min(progress_.audit_step_count, kAuditedStepsPerProbe);
   Step cursor = progress_.audited_step;
@@ -263,6 +269,8 @@ void Archiver::audit_steps() {
   const auto join = create_join(is_present_by_step->size(), [=, this] {
     // During an outage every step seems absent.
     validate_directory([=, this] {
+      const TimePoint now = context_.platform.clock.get_time();
+      progress_.next_audit_time = now + kAuditPauseFactor * (now - start_time);
       progress_.audited_step = cursor;
       progress_.audit_step_count -= step_count;
       apply_audit(*is_present_by_step);

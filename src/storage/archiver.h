@@ -35,6 +35,7 @@ class Archiver {
     bool is_busy = false;
     bool is_probe_due = true;
     bool is_audit_due = false;  ///< Once per probe, the audit precedes a backlog of writes.
+    TimePoint next_audit_time;  ///< An earlier probe starts no audit.
     bool awaits_retry = false;
     Step scanned_step;               ///< ArchiveState::kept_steps is complete up to it.
     Step released_step;              ///< What RetentionState::archived may advance to.
