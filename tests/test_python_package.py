@@ -3,6 +3,7 @@
 import io
 import itertools
 import struct
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -10,8 +11,8 @@ import numpy as np
 import pytest
 
 import nudge
-from cluster_harness import (NUDGE, REPOSITORY, SMALL_WORKLOAD, LocalCluster, compute_reference, export_reference,
-                             run_nudge, run_program)
+from cluster_harness import (EXIT_RESUMABLE, NUDGE, REPOSITORY, SMALL_WORKLOAD, LocalCluster, compute_reference,
+                             export_reference, run_nudge, run_program)
 
 
 def encode_patches(patches: Iterable[nudge.Patch]) -> bytes:
@@ -40,6 +41,23 @@ def test_slow_consumer_reads_every_step_despite_retention(start_cluster: Callabl
         expected = export_reference(SMALL_WORKLOAD, 3, committed.step, tmp_path / "expected.raw")
         assert encode_patches(client.read_patches(committed.step)) == expected
     assert lines == compute_reference(SMALL_WORKLOAD, 3, 3)
+
+
+def test_run_waits_for_a_reading_consumer_after_a_stop(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(3, "--keep-last", 1, "--consumer", "analysis")
+    cluster.run.wait_for_lines(30)
+    client = nudge.Client(addresses=[cluster.nodes[0]["address"]], secret_file=cluster.directory / "secret",
+                          program=NUDGE)
+    lines = []
+    for committed in client.watch_steps(consumer="analysis"):
+        if committed.step == 1:
+            run_nudge("stop", "--data-dir", cluster.directory)
+        # Twice the 12 s that `run` gives its nodes to exit.
+        if committed.step <= 24:
+            assert list(client.read_patches(committed.step))
+            time.sleep(1)
+        lines.append(f"step {committed.step} {committed.digest}")
+    assert lines == cluster.run.wait_for_exit(EXIT_RESUMABLE)
 
 
 def test_mesh_patches_tile_the_domain_with_the_reference_values(data_directory: Path, tmp_path: Path) -> None:

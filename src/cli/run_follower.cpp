@@ -7,6 +7,7 @@
 #include "base/history_gap.h"
 #include "cli/output.h"
 #include "cli/stop_signal.h"
+#include "client/secret.h"
 #include "platform/linux_process.h"
 
 namespace nudge {
@@ -14,8 +15,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// After the end, the wait for nodes that still serve clients or that missed the end.
+/// After the end, the wait for nodes that hang or that missed the end. It restarts while a node serves a client.
 constexpr Duration kExitTimeout = 12s;
+constexpr Duration kSessionQueryInterval = 3s;
+constexpr Duration kSessionQueryTimeout = 2s;
 constexpr Duration kWarningInterval = 1s;
 constexpr Duration kSignalPollInterval = 10ms;
 
@@ -59,6 +62,7 @@ RunFollower::RunFollower(Step final_step, LocalCluster& nodes) : final_step_(fin
 std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& secret_file,
                                                    EndpointFile& endpoint_file, std::function<void()> on_running) {
   Cluster cluster({.addresses = nodes_.list_addresses(), .secret_file = secret_file});
+  secret_ = read_secret_file(secret_file);
   const std::jthread signal_forwarder(forward_stop_signals, std::ref(nodes_));
   // A write to stdout may block until the run has ended.
   const CommitConsumer consume_commit = [&](const CommitRecord& commit) {
@@ -99,6 +103,7 @@ std::optional<std::string> RunFollower::wait_for_nodes(bool is_storing) {
   std::optional<std::string> failure;
   nodes_.send_signal(SIGTERM);
   TimePoint deadline = std::chrono::steady_clock::now() + kExitTimeout;
+  TimePoint query_time = std::chrono::steady_clock::now() + kSessionQueryInterval;
   while ((nodes_.has_live_node() || nodes_.has_restarted_node()) && !is_abort_requested()) {
     std::this_thread::sleep_for(2ms);
     nodes_.kill_frozen_nodes();
@@ -106,6 +111,10 @@ std::optional<std::string> RunFollower::wait_for_nodes(bool is_storing) {
     for (const LocalNode* node : nodes_.reap_nodes()) {
       is_storing &= !node->get_exit_code();
       if (node->get_exit_code() == static_cast<int>(ExitCode::kFailed)) failure = node->describe_exit();
+    }
+    if (const TimePoint now = std::chrono::steady_clock::now(); now >= query_time) {
+      if (has_client_sessions()) deadline = std::max(deadline, now + kExitTimeout);
+      query_time = now + kSessionQueryInterval;
     }
     if (std::chrono::steady_clock::now() < deadline) continue;
     if (!is_storing) break;
@@ -115,6 +124,13 @@ std::optional<std::string> RunFollower::wait_for_nodes(bool is_storing) {
   next_warning_time_ = {};
   show_warnings();
   return failure;
+}
+
+bool RunFollower::has_client_sessions() const {
+  const auto is_serving = [](const StatusReply& reply) { return reply.has_sessions && has_ended(reply.status.state); };
+  ClientConnection connection(secret_);
+  const auto replies = connection.call_all(nodes_.list_addresses(), StatusRequest{}, kSessionQueryTimeout, is_serving);
+  return std::ranges::any_of(replies, [&](const auto& reply) { return reply && is_serving(*reply); });
 }
 
 RunStatus RunFollower::follow_directories(const std::filesystem::path& directory) {

@@ -33,11 +33,13 @@ class RunFollower {
   [[nodiscard]] RunStatus follow_directories(const std::filesystem::path& directory);
 
  private:
+  [[nodiscard]] bool has_client_sessions() const;
   void show_warnings();
   void report_deaths();
 
   Step final_step_;
   LocalCluster& nodes_;
+  std::string secret_;  ///< Set by follow_nodes.
   ProgressDisplay display_;
   Step next_step_{1};
   TimePoint next_warning_time_;

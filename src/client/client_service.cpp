@@ -159,6 +159,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   reply.consumers = list_consumers(reply.variables);
   reply.archive_warnings = list_archive_warnings(parse_archive_state(reply.variables));
   reply.drained_ids = drained_ids_;
+  reply.has_sessions = !sessions_.empty();
   if (request.needs_log_head) reply.log_head = control.build_log_head();
   for (const Server& server : uses_disk ? stored_run_->servers : Configuration{}) {
     if (server.is_voter) reply.voter_disks.push_back(server.disk);

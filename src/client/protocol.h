@@ -54,11 +54,12 @@ struct StatusReply {
   DiskId disk_id;                   ///< Of the answering node.
   std::vector<DiskId> voter_disks;  ///< From the node's disk. Empty after its first view.
   std::optional<LogHead> log_head;  ///< Only if requested.
+  bool has_sessions = false;        ///< The node would delay its exit for a client.
   RunTag run;
   NUDGE_FIELDS(request_id, status, epoch, final_step, member_count, members, min_copies, min_failure_domains,
                copies_verified_within_s, copy_warnings, archive_warnings, task_warnings, consumers, waiting_tasks,
                totals, identity, settings, run_settings, variables, drained_ids, shared_options, disk_id, voter_disks,
-               log_head, run)
+               log_head, has_sessions, run)
 };
 
 struct StatusRequest {
