@@ -330,7 +330,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
                          .is_starting = !state.is_reexecuted});
   check_output_path(config.run.workload.report_path);
   initialize_settings(config.run, config.process.consumers);
-  const StartSurvey survey = survey_start_sources(config, create_application);
+  const StartSurvey survey = survey_start_sources(config, create_application, state.is_reexecuted);
 
   WorkloadOptions& workload_options = config.run.workload;
   const bool has_complete_options = workload_options.scale && config.run.node_count > 0;

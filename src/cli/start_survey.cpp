@@ -32,10 +32,12 @@ void read_archived_run(const std::filesystem::path& directory, StartSurvey& surv
 
 }  // namespace
 
-StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& create_application) {
+StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& create_application, bool is_reexecuted) {
   keep_stored_settings(config.data_directory, config.run);
-  const std::filesystem::path directory = config.run.archive_directory;
-  StartSurvey survey{{.archive_directory = directory, .founding_error = describe_unwritable_archive(directory)}};
+  const bool needs_archive = !is_reexecuted || !find_stored_identity({config.data_directory});
+  const std::filesystem::path directory = needs_archive ? config.run.archive_directory : "";
+  StartSurvey survey{
+      {.archive_directory = config.run.archive_directory, .founding_error = describe_unwritable_archive(directory)}};
   StartSources& sources = survey.sources;
   sources.is_archive_named = config.run.settings.named.contains(kArchiveSetting);
   if (std::error_code error; std::filesystem::equivalent(directory, config.data_directory, error)) {

@@ -14,6 +14,8 @@ struct StartSurvey {
 
 /// Completes `config` with the stored settings and the scale of --from. A mount that fails on this node may work on the
 /// others, so its errors are part of the result. Throws Error on any other.
-[[nodiscard]] StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& create_application);
+/// If `is_reexecuted`, a node whose directory holds the run does not access the archive again, which may hang.
+[[nodiscard]] StartSurvey survey_start_sources(NodeConfig& config, const ApplicationFactory& create_application,
+                                               bool is_reexecuted);
 
 }  // namespace nudge

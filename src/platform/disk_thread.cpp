@@ -54,7 +54,8 @@ std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std:
 
 DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access)
     : loop_(loop), directory_(directory), access_(access), writer_(directory, access), free_bytes_(kUnknownFreeBytes) {
-  measure_free_bytes();
+  // The server of a shared directory may hang, which must block only the disk thread.
+  if (access == FileAccess::kPrivate) measure_free_bytes();
 }
 
 void DiskThread::submit_operations(std::vector<DiskOperation> operations) {

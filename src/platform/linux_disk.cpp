@@ -219,8 +219,6 @@ std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const fs::path& direc
 }
 
 std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const fs::path& directory, Duration timeout) {
-  // The error is reported by the first write.
-  capture_error([&] { create_shared_directory(fs::absolute(directory)); });
   return std::make_unique<ArchiveDisk>(loop, directory, timeout);
 }
 

@@ -13,9 +13,9 @@ namespace nudge {
 /// writable or another process has locked it. `loop` must outlive the Disk, and be stopped before its destruction.
 [[nodiscard]] std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const std::filesystem::path& directory);
 
-/// The same for a directory that several nodes share, so without the lock, and with modes that follow the umask. If it
-/// cannot be created or disappears, operations fail until it exists again. The blocking methods throw Error after
-/// `timeout`.
+/// The same for a directory that several nodes share, so without the lock, and with modes that follow the umask. This
+/// call does not access it, as its server may hang. While it is absent, operations fail. The blocking methods throw
+/// Error after `timeout`.
 [[nodiscard]] std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const std::filesystem::path& directory,
                                                            Duration timeout = kArchiveTimeout);
 

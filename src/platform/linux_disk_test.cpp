@@ -171,6 +171,7 @@ TEST(LinuxDisk, ArchiveThatDisappearsIsNotCreatedAgain) {
   const TemporaryDirectory directory;
   const fs::path path = directory.get_path() / "archive";
   EventLoop loop;
+  create_shared_directory(path);
   const auto archive = open_archive_directory(loop, path);
   archive->write("step/part", 0, {create_pattern(4096, 1)}, [&](std::error_code error) {
     expect_success(error);
@@ -189,6 +190,7 @@ TEST(LinuxDisk, ArchiveFollowsTheUmask) {
   const fs::path path = directory.get_path() / "archive";
   const mode_t former_umask = ::umask(0027);
   EventLoop loop;
+  create_shared_directory(path);
   const auto archive = open_archive_directory(loop, path);
   archive->write("step/part", 0, {create_pattern(4096, 1)}, expect_success);
   archive->replace("manifest", {create_pattern(10, 1)}, [&](std::error_code) { loop.stop(); });
