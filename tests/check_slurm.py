@@ -299,8 +299,11 @@ def test_client_stop_of_a_paused_job_requeues_it_after_the_last_heartbeat(slurm:
 
 def test_nodes_exit_if_the_heartbeat_file_blocks(slurm: SlurmCluster, tmp_path: Path) -> None:
     job_id = pause_campaign(slurm, tmp_path, signal.SIGKILL)
-    os.mkfifo(tmp_path / f"job-{job_id}-0" / "heartbeat")
+    os.mkfifo(tmp_path / "fifo")
+    os.link(tmp_path / "fifo", tmp_path / f"job-{job_id}-0" / "heartbeat")
     stop_and_wait_for_requeue(slurm, job_id)
+    # Unblocks the script's orphaned reader, which proctrack/linuxproc does not kill.
+    os.close(os.open(tmp_path / "fifo", os.O_RDWR))
     assert "heartbeat has not answered" in (tmp_path / "job.log").read_text()
 
 
