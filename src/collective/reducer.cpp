@@ -40,13 +40,14 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spi
       callbacks_(std::move(callbacks)),
       reports_(
           messenger, tree_,
-          {.on_root_update = [this](ReductionKey) { resolve_complete_reductions(); },
+          {.on_root_updates = std::bind_front(&Reducer::resolve_complete_reductions, this),
            .accept_report = [this](ReductionKey key, NodeId, const Report&) { return is_open(key); },
            .may_forward = [this](ReductionKey key) { return !tree_.parent || callbacks_.is_locally_complete(key); },
            .merge_reports = std::bind_front(&Reducer::merge_reports, this),
            .has_large_reports = true},
           &platform.clock),
-      step_results_(spill_files, base_resident_bytes, callbacks_.on_load) {
+      step_results_(spill_files, base_resident_bytes, callbacks_.on_load),
+      scan_timer_(platform.clock, [this] { forward_complete_partials(); }) {
   messenger.subscribe<ResultsProbe>([this, &spill_files](NodeId source, ResultsProbe probe) {
     if (!probe.is_reply) {
       return spill_files.call_after_congestion([this, source, epoch = messenger_.get_epoch()] {
@@ -137,6 +138,14 @@ void Reducer::add_contribution(const Contribution& contribution, const Token& to
 }
 
 void Reducer::forward_partials() {
+  // A scan of the open rounds after each task would take quadratic time. The delay bounds its share of the CPU.
+  constexpr std::size_t kMaxImmediateRoundCount = 1024;
+  constexpr Duration kScanDelayPerRound = std::chrono::nanoseconds(500);
+  if (own_reports_.size() <= kMaxImmediateRoundCount) return forward_complete_partials();
+  scan_timer_.start_unless_pending(kScanDelayPerRound * own_reports_.size());
+}
+
+void Reducer::forward_complete_partials() {
   for (auto& [key, own] : own_reports_) {
     if (own.is_reported || !callbacks_.is_locally_complete(key)) continue;
     own.is_reported = true;
@@ -184,10 +193,10 @@ Reducer::Report Reducer::merge_reports(ReductionKey key, const std::map<NodeId, 
   return total;
 }
 
-void Reducer::resolve_complete_reductions() {
+void Reducer::resolve_complete_reductions(const std::vector<ReductionKey>& keys) {
   std::vector<ResolvedReduction> results;
   bool has_loads = false;
-  for (const ReductionKey key : reports_.list_keys()) {
+  for (const ReductionKey key : keys) {
     Token token_sum;
     for (const auto& [source, report] : *reports_.find_reports(key)) token_sum += report.token_sum;
     if (token_sum != kTotalToken) continue;

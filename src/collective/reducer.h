@@ -85,7 +85,8 @@ class Reducer {
   /// Returns true if the reduction is one that carries loads.
   static bool advance_load_position(LoadPosition& position, const PartialReduction& partial);
   [[nodiscard]] Report merge_reports(ReductionKey key, const std::map<NodeId, Report>& reports) const;
-  void resolve_complete_reductions();
+  void forward_complete_partials();
+  void resolve_complete_reductions(const std::vector<ReductionKey>& keys);
   /// Stores the new ones of `results`, and passes them to every tree neighbor except `source`.
   void spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source);
   void store_result(const ResolvedReduction& result);
@@ -102,6 +103,7 @@ class Reducer {
   TreeAggregator<ReductionKey, Report, MessageTraits{Protocol::kReduction, 1}> reports_;
   std::map<ReductionKey, ResolvedReduction> results_;  ///< The persistent ones.
   SpillMap<ReductionKey, ResolvedReduction> step_results_;
+  Timer scan_timer_;
   std::deque<std::uint32_t> unsent_parts_;  ///< Of `step_results_`, in this epoch.
   std::size_t missing_reply_count_ = 0;
   LoadPosition reported_load_position_;

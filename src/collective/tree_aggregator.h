@@ -25,6 +25,8 @@ class TreeAggregator {
   struct Callbacks {
     /// On the root: the round has a new report. merge_reports gives the total so far.
     std::function<void(const Key&)> on_root_update;
+    /// Replaces on_root_update, with all rounds that have new reports. Optional.
+    std::function<void(const std::vector<Key>&)> on_root_updates;
     /// Returns false to drop a child's report. Optional.
     std::function<bool(const Key&, NodeId child, const Report&)> accept_report;
     /// Returns false to hold the round back, also beyond the timeout, until forward_reports is called. Optional.
@@ -55,6 +57,7 @@ class TreeAggregator {
 
   void on_view() {
     rounds_.clear();
+    changed_keys_.clear();
     silent_sources_.clear();
   }
   /// Takes effect with the next forward_reports, so that several rounds can share a message.
@@ -62,12 +65,13 @@ class TreeAggregator {
 
   void forward_reports() {
     std::vector<Key> due_keys;
-    for (auto& [key, round] : rounds_) {
-      if (!round.has_changed || (callbacks_.may_forward && !callbacks_.may_forward(key)) || !check_due(round)) continue;
-      round.has_changed = false;
-      due_keys.push_back(key);
+    for (const Key& key : changed_keys_) {
+      if ((!callbacks_.may_forward || callbacks_.may_forward(key)) && check_due(rounds_.at(key)))
+        due_keys.push_back(key);
     }
     if (due_keys.empty()) return;
+    for (const Key& key : due_keys) changed_keys_.erase(key);
+    if (!tree_.parent && callbacks_.on_root_updates) return callbacks_.on_root_updates(due_keys);
     if (!tree_.parent) return static_cast<void>(std::ranges::for_each(due_keys, std::ref(callbacks_.on_root_update)));
     Message message{.sequence = ++sequence_};
     for (const Key& key : due_keys) message.reports.emplace_back(key, merge_reports(key));
@@ -76,7 +80,6 @@ class TreeAggregator {
     messenger_.send(*tree_.parent, encoded, encoded.select_lane());
   }
 
-  [[nodiscard]] auto list_keys() const { return std::views::keys(rounds_); }
   /// Null if the round has no report.
   [[nodiscard]] const Reports* find_reports(const Key& key) const {
     const auto found = rounds_.find(key);
@@ -98,16 +101,17 @@ class TreeAggregator {
   void mark_silent(NodeId source) { silent_sources_.insert(source); }
   /// For rounds that are over. The sources that had no part in them are marked silent.
   void close_rounds_if(const std::function<bool(const Key&)>& predicate) {
-    std::erase_if(rounds_, [&](const auto& entry) {
-      if (!predicate(entry.first)) return false;
-      while (const std::optional<NodeId> source = timer_ ? find_awaited_source(entry.second) : std::nullopt) {
-        mark_silent(*source);
-      }
-      return true;
-    });
+    for (auto entry = rounds_.begin(); entry != rounds_.end();) {
+      const Key key = entry++->first;
+      if (predicate(key)) close_round(key);
+    }
   }
   void close_round(const Key& key) {
-    close_rounds_if([&](const Key& other) { return other == key; });
+    const auto entry = rounds_.extract(key);
+    if (!entry) return;
+    changed_keys_.erase(key);
+    while (const std::optional<NodeId> source = timer_ ? find_awaited_source(entry.mapped()) : std::nullopt)
+      mark_silent(*source);
   }
 
  private:
@@ -121,7 +125,6 @@ class TreeAggregator {
     Reports reports;
     std::map<NodeId, std::uint64_t> sequences;  ///< Of the message that had each child's report.
     TimePoint timeout_time;
-    bool has_changed = false;
   };
 
   [[nodiscard]] bool is_superseded(const Key& key, NodeId child, std::uint64_t sequence) const {
@@ -135,7 +138,7 @@ class TreeAggregator {
     if (timer_) silent_sources_.erase(source);
     Round& round = rounds_[key];
     round.reports.insert_or_assign(source, std::move(report));
-    round.has_changed = true;
+    changed_keys_.insert(key);
     if (timer_) round.timeout_time = clock_->get_time() + timeout_;
   }
 
@@ -162,6 +165,7 @@ class TreeAggregator {
   Duration timeout_;
   std::optional<Timer> timer_;
   std::map<Key, Round> rounds_;
+  std::set<Key> changed_keys_;  ///< The rounds with a report that is not forwarded yet.
   std::set<NodeId> silent_sources_;
   std::uint64_t sequence_ = 0;
 };

@@ -100,8 +100,11 @@ Step StepWindow::get_previous_commit_step(Step step) const {
 
 Step StepWindow::get_commit_step(Step step) const { return stored_steps_.find_next(step - 1); }
 
-std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(const PendingCommit& commit) const {
+std::optional<std::vector<ReductionResult>> StepWindow::find_commit_reductions(PendingCommit& commit) const {
   if (!commit.reduction_keys) return std::nullopt;
+  for (; commit.known_result_count < commit.reduction_keys->size(); ++commit.known_result_count) {
+    if (!reducer_.has_result((*commit.reduction_keys)[commit.known_result_count])) return std::nullopt;
+  }
   std::vector<ReductionResult> reductions;
   for (const ReductionKey key : *commit.reduction_keys) {
     const ResolvedReduction* result = reducer_.find_result(key);

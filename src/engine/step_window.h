@@ -53,11 +53,12 @@ class StepWindow {
     StepSummaries reported_summaries;  ///< Of the steps before the stored one.
     /// Their persistent reductions, once an activation has finished the last step.
     std::optional<std::vector<ReductionKey>> reduction_keys;
+    std::size_t known_result_count = 0;  ///< Of the first `reduction_keys`.
     bool is_reported = true;
   };
 
   [[nodiscard]] Step get_previous_commit_step(Step step) const;
-  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(const PendingCommit& commit) const;
+  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(PendingCommit& commit) const;
 
   const EngineContext& context_;
   const Reducer& reducer_;
