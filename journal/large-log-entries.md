@@ -61,8 +61,5 @@ prefix, by key, of the persistent results after the committed step.
 **Result.** The run above finishes in 62 s with no election after the first, and 477 MiB per node. Its resume for a second
 commit took 82 s and 1.6 GiB.
 
-**Open.** A node whose link this traffic saturates can still lose its work as slow.
-`LargeReductionTest.SaturatedLinkIsNotExcludedAsSlow` shows that, and is expected to fail.
-
 **Tests.** `LargeEntryTest`, `LargeReductionTest`, `LargeCommitTest`, `ReductionValuesTest` and
 `HistorySizeTest.CheckpointEntriesHaveABoundedSize`.

@@ -68,6 +68,7 @@ class Engine final : private EngineQueries {
   [[nodiscard]] TaskLender& get_lender() const { return *lender_; }
   [[nodiscard]] LoadSampler& get_sampler() { return sampler_; }
   [[nodiscard]] const ActivationTable& get_table() const { return core_.get_table(); }
+  [[nodiscard]] const Reducer& get_reducer() const { return reducer_; }
   [[nodiscard]] const Router& get_router() const { return router_; }
   [[nodiscard]] const StepWindow& get_window() const { return window_; }
 

@@ -106,6 +106,8 @@ void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& sampl
   typical_.delays[Resource::kCpu] = compute_median(list_values([](const auto& sample) { return sample.cpu.delay; }));
   typical_.units_per_second[Resource::kCpu] = 0;
   update_median(typical_.received_units_per_second, &WaitSample::received_units_per_second);
+  update_median(typical_.received_bytes_per_second, &WaitSample::received_bytes_per_second);
+  update_median(typical_.peak_link_bytes_per_second, &WaitSample::peak_link_bytes_per_second);
   update_median(typical_.delays[Resource::kDisk], [](const auto& sample) { return sample.disk.delay; });
   update_median(typical_.units_per_second[Resource::kDisk],
                 [](const auto& sample) { return get_units_per_second(sample.disk); });
@@ -145,6 +147,21 @@ double WaitAnalyzer::compute_load_factor(const WaitSample& sample) const {
   return std::max(sample.received_units_per_second / (typical_.received_units_per_second + 1), 1.0);
 }
 
+std::map<NodeId, double> WaitAnalyzer::estimate_traffic_fractions(const std::map<NodeId, WaitSample>& samples) const {
+  if (typical_.peak_link_bytes_per_second == 0) return {};
+  std::map<NodeId, double> sent_bytes_per_second;
+  for (const auto& [node, sample] : samples) {
+    for (const PeerWait& link : sample.slowest_links) sent_bytes_per_second[link.peer] += link.bytes_per_second;
+  }
+  std::map<NodeId, double> fractions;
+  for (const auto& [node, sample] : samples) {
+    const double bytes_per_second = std::max<double>(sent_bytes_per_second[node], sample.received_bytes_per_second);
+    fractions[node] =
+        std::max(bytes_per_second - typical_.received_bytes_per_second, 0.0) / typical_.peak_link_bytes_per_second;
+  }
+  return fractions;
+}
+
 /// A slow node delays its links to all peers, in this round or over several. So each slow link is charged to the end
 /// with more such evidence.
 void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
@@ -154,15 +171,18 @@ void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
   // With more than one transfer under way to the typical node, the whole network is congested, and queues vary widely.
   const double congestion_factor = std::max(count_concurrent_transfers(), 1.0);
   std::vector<std::tuple<NodeId, NodeId, Excess>> slow_links;
+  std::map<NodeId, double> traffic_fractions = estimate_traffic_fractions(samples);
   std::map<NodeId, double> evidence;
   for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / to_seconds(kRoundDuration);
   for (const NodeId node : degraded_nodes_) evidence[node] = 1;
   for (const auto& [node, sample] : samples) {
-    for (auto [peer, wait] : sample.slowest_links) {
+    for (auto [peer, wait, bytes_per_second] : sample.slowest_links) {
       const bool is_probe = degraded_nodes_.contains(node) || degraded_nodes_.contains(peer);
       wait.delay /= static_cast<float>(congestion_factor * std::max(get_load_factor(node), get_load_factor(peer)));
-      const std::optional<Excess> excess = find_excess(Resource::kLink, wait, is_probe);
-      if (!excess) continue;
+      std::optional<Excess> excess = find_excess(Resource::kLink, wait, is_probe);
+      // Any node would lose this time in the same role, such as that of a tree parent with large reductions.
+      if (excess && !is_probe) excess->time_fraction -= std::max(traffic_fractions[peer], traffic_fractions[node]);
+      if (!excess || excess->time_fraction <= 0) continue;
       slow_links.emplace_back(peer, node, *excess);
       for (const NodeId end : {peer, node}) evidence[end] += excess->time_fraction;
     }

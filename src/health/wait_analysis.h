@@ -43,6 +43,8 @@ class WaitAnalyzer {
     double idle_fraction = 0;
     double task_fraction = 0;
     double received_units_per_second = 0;
+    double received_bytes_per_second = 0;
+    double peak_link_bytes_per_second = 0;
   };
   /// The part of a Wait that a typical node would not have caused.
   struct Excess {
@@ -64,6 +66,8 @@ class WaitAnalyzer {
   [[nodiscard]] std::optional<Excess> find_excess(Resource resource, Wait wait, bool is_probe) const;
   /// A node with more traffic than the others, such as a tree parent, has longer delays without being slow.
   [[nodiscard]] double compute_load_factor(const WaitSample& sample) const;
+  /// The share of the time that each node's bytes beyond the typical ones would take on a typical link.
+  [[nodiscard]] std::map<NodeId, double> estimate_traffic_fractions(const std::map<NodeId, WaitSample>& samples) const;
   void charge_links(const std::map<NodeId, WaitSample>& samples);
   [[nodiscard]] std::map<NodeId, double> estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const;
   [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);

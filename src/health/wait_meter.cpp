@@ -44,10 +44,12 @@ MessageTimes WaitMeter::create_message_times(NodeId destination) {
 }
 
 void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64_t size_bytes) {
-  if (times.send_time == Duration::zero() || !view_ || !view_->find_rank(source)) return;
+  if (!view_ || !view_->find_rank(source)) return;
+  Peer& peer = peers_[source];
+  peer.received_bytes += static_cast<double>(size_bytes);
+  if (times.send_time == Duration::zero()) return;
   const TimePoint now = platform_.clock.get_time();
   const Duration clock_difference = now.time_since_epoch() - times.send_time;
-  Peer& peer = peers_[source];
   if (clock_difference < peer.min_clock_difference.value_or(Duration::max())) {
     peer.min_clock_difference = clock_difference;
     peer.fastest_message_bytes = static_cast<float>(size_bytes);
@@ -59,6 +61,7 @@ void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64
   const double own_bytes = kBytesPerUnit + static_cast<double>(size_bytes);
   const double own_share = own_bytes / (own_bytes + times.fastest_message_bytes);
   peer.messages.add_transfer(now - from_seconds(own_share * round_trip_seconds), now, size_bytes);
+  peer.timed_bytes += static_cast<double>(size_bytes);
 }
 
 void WaitMeter::add_disk_write(TimePoint start_time, std::uint64_t size_bytes) {
@@ -117,11 +120,18 @@ void WaitMeter::add_link_waits(double seconds, WaitSample& sample) {
   std::vector<double> delays;
   for (auto& [id, peer] : peers_) {
     if (start_.time > peer.expiry_time) peer.min_clock_difference.reset();
+    const auto bytes_per_second = static_cast<float>(std::exchange(peer.received_bytes, 0) / seconds);
+    sample.received_bytes_per_second += bytes_per_second;
     if (peer.messages.get_unit_count() == 0) continue;
     sample.received_units_per_second += static_cast<float>(peer.messages.get_unit_count() / seconds);
-    links.push_back({id, peer.messages.take_wait(seconds)});
-    delays.push_back(links.back().wait.delay);
+    const Wait wait = peer.messages.take_wait(seconds);
+    links.push_back({id, wait, bytes_per_second});
+    delays.push_back(wait.delay);
+    const double timed_bytes = std::exchange(peer.timed_bytes, 0);
+    if (wait.time_fraction > 0)
+      peak_link_bytes_per_second_ = std::max(peak_link_bytes_per_second_, timed_bytes / (wait.time_fraction * seconds));
   }
+  sample.peak_link_bytes_per_second = static_cast<float>(peak_link_bytes_per_second_);
   sample.median_link_delay = static_cast<float>(compute_median(std::move(delays)));
   std::ranges::stable_sort(links, std::greater{},
                            [](const PeerWait& link) { return link.wait.delay * link.wait.time_fraction; });

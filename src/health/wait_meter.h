@@ -19,7 +19,8 @@ struct Wait {
 struct PeerWait {
   NodeId peer;
   Wait wait;
-  NUDGE_FIELDS(peer, wait)
+  float bytes_per_second = 0;
+  NUDGE_FIELDS(peer, wait, bytes_per_second)
 };
 
 /// What one node has waited for since its previous sample. The fractions are of its workers' elapsed time.
@@ -33,8 +34,10 @@ struct WaitSample {
   float received_units_per_second = 0;
   float median_link_delay = 0;
   std::vector<PeerWait> slowest_links;  ///< Incoming.
+  float received_bytes_per_second = 0;
+  float peak_link_bytes_per_second = 0;  ///< A lower bound of this node's bandwidth, from all of its samples.
   NUDGE_FIELDS(node, idle_fraction, storage_idle_fraction, task_fraction, cpu, disk, received_units_per_second,
-               median_link_delay, slowest_links)
+               median_link_delay, slowest_links, received_bytes_per_second, peak_link_bytes_per_second)
 };
 
 /// The lower median, or 0 if `values` is empty.
@@ -98,6 +101,8 @@ class WaitMeter final : public MessageObserver {
     float fastest_message_bytes = 0;
     TimePoint expiry_time;
     TransferMeter messages;
+    double timed_bytes = 0;  ///< Of `messages`.
+    double received_bytes = 0;
   };
 
   Wait take_disk_wait(double seconds, bool is_degraded);
@@ -109,6 +114,7 @@ class WaitMeter final : public MessageObserver {
   Reading start_;
   std::map<NodeId, Peer> peers_;
   double stall_ratio_ = 0;
+  double peak_link_bytes_per_second_ = 0;
   TransferMeter disk_writes_;
   DiskLoad disk_load_;
   DiskLoad peak_disk_load_;

@@ -1,5 +1,4 @@
 // The uncommitted results of a vector reduction take longer to send than the failure detector's timeout.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "graph/testing/spectrum_application.h"
@@ -52,14 +51,14 @@ TEST_F(LargeReductionTest, ResultsThatARecoverySpreadsCauseNoEviction) {
   EXPECT_EQ(run_until_finished(), 4U);
 }
 
-/// Expected to fail: see the known issues in README.md. All links have the same bandwidth.
+/// All links have the same bandwidth.
 TEST_F(LargeReductionTest, SaturatedLinkIsNotExcludedAsSlow) {
   const auto has_slow_link = [&] {
     return std::ranges::count(cluster_.get_newest_view()->get_members(), Resource::kLink, &Member::slow_resource) > 0;
   };
   ASSERT_TRUE(cluster_.get_simulator().run_until(
       [&] { return has_slow_link() || cluster_.get_acknowledged_step() == kFinalStep; }, 300s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_slow_link()), "has_slow_link");
+  EXPECT_FALSE(has_slow_link());
 }
 
 }  // namespace

@@ -92,7 +92,12 @@ class Node::Components final : public ControlObserver {
              .on_modified_record = [this](ActivationId id,
                                           std::optional<BlockId> block) { engine.fail_modified_record(id, block); },
              .wait_observer = &health,
-             .get_block_layout = std::bind_front(&Application::get_block_layout, &application)},
+             .get_block_layout = std::bind_front(&Application::get_block_layout, &application),
+             .find_reduction =
+                 [this](ReductionKey key) {
+                   const ResolvedReduction* result = engine.get_reducer().find_result(key);
+                   return result == nullptr ? nullptr : &result->values;
+                 }},
             options.max_checkpoint_interval)),
         trace(application),
         context{platform,

@@ -5,9 +5,11 @@ namespace {
 
 /// On slow links the children's copies end far apart, and each partial report costs every ancestor a message.
 constexpr Duration kChildReportTimeout = std::chrono::milliseconds(100);
+/// A new root may get a report before the results of the former epoch.
+constexpr Duration kResultPollInterval = std::chrono::milliseconds(10);
 
 bool is_report_complete(const StepReport& total) {
-  return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reductions;
+  return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reduction_keys;
 }
 
 /// `commit` then covers all steps since the previous commit. The log adds the reductions of the checkpoint.
@@ -24,11 +26,13 @@ void StepReport::merge_result(const StepReport& other) {
   tally += other.tally;
   work += other.work;
   domain_count = std::min(domain_count, other.domain_count);
-  if (!reductions) reductions = other.reductions;
+  if (!reduction_keys) reduction_keys = other.reduction_keys;
 }
 
-CommitReporter::CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal)
+CommitReporter::CommitReporter(StorageContext& context, ReductionFinder find_reduction,
+                               std::function<void(const StepReport&)> on_proposal)
     : context_(context),
+      find_reduction_(std::move(find_reduction)),
       on_proposal_(std::move(on_proposal)),
       validator_(context, [this] { propose_complete_steps(); }),
       reports_(context.messenger, context.tree,
@@ -43,6 +47,7 @@ void CommitReporter::on_view() {
   proposed_step_ = context_.durable_step;
   proposed_checkpoint_ = logged_checkpoint_;
   proposed_key_ = {};
+  result_timer_.cancel();
   on_commit();
   for (auto& [step, local] : local_steps_) local.is_reported = false;
 }
@@ -68,8 +73,9 @@ void CommitReporter::finish_step(Step step, const FinishedWork& work,
   last.report.work += {work.applied, work.token_balance};
   validator_.add_local_summaries(step, work.summaries);
   if (work.token_balance != Token{} || work.applied.task_count > 0 || !work.summaries.empty()) last.is_reported = false;
-  if (reductions && !last.report.reductions) {
-    last.report.reductions = std::move(reductions);
+  if (reductions && !last.report.reduction_keys) {
+    std::ranges::transform(*reductions, std::back_inserter(last.report.reduction_keys.emplace()),
+                           &ReductionResult::key);
     last.is_reported = false;
   }
   for (auto& [local_step, local] : local_steps_) {
@@ -110,11 +116,13 @@ void CommitReporter::propose_complete_steps() {
   while (proposed_step_ < context_.control.get_settings().final_step) {
     const Step step = context_.stored_steps.find_next(proposed_step_);
     if (reports_.find_reports(step) == nullptr || !validator_.is_valid(step)) return;
-    StepReport total = reports_.merge_reports(step);
+    const StepReport total = reports_.merge_reports(step);
     if (!is_report_complete(total)) return;
+    const std::optional<std::vector<ReductionResult>> results = find_results(*total.reduction_keys);
+    if (!results) return result_timer_.start_unless_pending(kResultPollInterval);
     const bool is_checkpoint = context_.stored_steps.is_checkpoint(total.step);
     const std::span<const ReductionResult> unlogged =
-        select_results_after(context_.control.get_pending_reductions(), *total.reductions);
+        select_results_after(context_.control.get_pending_reductions(), *results);
     const std::span<const ReductionResult> entry_results = unlogged.first(count_entry_results(unlogged));
     if (is_checkpoint ? !unlogged.empty() : entry_results.size() < unlogged.size())
       return propose_reductions(entry_results);
@@ -140,6 +148,16 @@ void CommitReporter::propose_complete_steps() {
     }
     proposed_step_ = total.step;
   }
+}
+
+std::optional<std::vector<ReductionResult>> CommitReporter::find_results(const std::vector<ReductionKey>& keys) const {
+  std::vector<ReductionResult> results;
+  for (const ReductionKey key : keys) {
+    const Buffer* values = find_reduction_(key);
+    if (values == nullptr) return std::nullopt;
+    results.push_back({key, ReductionValues(*values)});
+  }
+  return results;
 }
 
 void CommitReporter::propose_reductions(std::span<const ReductionResult> results) {

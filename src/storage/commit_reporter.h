@@ -8,6 +8,7 @@
 #include "storage/messages.h"
 #include "storage/record_tally.h"
 #include "storage/step_validator.h"
+#include "storage/storage.h"
 
 namespace nudge {
 
@@ -16,9 +17,9 @@ struct StepReport {
   Step step;
   RecordTally tally;
   FinishedWork work;
-  std::optional<std::vector<ReductionResult>> reductions;
+  std::optional<std::vector<ReductionKey>> reduction_keys;  ///< The root has the results, or will receive them.
   std::uint32_t domain_count = kReplicaCount;  ///< The fewest failure domains that hold one of the records.
-  NUDGE_FIELDS(step, tally, work, reductions, domain_count)
+  NUDGE_FIELDS(step, tally, work, reduction_keys, domain_count)
 
   void merge_result(const StepReport& other);
 };
@@ -26,7 +27,8 @@ struct StepReport {
 class CommitReporter {
  public:
   /// `on_proposal` is called on the root, with the whole cluster's report.
-  CommitReporter(StorageContext& context, std::function<void(const StepReport&)> on_proposal);
+  CommitReporter(StorageContext& context, ReductionFinder find_reduction,
+                 std::function<void(const StepReport&)> on_proposal);
 
   void on_view();
   /// Also after a checkpoint.
@@ -51,12 +53,15 @@ class CommitReporter {
   [[nodiscard]] bool accept_report(Step step, NodeId child, const StepReport& report);
   /// On the root.
   void validate_step(Step step);
+  /// Nothing if a result has not arrived yet.
+  [[nodiscard]] std::optional<std::vector<ReductionResult>> find_results(const std::vector<ReductionKey>& keys) const;
   /// Logs `results` ahead of their checkpoint or commit, unless an earlier proposal is unacknowledged.
   void propose_reductions(std::span<const ReductionResult> results);
   /// Fails the run if the next commit is invalid. So the commits before it are kept.
   void report_violation();
 
   StorageContext& context_;
+  ReductionFinder find_reduction_;
   std::function<void(const StepReport&)> on_proposal_;
   StepValidator validator_;
   std::map<Step, LocalStep> local_steps_;
@@ -65,6 +70,7 @@ class CommitReporter {
   ReductionKey proposed_key_;  ///< The last of propose_reductions in this epoch.
   CommitRecord logged_checkpoint_;
   CommitRecord proposed_checkpoint_;
+  Timer result_timer_{context_.platform.clock, [this] { propose_complete_steps(); }};
 };
 
 }  // namespace nudge

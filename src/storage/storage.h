@@ -69,6 +69,9 @@ class WaitObserver {
   ~WaitObserver() = default;
 };
 
+/// Returns the values of an uncommitted persistent reduction, or null if this node does not know them.
+using ReductionFinder = std::function<const Buffer*(ReductionKey)>;
+
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
@@ -76,6 +79,7 @@ struct StorageCallbacks {
   WaitObserver* wait_observer = nullptr;  ///< Optional.
   /// For the archive's compression.
   std::function<BlockLayout(BlockId)> get_block_layout = [](BlockId) { return BlockLayout{}; };
+  ReductionFinder find_reduction;
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.
