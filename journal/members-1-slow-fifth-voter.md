@@ -6,6 +6,7 @@
 - **Fix:** One of 5 voters without a replacement gets 15 s, after which storage also takes a disk for stalled. A second tester showed that syncs of 2 s exceed that within a minute, so a late sync now extends it to 60 s. That alone failed on real processes, where the first sync already queues behind the records, so the degraded mark does the same. Acknowledgements wait for an irreplaceable standby that has synced its addition. The reason names members only.
 - **Cost:** A cluster of 5 commits at the pace of such a disk: about 1 step a second instead of 90 in that run, and 1.4 instead of 9.3 in the second tester's, with syncs of 1 s. A disk that fails or hangs holds its commits for 15 s instead of 3 s, and for 60 s if it was slow before. A third tester measured that, and saw a pause reason that asks for a writable disk meanwhile. Both are [fixed](failed-voter-disk-counted-as-slow.md). A cluster with a spare voter is unaffected (`SpareVoterReplacesAVerySlowDiskAtOnce`).
 - **Unchanged:** After the losses, every commit needs the slow disk. The first took 33 s with syncs of 1 s, and 57 s with 2 s, because two voter changes, two epochs and the repair queue on it. A disk that exceeds these times counts as a third failure, and `status` does not warn that 4 voters remain.
+- **Failed attempt:** Readmitting the degraded node in the epoch of the evictions removed the second epoch, but the first commit still took 14 s in the simulator. The voter changes took 4 s, and the records of the uncommitted steps, which all need the slow disk, and their commit took the rest. It was dropped.
 - **Related:** Another tester saw a pause of 75 to 125 s that blamed a healthy disk, after a voter had restarted while 2 disks had failed. The simulator now names only failed disks. The length of that pause had [the same cause](failed-voter-disk-counted-as-slow.md).
 - **Rejected:** A restart from 2 of 4 voters is unsafe: a coordinator among the other 2 can shrink the voters and continue. A vote without a part in acknowledgements would break the guarantee of `recover`.
 - **Test:** `FailoverTest.FiveNodesWithAVerySlowDiskSurviveTwoLosses`, `VoterWithAVerySlowDiskKeepsItsVoteThroughABacklog`, `NodeWithAVerySlowDiskBecomesTheFifthVoter` and `PauseNamesTheDiskOfTheReplacementOfADeadVoter`.

@@ -13,6 +13,13 @@ constexpr std::size_t kMaxWatchDistance = 8;
 constexpr double kDelayDecay = 0.96;
 /// The upper bound of an observed delay.
 constexpr int kMaxDelayTickCount = 4;
+/// The margin of a member that has just rejoined.
+constexpr int kRejoinMarginTickCount = 2;
+
+bool has_vacancy(const View& view, const Member& member) {
+  return std::ranges::any_of(view.get_roster().vacancies,
+                             [&](const auto& vacancy) { return vacancy.second == member.name; });
+}
 
 }  // namespace
 
@@ -48,6 +55,8 @@ void FailureDetector::update_peers(const ReplicatedState& state) {
                                    : former->find_member(id) == nullptr ? timeouts_.first_contact
                                                                         : Duration{};
     peers_.emplace(id, Peer{clock_.get_time(), extra_timeout});
+    if (former && has_vacancy(former->get_view(), *members_->find_member(id)))
+      rejoin_times_.emplace(id, clock_.get_time());
   }
   const std::vector<NodeId> watchers = find_ring_successors(ids, self);
   if (std::exchange(watchers_, watchers) != watchers) messenger_.send_to_all(watchers, Heartbeat{});
@@ -72,6 +81,7 @@ void FailureDetector::handle_tick() {
   const Duration own_delay = std::max(now - std::exchange(tick_time_, now) - timeouts_.tick, Duration::zero());
   peak_delay_ = std::chrono::duration_cast<Duration>(peak_delay_ * kDelayDecay);
   observe_delay(own_delay);
+  std::erase_if(rejoin_times_, [&](const auto& entry) { return now - entry.second > timeouts_.first_contact; });
   for (auto& [id, peer] : peers_) peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
   messenger_.send_to_all(watchers_, Heartbeat{});
   silent_peers_.clear();
@@ -125,10 +135,13 @@ void FailureDetector::observe_delay(Duration delay) {
 }
 
 /// The handover of a member with a slow link saturates that link at once, before any late heartbeat is observed.
+/// So does the work of one that was evicted for such a link, until the first round of samples has marked it.
 Duration FailureDetector::get_peer_margin(NodeId peer) const {
   const Member* member = members_->find_member(peer);
   const bool has_slow_link = member != nullptr && member->slow_resource == Resource::kLink;
-  return has_slow_link ? 2 * kMaxDelayTickCount * timeouts_.tick : get_delay_margin();
+  if (has_slow_link) return 2 * kMaxDelayTickCount * timeouts_.tick;
+  return std::max(get_delay_margin(),
+                  rejoin_times_.contains(peer) ? kRejoinMarginTickCount * timeouts_.tick : Duration{});
 }
 
 bool FailureDetector::add_link_failure(NodeId peer, LinkFailure failure) {

@@ -44,6 +44,7 @@ class DegradedClusterTest : public testing::Test {
     application_ = stencil::create_application(workload, node_count);
     ClusterOptions options{.node_count = node_count, .nodes_per_failure_domain = nodes_per_failure_domain};
     options.node.control.settings = {.final_step = Step{100'000}, .keep_last = keep_last_};
+    options.simulator.seed = seed_;
     cluster_ = std::make_unique<SimulatedCluster>(*application_, options);
     cluster_->start_nodes();
     run_steps(10);
@@ -59,6 +60,13 @@ class DegradedClusterTest : public testing::Test {
     const Duration end_time = get_simulator().get_time() + 10s;
     run_steps(20);
     get_simulator().run_for(std::max(end_time - get_simulator().get_time(), Duration::zero()));
+  }
+
+  bool wait_for_degraded_member() {
+    const auto has_degraded_member = [&] {
+      return std::ranges::any_of(cluster_->get_newest_view()->get_members(), &Member::is_degraded);
+    };
+    return get_simulator().run_until(has_degraded_member, 1min);
   }
 
   double measure_steps_per_second(std::uint64_t step_count = 40) {
@@ -106,6 +114,7 @@ class DegradedClusterTest : public testing::Test {
   Simulator& get_simulator() { return cluster_->get_simulator(); }
 
   std::uint64_t keep_last_ = 2;
+  std::uint64_t seed_ = 0;
   std::shared_ptr<const Application> application_;
   std::unique_ptr<SimulatedCluster> cluster_;
 };
@@ -158,10 +167,7 @@ TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNodeAfte
   start_cluster(6);
   const MachineIndex index = cluster_->find_coordinator().value();
   degrade_node(index, {.wire_slowdown = 10000});
-  const auto has_degraded_member = [&] {
-    return std::ranges::any_of(cluster_->get_newest_view()->get_members(), &Member::is_degraded);
-  };
-  ASSERT_TRUE(get_simulator().run_until(has_degraded_member, 1min));
+  ASSERT_TRUE(wait_for_degraded_member());
   const Duration exclusion_time = get_simulator().get_time();
   run_steps(20);
   EXPECT_LT(get_simulator().get_time() - exclusion_time, 20s);
@@ -171,6 +177,18 @@ TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsCostsNoMoreThanADeadNodeAfte
   EXPECT_EQ(get_simulator().get_machine(index).get_incarnation_count(), 2U);
   EXPECT_EQ(get_member(index).slow_resource, Resource::kLink);
   expect_rate_without_node(index, degraded_rate);
+}
+
+TEST_F(DegradedClusterTest, LinkThatDelaysHeartbeatsIsMeasuredBeforeASecondEviction) {
+  for (const std::uint64_t seed : {5, 6, 18, 26}) {
+    seed_ = seed;
+    cluster_.reset();
+    start_cluster(6);
+    const MachineIndex index = cluster_->find_coordinator().value();
+    degrade_node(index, {.wire_slowdown = 10000});
+    ASSERT_TRUE(wait_for_degraded_member()) << seed_;
+    EXPECT_LE(get_simulator().get_machine(index).get_incarnation_count(), 2U) << seed_;
+  }
 }
 
 TEST_F(DegradedClusterTest, NodeWithASlowCpuHandsOverWithoutAnEviction) {
