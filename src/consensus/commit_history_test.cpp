@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "consensus/stored_run.h"
 #include "simulator/simulator.h"
 #include "simulator/volume_reader.h"
@@ -53,6 +55,23 @@ std::vector<CommitRecord> create_large_commits(std::uint64_t previous_step, std:
                        .reductions = {{.values = std::vector(kHistorySegmentBytes / 4 / sizeof(double), 0.1)}}});
   }
   return commits;
+}
+
+/// Unaligned bytes of these values look like the sizes of records of 4 MB. To hash all of those takes minutes.
+TEST(HistorySegment, DamagedCommitOfWholeNumbersIsSkippedQuickly) {
+  std::vector<double> counts(1'000'000);
+  for (std::size_t index = 0; index < counts.size(); ++index) counts[index] = static_cast<double>(mix_bits(index) % 9);
+  std::vector<CommitRecord> commits = create_large_commits(0, 3);
+  commits[0].reductions = {{.values = counts}};
+  commits[2].reductions.clear();
+  const Buffer contents = flatten_chain(encode_history_records(commits, true));
+  Volume volume;
+  volume.files[format_history_file_name({})].write(
+      0, {contents.slice(0, 1000), contents.slice(1008, contents.size() - 1008)});
+  VolumeReader reader(volume);
+  const std::clock_t start_time = std::clock();
+  EXPECT_EQ(read_history_segment(reader, {}).detached_commits.size(), 2);
+  EXPECT_LT(std::clock() - start_time, 20 * CLOCKS_PER_SEC);
 }
 
 /// The steps 1 to 19, in files with the base steps 0, 4, 8, 12 and 16.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <string_view>
 
 #include "consensus/record_file.h"
@@ -22,6 +23,21 @@ bool is_commit_payload(const Buffer& payload) {
   }
 }
 
+/// A test in constant time. The unaligned bytes of whole numbers and zeros look like the sizes of large records.
+bool may_start_commit(const Buffer& contents, std::uint64_t offset) {
+  struct {
+    std::uint64_t payload_bytes, checksum, step, previous_step;
+    Hash128 digest;
+    std::uint64_t patch_count, size_bytes, reduction_count;
+  } head{};
+  if (contents.size() - offset < sizeof(head)) return false;
+  std::memcpy(&head, contents.data() + offset, sizeof(head));
+  if (head.previous_step >= head.step) return false;
+  static const std::size_t kEmptyPayloadBytes = compute_commit_record_bytes({}) - kRecordHeaderBytes;
+  return head.reduction_count == 0 ? head.payload_bytes <= kEmptyPayloadBytes
+                                   : head.reduction_count <= head.payload_bytes / sizeof(ReductionKey);
+}
+
 /// Throws Error on another format.
 HistorySegment parse_history_segment(Step base_step, const Buffer& contents) {
   const std::string name = format_history_file_name(base_step);
@@ -34,7 +50,9 @@ HistorySegment parse_history_segment(Step base_step, const Buffer& contents) {
     if (!payload) {
       // The size of a damaged record is unreliable, so only a checksum shows where the next one begins.
       is_in_prefix = false;
-      reader.skip_bytes(1);
+      do {
+        reader.skip_bytes(1);
+      } while (reader.get_offset() < contents.size() && !may_start_commit(contents, reader.get_offset()));
       continue;
     }
     // A misdirected write may have put a record of another file here.
