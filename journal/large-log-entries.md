@@ -59,7 +59,10 @@ prefix, by key, of the persistent results after the committed step.
 **Costs.** `control.log` has version 3. A checkpoint takes one more round of the log, and a large commit one for each 4 MiB.
 
 **Result.** The run above finishes in 62 s with no election after the first, and 477 MiB per node. Its resume for a second
-commit took 82 s and 1.6 GiB.
+commit took 82 s and 1.6 GiB. On 5 nodes with 1 Gbit/s links, it finishes in 35 s.
+
+**Unchanged.** The state has the last commit, and a restart of the log sends the state in the control lane. On those links a
+resume took 43 s, with two elections and a restart of one node. Larger commits were not tried.
 
 **Tests.** `LargeEntryTest`, `LargeReductionTest`, `LargeCommitTest`, `ReductionValuesTest` and
 `HistorySizeTest.CheckpointEntriesHaveABoundedSize`.
