@@ -2,8 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <cfenv>
 #include <cmath>
+#include <csignal>
 
+#include "graph/application_scope.h"
 #include "reference/reference.h"
 #include "solvers/testing/test_mesh.h"
 
@@ -179,6 +182,33 @@ TEST(Conditioning, InsulatorOnARefinedMeshConverges) {
     mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = source, .a = 1.0, .b = {b, b}});
     ASSERT_EQ(mesh.get_error_message(), "") << position;
   }
+}
+
+TEST(Conditioning, ExactFirstCycleConverges) {
+  TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8});
+  const Field solution = mesh.add_field(get_zero);
+  mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = 1.0, .a = 1.0, .b = {0.0}});
+  ASSERT_EQ(mesh.get_error_message(), "");
+  EXPECT_LT(mesh.measure_max_error(solution, [](const Point&) { return 1.0; }), 1e-14);
+}
+
+/// Exits with 0 if the solve succeeds. b is 1 in the cells at the lower wall of axis 0, and `inner_b` elsewhere.
+void solve_with_traps(const Operand& source, double inner_b) {
+  feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+  suspend_application_traps();
+  TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .boundaries = kAllWalls});
+  const Field solution = mesh.add_field(get_noise, {.wall = reflect_odd});
+  const Field b = mesh.add_field([=](const Point& point) { return point[0] < 1.0 / 32 ? 1 : inner_b; });
+  mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = source, .a = 1.0, .b = {b}});
+  std::_Exit(mesh.get_error_message().empty() ? 0 : 1);
+}
+
+TEST(ConditioningDeathTest, TrapsApplyOnlyToTheCallbacksOfASolve) {
+  EXPECT_EXIT(solve_with_traps(0.0, 1), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(solve_with_traps(1.0, 1e-300), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(solve_with_traps(0.0, 1e160), testing::ExitedWithCode(0), "");
+  const Operand invalid_source([](const GlobalState&) { return 1.0 + std::feraiseexcept(FE_INVALID); });
+  EXPECT_EXIT(solve_with_traps(invalid_source, 1), testing::KilledBySignal(SIGFPE), "");
 }
 
 TEST(Conditioning, StallAfterALossOfOrthogonalityEnds) {

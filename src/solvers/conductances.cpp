@@ -5,6 +5,7 @@
 #include "mesh/transfer.h"
 #include "mesh/vector_loops.h"
 #include "solvers/krylov.h"
+#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {
@@ -185,6 +186,7 @@ void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskCo
     if (is_b_on_cells(stage.program, axis)) {
       const MutableArray& half_cells = sources;
       load_operand(stage, task, "b", get_b(axis), half_cells, 2 * scale, true);
+      const ScopedTrapMask trap_mask;
       return combine_cells_at_faces(
           half_cells, axis, faces, [](double, double lower, double upper) { return combine_in_series(lower, upper); },
           [](double, double half_cell) { return half_cell; });
@@ -219,9 +221,15 @@ void EllipticOperation::apply_wall_conditions(const PatchStage& stage, const Con
     const auto get_faces = [&](int depth) { return conductances.faces[axis].get_layer(axis, is_upper, depth); };
     const bool extrapolates = is_b_on_cells(stage.program, axis) && get_grid().extents[axis] > 2;
     const auto wall = get_faces(0);
+    {
+      const ScopedTrapMask trap_mask;
+      wall.for_each_element([&](int p, int q, int) {
+        const double ratio = extrapolates ? extrapolate_to_wall(wall(p, q), get_faces(1)(p, q), get_faces(2)(p, q)) : 1;
+        wall(p, q) = 0.5 * wall(p, q) * ratio;
+      });
+    }
     wall.for_each_element([&](int p, int q, int) {
-      double conductance = 0.5 * wall(p, q);
-      if (extrapolates) conductance *= extrapolate_to_wall(wall(p, q), get_faces(1)(p, q), get_faces(2)(p, q));
+      const double conductance = wall(p, q);
       const WallCondition condition = get_wall_condition(stage, geometry, axis, is_upper, p, q);
       wall(p, q) = conductance * (1 - condition.slope);
       sources.get_layer(axis, is_upper)(p, q) += conductance * condition.offset;

@@ -116,6 +116,11 @@ KrylovUpdate KrylovControl::plan_guess(double tolerance, std::span<const double>
 }
 
 KrylovUpdate KrylovControl::plan_direction(std::span<const double> products) {
+  // The estimate of the previous cycle includes kProductError, so it cannot detect an exact solution.
+  if (products[kResidualSquared] == 0) {
+    recent_norms_.back() = 0;
+    return {};
+  }
   std::span<const double> projections = products.subspan(kFirstProjection);
   double orthogonal_share = 1 - compute_inner_product(projections, projections) / products[kImageSquared];
   if (orthogonal_share < kMinOrthogonalShare) {

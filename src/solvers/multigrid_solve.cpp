@@ -5,6 +5,7 @@
 #include "solvers/gathered_level.h"
 #include "solvers/krylov.h"
 #include "solvers/problem_survey.h"
+#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {
@@ -92,9 +93,13 @@ void MultigridSolve::compile(Program& program) {
   }
   modes_ = FourierModes::create_for_grid(program, get_grid());
   const auto add_task_type = [&](const char* suffix, auto method) {
-    return program.add_task_type(name + suffix, std::bind_front(method, this));
+    return program.add_task_type(name + suffix, [this, method](const PatchStage& stage, TaskContext& task) {
+      const ScopedTrapMask trap_mask;
+      (this->*method)(stage, task);
+    });
   };
-  survey_task_ = add_task_type(".survey", &MultigridSolve::survey_problem);
+  // Only the survey calls the application's functions, which keep their traps.
+  survey_task_ = program.add_task_type(name + ".survey", std::bind_front(&MultigridSolve::survey_problem, this));
   answer_survey_task_ = add_task_type(".answer_survey", &MultigridSolve::answer_survey);
   apply_survey_task_ = add_task_type(".apply_survey", &MultigridSolve::apply_survey);
   coarsen_task_ = add_task_type(".coarsen", &MultigridSolve::coarsen_problem);
@@ -209,6 +214,7 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   discretize_problem(stage, task, conductances, sources);
   ScaledSquare source_square = ScaledSquare::sum_squares(residual, stage.get_geometry().get_cell_volume());
   apply_wall_conditions(stage, conductances, sources);
+  const ScopedTrapMask trap_mask;
   // The terms of the walls count for the scale, but not for the norm.
   source_square.add_square({0, find_scale_index(residual)});
   ArrayPacker record;

@@ -1,0 +1,20 @@
+// The solvers detect infinities and NaN after they arise, so an application's traps must not apply to their arithmetic.
+#pragma once
+
+#include <cfenv>
+
+namespace nudge::mesh {
+
+/// Masks all floating-point traps of this thread. The destructor restores the traps and the exception flags.
+class ScopedTrapMask {
+ public:
+  ScopedTrapMask() { std::feholdexcept(&environment_); }
+  ScopedTrapMask(const ScopedTrapMask&) = delete;
+  ScopedTrapMask& operator=(const ScopedTrapMask&) = delete;
+  ~ScopedTrapMask() { std::fesetenv(&environment_); }
+
+ private:
+  std::fenv_t environment_{};
+};
+
+}  // namespace nudge::mesh
