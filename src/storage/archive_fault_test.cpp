@@ -177,6 +177,24 @@ TEST(ArchiveFault, DirectoryStaysUnconfirmedAfterAResume) {
   EXPECT_EQ(cluster.verify_step({16}).min_copies, 3);
 }
 
+TEST(ArchiveFault, MountPointWithACorruptIdentityStaysUnconfirmed) {
+  ArchivingCluster cluster;
+  cluster.commit_and_wait(1);
+  // The mount point and then the real archive receive step 4, which the real one releases.
+  for (const MountState state : {MountState::kUnmounted, MountState::kMounted}) {
+    cluster.set_all_mounts(state);
+    cluster.resume_run();
+    cluster.commit_and_wait(3);
+  }
+  cluster.get_simulator().get_archive_mount_point().files.at(kArchiveIdentityName).corrupt_byte(40);
+  cluster.set_all_mounts(MountState::kUnmounted);
+  cluster.resume_run();
+  cluster.commit_and_wait(2);
+  EXPECT_THAT(cluster.list_warnings(), Contains(HasSubstr(kUnconfirmedArchiveName)));
+  cluster.set_all_mounts(MountState::kMounted);
+  cluster.expect_archived_steps({{4}, {8}, {9}});
+}
+
 TEST(ArchiveFault, DirectoryThatHalfOfTheNodesSeeIsNotTheArchive) {
   ArchivingCluster cluster(1, 4);
   for (const std::size_t index : {0, 1}) cluster.get_machine(index).set_mount_state(MountState::kUnmounted);

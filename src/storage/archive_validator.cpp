@@ -65,10 +65,18 @@ void ArchiveValidator::validate_directory(Step released_step, const std::functio
     const auto on_valid = [=, this] { update_mark(released_step, is_replacement, callback); };
     if (owner && find_manifest_key(*owner)) return check_owner(*owner, on_valid);
     if (!owner) context_.log(LogLevel::kWarning, "the archive file {} is corrupt", kArchiveIdentityName);
-    const Variables logged_variables{{kFormerArchiveStepVariable, std::to_string(state_.former_archive_step.value)}};
-    check_manifest_owner([=, this] { write_identity(owner ? owner->variables : logged_variables, on_valid); });
+    check_manifest_owner(
+        [=, this] { owner ? write_identity(owner->variables, on_valid) : restore_identity(on_valid); });
   };
   mounts_.read_file(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
+}
+
+void ArchiveValidator::restore_identity(const std::function<void()>& callback) {
+  test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
+    Variables variables{{kFormerArchiveStepVariable, std::to_string(state_.former_archive_step.value)}};
+    if (has_mark) variables[kReplacementVariable] = "true";
+    write_identity(variables, callback);
+  });
 }
 
 void ArchiveValidator::check_owner(const ArchiveManifest& owner, const std::function<void()>& callback) {

@@ -35,6 +35,8 @@ class ArchiveValidator {
  private:
   /// Withdraws the new file unless most members see it: the delegate's directory may be an empty mount point.
   void create_identity(Step released_step, const std::function<void()>& callback);
+  /// Replaces a corrupt file. An unconfirmed directory may have had kReplacementVariable, and so gets it.
+  void restore_identity(const std::function<void()>& callback);
   void check_owner(const ArchiveManifest& owner, const std::function<void()>& callback);
   /// Precedes each write of the identity file: the directory may hold the steps of another run.
   void check_manifest_owner(const std::function<void()>& callback);
