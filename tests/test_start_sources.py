@@ -232,6 +232,20 @@ def test_replacement_host_reads_its_share_of_an_archived_origin(processes: Proce
     assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3, 6)
 
 
+@pytest.mark.parametrize("replacement_indices", [{0}, {1, 3}])
+def test_replacement_host_without_the_archive_of_the_origin(processes: ProcessGroup, tmp_path: Path,
+                                                            replacement_indices: set[int]) -> None:
+    run_steps(tmp_path / "source", 3, "--archive", tmp_path / "mount/archive")
+    job = Job(processes, tmp_path / "continued", 4)
+    for index in range(4):
+        if index in replacement_indices:
+            job.start_node(index, "--steps", 6, "--scale", 3, mount="absent")
+        else:
+            job.start_node(index, "--steps", 6, "--from", MOUNTED_ARCHIVE[1])
+    job.wait_for_success()
+    assert job.read_digests() == compute_reference(SMALL_WORKLOAD, 3, 6)
+
+
 def test_different_origins_are_refused_on_all_nodes(processes, tmp_path):
     run_steps(tmp_path / "source", 6)
     job = Job(processes, tmp_path / "continued", 3)

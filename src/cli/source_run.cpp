@@ -240,6 +240,7 @@ std::vector<RecordSummary> NodeSource::list_records(const RunOrigin& origin, con
   const std::lock_guard lock(mutex_);
   if (!source_ && options_.directories.empty() && !find_recorded_source(origin)) return {};
   if (!source_) source_ = open_source(origin);
+  can_list_shares_ = source_->can_list_shares();
   return source_->list_share(share);
 }
 

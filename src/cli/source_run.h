@@ -1,6 +1,7 @@
 // Reads the step from which --from starts a new run, and converts it for the new application.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "cli/options.h"
@@ -34,6 +35,7 @@ class SourceRun {
   void read_commits(Step first_step, const CommitConsumer& consume_commit) const;
   /// See OriginSource::list_records.
   [[nodiscard]] std::vector<RecordSummary> list_share(std::optional<PatchRange> share);
+  [[nodiscard]] bool can_list_shares() const { return !is_one_node_ || stored_->has_archive(); }
   /// Throws Error if a record of the step is missing.
   [[nodiscard]] std::vector<RecordSummary> list_all_records();
   /// `patch` has been listed.
@@ -68,6 +70,7 @@ class NodeSource final : public OriginSource {
   [[nodiscard]] std::optional<ArchivedRun> open_origin(const Variables& variables);
   [[nodiscard]] std::vector<RecordSummary> list_records(const RunOrigin& origin,
                                                         const std::optional<PatchRange>& share) override;
+  [[nodiscard]] bool can_list_shares() const override { return can_list_shares_; }
   [[nodiscard]] PatchState load_patch(PatchId patch) override;
 
  private:
@@ -76,6 +79,7 @@ class NodeSource final : public OriginSource {
   SourceOptions options_;
   Workload workload_;
   RunIdentity identity_;
+  std::atomic<bool> can_list_shares_ = false;
   std::mutex mutex_;
   std::unique_ptr<SourceRun> source_;  ///< Of the workers.
 };

@@ -71,7 +71,7 @@ Census::Census(const EngineContext& context, Engine& engine, Dispatcher& dispatc
              [&dispatcher](auto run, auto complete) {
                dispatcher.submit_job({std::move(run), std::move(complete)});
              }),
-      reports_(context.messenger, tree_, {.on_root_update = [this](std::monostate) { assign_tiles(); }}),
+      reports_(context.messenger, tree_, {.on_root_update = [this](std::monostate) { complete_reports(); }}),
       proposal_wave_(context.messenger, tree_, std::bind_front(&Census::create_initial_patches, this)),
       order_wave_(context.messenger, tree_, std::bind_front(&Census::order_reruns, this),
                   std::bind_front(&Census::select_child_result, this)),
@@ -131,18 +131,33 @@ void Census::report_records(CensusReport report) {
   // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
   const RecordFilter filter{first_final_step_ == final_step,
                             find_archive_range(context_.application, tree_.rank, view_->get_size())};
-  loader_.list_records(base_step_, filter,
-                       [this, view = view_, report](const std::vector<RecordSummary>& records) mutable {
-                         if (view != view_) return;
-                         const Member& self = view->get_members()[tree_.rank];
-                         for (const RecordSummary& record : records) {
-                           const ActivationId id{record.patch, base_step_ + 1};
-                           const std::uint64_t rank = record.copy_index + (self.is_active() ? 0 : kDrainingRankOffset);
-                           report.entries.push_back(
-                               {{id, record.token, record.hash}, self.id, Evidence::kRecord, rank, record.size_bytes});
-                         }
-                         add_report(std::move(report));
-                       });
+  list_records(filter, std::move(report), std::bind_front(&Census::add_report, this));
+}
+
+void Census::list_records(const RecordFilter& filter, CensusReport report, std::function<void(CensusReport)> callback) {
+  auto on_records = [this, view = view_, report = std::move(report),
+                     callback = std::move(callback)](const std::vector<RecordSummary>& records) mutable {
+    if (view != view_) return;
+    const Member& self = view->get_members()[tree_.rank];
+    for (const RecordSummary& record : records) {
+      const ActivationId id{record.patch, base_step_ + 1};
+      const std::uint64_t rank = record.copy_index + (self.is_active() ? 0 : kDrainingRankOffset);
+      report.entries.push_back({{id, record.token, record.hash}, self.id, Evidence::kRecord, rank, record.size_bytes});
+    }
+    if (loader_.has_unlisted_share(base_step_)) report.unlisted_ranks = {tree_.rank};
+    callback(std::move(report));
+  };
+  loader_.list_records(base_step_, filter, std::move(on_records));
+}
+
+void Census::list_reassigned_share(const std::vector<Rank>& unlisted_ranks, ShareWave::ResultCallback on_report) {
+  const auto position = std::ranges::lower_bound(unlisted_ranks, tree_.rank);
+  if (position != unlisted_ranks.end() && *position == tree_.rank) return on_report({});
+  const auto reader_index = static_cast<Rank>(tree_.rank - (position - unlisted_ranks.begin()));
+  NUDGE_CHECK(unlisted_ranks.size() < view_->get_size());
+  const auto reader_count = static_cast<Rank>(view_->get_size() - unlisted_ranks.size());
+  list_records({.archive_range = find_archive_range(context_.application, reader_index, reader_count)}, {},
+               std::move(on_report));
 }
 
 std::uint64_t Census::get_spare_bytes() const {
@@ -156,9 +171,19 @@ void Census::add_report(CensusReport report) {
   reports_.forward_reports();
 }
 
-void Census::assign_tiles() {
-  const PlannerContext planner_context{context_.platform, context_.application, view_};
+void Census::complete_reports() {
   CensusReport report = reports_.merge_reports({});
+  std::vector<Rank> ranks = report.unlisted_ranks;
+  if (ranks.empty() || ranks.size() == view_->get_size()) return assign_tiles(std::move(report));
+  std::ranges::sort(ranks);
+  share_wave_.start_wave(std::move(ranks), [this, report = std::move(report)](const CensusReport& shares) mutable {
+    report.merge_result(shares);
+    assign_tiles(std::move(report));
+  });
+}
+
+void Census::assign_tiles(CensusReport report) {
+  const PlannerContext planner_context{context_.platform, context_.application, view_};
   const TileTable former_table = report.table;
   CensusResult result = recover_tiles(planner_context, base_step_, std::move(report), allows_lattice_);
   if (base_step_ != Step{}) return send_orders(std::move(result));

@@ -37,11 +37,17 @@ class Census {
   using OrderWave = TreeWave<CensusResult, CensusTally, MessageTraits{Protocol::kRecovery, 4, Lane::kHalo}>;
   using ProposalWave = TreeWave<TileTable, BudgetReport, MessageTraits{Protocol::kRecovery, 10, Lane::kHalo}>;
   using ListingWave = TreeWave<std::monostate, CensusListing, MessageTraits{Protocol::kRecovery, 8}>;
+  /// The request has the sorted CensusReport::unlisted_ranks. The other members divide the whole origin.
+  using ShareWave = TreeWave<std::vector<Rank>, CensusReport, MessageTraits{Protocol::kRecovery, 12}>;
 
   void report_records(CensusReport report);
+  /// Adds this node's records of the base step to `report`. A new view cancels the callback.
+  void list_records(const RecordFilter& filter, CensusReport report, std::function<void(CensusReport)> callback);
+  void list_reassigned_share(const std::vector<Rank>& unlisted_ranks, ShareWave::ResultCallback on_report);
   void add_report(CensusReport report);
   /// On the root, once all members have reported.
-  void assign_tiles();
+  void complete_reports();
+  void assign_tiles(CensusReport report);
   void create_initial_patches(const TileTable& proposed_table, ProposalWave::ResultCallback on_report);
   void send_orders(CensusResult result);
   [[nodiscard]] std::uint64_t get_spare_bytes() const;
@@ -73,6 +79,7 @@ class Census {
   ProposalWave proposal_wave_;
   OrderWave order_wave_;
   ListingWave listing_wave_;
+  ShareWave share_wave_{context_.messenger, tree_, std::bind_front(&Census::list_reassigned_share, this)};
   std::map<PatchId, ActivationSummary> own_activations_;  ///< Of the base step's successor.
   std::size_t missing_order_count_ = 0;                   ///< Acknowledgements, plus one until all orders are sent.
   std::function<void()> on_orders_done_;

@@ -54,7 +54,8 @@ struct CensusReport {
   TrialResult trial;
   std::map<NodeId, std::uint64_t> spare_bytes;  ///< What each member's patches leave of its memory budget.
   TileTable proposed_table;  ///< The newest for which initial patches were created, if no table has followed it.
-  NUDGE_FIELDS(table, newest_step, entries, trial, spare_bytes, proposed_table)
+  std::vector<Rank> unlisted_ranks;  ///< Of the members that cannot read their share of the origin.
+  NUDGE_FIELDS(table, newest_step, entries, trial, spare_bytes, proposed_table, unlisted_ranks)
 
   void merge_result(const CensusReport& other) {
     if (other.table.is_newer_than(table)) table = other.table;
@@ -62,6 +63,7 @@ struct CensusReport {
     newest_step = std::max(newest_step, other.newest_step);
     entries.insert(entries.end(), other.entries.begin(), other.entries.end());
     trial.merge_result(other.trial);
+    unlisted_ranks.insert(unlisted_ranks.end(), other.unlisted_ranks.begin(), other.unlisted_ranks.end());
     spare_bytes.insert(other.spare_bytes.begin(), other.spare_bytes.end());
   }
 };

@@ -16,6 +16,8 @@ class OriginSource {
   /// The records that this node offers: those of `share`, or all if its source is the directory of one node.
   [[nodiscard]] virtual std::vector<RecordSummary> list_records(const RunOrigin& origin,
                                                                 const std::optional<PatchRange>& share) = 0;
+  /// After list_records. False if this node has only its own records, or none. Does not block.
+  [[nodiscard]] virtual bool can_list_shares() const = 0;
   /// Reads a record that was listed, and converts it for this application.
   [[nodiscard]] virtual PatchState load_patch(PatchId patch) = 0;
 

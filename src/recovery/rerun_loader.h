@@ -23,6 +23,10 @@ class RerunLoader {
   void on_view(bool starts_from_checkpoint);
   /// The run's origin, if the records of `step` are in the source of --from.
   [[nodiscard]] std::optional<RunOrigin> find_origin(Step step) const;
+  /// After list_records: true if `step` is the origin, and this node cannot read its share of the source.
+  [[nodiscard]] bool has_unlisted_share(Step step) const {
+    return find_origin(step) && !origin_source_->can_list_shares();
+  }
   /// As Storage::list_records, and also for the origin.
   void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
 
