@@ -124,3 +124,18 @@ def test_offline_counts_include_the_last_commit_files(finished_run: SpectrumRun,
     assert finished_run.get_status()["min_copies"] == 1
     finished_run.run_until_step(FINAL_STEP)
     finished_run.run_command("verify")
+
+
+def test_status_of_a_backup_that_was_unpacked_over_newer_commit_files(tmp_path: Path) -> None:
+    run = SpectrumRun(tmp_path)
+    run.run_until_step(5)
+    shutil.copytree(run.directory, tmp_path / "backup")
+    run.run_until_step(60)
+    shutil.copytree(tmp_path / "backup", run.directory, dirs_exist_ok=True)
+    result = subprocess.run([SPECTRUM, "status", "--json", "--data-dir", run.directory], capture_output=True)
+    status = json.loads(result.stdout)
+    assert (status["state"], status["committed_step"]) == ("paused", 60)
+    assert "backup was unpacked over newer files" in status["reason"]
+    run.run_command("recover")
+    run.run_until_step(62)
+    assert run.get_status()["state"] == "finished"

@@ -59,6 +59,10 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
   return latest;
 }
 
+bool has_outdated_outcome(const StoredRun& run) {
+  return run.is_log_outdated && run.committed_step != run.settings.final_step;
+}
+
 }  // namespace
 
 StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories) : directories_(directories) {
@@ -132,6 +136,7 @@ const StoredRun& StoredCluster::get_run() const {
 RunStatus StoredCluster::get_status() const {
   const StoredRun& run = get_run();
   if (archive_end_) return archive_end_->status;
+  if (has_outdated_outcome(run)) return {RunState::kPaused, describe_staleness(), run.committed_step};
   if (run.is_failed) return {RunState::kFailed, run.reason, run.committed_step};
   if (run.is_finished || run.committed_step >= run.settings.final_step) {
     return {RunState::kFinished, run.reason, run.committed_step};
@@ -143,6 +148,12 @@ RunStatus StoredCluster::get_status() const {
 
 std::string StoredCluster::describe_staleness() const {
   const Step step = get_run().committed_step;
+  if (!archive_end_ && has_outdated_outcome(get_run())) {
+    return fmt::format(
+        "the commit files reach step {}, but control.log is older, and so may be the settings. It is damaged, or a "
+        "backup was unpacked over newer files. To return to a backup, unpack it into empty directories",
+        step);
+  }
   if (step >= get_final_step()) return "";
   if (archive_end_) return has_ended(archive_end_->status.state) ? "" : archive_end_->status.reason;
   if (!lacks_voter_majority()) return "";

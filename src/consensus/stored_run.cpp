@@ -56,8 +56,9 @@ StoredLog read_stored_log(Disk& disk) {
   log.state->recent_commits = std::move(commits);
   // A voter syncs each commit before it is acknowledged, so its log is older than the rest of its directory.
   const DiskId id = read_disk_label(disk).value_or(DiskLabel{}).id;
-  log.is_intact &= std::ranges::none_of(log.state->configuration,
+  log.is_outdated = std::ranges::any_of(log.state->configuration,
                                         [&](const Server& server) { return server.is_voter && server.disk == id; });
+  log.is_intact &= !log.is_outdated;
   return log;
 }
 
@@ -77,7 +78,8 @@ std::optional<StoredRun> read_stored_run(Disk& disk) {
                    .servers = state->configuration,
                    .position = state->position,
                    .acknowledged_step = log.acknowledged_step,
-                   .lineage = state->lineage};
+                   .lineage = state->lineage,
+                   .is_log_outdated = log.is_outdated};
 }
 
 const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {

@@ -28,6 +28,7 @@ struct StoredRun {
   LogPosition position;
   Step acknowledged_step;  ///< The last step of the commit history.
   Lineage lineage;
+  bool is_log_outdated = false;  ///< See StoredLog::is_outdated. The outcome and the settings may then be old.
 };
 
 /// What a node finds on its disk when it starts.
@@ -36,6 +37,7 @@ struct StoredLog {
   Step acknowledged_step;                ///< The last step of the commit history.
   /// False if the log is missing or has lost synced entries. The disk then does not count toward a quorum.
   bool is_intact = false;
+  bool is_outdated = false;  ///< A voter's log that ends before its commit history.
 };
 
 /// Throws Error on a newer format.
