@@ -13,7 +13,9 @@ class SpawningApplication final : public Application {
  public:
   explicit SpawningApplication(const std::filesystem::path& path) {
     std::ifstream file(path);
-    for (Spawn spawn; file >> spawn.step.value >> spawn.parent.value >> spawn.child.value;) spawns_.push_back(spawn);
+    Step step;
+    for (PatchId parent, child; file >> step.value >> parent.value >> child.value;)
+      children_[{step, parent}].push_back(child);
   }
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return {}; }
@@ -39,21 +41,15 @@ class SpawningApplication final : public Application {
   }
 
   void finish_stage(StageOutcome& outcome) const override {
-    for (const Spawn& spawn : spawns_) {
-      if (spawn.step != outcome.get_stage().step || spawn.parent != outcome.get_stage().patch) continue;
-      initialize_patch(outcome.spawn(spawn.child));
+    const auto children = children_.find({outcome.get_stage().step, outcome.get_stage().patch});
+    if (children != children_.end()) {
+      for (const PatchId child : children->second) initialize_patch(outcome.spawn(child));
     }
     outcome.end_step();
   }
 
  private:
-  struct Spawn {
-    Step step;
-    PatchId parent;
-    PatchId child;
-  };
-
-  std::vector<Spawn> spawns_;
+  std::map<std::pair<Step, PatchId>, std::vector<PatchId>> children_;  ///< By step and parent.
 };
 
 }  // namespace

@@ -1,10 +1,11 @@
 """No step or reduction completes without a spawned patch, whatever its id."""
 
 import tarfile
+from pathlib import Path
 
 import pytest
 
-from cluster_harness import REPOSITORY, run_program
+from cluster_harness import BINARY_DIRECTORY, REPOSITORY, ProcessGroup, run_program
 
 PROGRAM = "spawning_application"
 # A hash that takes the step as its seed gives both children one token, and leaves patch 2 the token 0.
@@ -45,3 +46,12 @@ def test_siblings_with_one_id_are_named(workload, tmp_path, commit_interval):
     run = run_program(PROGRAM, "run", *options, "--nodes", 3, "--data-dir", tmp_path / "data", expected_code=1)
     assert run.stdout == reference.stdout
     assert "two patches have the id 7" in reference.stderr and "two patches have the id 7" in run.stderr
+
+
+@pytest.mark.xfail(strict=False, reason="a node admits all children of a patch under the node lock")
+def test_patch_with_very_many_children_evicts_no_node(processes: ProcessGroup, workload: Path, tmp_path: Path) -> None:
+    workload.write_text("".join(f"1 200 {201 + index}\n" for index in range(400_000)))
+    run = processes.start_process(BINARY_DIRECTORY / PROGRAM, "run", workload, "--scale", 1, "--nodes", 4, "--steps", 2,
+                                  "--data-dir", tmp_path / "data")
+    run.wait_for_output(lambda: "evicting" in run.read_stderr() or bool(run.read_lines()), "an eviction or a commit")
+    assert "evicting" not in run.read_stderr()

@@ -324,11 +324,10 @@ void PatchExecution::settle_tokens() {
     output_token_ = {};
     declarations_.add_merge_edge({state_.get_id(), port.peer});
   }
+  std::set<Token> merged_tokens;
   for (auto input = messages_.begin(); input != messages_.end(); ++input) {
     // Several tasks may have received the same message.
-    if (input->token == Token{} || std::ranges::find(messages_.begin(), input, input->token, &Input::token) != input) {
-      continue;
-    }
+    if (input->token == Token{} || !merged_tokens.insert(input->token).second) continue;
     if (has_merge_target_)
       throw_error("the patch became a merge target in or after the stage in which it used sends_to_merge_target");
     output_token_ += input->token;

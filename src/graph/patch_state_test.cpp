@@ -2,13 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "graph/patch_execution.h"
 
 namespace nudge {
 namespace {
 
 /// Its finish_stage overwrites block 0 and the descriptor, and stores in block 1 what its earlier spans then show.
-class AliasingApplication final : public Application {
+class AliasingApplication : public Application {
  public:
   explicit AliasingApplication(bool resizes_block) : resizes_block_(resizes_block) {}
 
@@ -53,6 +55,39 @@ TEST(PatchState, EditorSpansAliasLaterWritesWhileARecordSharesTheBytes) {
     EXPECT_EQ(record.chunks.front().data.get_bytes()[0], std::byte{0});
     EXPECT_EQ(record.descriptor.get_bytes()[0], std::byte{0});
   }
+}
+
+/// All other patches merge into the one whose stage is built.
+class MergeTargetApplication final : public AliasingApplication {
+ public:
+  static constexpr std::uint64_t kSourceCount = 500'000;
+
+  MergeTargetApplication() : AliasingApplication(false) {}
+
+  void build_stage(const StageInfo& /*stage*/, StageBuilder& builder) const override {
+    builder.add_task(0);
+    for (std::uint64_t id = 1; id <= kSourceCount; ++id) builder.receives(PatchId{id}, 0);
+    builder.add_task(0).receives(PatchId{1}, 0);
+  }
+  void finish_stage(StageOutcome& outcome) const override { outcome.end_step(); }
+};
+
+TEST(PatchExecution, MergeOfManyPatchesEndsWithinTheTaskTimeout) {
+  const MergeTargetApplication application;
+  PatchExecution execution(PatchState(PatchId{}, Token{}));
+  execution.begin_step({1});
+  execution.begin_stage(application);
+  Token expected_token;
+  std::vector<TaskIndex> ready_tasks;
+  for (std::uint64_t id = 1; id <= MergeTargetApplication::kSourceCount; ++id) {
+    PatchMessage message{.source = {id}, .token = {0, id}};
+    expected_token += message.token;
+    ASSERT_TRUE(execution.deliver_message(message, ready_tasks));
+  }
+  const std::clock_t start_cpu_time = std::clock();
+  ASSERT_TRUE(execution.finish_stage(application));
+  EXPECT_LT(std::clock() - start_cpu_time, 15 * CLOCKS_PER_SEC);
+  EXPECT_EQ(execution.get_state().get_token(), expected_token);
 }
 
 }  // namespace
