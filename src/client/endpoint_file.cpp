@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "platform/host_lock.h"
+#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {
@@ -164,7 +165,9 @@ std::vector<std::filesystem::path> expand_directories(const std::vector<std::fil
     std::filesystem::directory_iterator entries(directory, error);
     if (error) throw_error("cannot read the directory {}: {}", directory.string(), error.message());
     paths.insert(std::filesystem::canonical(directory));
+    const bool is_archive = std::filesystem::exists(directory / kArchiveIdentityName, error);
     for (const std::filesystem::directory_entry& entry : entries) {
+      if (is_archive && parse_step_directory_name(entry.path().filename().string())) continue;
       if (!entry.is_directory(error) || access(entry.path().c_str(), R_OK | X_OK) != 0) continue;
       const std::filesystem::path path = std::filesystem::canonical(entry.path(), error);
       if (!error) paths.insert(path);

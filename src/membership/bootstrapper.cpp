@@ -202,7 +202,8 @@ std::string Bootstrapper::describe_shortage(Joiners joiners, std::span<const Mem
     const VoterQuorum quorum = match_voters(latest->log, joiners);
     if (!quorum.is_sufficient() && !is_abandoned(joiners))
       remedy = describe_quorum_remedy(quorum.absent_voters, latest->holder.name);
-  } else if (!options_.is_new_run) {
+  } else if (!options_.is_new_run && !run_holder_name_ && !joiners.empty()) {
+    // A root that was blocked has expired all joiners, including itself.
     remedy = describe_missing_founders(joiners.size());
   }
   return fmt::format("{} {}", describe_node_shortage(list_members(joiners), former, options_.expected_node_count),

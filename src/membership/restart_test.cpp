@@ -39,6 +39,22 @@ TEST(RestartTest, ReplacedVoterAndTwoEmptyDisksDoNotForkARunningCluster) {
   EXPECT_TRUE(cluster.wait_until_running(6));
 }
 
+TEST(RestartTest, RootThatWasBlockedDoesNotCallItsDiskEmpty) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.cut_all_power();
+  cluster.start_node(0);
+  const auto advises_new_run = [&] { return cluster.get_status(0).reason.find("--new-run") != std::string::npos; };
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    cluster.get_simulator().run_for(10s + attempt * 37ms);
+    cluster.get_machine(0).pause();
+    cluster.get_simulator().run_for(30s);
+    cluster.get_machine(0).resume();
+    ASSERT_FALSE(cluster.get_simulator().run_until(advises_new_run, 5s)) << cluster.get_status(0).reason;
+  }
+}
+
 TEST(RestartTest, TwoReplacedVotersAndADamagedLogWaitForTheNewestVoters) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SCOPED_TRACE(seed);

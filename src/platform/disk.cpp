@@ -33,6 +33,18 @@ DiskErrorKind classify_disk_error(std::error_code error) {
   }
 }
 
+std::vector<FileInfo> Disk::list_matching_files(const NameFilter& is_selected) {
+  std::vector<FileInfo> files = list_files();
+  std::erase_if(files, [&](const FileInfo& file) { return !is_selected(file.name); });
+  return files;
+}
+
+std::vector<std::string> Disk::list_file_names() {
+  std::vector<std::string> names;
+  for (FileInfo& file : list_files()) names.push_back(std::move(file.name));
+  return names;
+}
+
 void Disk::read_entry_names(const ReadCallback& callback) {
   std::string names;
   try {

@@ -64,11 +64,17 @@ class Disk {
  public:
   using WriteCallback = std::function<void(std::error_code)>;
   using ReadCallback = std::function<void(std::error_code, Buffer)>;
+  /// May outlive the call that receives it.
+  using NameFilter = std::function<bool(const std::string&)>;
 
   virtual ~Disk() = default;
 
   /// Blocking, for start-up and offline tools. Sorted by name.
   [[nodiscard]] virtual std::vector<FileInfo> list_files() = 0;
+  /// As list_files, for the names that satisfy `is_selected`. Each size may cost a request to a file server.
+  [[nodiscard]] virtual std::vector<FileInfo> list_matching_files(const NameFilter& is_selected);
+  /// As list_files, without the sizes.
+  [[nodiscard]] virtual std::vector<std::string> list_file_names();
   /// Blocking, for start-up and offline tools. Returns fewer bytes at the end of the file. Throws Error.
   [[nodiscard]] virtual Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
 

@@ -25,29 +25,46 @@ constexpr std::array kNoRegularFileErrors{std::errc::no_such_file_or_directory, 
                                           std::errc::too_many_symbolic_link_levels, std::errc::is_a_directory,
                                           std::errc::not_supported};
 
+void check_metadata_error(const fs::path& path, std::error_code error) {
+  if (error && std::ranges::none_of(kNoRegularFileErrors, [&](std::errc code) { return error == code; }))
+    throw_error("cannot read the size of {}: {}", path.string(), error.message());
+}
+
 class ReadOnlyDisk : public Disk {
  public:
   explicit ReadOnlyDisk(const fs::path& directory) : directory_(fs::absolute(directory)) {}
 
   std::vector<FileInfo> list_files() override {
+    return list_matching_files([](const std::string&) { return true; });
+  }
+
+  std::vector<FileInfo> list_matching_files(const NameFilter& is_selected) override {
     std::vector<FileInfo> files;
+    for (const std::string& name : list_file_names()) {
+      if (!is_selected(name)) continue;
+      std::error_code error;
+      const std::uint64_t size_bytes = fs::file_size(directory_ / name, error);
+      check_metadata_error(directory_ / name, error);
+      if (!error) files.push_back({name, size_bytes});
+    }
+    return files;
+  }
+
+  std::vector<std::string> list_file_names() override {
+    std::vector<std::string> names;
     std::error_code error;
     for (fs::directory_iterator entries(directory_, error); !error && entries != end(entries);
          entries.increment(error)) {
-      const fs::directory_entry& entry = *entries;
-      std::error_code size_error;
-      const std::uint64_t size_bytes = entry.file_size(size_error);
-      if (!size_error) {
-        files.push_back({entry.path().filename(), size_bytes});
-      } else if (std::ranges::none_of(kNoRegularFileErrors, [&](std::errc code) { return size_error == code; })) {
-        throw_error("cannot read the size of {}: {}", entry.path().string(), size_error.message());
-      }
+      // This needs no system call if the directory entry has the type.
+      std::error_code type_error;
+      if (entries->is_regular_file(type_error)) names.push_back(entries->path().filename());
+      check_metadata_error(entries->path(), type_error);
     }
     if (error && error != std::errc::no_such_file_or_directory) {
       throw_error("cannot list {}: {}", directory_.string(), error.message());
     }
-    std::ranges::sort(files, {}, &FileInfo::name);
-    return files;
+    std::ranges::sort(names);
+    return names;
   }
 
   Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
@@ -166,9 +183,14 @@ class ArchiveDisk final : public LinuxDisk {
   ArchiveDisk(EventLoop& loop, const fs::path& directory, Duration timeout)
       : LinuxDisk(loop, directory, std::nullopt), timeout_(timeout) {}
 
-  std::vector<FileInfo> list_files() override {
+  std::vector<FileInfo> list_matching_files(const NameFilter& is_selected) override {
+    return call_with_timeout(get_directory(), timeout_, [=, disk = ReadOnlyDisk(get_directory())]() mutable {
+      return disk.list_matching_files(is_selected);
+    });
+  }
+  std::vector<std::string> list_file_names() override {
     return call_with_timeout(get_directory(), timeout_,
-                             [disk = ReadOnlyDisk(get_directory())]() mutable { return disk.list_files(); });
+                             [disk = ReadOnlyDisk(get_directory())]() mutable { return disk.list_file_names(); });
   }
   Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return call_with_timeout(get_directory() / name, timeout_, [=, disk = ReadOnlyDisk(get_directory())]() mutable {

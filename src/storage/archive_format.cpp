@@ -133,8 +133,8 @@ std::optional<Step> parse_manifest_name(const std::string& name) {
 
 std::vector<Step> list_archived_steps(Disk& archive) {
   std::vector<Step> steps;
-  for (const FileInfo& file : archive.list_files()) {
-    if (const std::optional<Step> step = parse_manifest_name(file.name)) steps.push_back(*step);
+  for (const std::string& name : archive.list_file_names()) {
+    if (const std::optional<Step> step = parse_manifest_name(name)) steps.push_back(*step);
   }
   std::ranges::sort(steps);
   return steps;

@@ -33,7 +33,7 @@ std::optional<ArchiveManifest> find_owner_manifest(Disk& archive) {
     return decode_manifest_if_intact(archive.read_blocking(name, 0, kMaxManifestBytes));
   };
   std::optional<ArchiveManifest> identity_file;
-  if (std::ranges::count(archive.list_files(), kArchiveIdentityName, &FileInfo::name) > 0) {
+  if (std::ranges::count(archive.list_file_names(), kArchiveIdentityName) > 0) {
     identity_file = read_file(kArchiveIdentityName);
     if (identity_file && find_manifest_key(*identity_file)) return identity_file;
   }

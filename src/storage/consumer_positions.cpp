@@ -181,12 +181,12 @@ void ConsumerPositionWriter::write_positions(const std::function<void()>& callba
 
 Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, Step max_step) {
   Variables variables;
-  for (const FileInfo& file : archive.list_files()) {
-    absl::string_view name = file.name;
+  for (const std::string& file_name : archive.list_file_names()) {
+    absl::string_view name = file_name;
     if (!absl::ConsumePrefix(&name, kPositionFilePrefix)) continue;
     const bool is_tombstone = absl::ConsumeSuffix(&name, kTombstoneFileSuffix);
     if (!is_tombstone && !absl::ConsumeSuffix(&name, kPositionFileSuffix)) continue;
-    const Step step = decode_position(identity, read_or_return_empty(archive, file.name, 0, kPositionFileBytes));
+    const Step step = decode_position(identity, read_or_return_empty(archive, file_name, 0, kPositionFileBytes));
     if (is_tombstone) {
       variables[kRemovedConsumerVariablePrefix + std::string(name)] = std::to_string(step.value);
     } else {

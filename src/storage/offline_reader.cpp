@@ -82,10 +82,8 @@ void check_listing(const std::vector<ListedRecord>& records, const CommitRecord&
 class OfflineReader::Source {
  public:
   explicit Source(Disk& disk) : disk_(disk), archived_steps_(list_archived_steps(disk)) {
-    for (const FileInfo& file : disk.list_files()) {
-      if (!is_segment_name(file.name) || file.name.find('/') != std::string::npos) continue;
-      segment_files_.push_back(file);
-    }
+    segment_files_ = disk.list_matching_files(
+        [](const std::string& name) { return is_segment_name(name) && name.find('/') == std::string::npos; });
     unindexed_files_ = segment_files_;
   }
 

@@ -20,10 +20,14 @@ std::optional<PruneRule> parse_limited_rule(const FileInfo& file, const Variable
   return rule->last_step == Step{} ? std::nullopt : rule;
 }
 
+std::vector<FileInfo> list_prune_files(Disk& archive) {
+  return archive.list_matching_files([](const std::string& name) { return name.starts_with(kPruneFilePrefix); });
+}
+
 }  // namespace
 
 void add_prune_variables(Disk& archive, Variables& variables) {
-  for (const FileInfo& file : archive.list_files()) {
+  for (const FileInfo& file : list_prune_files(archive)) {
     if (const auto rule = parse_limited_rule(file, variables)) variables.insert(format_prune_variable(*rule));
   }
 }
@@ -33,7 +37,7 @@ bool is_deleted_by_prune(Disk& archive, Step step) {
     const std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix);
     return rule && rule->deletes_step(step);
   };
-  if (std::ranges::none_of(archive.list_files(), deletes_step)) return false;
+  if (std::ranges::none_of(list_prune_files(archive), deletes_step)) return false;
   const std::optional<ArchiveManifest> manifest =
       decode_manifest_if_intact(read_or_return_empty(archive, format_manifest_name(step), 0, kMaxManifestBytes));
   return manifest && std::ranges::all_of(manifest->parts, [&](const ArchivePart& part) {
@@ -42,7 +46,7 @@ bool is_deleted_by_prune(Disk& archive, Step step) {
 }
 
 void limit_prune_files(Disk& archive, Step base_step, Variables& variables) {
-  for (const FileInfo& file : archive.list_files()) {
+  for (const FileInfo& file : list_prune_files(archive)) {
     const std::optional<PruneRule> rule = parse_limited_rule(file, variables);
     if (!rule || rule->last_step < base_step) continue;
     variables[format_limit_key(file)] = std::to_string(std::max(base_step, Step{1}).value - 1);
