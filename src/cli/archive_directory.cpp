@@ -14,13 +14,14 @@
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "storage/archive_owner.h"
+#include "storage/timeout_disk.h"
 
 namespace nudge {
 namespace {
 
 /// Creates the directory, and returns why it is not writable. Throws Error if its file system does not answer.
-std::error_code probe_archive_directory(const std::filesystem::path& directory) {
-  return call_with_timeout("the --archive directory " + directory.string(), kArchiveTimeout, [directory] {
+std::error_code probe_archive_directory(const std::filesystem::path& directory, Duration timeout = kArchiveTimeout) {
+  return call_with_timeout("the --archive directory " + directory.string(), timeout, [directory] {
     return capture_error([&] {
       create_shared_directory(std::filesystem::absolute(directory));
       check_system_call(::access((directory / ".").c_str(), R_OK));
@@ -40,7 +41,8 @@ std::string describe_incomplete_archive(const std::filesystem::path& archive_dir
 
 /// Repeats `attempt` every second while it throws Error. Rethrows a PermanentArchiveError, or the last Error.
 void retry_archiving(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory,
-                     const std::function<bool()>& may_retry, const std::function<void()>& attempt) {
+                     std::optional<TimePoint> time_limit, const std::function<bool()>& may_retry,
+                     const std::function<void()>& attempt) {
   Step last_step;
   try {
     const StoredCluster stored({data_directory});
@@ -51,7 +53,8 @@ void retry_archiving(const std::filesystem::path& archive_directory, const std::
   if (last_step == Step{}) return;
   for (bool is_first = true;; is_first = false, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     try {
-      probe_archive_directory(archive_directory);
+      probe_archive_directory(archive_directory,
+                              limit_timeout(kArchiveTimeout, std::chrono::steady_clock::now(), time_limit));
       return attempt();
     } catch (const PermanentArchiveError&) {
       throw;
@@ -88,10 +91,11 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 
 std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
                                             const std::filesystem::path& data_directory, const RunStatus& status,
+                                            std::optional<TimePoint> time_limit,
                                             const std::function<bool()>& may_retry) {
   if (archive_directory.empty()) return std::nullopt;
   try {
-    retry_archiving(archive_directory, data_directory, may_retry,
+    retry_archiving(archive_directory, data_directory, time_limit, may_retry,
                     [&] { archive_remaining_steps(data_directory, archive_directory, status); });
     return std::nullopt;
   } catch (const Error& error) {
@@ -120,7 +124,7 @@ std::optional<std::string> contribute_to_archive(const std::filesystem::path& ar
   if (archive_directory.empty()) return std::nullopt;
   const auto may_retry = [deadline] { return std::chrono::steady_clock::now() < deadline; };
   try {
-    retry_archiving(archive_directory, data_directory, may_retry, [&] {
+    retry_archiving(archive_directory, data_directory, deadline, may_retry, [&] {
       const StepSet steps = contribute_remaining_steps(data_directory, archive_directory);
       if (!steps.is_empty()) print_to_stderr("archived {} from the nodes' disks\n", steps.format_steps());
     });

@@ -23,7 +23,7 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
 /// For `run`, whose nodes cannot archive without a quorum. Returns the error, if the archive still lacks a kept step.
 [[nodiscard]] std::optional<std::string> complete_archive(const std::filesystem::path& archive_directory,
                                                           const std::filesystem::path& data_directory,
-                                                          const RunStatus& status,
+                                                          const RunStatus& status, std::optional<TimePoint> time_limit,
                                                           const std::function<bool()>& may_retry);
 
 /// For a `run` that has finished. Throws Error if the archive lacks a kept step, or if the last step is corrupt there.

@@ -105,6 +105,8 @@ void NodeSupervisor::complete_invocation(const std::function<void()>& callback) 
   const bool has_failed = end_status_.value().state == RunState::kFailed;
   if (!final_step_ || (has_failed && config_.run.archive_directory.empty())) return callback();
   node_.get_storage().set_archive_deadline(compute_archive_deadline());
+  if (const std::optional<TimePoint> deadline = find_exit_deadline())
+    node_.get_storage().set_archive_time_limit(*deadline);
   node_.get_storage().prepare_exit([this, callback] {
     state_.is_archive_settled = true;
     callback();

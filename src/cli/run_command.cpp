@@ -18,6 +18,7 @@
 #include "observability/snapshot_collector.h"
 #include "platform/inherited_state.h"
 #include "platform/process_tuning.h"
+#include "storage/archiver.h"
 
 namespace nudge {
 namespace {
@@ -56,6 +57,13 @@ void claim_if_archive_is_stored(const RunCommandOptions& options) {
   const StoredCluster stored({options.directory});
   const std::filesystem::path archive = stored.has_run() ? get_archive_directory(stored.get_run().variables) : "";
   if (archive.empty() || archive == options.run.archive_directory) claim_run_directory(options.directory);
+}
+
+/// True if the nodes have abandoned the archive, and no time remains for another attempt.
+bool has_archive_timed_out(const RunCommandOptions& options, std::optional<TimePoint> time_limit) {
+  if (!time_limit || std::chrono::steady_clock::now() < *time_limit) return false;
+  const StoredCluster stored({options.directory});
+  return stored.has_run() && stored.get_run().variables.contains(kArchiveFailureVariable);
 }
 
 /// After the nodes have exited.
@@ -129,16 +137,17 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
     if (!report) print_to_stderr("no report was written, as no node saw the end of the run\n");
   }
   if (!options.dashboard_path.empty()) save_dashboard(options, status);
-  const TimePoint deadline =
-      compute_retry_deadline(find_wall_deadline(start_time, options.process.wall_time_s), code == ExitCode::kResumable);
+  const std::optional<TimePoint> time_limit = find_wall_deadline(start_time, options.process.wall_time_s);
+  const TimePoint deadline = compute_retry_deadline(time_limit, code == ExitCode::kResumable);
   // Nodes that have failed may have done so after their own retries.
+  const bool has_failed = code == ExitCode::kFailed || exit_failure;
   const auto may_retry = [&] {
-    return code != ExitCode::kFailed && !exit_failure && !is_abort_requested() &&
-           std::chrono::steady_clock::now() < deadline;
+    return !has_failed && !is_abort_requested() && std::chrono::steady_clock::now() < deadline;
   };
   const std::optional<std::string> archive_failure =
-      is_abort_requested() ? std::nullopt
-                           : complete_archive(options.run.archive_directory, options.directory, status, may_retry);
+      is_abort_requested() || (has_failed && has_archive_timed_out(options, time_limit))
+          ? std::nullopt
+          : complete_archive(options.run.archive_directory, options.directory, status, time_limit, may_retry);
   if (code == ExitCode::kFailed) {
     print_node_crash_report(options.directory, status.reason);
     throw Error(format_outcome(status, workload.final_step));

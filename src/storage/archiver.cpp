@@ -415,6 +415,9 @@ void Archiver::fail_job(const ArchiveError& error) {
     mounts_.rotate_delegate();
     schedule_probe(kArchiveRetryInterval * (progress_.end_time ? 1 : progress_.failure_count));
   }
+  // Even if the run has ended after the time limit, a second delegate and the other steps are tried.
+  is_final |= progress_.end_time && now >= std::max(time_limit_, *progress_.end_time + kArchiveRetryInterval) &&
+              (!lacks_records || progress_.unchecked_steps.empty());
   is_final ? abandon_archive(list_failures().front()) : finish_job();
 }
 

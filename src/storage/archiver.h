@@ -26,6 +26,8 @@ class Archiver {
   void amend_retention(RetentionState& state);
   /// Once the run has ended, failed jobs are repeated at least until `deadline`.
   void set_retry_deadline(TimePoint deadline) { retry_deadline_ = deadline; }
+  /// Overrides the minimum times and counts of those repetitions.
+  void set_time_limit(TimePoint time_limit) { time_limit_ = time_limit; }
   /// On any member, after the end of the run: true if the archive no longer needs this node.
   [[nodiscard]] bool is_settled() const;
 
@@ -99,6 +101,7 @@ class Archiver {
   ConsumerArchiver consumers_{context_, mounts_};
   Epoch first_epoch_;  ///< Of this incarnation.
   TimePoint retry_deadline_;
+  TimePoint time_limit_ = TimePoint::max();
   std::vector<std::string> logged_prefixes_;  ///< Of the warnings that were logged at `warning_time_`.
   TimePoint warning_time_;
   Timer probe_timer_;

@@ -4,6 +4,7 @@
 #include "collective/tree.h"
 #include "storage/retention.h"
 #include "storage/storage.h"
+#include "storage/timeout_disk.h"
 
 namespace nudge {
 
@@ -12,7 +13,7 @@ struct StorageContext {
   Messenger& messenger;
   ControlPlane& control;
   NodeCounters& counters;
-  std::unique_ptr<Disk> archive;  ///< platform.archive with a timeout, for writing it.
+  std::unique_ptr<TimeoutDisk> archive;  ///< platform.archive with a timeout, for writing it.
   WaitObserver* wait_observer = nullptr;
   std::function<BlockLayout(BlockId)> get_block_layout;
   ViewPointer view;  ///< Null before the first view.

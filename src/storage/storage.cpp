@@ -24,7 +24,7 @@ constexpr Duration kRetentionInterval = std::chrono::seconds(1);
 constexpr Duration kRepairProgressTimeout = std::chrono::seconds(30);
 constexpr Duration kFirstProgressDelay = std::chrono::milliseconds(500);
 
-std::unique_ptr<Disk> add_archive_timeout(const Platform& platform) {
+std::unique_ptr<TimeoutDisk> add_archive_timeout(const Platform& platform) {
   if (platform.archive == nullptr) return nullptr;
   return std::make_unique<TimeoutDisk>(platform.clock, *platform.archive, kArchiveTimeout);
 }
@@ -137,6 +137,11 @@ class NodeStorage final : public Storage {
   }
 
   void set_archive_deadline(TimePoint deadline) override { archiver_.set_retry_deadline(deadline); }
+
+  void set_archive_time_limit(TimePoint time_limit) override {
+    archiver_.set_time_limit(time_limit);
+    if (context_.archive) context_.archive->set_deadline(time_limit);
+  }
 
   void prepare_exit(std::function<void()> callback) override {
     exit_callback_ = std::move(callback);

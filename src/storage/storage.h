@@ -119,6 +119,8 @@ class Storage {
   [[nodiscard]] virtual std::optional<Redundancy> get_redundancy() const = 0;
   /// Once the run has ended, a failing archive is retried until `deadline`, or for 30 s if that is later.
   virtual void set_archive_deadline(TimePoint deadline) = 0;
+  /// For --wall-time: an archive that fails or hangs at `time_limit` is abandoned, however briefly it was retried.
+  virtual void set_archive_time_limit(TimePoint time_limit) = 0;
   /// After the run has finished, stopped or failed: calls back when this node may exit, with the archive complete and,
   /// after the final step, the copies repaired.
   virtual void prepare_exit(std::function<void()> callback) = 0;

@@ -36,16 +36,31 @@ void TimeoutDisk::remove(const std::string& name, WriteCallback callback) {
   disk_.remove(name, track_write(std::move(callback)));
 }
 
+void TimeoutDisk::set_deadline(TimePoint deadline) {
+  deadline_ = deadline;
+  update_timer();
+}
+
+void TimeoutDisk::update_timer() {
+  if (callbacks_.empty()) return timer_.cancel();
+  const TimePoint expiry_time = progress_time_ + limit_timeout(timeout_, progress_time_, deadline_);
+  timer_.start(std::max<Duration>(expiry_time - clock_.get_time(), Duration::zero()));
+}
+
 void TimeoutDisk::reject_operation(WriteCallback callback) {
   clock_.start_timer({}, [callback = std::move(callback)] { callback(get_timeout_error()); });
 }
 
 Disk::ReadCallback TimeoutDisk::track_operation(ReadCallback callback) {
   callbacks_.emplace(++operation_count_, std::move(callback));
-  timer_.start_unless_pending(timeout_);
+  if (callbacks_.size() == 1) {
+    progress_time_ = clock_.get_time();
+    update_timer();
+  }
   return [this, id = operation_count_](std::error_code error, Buffer bytes) {
     const auto entry = callbacks_.extract(id);
-    callbacks_.empty() ? timer_.cancel() : timer_.start(timeout_);
+    progress_time_ = clock_.get_time();
+    update_timer();
     if (entry) return entry.mapped()(error, std::move(bytes));
     --expired_count_;
   };
