@@ -14,5 +14,9 @@ fields without a new option would break those programs too.
 **Not detected.** An a that varies but lacks the weight, and a = 0, where a constant b is right on a conformal grid. The
 library solves the documented equation in both cases, and cannot know the intended one.
 
+**Why no check can detect them.** Let w be the weight. A program that omits it passes (a, b, f). A correct program for the material
+(a / w, b / w, f / w), which is valid because w is positive, passes the same values. Any rule that refuses or changes the first does so
+to the second. The check for a constant a accepts that cost for materials with a proportional to 1 / w only.
+
 **Test.** `DiffusionNeedsTheVolumeWeightInItsCoefficients` in `src/solvers/conditioning_test.cpp` fails at 48feb99 and
 passes now, as does the original reproduction.

@@ -14,6 +14,13 @@ exactly 0, so it fades out instead.
 **Cost and limits.** Partly open: coarser data, and curved data in patches of 4 cells, still lose the slope in the cell
 at the wall.
 
+**Why no rule is both accurate and bounded.** Let u be the test's half sine, and u0 = 0.098 its value in the cell at the wall. The ramp
+max(u, u0), which has a flat foot, has the same value at every coarse cell's centre, so every rule gives both the same children.
+For the ramp, neither child may be below u0, and conservation makes their mean u0. So both are u0, which misses the sine by 0.049.
+A smoothness test only chooses which of the two is wrong. With 6 cells it has three third differences as evidence; with 4 it has one,
+which the foot of a shock passes by chance, so the bound is kept there. Six cells for patches of 4 would need data of a second
+patch in each regrid and halo, which was not tried.
+
 **Test.** `LimitedProlongation.IsAccurateForAHalfSineBetweenWalls` and `AmplifiesNoRoundingErrorAtAWall`. Seen to fail
 when linked with the library of 48feb99. `IsAccurateForAHalfSineInPatchesOfFourCells` shows the open part, as an expected
 failure.

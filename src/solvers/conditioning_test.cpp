@@ -1,6 +1,5 @@
 // Singular, stiff, badly scaled and steep problems give a right answer or an error.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cfenv>
 #include <cmath>
@@ -156,7 +155,6 @@ TEST(Conditioning, StrongAnisotropyAlongAClosedAxisConvergesOnARefinedMesh) {
   }
 }
 
-// Expected failure: see journal/mesh-h-rounding-at-interfaces.md.
 TEST(Conditioning, ExtremeAnisotropyKeepsTheAccuracyOnARefinedMesh) {
   const auto solve_problem = [](double anisotropy) {
     TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2});
@@ -168,7 +166,17 @@ TEST(Conditioning, ExtremeAnisotropyKeepsTheAccuracyOnARefinedMesh) {
     return collect_values(mesh, solution);
   };
   const std::vector<double> expected = solve_problem(1e8), values = solve_problem(1e12);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(values, testing::Pointwise(testing::DoubleNear(1e-5), expected)), "values");
+  EXPECT_THAT(values, testing::Pointwise(testing::DoubleNear(1e-5), expected));
+  // The solution differs from its limit by about 10 / anisotropy.
+  const auto is_near_limit = testing::Pointwise(testing::DoubleNear(1e-8), values);
+  for (const double anisotropy : {1e10, 1e13}) EXPECT_THAT(solve_problem(anisotropy), is_near_limit) << anisotropy;
+  for (const double anisotropy : {1e14, 1e15, 1e16, 1e18, 1e24}) {
+    try {
+      EXPECT_THAT(solve_problem(anisotropy), is_near_limit) << anisotropy;
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("has not converged")) << anisotropy;
+    }
+  }
 }
 
 TEST(Conditioning, InsulatorOnARefinedMeshConverges) {

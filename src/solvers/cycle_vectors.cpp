@@ -1,5 +1,7 @@
 #include "solvers/cycle_vectors.h"
 
+#include "solvers/krylov.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -73,12 +75,35 @@ void CycleVectors::run_segment(const CycleSegment& segment, BlockId source_block
   });
 }
 
-void CycleVectors::receive_ghosts(int level, MessageChannel channel) const {
-  fill_ghosts(level,
-              [&](const Link& link) { return view_as<double>(task_.receive(link.id, channel.get_receive_tag(link))); });
+TraceSource create_trace_receiver(TaskContext& task, MessageChannel channel) {
+  return [&task, channel](const Link& link) {
+    return view_as<double>(task.receive(link.id, channel.get_receive_tag(link)));
+  };
 }
 
-void CycleVectors::fill_ghosts(int level, const std::function<std::span<const double>(const Link&)>& get_trace) const {
+void CycleVectors::compute_image(const TraceSource& get_trace, std::span<double> image) const {
+  const HierarchyLevel level = hierarchy_.get_level(0);
+  const MutableArray correction = get_correction(0);
+  std::span<const double> remaining_weights = level.interface_weights;
+  // Adding (ghost - cell) to the cell's value would round it, so the flux would differ from the finer neighbor's by
+  // epsilon times the conductance times u. The operator is applied to these differences separately.
+  std::vector<double> differences;
+  for_each_interface(stage_, level.grid, [&](const Link& link, const PatchInterface& interface) {
+    const std::span<const double> weights = take_prefix(remaining_weights, interface.count_faces());
+    if (!link.is_finer()) return interface.fill_ghosts(get_trace(link), weights, correction);
+    interface.reset_ghosts(correction);
+    differences.resize(level.grid.count_padded_cells());
+    interface.add_ghost_differences(get_trace(link), weights, correction, level.grid.view_padded(differences.data()));
+  });
+  level.stencil.apply_operator(correction, view_dense(image.data(), level.grid.extents));
+  if (differences.empty()) return;
+  std::vector<double> outflows(image.size());
+  level.stencil.apply_operator(level.grid.view_padded(differences.data()),
+                               view_dense(outflows.data(), level.grid.extents));
+  add_multiple(1, outflows, image.data());
+}
+
+void CycleVectors::fill_ghosts(int level, const TraceSource& get_trace) const {
   const PatchGrid grid = hierarchy_.get_grid(level);
   const MutableArray correction = get_correction(level);
   std::span<const double> weights = hierarchy_.get_level(level).interface_weights;

@@ -26,6 +26,10 @@ struct CycleSegment {
 [[nodiscard]] int count_cycle_segments(int gathered_index);
 [[nodiscard]] CycleSegment get_cycle_segment(int gathered_index, int segment_index);
 
+/// Returns the neighbor's trace, and is called for each interface in order.
+using TraceSource = std::function<std::span<const double>(const Link&)>;
+[[nodiscard]] TraceSource create_trace_receiver(TaskContext& task, MessageChannel channel);
+
 /// Each function accesses only the blocks of the levels that it names.
 class CycleVectors {
  public:
@@ -47,9 +51,9 @@ class CycleVectors {
   [[nodiscard]] std::span<const double> get_gathered_sources() const;
   /// Runs `segment` and sends the new traces. `source_block` holds level 0's source.
   void run_segment(const CycleSegment& segment, BlockId source_block, MessageChannel channel) const;
-  void receive_ghosts(int level, MessageChannel channel) const;
-  /// get_trace(link) returns the neighbor's trace, and is called for each interface in order.
-  void fill_ghosts(int level, const std::function<std::span<const double>(const Link&)>& get_trace) const;
+  void fill_ghosts(int level, const TraceSource& get_trace) const;
+  /// Sets `image` to the operator times the correction of level 0, whose ghost cells it overwrites.
+  void compute_image(const TraceSource& get_trace, std::span<double> image) const;
 
  private:
   /// The number of values of coarse_vectors before those of `level`.

@@ -53,9 +53,14 @@ void PatchInterface::fill_ghosts(std::span<const double> neighbor_trace, std::sp
   if (!is_neighbor_finer_) {
     return for_each_face(values, -1, [&](double& ghost, int face) { ghost = neighbor_trace[face]; });
   }
+  add_ghost_differences(neighbor_trace, weights, values, values);
+}
+
+void PatchInterface::add_ghost_differences(std::span<const double> neighbor_trace, std::span<const double> weights,
+                                           const ConstArray& values, const MutableArray& target) const {
   std::vector<double> trace(count_faces());
   compute_trace(values, trace);
-  for_each_face(values, -1,
+  for_each_face(target, -1,
                 [&](double& ghost, int face) { ghost += weights[face] * (neighbor_trace[face] - trace[face]); });
 }
 

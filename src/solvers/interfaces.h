@@ -43,6 +43,9 @@ class PatchInterface {
   /// each face's share in that conductance, and is read only if the neighbor is finer.
   void fill_ghosts(std::span<const double> neighbor_trace, std::span<const double> weights,
                    const MutableArray& values) const;
+  /// For a finer neighbor: adds this link's part of (ghost - cell) of `values` to the ghost cells of `target`.
+  void add_ghost_differences(std::span<const double> neighbor_trace, std::span<const double> weights,
+                             const ConstArray& values, const MutableArray& target) const;
 
  private:
   int axis_;

@@ -328,7 +328,8 @@ void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task)
   resize_values(task, blocks_.image, get_grid().count_cells());
   const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
   vectors.allocate_coarse_vectors();
-  vectors.fill_ghosts(0, [message = messages.begin()](const Link&) mutable { return (message++)->read_array(); });
+  vectors.compute_image([message = messages.begin()](const Link&) mutable { return (message++)->read_array(); },
+                        write_values(task, blocks_.image));
   report_direction(stage, task, vectors, record);
 }
 
@@ -337,13 +338,16 @@ void MultigridSolve::continue_cycle(const PatchStage& stage, TaskContext& task) 
   const auto segment_index = static_cast<int>(task.get_argument());
   const CycleSegment segment = get_cycle_segment(status.gathered_index, segment_index);
   const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
-  vectors.receive_ghosts(segment.level + (segment.prolongs ? 1 : 0), get_channel(stage, segment_index - 1));
+  vectors.fill_ghosts(segment.level + (segment.prolongs ? 1 : 0),
+                      create_trace_receiver(task, get_channel(stage, segment_index - 1)));
   vectors.run_segment(segment, status.get_source_block(blocks_), get_channel(stage, segment_index));
 }
 
 void MultigridSolve::end_cycle(const PatchStage& stage, TaskContext& task) const {
   const CycleVectors vectors(stage, task, blocks_, get_grid().axes);
-  vectors.receive_ghosts(0, get_channel(stage, count_cycle_segments(vectors.get_hierarchy().get_gathered_index()) - 1));
+  const int last_segment_index = count_cycle_segments(vectors.get_hierarchy().get_gathered_index()) - 1;
+  vectors.compute_image(create_trace_receiver(task, get_channel(stage, last_segment_index)),
+                        write_values(task, blocks_.image));
   ArrayPacker record;
   report_direction(stage, task, vectors, record);
 }
@@ -351,10 +355,8 @@ void MultigridSolve::end_cycle(const PatchStage& stage, TaskContext& task) const
 void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors,
                                       ArrayPacker& record) const {
   const std::span<const double> residual = read_values(task, blocks_.residual);
-  const std::span<double> image = write_values(task, blocks_.image);
+  const std::span<const double> image = read_values(task, blocks_.image);
   const MutableArray direction = vectors.get_correction(0);
-  const PatchHierarchy& hierarchy = vectors.get_hierarchy();
-  hierarchy.get_level(0).stencil.apply_operator(direction, view_dense(image.data(), get_grid().extents));
   const std::span<const double> history = read_values(task, history_block_);
   const CycleStatus status = get_status(stage);
   std::vector<double> products(kFirstProjection + history.size() / (2 * image.size()));
