@@ -20,3 +20,4 @@ to the second. The check for a constant a accepts that cost for materials with a
 
 **Test.** `DiffusionNeedsTheVolumeWeightInItsCoefficients` in `src/solvers/conditioning_test.cpp` fails at 48feb99 and
 passes now, as does the original reproduction.
+`VaryingCoefficientsNeedTheVolumeWeight` shows the undetected case, as an expected failure.
