@@ -17,8 +17,7 @@ a dead host or a frozen task stayed until its time limit. The kind of request do
 The cost is a read of a shared file every 2 s by each of those nodes. A paused task now also takes 20 s longer to exit after SIGTERM.
 A heartbeat includes the file's modification time, because on a full file system its content stays empty.
 
-**Limits.** A node that can't write the campaign directory for those 50 s counts as frozen. If the script's host has failed, only the first
-check applies, since an epilog can't wait. Such a node then gets Slurm's SIGTERM and `KillWait`.
+**Later change.** [A missing heartbeat no longer suffices](slurm-live-nodes-without-heartbeat.md) to cancel a node.
 
 **Rejected.** The second check alone. The epilog's own requeue would still kill a running majority.
 

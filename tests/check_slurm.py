@@ -267,24 +267,33 @@ def test_stop_of_an_isolated_node_does_not_end_the_job(four_hosts: SlurmCluster,
     assert not list(tmp_path.glob("scratch/*/*/ended"))
 
 
-def test_script_lets_the_remaining_nodes_archive(slurm: SlurmCluster, tmp_path: Path) -> None:
-    start_campaign(slurm, tmp_path, NUDGE, "--ntasks=4")
+def stop_fourth_node_alone(slurm: SlurmCluster, directory: Path, program: Path) -> tuple[str, list[int]]:
+    """Starts a job of 4 tasks. Returns its id, and the process ids of the first 3 tasks, which are frozen."""
+    start_campaign(slurm, directory, program, "--ntasks=4")
     job_id = get_job_id(slurm)
     pids = list_task_pids(slurm, job_id)
     for rank in range(3):
         os.kill(pids[rank], signal.SIGSTOP)
     # A paused node forwards no stop that the others could read later.
-    wait_until(lambda: get_status("--data-dir", tmp_path / f"scratch/nudge-{job_id}-0/n03")["state"] == "paused",
+    wait_until(lambda: get_status("--data-dir", directory / f"scratch/nudge-{job_id}-0/n03")["state"] == "paused",
                "n03 is paused")
     os.kill(pids[3], signal.SIGUSR1)
-    control_directory = tmp_path / f"job-{job_id}-0"
-    wait_until((control_directory / "acknowledged").exists, "n03 has reported the end")
-    for rank in range(3):
-        os.kill(pids[rank], signal.SIGCONT)
+    wait_until((directory / f"job-{job_id}-0" / "acknowledged").exists, "n03 has reported the end")
+    return job_id, [pids[rank] for rank in range(3)]
+
+
+def check_nodes_archive_before_requeue(slurm: SlurmCluster, directory: Path, job_id: str) -> None:
     wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
-    status = query_third_node(slurm, tmp_path, job_id)
-    assert get_status("--archive", tmp_path / "archive")["committed_step"] >= status["committed_step"]
-    assert "cancelling its remaining tasks" not in (tmp_path / "job.log").read_text()
+    status = query_third_node(slurm, directory, job_id)
+    assert get_status("--archive", directory / "archive")["committed_step"] >= status["committed_step"]
+    assert "cancelling its remaining tasks" not in (directory / "job.log").read_text()
+
+
+def test_script_lets_the_remaining_nodes_archive(slurm: SlurmCluster, tmp_path: Path) -> None:
+    job_id, pids = stop_fourth_node_alone(slurm, tmp_path, NUDGE)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    check_nodes_archive_before_requeue(slurm, tmp_path, job_id)
 
 
 def test_client_stop_of_a_paused_job_requeues_it_after_the_last_heartbeat(slurm: SlurmCluster, tmp_path: Path) -> None:
@@ -317,6 +326,63 @@ def test_job_with_a_failed_host_is_requeued_after_all_nodes_die(four_hosts: Slur
         wait_until(lambda: (tmp_path / "job.log").read_text().count(": Killed") > index, "the task's epilog has ended")
         assert sorted(os.listdir(tmp_path / f"job-{job_id}-0" / "exited-hosts")) == expected_hosts
     wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
+
+
+def test_job_without_its_script_is_requeued_after_all_nodes_die(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3")
+    job_id = get_job_id(four_hosts)
+    # Slurm marks a host as down minutes after its failure, so the last epilog may end before that.
+    for pid in list_node_pids(four_hosts, 1) + list_node_pids(four_hosts, 2):
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: (tmp_path / "job.log").read_text().count(": Killed") == 2, "both epilogs have ended")
+    fail_host(four_hosts, 0)
+    wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
+
+
+@pytest.fixture
+def program_without_heartbeat(tmp_path: Path) -> Path:
+    """Its nodes fail to write their heartbeat files, as in an outage of the campaign directory."""
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\nNUDGE_HEARTBEAT_FILE={tmp_path}/unmounted/heartbeat exec {NUDGE} "$@"\n')
+    wrapper.chmod(0o755)
+    return wrapper
+
+
+def check_nodes_survive(pids: list[int]) -> None:
+    """For twice the script's heartbeat timeout."""
+    for _ in range(60):
+        assert pids and all(Path(f"/proc/{pid}/exe").exists() for pid in pids)
+        time.sleep(1)
+
+
+def test_script_waits_for_live_nodes_without_a_heartbeat(slurm: SlurmCluster, program_without_heartbeat: Path,
+                                                         tmp_path: Path) -> None:
+    job_id, pids = stop_fourth_node_alone(slurm, tmp_path, program_without_heartbeat)
+    archive = tmp_path / "archive"
+    archive.rename(tmp_path / "unreachable")
+    archive.touch()
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    check_nodes_survive(pids)
+    archive.unlink()
+    (tmp_path / "unreachable").rename(archive)
+    check_nodes_archive_before_requeue(slurm, tmp_path, job_id)
+
+
+def test_job_without_its_script_keeps_a_live_node_without_a_heartbeat(
+        four_hosts: SlurmCluster, program_without_heartbeat: Path, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, program_without_heartbeat, "--nodes=3")
+    job_id = get_job_id(four_hosts)
+    fail_host(four_hosts, 0)
+    status_command = NUDGE, "status", "--json", "--data-dir", tmp_path / f"scratch/nudge-{job_id}-0/n01"
+    wait_until(lambda: json.loads(four_hosts.run_command(*status_command))["state"] == "paused", "n01 is paused")
+    four_hosts.network.hosts[1].run_ip_commands(f"route add blackhole {IsolatedNetwork.get_ip_address(2)}")
+    os.kill(list_node_pids(four_hosts, 1)[0], signal.SIGUSR1)
+    wait_until(lambda: list(tmp_path.glob("scratch/*/n01/ended")), "n01 has reported the end")
+    check_nodes_survive(list_node_pids(four_hosts, 2))
+    step = query_third_node(four_hosts, tmp_path, job_id)["committed_step"]
+    stop_and_wait_for_requeue(four_hosts, job_id)
+    assert get_status("--archive", tmp_path / "archive")["committed_step"] >= step
 
 
 def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, processes: ProcessGroup,
