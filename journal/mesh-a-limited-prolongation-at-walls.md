@@ -14,6 +14,9 @@ exactly 0, so it fades out instead.
 **Cost and limits.** Partly open: coarser data, and curved data in patches of 4 cells, still lose the slope in the cell
 at the wall.
 
+**Second attempt.** Monotone data in patches of 4 cells got the wall tolerance of larger patches. The half sine was then accurate, but 5 of
+600 tanh shocks fell below their lower state, against none before. It was undone. `KeepsTheBoundsOfAShockWithFourCellsAtAWall` has those shocks.
+
 **Why no rule is both accurate and bounded.** Let u be the test's half sine, and u0 = 0.098 its value in the cell at the wall. The ramp
 max(u, u0), which has a flat foot, has the same value at every coarse cell's centre, so every rule gives both the same children.
 For the ramp, neither child may be below u0, and conservation makes their mean u0. So both are u0, which misses the sine by 0.049.

@@ -53,6 +53,19 @@ TEST(LimitedProlongation, KeepsItsBoundsWithFourCellsAtAWall) {
       create_wall_mesh(4), [](const Point& point) { return std::abs(16 * point[1] - 2) < 1 ? 1 : 1e-6; })[0]);
 }
 
+TEST(LimitedProlongation, KeepsTheBoundsOfAShockWithFourCellsAtAWall) {
+  int undershoot_count = 0;
+  for (const double width : {0.5, 1.0, 1.5}) {
+    for (int position = 0; position < 200; ++position) {
+      const auto get_shock = [=](const Point& point) {
+        return 2 + std::tanh((16 * point[1] - 0.02 * position) / width);
+      };
+      undershoot_count += int{std::ranges::min(refine_profile(create_wall_mesh(4), get_shock)[0]) < 1 - 1e-14};
+    }
+  }
+  EXPECT_EQ(undershoot_count, 0);
+}
+
 TEST(LimitedProlongation, KeepsItsBoundsAtATwistShift) {
   MeshOptions mesh{.root_patches = {1, 2}, .patch_cells = 16, .max_level = 1};
   add_twist_connection(mesh, 0.5 / 16);
