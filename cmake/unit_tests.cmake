@@ -69,6 +69,9 @@ target_link_libraries(repeated_reader PRIVATE nudge::nudge)
 add_executable(reduction_watcher tests/reduction_watcher.cpp)
 target_link_libraries(reduction_watcher PRIVATE nudge::nudge)
 
+add_executable(repeated_watcher tests/repeated_watcher.cpp)
+target_link_libraries(repeated_watcher PRIVATE nudge::nudge)
+
 add_executable(slow_watcher tests/slow_watcher.cpp)
 target_link_libraries(slow_watcher PRIVATE nudge::nudge)
 

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+import timeit
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -244,6 +245,21 @@ def test_python_client_outlives_the_node_of_its_directory(processes: ProcessGrou
     steps.close()
 
 
+def test_python_watcher_reads_its_directory_without_waiting_for_dead_nodes(processes: ProcessGroup,
+                                                                           data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(3))
+    cluster.wait_until_running()
+    client = nudge.Client(cluster.get_directory(0), program=NUDGE)
+    steps = client.watch_steps()
+    next(steps)
+    for index in range(3):
+        cluster.kill_node(index)
+    wait_until(lambda: timeit.timeit(lambda: list(client.read_patches(1)), number=1) < 1,
+               "a read takes less than kRefusalTimeout", timeout_s=60)
+    steps.close()
+
+
 def test_watch_ends_after_a_final_step_that_outlasts_the_nodes(processes: ProcessGroup, data_directory: Path) -> None:
     cluster = NodeProcesses(processes, data_directory, 3)
     cluster.start_nodes(range(1), step_count=1)
@@ -256,6 +272,21 @@ def test_watch_ends_after_a_final_step_that_outlasts_the_nodes(processes: Proces
         cluster.wait_for_exits(0)
         error = watch.communicate("\n")[1]
     assert watch.returncode == 0, error
+
+
+def test_second_watch_of_a_client_waits_for_the_next_job(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(3))
+    cluster.wait_until_running()
+    with subprocess.Popen([NUDGE.with_name("repeated_watcher"), cluster.addresses[0], cluster.secret_file], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as watcher:
+        print(1, file=watcher.stdin, flush=True)
+        stop_step = int(watcher.stdout.readline())
+        cluster.wait_for_exits(EXIT_RESUMABLE)
+        with pytest.raises(subprocess.TimeoutExpired):
+            watcher.communicate(f"{stop_step + 1}\n", timeout=4)
+        cluster.start_nodes(range(3))
+        assert int(watcher.stdout.readline()) > stop_step
 
 
 def test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted(processes: ProcessGroup, data_directory: Path,

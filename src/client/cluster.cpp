@@ -141,6 +141,7 @@ void Cluster::check_end_is_current(const StoredCluster& stored) {
 void Cluster::refresh_addresses() {
   DirectoryUse use{true, {location_.addresses, location_.secret_file}};
   if (location_.addresses.empty()) use = find_endpoints(location_.directories);
+  has_live_endpoint_ = use.is_in_use;
   // The members that a local node has made known outlive it.
   is_in_use_ = use.is_in_use || (!addresses_.empty() && (member_epoch_ != Epoch{} || has_cached_members_) &&
                                  may_run_elsewhere(open_directories()));
@@ -175,6 +176,11 @@ void Cluster::end_session() {
   for (const Address& address : std::exchange(renewed_addresses_, {})) connection_->end_session(address);
   session_address_.reset();
   next_renewal_time_ = {};
+}
+
+void Cluster::clear_end_status() {
+  end_status_.reset();
+  paused_stop_step_.reset();
 }
 
 void Cluster::renew_session() {

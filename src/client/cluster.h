@@ -68,6 +68,8 @@ class Cluster {
   [[nodiscard]] bool has_reader_session() const { return !renewed_addresses_.empty(); }
   /// Lets the nodes exit, which otherwise wait for this client after the end of the run.
   void end_session();
+  /// Forgets the end that earlier polls have shown, since another job may have followed.
+  void clear_end_status();
   /// The status shows whether it took effect. Without a reply, it may have, and the next call uses another node.
   std::optional<CommandReply> send_command(const CommandRequest& command);
   /// Sends `command` to all known nodes, and returns the disks of those that have accepted it.
@@ -162,6 +164,7 @@ class Cluster {
   bool has_had_contact_ = false;
   bool is_in_use_ = false;
   bool has_cached_members_ = false;
+  bool has_live_endpoint_ = false;  ///< False if no process uses the given directories.
   std::filesystem::path secret_file_;
   /// The committed step of paused nodes that have announced their exit on a `stop`.
   std::optional<Step> paused_stop_step_;

@@ -177,6 +177,13 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
     archive->read_step(commit, consume_record, selection);
     return true;
   };
+  if (has_cached_members_ && !has_live_endpoint_) {
+    try {
+      StoredCluster stored = open_directories();
+      return stored.read_step(stored.read_commit(step), consume_record, selection);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the cached members may be alive, and have the step.
+    }
+  }
   StatusReply reply;
   try {
     reply = query_running_cluster(0);

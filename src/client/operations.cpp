@@ -303,6 +303,7 @@ Step request_stop(Cluster& cluster) {
   const bool is_watching = cluster.has_reader_session();
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   RunStatus status = cluster.query_running_cluster(0).status;
+  if (!has_ended(status.state)) cluster.clear_end_status();
   track_outcome([&](bool& may_take_effect) {
     // Polling keeps a session open, so the node does not exit before it has told the outcome.
     for (Step next_step = status.committed_step + 1; !has_ended(status.state);) {
@@ -365,6 +366,7 @@ void request_drain(Cluster& cluster, const std::string& node) {
 PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const CommitConsumer& consume_commit,
                          const std::function<void(const PollResult&)>& on_poll) {
   if (options.first_step == Step{}) throw_error("the first step to watch is 1 or later");
+  cluster.clear_end_status();
   Step next_step = options.first_step.value_or(Step{1});
   bool needs_registration = false;
   std::uint64_t removal_id = 0;

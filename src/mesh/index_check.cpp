@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/anonymous_mapping.h"
 #include "mesh/padded_array.h"
+#include "nudge/anonymous_mapping.h"
 
 namespace nudge::mesh {
 namespace {

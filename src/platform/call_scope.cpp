@@ -9,7 +9,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/anonymous_mapping.h"
+#include "nudge/anonymous_mapping.h"
 #include "platform/crash_reporter.h"
 #include "platform/fault_hooks.h"
 

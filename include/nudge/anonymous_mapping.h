@@ -1,4 +1,5 @@
 // Zeroed memory of which only the written pages are resident. On the heap, huge pages would make all of it resident.
+// It is not part of the API: the mesh library and the runtime share only this directory.
 #pragma once
 
 #include <sys/mman.h>
