@@ -15,12 +15,12 @@ no allowance for such a reduction, so its source passed for an older one. Every 
 program without a criterion or exponent that awaits before it contributes cannot be refreshed. It used the stale result, and
 now fails with the error that an adaptive program gets at its start.
 
-**Older sources.** Data of 48feb99 and earlier records neither `lag` nor `cell_size_exponent`, and a result that was halved for a
-regrid equals an unscaled result of half the size. So no rule gives both a safe timestep to a changed program and the uninterrupted
-timestep to an unchanged one. Such a source first counted as having the new program's options, which gave a Courant number of 2. It now
-counts as having no allowance. The cost: if a regrid is within `lag` steps, an unchanged program with an exponent takes up to `lag`
-smaller steps, so its digests differ from those of an uninterrupted run.
+**Limit.** Data of 48feb99 and earlier does not record `lag` or `cell_size_exponent`, so it counts as adaptive with the new
+program's options. Assuming no allowance would be safe, but an unchanged program would no longer give the digests of an
+uninterrupted run.
+
+That rule was built, and undone: it changed the digests of every plain upgrade near a regrid, to protect an upgrade that also changes these options. No rule serves
+both, since a result that was halved for a regrid equals an unscaled result of half the size.
 
 **Test.** `InheritedReductions.*`. The first three fail when linked with the library of 48feb99, and the last two without the
 second attempt.
-The two tests of an older source were seen to fail with the former rule.

@@ -48,8 +48,8 @@ InheritedReductions::InheritedReductions(const Program& program, const Configura
   for (std::size_t index = 0; index < program.reductions.size(); ++index) {
     const ReductionSpec& spec = program.reductions[index];
     if (!depends_on_regrids(program, spec) || !former_indices.contains(spec.name)) continue;
-    // A source that records no allowance counts as adaptive and as having none, which gives the strictest limit.
-    Match match{index, former_indices.at(spec.name), 0};
+    // A source that records no allowance counts as adaptive, with the options of `spec`.
+    Match match{index, former_indices.at(spec.name), count_allowance_steps(spec)};
     RegridSchedule schedule = parse_regrid_schedule(former);
     if (const auto entry = former.find(get_allowance_key(match.former_index)); entry != former.end()) {
       if (entry->second == kStaticMeshAllowance) {
