@@ -12,7 +12,7 @@ constexpr std::size_t kMinNamesPerRun = 64;
 void MessageSet::clear() {
   erase_all(names_);
   sorted_count_ = 0;
-  runs_.clear();
+  runs_.truncate_to(0);
   patterns_.clear();
 }
 
@@ -41,13 +41,14 @@ void MessageSet::prepare_lookup(MessageTag min_tag) {
     if (found == patterns_.end()) patterns_.emplace_back(names_.begin(), names_.end());
     erase_all(names_);
   }
-  const auto first_run = std::ranges::partition_point(
-      runs_, [&](const Run& run) { return run.first_tag + patterns_[run.pattern_index].back().first < min_tag; });
+  const std::uint64_t first_run = runs_.find_partition_point(
+      [&](const Run& run) { return run.first_tag + patterns_[run.pattern_index].back().first < min_tag; });
   Pattern reopened_names;
-  for (const Run& run : std::span(first_run, runs_.end())) {
+  for (std::uint64_t index = first_run; index < runs_.size(); ++index) {
+    const Run run = runs_[index];
     for (const auto& [tag, peer] : patterns_[run.pattern_index]) reopened_names.emplace_back(run.first_tag + tag, peer);
   }
-  runs_.erase(first_run, runs_.end());
+  runs_.truncate_to(first_run);
   names_.insert(names_.begin(), reopened_names.begin(), reopened_names.end());
   sorted_count_ = names_.size();
 }
@@ -57,9 +58,10 @@ bool MessageSet::contains(PatchId peer, MessageTag tag) const {
   const auto* const unsorted = names_.begin() + sorted_count_;
   if (std::binary_search(names_.begin(), unsorted, name) || std::find(unsorted, names_.end(), name) != names_.end())
     return true;
-  const auto next_run = std::ranges::upper_bound(runs_, tag, {}, &Run::first_tag);
-  return next_run != runs_.begin() && std::ranges::binary_search(patterns_[next_run[-1].pattern_index],
-                                                                 MessageName{tag - next_run[-1].first_tag, peer});
+  const std::uint64_t next_run = runs_.find_partition_point([tag](const Run& run) { return run.first_tag <= tag; });
+  if (next_run == 0) return false;
+  const Run run = runs_[next_run - 1];
+  return std::ranges::binary_search(patterns_[run.pattern_index], MessageName{tag - run.first_tag, peer});
 }
 
 }  // namespace nudge

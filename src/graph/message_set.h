@@ -1,12 +1,13 @@
 // The messages that a patch has sent, or received, in one step.
 #pragma once
 
+#include "graph/periodic_sequence.h"
 #include "graph/stage_graph.h"
 
 namespace nudge {
 
 /// A solver's rounds repeat the same messages with higher tags. So the set is kept as *runs* of adjacent names, and
-/// runs that differ only by an offset of the tags share one *pattern*. Its size then hardly grows with the rounds.
+/// runs that differ only by an offset of the tags share one *pattern*. Its size then does not grow with the rounds.
 class MessageSet {
  public:
   void clear();
@@ -32,6 +33,7 @@ class MessageSet {
   struct Run {
     MessageTag first_tag = 0;
     std::uint64_t pattern_index = 0;
+    friend bool operator==(const Run&, const Run&) = default;
     NUDGE_FIELDS(first_tag, pattern_index)
   };
 
@@ -41,7 +43,7 @@ class MessageSet {
   /// Those after the runs. Sorted only when a later stage needs a lookup, so a step with one exchange never sorts.
   SmallVector<MessageName, 6> names_;
   std::uint64_t sorted_count_ = 0;
-  std::vector<Run> runs_;  ///< Their ranges of tags are disjoint and increase.
+  PeriodicSequence<Run, &Run::first_tag> runs_;  ///< Their ranges of tags are disjoint and increase.
   std::vector<Pattern> patterns_;
 };
 

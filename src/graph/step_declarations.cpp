@@ -5,23 +5,52 @@
 #include <algorithm>
 
 namespace nudge {
+namespace {
+
+constexpr std::size_t kMaxUncompressedRoundCount = 64;
+
+}  // namespace
 
 void StepDeclarations::clear() {
   sends_.clear();
   receives_.clear();
   erase_all(rounds_);
+  compressed_rounds_.truncate_to(0);
   merge_edges_.clear();
 }
 
-void StepDeclarations::add_stage(const StageGraph& graph, Step step) {
-  for (const ContributionSpec& spec : graph.get_contributions()) {
-    auto* const position = std::ranges::lower_bound(rounds_, spec.round, {}, &ContributionSpec::round);
-    if (position != rounds_.end() && position->round == spec.round) {
-      throw_error("it contributes twice to reduction round {} of step {}. Give each reduction of a step its own round",
-                  spec.round, step);
-    }
-    rounds_.insert(position, spec);
+void StepDeclarations::add_round(const ContributionSpec& spec, Step step) {
+  auto* const position = std::ranges::lower_bound(rounds_, spec.round, {}, &ContributionSpec::round);
+  const std::uint64_t index =
+      compressed_rounds_.find_partition_point([&](const ContributionSpec& other) { return other.round < spec.round; });
+  if ((position != rounds_.end() && position->round == spec.round) ||
+      (index < compressed_rounds_.size() && compressed_rounds_[index].round == spec.round)) {
+    throw_error("it contributes twice to reduction round {} of step {}. Give each reduction of a step its own round",
+                spec.round, step);
   }
+  rounds_.insert(position, spec);
+  if (rounds_.size() > kMaxUncompressedRoundCount) compress_rounds(spec.round);
+}
+
+void StepDeclarations::compress_rounds(std::uint64_t last_round) {
+  auto* const last = std::ranges::upper_bound(rounds_, last_round, {}, &ContributionSpec::round);
+  auto* first = rounds_.begin();
+  if (const std::uint64_t count = compressed_rounds_.size(); count > 0)
+    first = std::ranges::upper_bound(first, last, compressed_rounds_[count - 1].round, {}, &ContributionSpec::round);
+  for (const ContributionSpec& spec : std::span(first, last)) compressed_rounds_.push_back(spec);
+  rounds_.erase(first, last);
+}
+
+std::vector<ContributionSpec> StepDeclarations::list_rounds() const {
+  std::vector<ContributionSpec> rounds(rounds_.begin(), rounds_.end());
+  rounds.reserve(rounds.size() + compressed_rounds_.size());
+  for (std::uint64_t index = 0; index < compressed_rounds_.size(); ++index) rounds.push_back(compressed_rounds_[index]);
+  std::ranges::inplace_merge(rounds, rounds.begin() + std::ssize(rounds_), {}, &ContributionSpec::round);
+  return rounds;
+}
+
+void StepDeclarations::add_stage(const StageGraph& graph, Step step) {
+  for (const ContributionSpec& spec : graph.get_contributions()) add_round(spec, step);
   const std::span<const StageGraph::Port> sends = graph.get_sends();
   const StageGraph::Port* repeated = sends_.add_ports(sends);
   if (repeated == nullptr)
@@ -38,7 +67,8 @@ void StepDeclarations::add_stage(const StageGraph& graph, Step step) {
 }
 
 void StepDeclarations::add_to_summary(ActivationId id, const Token& token, StepSummary& summary) const {
-  summary.add_activation(id, token, rounds_);
+  compressed_rounds_.size() == 0 ? summary.add_activation(id, token, rounds_)
+                                 : summary.add_activation(id, token, list_rounds());
   for (const MergeEdge edge : merge_edges_) summary.add_merge_edge(edge);
   // A received message proves that its source exists, so a halo exchange leaves nothing to look up.
   std::uint64_t peer_checksum = 0;

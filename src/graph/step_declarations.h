@@ -16,12 +16,20 @@ class StepDeclarations {
   /// After the last stage. `token` is the patch's at the start of the step.
   void add_to_summary(ActivationId id, const Token& token, StepSummary& summary) const;
 
-  NUDGE_FIELDS(sends_, receives_, rounds_, merge_edges_)
+  NUDGE_FIELDS(sends_, receives_, rounds_, compressed_rounds_, merge_edges_)
 
  private:
+  void add_round(const ContributionSpec& spec, Step step);
+  /// Moves those of rounds_ that follow all of compressed_rounds_ there, up to `last_round`. A higher round stays, so
+  /// that it does not prevent the compression of the next ones.
+  void compress_rounds(std::uint64_t last_round);
+  /// Sorted.
+  [[nodiscard]] std::vector<ContributionSpec> list_rounds() const;
+
   MessageSet sends_;
   MessageSet receives_;
-  SmallVector<ContributionSpec, 2> rounds_;  ///< Sorted.
+  SmallVector<ContributionSpec, 2> rounds_;                                         ///< Sorted.
+  PeriodicSequence<ContributionSpec, &ContributionSpec::round> compressed_rounds_;  ///< Sorted, and not in rounds_.
   std::vector<MergeEdge> merge_edges_;
 };
 
