@@ -1,8 +1,11 @@
 """Recovery between distant commits, from checkpoints and spilled messages on real disks."""
 
+import contextlib
 import json
+import os
 import shutil
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -63,6 +66,38 @@ def test_memory_stays_bounded_in_a_recovery_from_spilled_messages(
     assert report["tasks_reexecuted"] > 0
     # The fields of the whole mesh are under 3 MiB.
     assert report["peak_rss_bytes_max"] < 100 << 20
+
+
+def start_run_with_spill_fault(processes: ProcessGroup, create_unwritable_file: Callable[[Path], None]) -> LocalCluster:
+    """Each node sends over 200 MiB, and node 1 cannot write its spill files."""
+    cluster = start_run(processes, 1, 500)
+    cluster.run.wait_for_output(lambda: len(list_files(cluster, 1, "messages-*")) > 0, "node 1 has spilled")
+    cluster.signal_node(1, signal.SIGSTOP)
+    for index in range(500):
+        with contextlib.suppress(FileExistsError):
+            create_unwritable_file(Path(cluster.nodes[1]["data_dir"]) / f"messages-{index}.nudge-scratch")
+    cluster.signal_node(1, signal.SIGCONT)
+    return cluster
+
+
+@pytest.mark.parametrize(("create_unwritable_file", "kills_node"), [(os.mkdir, True), (os.mkfifo, False)],
+                         ids=["failed_with_recovery", "hung"])
+def test_memory_stays_bounded_if_spill_files_cannot_be_written(
+        processes: ProcessGroup, tmp_path: Path, create_unwritable_file: Callable[[Path], None],
+        kills_node: bool) -> None:
+    cluster = start_run_with_spill_fault(processes, create_unwritable_file)
+    if kills_node:
+        cluster.run.wait_for_output(lambda: len(list_files(cluster, 0, "messages-*")) > 80, "node 0 has spilled")
+        cluster.kill_nodes(2)
+    check_digest(cluster, 1)
+    assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 100 << 20
+    assert kills_node or "cannot read the retained messages" not in cluster.run.read_stderr()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="messages that do not fit on the disk stay in memory")
+def test_memory_stays_bounded_without_space_for_spill_files(processes: ProcessGroup, tmp_path: Path) -> None:
+    start_run_with_spill_fault(processes, lambda path: path.symlink_to("/dev/full")).run.wait_for_exit()
+    assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 100 << 20
 
 
 def test_loss_of_two_disks_repeats_only_their_work_since_a_checkpoint(processes: ProcessGroup, tmp_path: Path) -> None:

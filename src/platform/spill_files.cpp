@@ -11,8 +11,7 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxUnfinishedSpillCount = 8;
-/// A disk that finishes no write for this long no longer holds up the computation.
-constexpr Duration kSpillStallTimeout = std::chrono::seconds(2);
+constexpr Duration kSpillWriteRetryInterval = std::chrono::seconds(1);
 constexpr Duration kSpillReadPollInterval = std::chrono::seconds(1);
 
 std::string format_spill_name(std::size_t file_index) {
@@ -46,19 +45,28 @@ std::optional<Buffer> decode_spill_file(const BufferChain& file, std::uint64_t s
 SpillFiles::SpillFiles(const Platform& platform, std::function<void()> on_congestion_end)
     : platform_(platform),
       on_congestion_end_(std::move(on_congestion_end)),
-      stall_timer_(platform.clock, [this] { end_congestion(); }),
+      stall_timer_(platform.clock, [this] { mark_disk_as_failed(); }),
       read_timer_(platform.clock, [this] { check_unfinished_reads(); }) {}
 
 void SpillFiles::write_file(std::function<BufferChain()> encode_body, std::function<void(File)> on_written) {
+  if (has_failed_disk_) return;
   const std::optional<File> file = acquire_file();
   if (!file) return warn_of_failed_write("half of the free disk space is used");
-  if (unfinished_write_count_++ == 0) stall_timer_.start(kSpillStallTimeout);
+  if (unfinished_write_count_++ == 0) stall_timer_.start(kDiskStallTimeout);
+  start_write(*file, std::move(encode_body), std::move(on_written));
+}
+
+void SpillFiles::start_write(File file, std::function<BufferChain()> encode_body,
+                             std::function<void(File)> on_written) {
+  const auto encode_file = [encode_body, file] { return encode_spill_file(encode_body(), file.serial); };
   platform_.disk.write_scratch(
-      format_spill_name(file->index),
-      [encode_body = std::move(encode_body), serial = file->serial] {
-        return encode_spill_file(encode_body(), serial);
-      },
-      [this, file = *file, on_written = std::move(on_written)](std::error_code error) {
+      format_spill_name(file.index), encode_file,
+      [this, file, encode_body = std::move(encode_body), on_written = std::move(on_written)](std::error_code error) {
+        if (error && classify_disk_error(error) != DiskErrorKind::kNoSpace) {
+          platform_.clock.start_timer(kSpillWriteRetryInterval,
+                                      [=, this] { start_write(file, encode_body, on_written); });
+          return;
+        }
         if (error) {
           release_file(file);
           warn_of_failed_write(error.message());
@@ -70,8 +78,18 @@ void SpillFiles::write_file(std::function<BufferChain()> encode_body, std::funct
 }
 
 void SpillFiles::finish_write() {
-  --unfinished_write_count_ == 0 ? stall_timer_.cancel() : stall_timer_.start(kSpillStallTimeout);
+  has_failed_disk_ = false;
+  --unfinished_write_count_ == 0 ? stall_timer_.cancel() : stall_timer_.start(kDiskStallTimeout);
   if (unfinished_write_count_ + 1 == kMaxUnfinishedSpillCount) end_congestion();
+}
+
+void SpillFiles::mark_disk_as_failed() {
+  has_failed_disk_ = true;
+  platform_.process.log(LogLevel::kWarning,
+                        fmt::format("no write of retained messages to the data directory has succeeded for {} s. This "
+                                    "node now discards the oldest, and restarts if a recovery needs them",
+                                    to_seconds(kDiskStallTimeout)));
+  end_congestion();
 }
 
 void SpillFiles::read_file(File file, const std::function<void(const std::optional<Buffer>&)>& on_read) {

@@ -25,20 +25,24 @@ class SpillFiles {
   void read_file(File file, const std::function<void(const std::optional<Buffer>& body)>& on_read);
   void release_file(File file);
 
-  /// True while the disk is behind, but makes progress. Nothing more should then be produced or accepted.
+  /// True while the disk is behind, unless has_failed_disk. Nothing more should then be produced or accepted.
   [[nodiscard]] bool is_congested() const;
   /// At once unless is_congested.
   void call_after_congestion(std::function<void()> callback);
   [[nodiscard]] bool has_unfinished_reads() const { return unfinished_read_count_ > 0; }
+  /// True from when writes have hung or failed for kDiskStallTimeout until one of them ends. Failed ones are repeated.
+  [[nodiscard]] bool has_failed_disk() const { return has_failed_disk_; }
+  void restart_after_failed_read(const std::string& cause);
 
  private:
   [[nodiscard]] std::optional<File> acquire_file();
+  void start_write(File file, std::function<BufferChain()> encode_body, std::function<void(File)> on_written);
   void finish_write();
+  void mark_disk_as_failed();
   void end_congestion();
   void start_read(File file, const std::function<void(const std::optional<Buffer>&)>& on_read, int error_count);
   /// A stalled disk counts as a failed read.
   void check_unfinished_reads();
-  void restart_after_failed_read(const std::string& cause);
   void warn_of_failed_write(const std::string& cause);
 
   const Platform& platform_;
@@ -51,6 +55,7 @@ class SpillFiles {
   std::size_t unfinished_read_count_ = 0;
   std::uint64_t initial_free_bytes_ = 0;  ///< Of the disk, before the first file.
   bool has_warned_ = false;
+  bool has_failed_disk_ = false;
   Timer stall_timer_;
   Timer read_timer_;
 };

@@ -31,7 +31,21 @@ void RetainedTraffic::extend_open_part(Step step, NodeId recipient, std::uint64_
   open_part_.size_bytes += size_bytes;
   if (open_part_.size_bytes < base_resident_bytes_ / kPartsPerResidentLimit) return;
   close_open_part();
-  if (resident_bytes_ > get_resident_limit()) spill_part(last_serial_);
+  if (resident_bytes_ <= get_resident_limit()) return;
+  files_.has_failed_disk() ? discard_oldest_parts() : spill_part(last_serial_);
+}
+
+void RetainedTraffic::discard_oldest_parts() {
+  // The newest parts may be undelivered, so any new epoch can need them. Only the loss of a recipient needs the others.
+  const std::uint64_t limit_bytes = get_resident_limit();
+  for (auto entry = parts_.upper_bound(last_discarded_serial_); resident_bytes_ > limit_bytes; ++entry) {
+    release_traffic(entry->second);
+    last_discarded_serial_ = entry->first;
+  }
+}
+
+void RetainedTraffic::release_traffic(Part& part) {
+  if (std::exchange(part.traffic, nullptr)) resident_bytes_ -= part.size_bytes;
 }
 
 void RetainedTraffic::close_open_part() {
@@ -45,7 +59,8 @@ void RetainedTraffic::drop_steps_through(Step step) {
   std::erase_if(parts_, [&](const auto& entry) {
     const Part& part = entry.second;
     if (part.last_step > step) return false;
-    part.traffic ? void(resident_bytes_ -= part.size_bytes) : files_.release_file(part.file);
+    if (part.traffic) resident_bytes_ -= part.size_bytes;
+    if (part.file) files_.release_file(*part.file);
     return true;
   });
 }
@@ -67,7 +82,12 @@ std::shared_ptr<const SentTraffic> RetainedTraffic::read_part(std::uint64_t seri
                                                               const std::function<void(const SentTraffic&)>& callback) {
   if (!parts_.contains(serial)) return std::make_shared<SentTraffic>();
   if (parts_.at(serial).traffic) return parts_.at(serial).traffic;
-  files_.read_file(parts_.at(serial).file, [callback](const std::optional<Buffer>& body) {
+  const std::optional<SpillFiles::File> file = parts_.at(serial).file;
+  if (!file) {
+    files_.restart_after_failed_read(": they were discarded while the disk had failed");
+    return nullptr;
+  }
+  files_.read_file(*file, [callback](const std::optional<Buffer>& body) {
     callback(body ? decode<SentTraffic>({*body}) : SentTraffic{});
   });
   return nullptr;
@@ -78,8 +98,7 @@ void RetainedTraffic::spill_part(std::uint64_t serial) {
                     [this, serial](SpillFiles::File file) {
                       const auto found = parts_.find(serial);
                       if (found == parts_.end()) return files_.release_file(file);
-                      resident_bytes_ -= found->second.size_bytes;
-                      found->second.traffic = nullptr;
+                      release_traffic(found->second);
                       found->second.file = file;
                     });
 }

@@ -35,7 +35,7 @@ struct SentTraffic {
 };
 
 /// Collects the traffic in *parts*, and spills each further part to a scratch file while the parts in memory exceed
-/// their limit.
+/// their limit. While the disk has failed, it discards the oldest instead, which is like the loss of their files.
 class RetainedTraffic {
  public:
   struct PartSummary {
@@ -70,13 +70,15 @@ class RetainedTraffic {
     Step last_step;
     absl::flat_hash_set<NodeId> recipients;
     std::uint64_t size_bytes = 0;                                            ///< In memory.
-    std::shared_ptr<SentTraffic> traffic = std::make_shared<SentTraffic>();  ///< Null once it is spilled.
-    SpillFiles::File file;                                                   ///< Likewise valid.
+    std::shared_ptr<SentTraffic> traffic = std::make_shared<SentTraffic>();  ///< Null once spilled or discarded.
+    std::optional<SpillFiles::File> file;
   };
 
   void extend_open_part(Step step, NodeId recipient, std::uint64_t size_bytes);
   void close_open_part();
   void spill_part(std::uint64_t serial);
+  void discard_oldest_parts();
+  void release_traffic(Part& part);
 
   SpillFiles& files_;
   std::uint64_t base_resident_bytes_;
@@ -84,6 +86,7 @@ class RetainedTraffic {
   Part open_part_;
   std::map<std::uint64_t, Part> parts_;  ///< By serial. Their traffic no longer changes.
   std::uint64_t last_serial_ = 0;
+  std::uint64_t last_discarded_serial_ = 0;  ///< No part up to this one is in memory.
   std::uint64_t resident_bytes_ = 0;
 };
 
