@@ -23,10 +23,12 @@ constexpr int kMaxRunCount = 4;
 constexpr double kRunTolerance = 0.05;
 constexpr std::size_t kMaxTrialPatchCount = 16;
 constexpr std::uint32_t kMaxSkippedStageCount = 4;
-/// The timed patch, and either a neighbor or a copy.
+/// The timed patch and its copy.
 constexpr std::uint64_t kTrialResidentPatchCount = 2;
 /// The size of a patch is unknown until its initializer has returned, so there is no trial without room for this size.
 constexpr std::uint64_t kAssumedPatchBytes = std::uint64_t{64} << 20;
+/// A larger timed patch is freed while its neighbors are initialized, as each of them may take the whole budget.
+constexpr std::uint64_t kMaxRetainedPatchBytes = 1 << 20;
 
 thread_local bool is_in_trial = false;
 
@@ -85,10 +87,10 @@ std::optional<PatchExecution> begin_first_stage(const Application& application, 
   return std::nullopt;
 }
 
-/// Returns false if the neighbors take longer than a trial can last. Their initializers would only delay step 1.
-bool receive_halos(const Application& application, PatchExecution& execution, PatchSample& sample,
-                   std::uint64_t max_patch_bytes) {
-  std::vector<TaskIndex> ready_tasks;
+/// Returns nothing if the neighbors take longer than a trial can last. Their initializers would only delay step 1.
+std::vector<PatchMessage> collect_halos(const Application& application, ActivationId destination,
+                                        const PatchSample& sample, std::uint64_t max_patch_bytes) {
+  std::vector<PatchMessage> halos;
   Duration cpu_time{};
   for (const PatchId source : sample.neighbors) {
     const std::uint64_t index = find_initial_index(application, source);
@@ -98,15 +100,22 @@ bool receive_halos(const Application& application, PatchExecution& execution, Pa
       if (auto neighbor = begin_first_stage(application, index, max_patch_bytes))
         run_ready_tasks(application, *neighbor, false, outputs);
     });
-    if (cpu_time > 2 * kTrialTimeout) return false;
+    if (cpu_time > 2 * kTrialTimeout) return {};
     for (PatchMessage& message : outputs.messages) {
-      const std::size_t size_bytes = message.payload.size();
-      if (message.destination != execution.get_id() || !execution.deliver_message(message, ready_tasks)) continue;
-      ++sample.message_count;
-      sample.halo_bytes += size_bytes;
+      if (message.destination == destination) halos.push_back(std::move(message));
     }
   }
-  return true;
+  return halos;
+}
+
+void deliver_halos(std::vector<PatchMessage> halos, PatchExecution& execution, PatchSample& sample) {
+  std::vector<TaskIndex> ready_tasks;
+  for (PatchMessage& message : halos) {
+    const std::size_t size_bytes = message.payload.size();
+    if (!execution.deliver_message(message, ready_tasks)) continue;
+    ++sample.message_count;
+    sample.halo_bytes += size_bytes;
+  }
 }
 
 /// Returns nothing unless the first stage has both halos and compute tasks that can run.
@@ -120,7 +129,13 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
   for (const StageGraph::Port& port : execution->get_graph().get_receives()) {
     if (std::ranges::count(sample.neighbors, port.peer) == 0) sample.neighbors.push_back(port.peer);
   }
-  if (!receive_halos(application, *execution, sample, max_patch_bytes) || sample.halo_bytes == 0) return std::nullopt;
+  const ActivationId id = execution->get_id();
+  if (sample.size_bytes > kMaxRetainedPatchBytes) execution.reset();
+  std::vector<PatchMessage> halos = collect_halos(application, id, sample, max_patch_bytes);
+  if (!execution && !halos.empty()) execution = begin_first_stage(application, index, max_patch_bytes);
+  if (!execution) return std::nullopt;
+  deliver_halos(std::move(halos), *execution, sample);
+  if (sample.halo_bytes == 0) return std::nullopt;
 
   // Cold caches and interrupts only lengthen a run, so the shortest one counts, once another has come close to it.
   Duration min_time = Duration::max();

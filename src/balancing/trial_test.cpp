@@ -1,4 +1,7 @@
+#include "balancing/trial.h"
+
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "nudge/mesh.h"
 #include "simulator/simulation_run.h"
@@ -40,6 +43,26 @@ TEST(TrialTest, IsOmittedIfANodeWouldHoldMoreThanItsShare) {
   run.start();
   run.run_until_finished();
   EXPECT_EQ(initializer_call_count, 2);
+}
+
+TEST(TrialTest, HoldsNoLargePatchWhileItInitializesAnother) {
+  constexpr int kPatchCells = 1024;
+  std::vector<std::size_t> heap_bytes;
+  mesh::Simulation<2> simulation({.root_patches = {3, 2}, .patch_cells = kPatchCells});
+  const mesh::Field field = simulation.add_field("value", {.halo_width = 1});
+  simulation.set_initializer([&](mesh::Region&) {
+    if (is_running_trial()) heap_bytes.push_back(mallinfo2().uordblks + mallinfo2().hblkhd);
+  });
+  simulation.add_kernel("read", [](mesh::Region&) {}).reads(field);
+
+  SimulationOptions options;
+  options.cluster.node_count = 3;
+  options.cluster.node.control.settings.final_step = {1};
+  SimulationRun run(simulation, options);
+  run.start();
+  ASSERT_TRUE(
+      run.get_cluster().get_simulator().run_until([&] { return heap_bytes.size() > 1; }, std::chrono::minutes(1)));
+  EXPECT_LT(std::ranges::max(heap_bytes) - heap_bytes.front(), sizeof(double) * kPatchCells * kPatchCells / 2);
 }
 
 }  // namespace
