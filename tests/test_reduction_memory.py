@@ -1,6 +1,7 @@
 """A vector reduction keeps a node within its memory bound."""
 
 import json
+import sys
 from pathlib import Path
 
 import pytest
@@ -36,3 +37,15 @@ def test_large_sums_do_not_accumulate_while_one_node_lags(tmp_path: Path) -> Non
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the control log keeps tens of persistent results")
 def test_memory_bound_holds_with_a_sum_of_a_million_elements(tmp_path: Path) -> None:
     assert measure_peak_rss_bytes(tmp_path, "1048576 6 sum", step_count=8) < MAX_RSS_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest has all reductions since the previous one")
+def test_memory_bound_holds_while_a_manifest_is_written(tmp_path: Path) -> None:
+    # The peak in the report precedes the archiving of the final step.
+    script = ("import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+              "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss << 10)")
+    (tmp_path / "input").write_text("32768 3")
+    result = run_program(sys.executable, "-c", script, BINARY_DIRECTORY / "spectrum_application", "run",
+                         tmp_path / "input", "--nodes", 3, "--steps", 200, "--keep-last", 2, "--data-dir",
+                         tmp_path / "cluster", "--archive", tmp_path / "archive")
+    assert int(result.stdout.split()[-1]) < MAX_RSS_BYTES

@@ -64,11 +64,13 @@ def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -
     assert len(logs) == 3 and not any("has been running" in log for log in logs)
 
 
-def test_memory_bound_holds_with_many_workers(tmp_path: Path) -> None:
+@pytest.mark.parametrize("worker_count", [64, pytest.param(768, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each worker has a stack and the arrays of its task"))])
+def test_memory_bound_holds_with_many_workers(tmp_path: Path, worker_count: int) -> None:
     path = tmp_path / "workload.toml"
     path.write_text("mesh = {patches_per_node = 192, patch_cells = 32, fields = 4}\n"
                     "cost = {min_ms = 0.3, max_ms = 0.3}\n")
-    run_nudge("run", path, "--nodes", 3, "--workers", 64, "--steps", 40, "--keep-last", 2, "--data-dir",
+    run_nudge("run", path, "--nodes", 3, "--workers", worker_count, "--steps", 40, "--keep-last", 2, "--data-dir",
               tmp_path / "data", "--report", tmp_path / "report.json")
     field_bytes = 192 * 32 * 32 * 4 * 8
     assert read_peak_bytes(tmp_path) < 5 * field_bytes + BASE_BOUND_BYTES
@@ -83,6 +85,23 @@ def test_memory_bound_holds_without_a_commit(tmp_path: Path, parameters: dict[st
     run = run_cluster(path, "--nodes", 3, "--commit-interval", 256, "--policy", "none")
     assert run.stdout == run_program(PROGRAM, "reference", path, "--scale", 1, "--commit-interval", 256).stdout
     assert read_peak_bytes(tmp_path) < BOUND_TOLERANCE * BASE_BOUND_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key of each spilled input stays in memory")
+def test_memory_bound_holds_with_millions_of_early_messages(processes: ProcessGroup, tmp_path: Path) -> None:
+    path = write_input(tmp_path, patch_count=2, step_count=10, round_count=500_000, last_task_us=10_000)
+    directory = tmp_path / "data"
+    run = processes.start_process(BINARY_DIRECTORY / PROGRAM, "run", path, "--scale", 1, "--nodes", 3, "--policy",
+                                  "none", "--commit-interval", 10, "--data-dir", directory)
+    run.wait_for_output(lambda: any(directory.glob("*/messages-0.*")), "a node has spilled")
+    nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+
+    def exceeds_bound() -> bool:
+        page_counts = [int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1]) for node in nodes]
+        return max(page_counts) * os.sysconf("SC_PAGE_SIZE") > BASE_BOUND_BYTES
+
+    run.wait_for_output(lambda: exceeds_bound() or any(directory.glob("*/messages-500.*")), "500 files are spilled")
+    assert any(directory.glob("*/messages-500.*")) and not exceeds_bound()
 
 
 @pytest.mark.parametrize("parameters", [
