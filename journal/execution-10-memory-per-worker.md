@@ -22,7 +22,10 @@ Alternating runs on a loaded machine gave 161 and 158 MiB before and 146 and 148
 With 64 workers the peak is now 109 to 118 MiB, against 144 to 152. Before the last change it was 128 MiB with 128 workers, and 141 with 256.
 That remainder is the threads' stacks and the arrays of the running tasks. One arena, or a lower mmap threshold, gained little.
 
+**Fourth attempt, failed.** With 256 workers, the peak was 128 to 146 MiB in 5 runs. Without any huge pages it was 124 to 141, and with an mmap threshold
+of 200 KB too, 120 to 156 in 3 runs. Neither was kept. 768 workers take 200 MiB.
+
 **Cost.** With 10 workers and patches of 16^3 cells, 2 arenas took 6.7 to 7.7 s of CPU time and 8 took 6.3 to 6.9 s, in three alternating runs on a loaded machine.
 The costs of the smaller caches and messages, and of the pool's lock, were not measured.
 
-**Test.** `test_memory_bound_holds_with_many_workers`.
+**Test.** `test_memory_bound_holds_with_many_workers`, which is expected to fail with 768 workers.

@@ -12,7 +12,10 @@ found that a `noexcept` initializer then aborted a correct run, and that one wit
 
 **Cost.** A run with a budget below 128 MiB starts compact, until a survey chooses a lattice.
 
-**Limit.** A size is unknown until the initializer returns. So with a larger budget, a node can briefly hold one patch of any size that it does not own.
+**Second fix.** The trial held its timed patch while it initialized a neighbor of unknown size, so two patches that each fit could take 1.5 budgets.
+A timed patch of over 1 MiB is now freed first, which costs one more call of its initializer.
 
-**Tests.** `TrialTest.IsOmittedIfANodeWouldHoldMoreThanItsShare`, `test_trial_does_not_throw_through_the_initializer`, and
+**Limit.** A size is unknown until the initializer returns. So a node can briefly hold a patch that alone exceeds its budget.
+
+**Tests.** `TrialTest.HoldsNoLargePatchWhileItInitializesAnother`, `TrialTest.IsOmittedIfANodeWouldHoldMoreThanItsShare`, `test_trial_does_not_throw_through_the_initializer`, and
 `test_payload_counts_for_the_heap_of_its_node_alone`, which checks `tiles` again, with a budget.

@@ -29,5 +29,8 @@ The old and new sums gave the same bits for 100,000 random vectors of terms.
 20 steps on 3 nodes take 91 MiB at 131,072 elements, 149 at 262,144, 261 at 524,288 and 385 at 1,048,576. The tester's case takes 130 MiB with
 `--commit-interval 20`, and 119 MiB on 16 nodes. Stopping at the next commit while uncommitted results exceed 4 MiB gained nothing, and was dropped.
 
+A further attempt used 8 steps of 1,048,576 elements, in single runs. From 412 MiB, compacting the log regardless of its snapshot's size gave 366, an mmap threshold of 1 MB 333,
+and both 380. Neither was kept. The 5 results that a task may await, two partial sums and two workers' contributions alone take 84 MiB.
+
 **Tests.** `test_contributions_are_not_retained_per_patch`, `test_memory_bound_holds_with_a_large_sum`, `test_large_sums_do_not_accumulate_while_one_node_lags`
 and `test_skipped_round_is_named_if_its_size_stops_later_steps`. `test_memory_bound_holds_with_a_sum_of_a_million_elements` is expected to fail.
