@@ -18,6 +18,7 @@ Alternating runs on a loaded machine gave 161 and 158 MiB before and 146 and 148
 - Workers that share an arena requested their huge pages at the same time. More than 4 workers now request none, and share 2 arenas.
 - The buffer caches came on top of the workers' other memory. Each share is now 128 KiB smaller, so 64 workers have no cache.
 - Replication messages of 4 MiB fragmented the shared memory of each local link to twice the window. They now end at 1 MiB, which saves 5 MiB.
+  Steps of over 40 MiB keep the former size. With the smaller one, `PolicyTest.MovesFewerLargePatchesOverASlowerLink` lost its only move, which barely pays.
 
 With 64 workers the peak is now 109 to 118 MiB, against 144 to 152. Before the last change it was 128 MiB with 128 workers, and 141 with 256.
 That remainder is the threads' stacks and the arrays of the running tasks. One arena, or a lower mmap threshold, gained little.

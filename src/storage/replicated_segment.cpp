@@ -18,8 +18,11 @@ constexpr std::uint64_t kMinWindowBytes = 5 << 20;
 constexpr std::uint64_t kMaxWindowBytes = 12 << 20;
 /// Passing smaller pieces through 2 links and a disk costs more than copying them once.
 constexpr std::uint64_t kMinMeanPieceBytes = 16 << 10;
-/// Messages of nearly the size of the window fragment the shared memory of a local link to twice that size.
+/// Messages of nearly the size of the window fragment the shared memory of a local link to twice that size. The
+/// memory bound has room for that only if the steps are large enough to raise the window above kMinWindowBytes.
 constexpr std::uint64_t kMessageTargetBytes = 1 << 20;
+constexpr std::uint64_t kLargeStepMessageTargetBytes = 4 << 20;
+constexpr std::uint64_t kWindowsPerStep = 8;
 constexpr std::uint64_t kSegmentTargetBytes = 32 << 20;
 /// A small disk gets small segments, because dropped steps are deleted a segment at a time.
 constexpr std::uint64_t kMinSegmentsPerFreeSpace = 32;
@@ -72,7 +75,7 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
 
 void ReplicatedSegment::send_batches() {
   const std::uint64_t previous_offset = sent_offset_;
-  const std::uint64_t window_bytes = std::clamp(max_step_bytes_ / 8, kMinWindowBytes, kMaxWindowBytes);
+  const std::uint64_t window_bytes = std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes);
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
     if (sent_offset_ > synced_offset_ && batch.end_offset > synced_offset_ + window_bytes) break;
@@ -84,13 +87,15 @@ void ReplicatedSegment::send_batches() {
 }
 
 void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
+  const std::uint64_t target_bytes =
+      max_step_bytes_ > kWindowsPerStep * kMinWindowBytes ? kLargeStepMessageTargetBytes : kMessageTargetBytes;
   AppendBatches message;
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= offset) continue;
     if (batch.end_offset > sent_offset_) return;
     batch.send_time = context_.platform.clock.get_time();
     std::ranges::copy(batch.bytes, std::back_inserter(message.batches.pieces));
-    if (batch.end_offset - offset < kMessageTargetBytes && batch.end_offset < sent_offset_) continue;
+    if (batch.end_offset - offset < target_bytes && batch.end_offset < sent_offset_) continue;
     context_.messenger.send_to_all(destinations, std::exchange(message, {}));
     offset = batch.end_offset;
   }
