@@ -9,3 +9,4 @@
   lines at its end, and a read of a lost step is tried twice.
 - **The same mistake:** `status` of a stopped cluster once counted 2 copies during a `prune`. It counts again too, which has no test.
 - **Tests:** `test_verify_during_a_prune_reports_no_damage` and `test_kept_step_is_compacted_during_a_read` failed without the fix.
+  So did `test_status_during_a_prune_counts_all_copies`, with `min_copies: 0`.

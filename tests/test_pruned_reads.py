@@ -1,12 +1,46 @@
 """A `prune` during a read is not reported as a loss."""
 
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import NUDGE, TIMEOUT_S, run_nudge
+from cluster_harness import NUDGE, TIMEOUT_S, BackgroundProcess, ProcessGroup, run_nudge
+from test_archive_faults import preload_library
 from test_client_links import write_payload_workload
+
+BLOCKING_OPEN_SOURCE = """
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int open64(const char* path, int flags, int mode);
+int open(const char* path, int flags, int mode) {
+  static int open_count;
+  const char* marker = getenv("OPEN_MARKER");
+  if (marker && strstr(path, ".seg") && open_count++ == atoi(getenv("OPEN_INDEX"))) {
+    mkdir(marker, 0700);
+    while (access(marker, F_OK) == 0) usleep(10000);
+  }
+  return open64(path, flags, mode);
+}
+"""
+
+
+@pytest.fixture
+def start_suspended(processes: ProcessGroup, tmp_path: Path,
+                    monkeypatch: pytest.MonkeyPatch) -> Callable[..., BackgroundProcess]:
+    """Starts `nudge`, which blocks in its `open_index`th open of a segment until tmp_path/marker is removed."""
+    preload_library(BLOCKING_OPEN_SOURCE, tmp_path, monkeypatch)
+
+    def start_reader(open_index: int, *arguments: object) -> BackgroundProcess:
+        reader = processes.start_process("env", f"OPEN_MARKER={tmp_path}/marker", f"OPEN_INDEX={open_index}", NUDGE,
+                                         *arguments)
+        reader.wait_for_output((tmp_path / "marker").exists, "the reader opens a segment")
+        return reader
+
+    return start_reader
 
 
 @pytest.mark.parametrize("option", ["--data-dir", "--archive"])
@@ -48,3 +82,27 @@ def test_verify_during_a_prune_reports_no_damage(data_directory: Path, tmp_path:
     assert verify.returncode == 0, error.decode()
     assert b"corrupt" not in output and b"expected" not in output
     assert b"step 600: 3 copies on nodes\nstep 600: 1 copies in the archive\n" in output
+
+
+# The listing of the step takes about 45 opens, and the reads of its 16 records take 32.
+@pytest.mark.parametrize("open_index", [0, 55], ids=["listing", "read"])
+def test_source_is_compacted_during_a_start_from_it(start_suspended: Callable[..., BackgroundProcess],
+                                                    data_directory: Path, tmp_path: Path, open_index: int) -> None:
+    workload = write_payload_workload(tmp_path, 16, 128), "--scale", 1, "--steps", 3
+    run_nudge("run", *workload, "--nodes", 3, "--data-dir", data_directory)
+    arguments = "reference", *workload, "--from", data_directory, "--from-step", 2
+    expected_lines = run_nudge(*arguments).stdout.splitlines()
+    reference = start_suspended(open_index, *arguments)
+    run_nudge("prune", "--data-dir", data_directory, "--keep-last", 1, "--keep-every", 2)
+    (tmp_path / "marker").rmdir()
+    assert reference.wait_for_exit() == expected_lines
+
+
+def test_status_during_a_prune_counts_all_copies(start_suspended: Callable[..., BackgroundProcess],
+                                                 data_directory: Path, tmp_path: Path) -> None:
+    location = "--data-dir", data_directory
+    run_nudge("run", write_payload_workload(tmp_path, 16, 128), "--nodes", 3, "--scale", 1, "--steps", 3, *location)
+    status = start_suspended(0, "status", *location)
+    run_nudge("prune", *location, "--keep-last", 1, "--keep-every", 2)
+    (tmp_path / "marker").rmdir()
+    assert "min_copies: 3" in status.wait_for_exit()

@@ -27,7 +27,7 @@ void convert_commit(const Continuation& continuation, CommitRecord& commit) {
       reductions[result->key.round] = std::move(result->values);
     }
     for (auto& [round, values] : continuation.convert_reductions(reductions)) {
-      commit.reductions.push_back({{step, round}, std::move(values)});
+      commit.reductions.push_back({{step, round}, values});
     }
   }
 }
@@ -77,7 +77,7 @@ SourceRun::SourceRun(const SourceOptions& options, const std::string& recorded_d
   }
   try {
     commit_ = stored_->read_commit(step);
-    if (!is_one_node_ || step <= stored_->get_node_step()) stored_->check_is_saved(step);
+    check_step_is_saved();
   } catch (const Error& error) {
     if (!is_one_node_ || !options.step) throw;
     // Throws for a corrupt commit, which concerns only this node.
@@ -147,8 +147,23 @@ void SourceRun::check_initial_token(const RecordSummary& record) const {
   if (!may_have_merged) throw Error(describe_initial_patch_change(*application_, "fewer"));
 }
 
+void SourceRun::check_step_is_saved() const {
+  if (!is_one_node_ || commit_.step <= stored_->get_node_step()) stored_->check_is_saved(commit_.step);
+}
+
+bool SourceRun::reopen_if_changed() {
+  if (!deletion_detector_ || !deletion_detector_->needs_reread()) return false;
+  former_clusters_.push_back(std::exchange(stored_, std::make_unique<StoredCluster>(stored_->get_directories())));
+  check_step_is_saved();
+  return true;
+}
+
 std::vector<ListedRecord> SourceRun::list_range(const PatchRange& range) {
-  const auto step = std::make_shared<const OfflineStep>(stored_->open_step(commit_, range));
+  if (!deletion_detector_) deletion_detector_.emplace(stored_->get_directories());
+  std::shared_ptr<const OfflineStep> step;
+  do {
+    step = std::make_shared<const OfflineStep>(stored_->open_step(commit_, range));
+  } while (reopen_if_changed());
   std::vector<ListedRecord> records = step->list_records();
   std::erase_if(records, [&](const ListedRecord& record) {
     return !is_one_node_ && (record.summary.patch < range.first || record.summary.patch > range.last);
@@ -174,9 +189,14 @@ std::vector<RecordSummary> SourceRun::list_all_records() {
   return list_summaries(records);
 }
 
-PatchRecord SourceRun::read_record(PatchId patch) const {
-  const auto& [summary, step] = listed_records_.at(patch);
-  std::optional<PatchRecord> record = step->read_record(summary);
+PatchRecord SourceRun::read_record(PatchId patch) {
+  const RecordSummary summary = listed_records_.at(patch).first;
+  std::optional<PatchRecord> record = listed_records_.at(patch).second->read_record(summary);
+  // The first repetition is unconditional, since the listing may be older than stored_.
+  for (bool is_first = true; !record && (is_first || reopen_if_changed()); is_first = false) {
+    std::ignore = list_range({listed_records_.begin()->first, listed_records_.rbegin()->first});
+    record = listed_records_.at(patch).second->read_record(summary);
+  }
   if (!record) {
     throw_error("patch {} of {} has no intact copy. Add other directories to --from, or start from another --from-step",
                 patch, describe_run_origin(origin_));

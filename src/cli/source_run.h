@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "cli/options.h"
+#include "client/deletion_detector.h"
 #include "client/stored_cluster.h"
 #include "recovery/origin_source.h"
 
@@ -39,17 +40,22 @@ class SourceRun {
   /// Throws Error if a record of the step is missing.
   [[nodiscard]] std::vector<RecordSummary> list_all_records();
   /// `patch` has been listed.
-  [[nodiscard]] PatchRecord read_record(PatchId patch) const;
+  [[nodiscard]] PatchRecord read_record(PatchId patch);
   [[nodiscard]] PatchState convert_record(const PatchRecord& record) const;
 
  private:
   [[nodiscard]] std::vector<ListedRecord> list_range(const PatchRange& range);
+  /// Opens the directories again and returns true if `prune` or retention has changed them.
+  bool reopen_if_changed();
+  void check_step_is_saved() const;
   /// For a source whose identity lacks kInitialPatchCountKey.
   void check_initial_token(const RecordSummary& record) const;
   void add_own_archive(const SourceOptions& options, Step step);
   [[nodiscard]] bool has_commit() const { return commit_.step <= stored_->get_run().committed_step; }
 
   std::unique_ptr<StoredCluster> stored_;
+  std::vector<std::unique_ptr<StoredCluster>> former_clusters_;  ///< listed_records_ may refer to their disks.
+  std::optional<DeletionDetector> deletion_detector_;            ///< From the first listing on.
   bool is_one_node_;  ///< Of the given directories, without the archive that add_own_archive adds.
   CommitRecord commit_;
   RunOrigin origin_;

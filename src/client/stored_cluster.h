@@ -36,6 +36,7 @@ class StoredCluster {
   /// Looks in `directories` and their subdirectories. Throws Error if they hold different runs.
   explicit StoredCluster(const std::vector<std::filesystem::path>& directories);
 
+  [[nodiscard]] const std::vector<std::filesystem::path>& get_directories() const { return directories_; }
   [[nodiscard]] bool has_run() const { return run_.has_value(); }
   /// From the most current directory. Throws Error unless has_run.
   [[nodiscard]] const StoredRun& get_run() const;
