@@ -140,8 +140,10 @@ class Cluster {
   /// An end before `final_step` does not make the result the last.
   [[nodiscard]] PollResult poll_directories(Step& next_step, const CommitConsumer& consume_commit, Step final_step);
   [[nodiscard]] PollResult poll_without_nodes(Step& next_step, const CommitConsumer& consume_commit);
-  /// One or more consecutive commits, from the first node that has them.
-  [[nodiscard]] std::vector<CommitRecord> fetch_commits(Step first_step, std::uint64_t max_count);
+  /// One or more consecutive commits, from the first node that has them. Repeats the requests for `retry_timeout` while
+  /// the members of a live run lack them, as they may be importing them from the archive.
+  [[nodiscard]] std::vector<CommitRecord> fetch_commits(Step first_step, std::uint64_t max_count,
+                                                        Duration retry_timeout = {});
   /// Updates `reply` if `step` is after its committed step.
   void read_step_from_nodes(Step step, StatusReply& reply, const ClusterReader::RecordConsumer& consume_record,
                             const RecordSelection& selection, Duration request_timeout);

@@ -1,5 +1,6 @@
 // The methods of Cluster that list and read saved steps.
 #include <algorithm>
+#include <thread>
 
 #include "client/cluster.h"
 #include "storage/archive_owner.h"
@@ -9,6 +10,8 @@ namespace {
 
 constexpr Duration kSlowReadTimeout = std::chrono::seconds(30);
 constexpr Duration kMaxReadRequestTimeout = std::chrono::seconds(90);
+constexpr Duration kImportTimeout = std::chrono::seconds(60);
+constexpr Duration kImportPollInterval = std::chrono::milliseconds(200);
 
 /// Wraps an Error of the consumer of records, which is no reason to try another source.
 struct ConsumerFailure : std::nested_exception {};
@@ -87,17 +90,23 @@ std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes
 
 }  // namespace
 
-std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t max_count) {
-  for (const Address& address : addresses_.get_addresses()) {
-    const CommitsRequest request{.first_step = first_step, .max_count = max_count};
-    auto reply = connection_->call(address, request, kPollTimeout);
-    // A node that answers from memory may be reading the commits behind slow syncs.
-    if (!reply && connection_->call(address, StatusRequest{}, kPollTimeout))
-      reply = connection_->call(address, request, kSlowReadTimeout);
-    if (!reply) continue;
-    if (address != session_address_) end_poll_session(address);
-    if (!reply->commits.empty()) return std::move(reply->commits);
-    if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
+std::vector<CommitRecord> Cluster::fetch_commits(Step first_step, std::uint64_t max_count, Duration retry_timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + retry_timeout;
+  for (;; std::this_thread::sleep_for(kImportPollInterval)) {
+    bool may_be_importing = false;
+    for (const Address& address : addresses_.get_addresses()) {
+      const CommitsRequest request{.first_step = first_step, .max_count = max_count};
+      auto reply = connection_->call(address, request, kPollTimeout);
+      // A node that answers from memory may be reading the commits behind slow syncs.
+      if (!reply && connection_->call(address, StatusRequest{}, kPollTimeout))
+        reply = connection_->call(address, request, kSlowReadTimeout);
+      if (!reply) continue;
+      if (address != session_address_) end_poll_session(address);
+      if (!reply->commits.empty()) return std::move(reply->commits);
+      if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
+      may_be_importing |= reply->status.state == RunState::kRunning || reply->status.state == RunState::kRecovering;
+    }
+    if (!may_be_importing || std::chrono::steady_clock::now() >= deadline) break;
   }
   throw_error("step {} is committed, but none of the {} known nodes has sent its commit record", first_step,
               addresses_.size());
@@ -217,7 +226,7 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
   try {
     const Step committed_step = query_current_cluster().status.committed_step;
     while (is_reading && next_step <= committed_step)
-      is_reading = std::ranges::all_of(fetch_commits(next_step, kMaxCommitsPerReply), consume_next);
+      is_reading = std::ranges::all_of(fetch_commits(next_step, kMaxCommitsPerReply, kImportTimeout), consume_next);
     return;
   } catch (const Error&) {
     if (!are_directories_current()) throw;
@@ -232,8 +241,9 @@ std::vector<SavedStep> Cluster::list_saved_steps() {
     const StatusReply reply = query_current_cluster();
     const Step committed_step = reply.status.committed_step;
     return merge_saved_steps(
-        list_steps_on_nodes({reply.run_settings, reply.variables, committed_step}, committed_step,
-                            [this](Step first_step) { return fetch_commits(first_step, kMaxCommitsPerReply); }),
+        list_steps_on_nodes(
+            {reply.run_settings, reply.variables, committed_step}, committed_step,
+            [this](Step first_step) { return fetch_commits(first_step, kMaxCommitsPerReply, kImportTimeout); }),
         list_steps_in_run_archive(reply.variables, reply.identity));
   } catch (const Error&) {
     if (!are_directories_current()) throw;
