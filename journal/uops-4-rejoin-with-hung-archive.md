@@ -10,7 +10,5 @@ again, after a crash or a hung task, also repeated the start-up probe of the arc
 **Failed.** That alone passed the new tests, but not the finder's case with a FUSE mount: the constructor of `DiskThread` also read the
 free space. It now does so only for a private directory, and the tests block `statvfs` too.
 
-**Unchanged.** A node that restarts the log reads the archive, and each such read can take its timeout of 60 s.
-
 **Tests.** `test_evicted_node_rejoins` and `test_crashed_node_rejoins` in `tests/test_hung_archive.py` fail without the fix.
 Two `LinuxDisk` tests now create their directory themselves.

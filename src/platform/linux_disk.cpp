@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "platform/blocking_call.h"
 #include "platform/disk_thread.h"
@@ -184,22 +185,43 @@ class ArchiveDisk final : public LinuxDisk {
       : LinuxDisk(loop, directory, std::nullopt), timeout_(timeout) {}
 
   std::vector<FileInfo> list_matching_files(const NameFilter& is_selected) override {
-    return call_with_timeout(get_directory(), timeout_, [=, disk = ReadOnlyDisk(get_directory())]() mutable {
+    return call_unless_hung(get_directory(), [=, disk = ReadOnlyDisk(get_directory())]() mutable {
       return disk.list_matching_files(is_selected);
     });
   }
   std::vector<std::string> list_file_names() override {
-    return call_with_timeout(get_directory(), timeout_,
-                             [disk = ReadOnlyDisk(get_directory())]() mutable { return disk.list_file_names(); });
+    return call_unless_hung(get_directory(),
+                            [disk = ReadOnlyDisk(get_directory())]() mutable { return disk.list_file_names(); });
   }
   Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
-    return call_with_timeout(get_directory() / name, timeout_, [=, disk = ReadOnlyDisk(get_directory())]() mutable {
+    return call_unless_hung(get_directory() / name, [=, disk = ReadOnlyDisk(get_directory())]() mutable {
       return disk.read_blocking(name, offset, size);
     });
   }
 
  private:
+  struct BlockingCall {
+    std::weak_ptr<const void> token;  ///< Expires when the call returns.
+    TimePoint retry_time;             ///< A call on a replaced mount may never return.
+  };
+
+  /// Fails at once while an earlier call for `path` is unanswered, so that consecutive reads share one timeout.
+  template <typename Function>
+  std::invoke_result_t<Function> call_unless_hung(const fs::path& path, Function function) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    std::erase_if(calls_,
+                  [&](const auto& entry) { return entry.second.token.expired() || entry.second.retry_time <= now; });
+    auto token = std::make_shared<bool>();
+    if (!calls_.emplace(path, BlockingCall{token, now + timeout_ + kArchiveTimeout}).second)
+      throw_error("{} has not answered an earlier call for over {} s", path.string(), to_seconds(timeout_));
+    return call_with_timeout(path, timeout_, [function = std::move(function), token = std::move(token)]() mutable {
+      const auto scoped_token = std::move(token);
+      return function();
+    });
+  }
+
   Duration timeout_;
+  std::map<fs::path, BlockingCall> calls_;  ///< Under the node lock.
 };
 
 /// A killed process may have left unsynced writes, which this one would take for durable.

@@ -224,6 +224,16 @@ TEST(LinuxDisk, HangingArchiveBlocksNeitherCallerNorDestructor) {
   archive.reset();
 }
 
+TEST(LinuxDisk, ReadsOfAHangingArchiveShareOneTimeout) {
+  const TemporaryDirectory directory;
+  ASSERT_EQ(::mkfifo((directory.get_path() / "hung").c_str(), 0600), 0);
+  EventLoop loop;
+  const auto archive = open_archive_directory(loop, directory.get_path(), std::chrono::milliseconds(10));
+  const auto read_file = [&] { return archive->read_blocking("hung", 0, 1); };
+  EXPECT_THAT(read_file, testing::ThrowsMessage<Error>(testing::HasSubstr("has not answered for")));
+  EXPECT_THAT(read_file, testing::ThrowsMessage<Error>(testing::HasSubstr("has not answered an earlier call")));
+}
+
 TEST(LinuxDisk, WriteToADeletedFileFailsWhetherItIsOpenOrClosed) {
   for (const bool is_archive : {false, true}) {
     const TemporaryDirectory directory;
