@@ -1,14 +1,28 @@
 """A stop without a quorum retries a failing archive, and a resume keeps the step that it could not archive."""
 
 import signal
+import statistics
 from pathlib import Path
 
 import pytest
 
 from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster,
-                             ProcessGroup, get_status, wait_until)
+                             ProcessGroup, get_status, run_nudge, wait_until)
+from test_archive_faults import preload_library
 from test_damaged_storage import check_export, run_steps
 from test_run_key import NodeLauncher, kill_nodes
+
+BLOCKING_BACKLOG_SOURCE = """
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int open(const char* path, int flags, ...) {
+  while ((flags & O_CREAT) && strstr(path, "/step-0000000020/") && access(getenv("HANG_MARKER"), F_OK) == 0)
+    usleep(10000);
+  return openat(AT_FDCWD, path, flags, 0600);
+}
+"""
 
 
 def stop_during_outage(processes: ProcessGroup, directory: Path, command: str) -> list[BackgroundProcess]:
@@ -51,3 +65,47 @@ def test_resume_archives_the_step_of_a_stop_without_quorum(processes, tmp_path):
     step = get_status("--data-dir", tmp_path / "data")["committed_step"]
     run_steps(tmp_path / "data", step + 20)
     check_export(step, tmp_path, "--archive", tmp_path / "archive")
+
+
+def test_paused_resume_does_not_retry_an_unclaimed_archive(processes: ProcessGroup, tmp_path: Path) -> None:
+    launcher = NodeLauncher(processes, tmp_path)
+    launcher.run_nodes("data")
+    node = launcher.start_node(tmp_path / "data" / "n00", launcher.addresses[0], "--steps", ENDLESS_STEP_COUNT,
+                               "--archive", tmp_path / "archive")
+    node.wait_for_stderr("paused")
+    node.process.terminate()
+    node.wait_for_stderr("lacks steps")
+    assert "Retrying" not in node.read_stderr()
+    node.wait_for_exit(EXIT_RESUMABLE)
+
+
+def test_last_step_is_combined_before_the_backlog(processes: ProcessGroup, tmp_path: Path,
+                                                  monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each of 2 survivors of 4 nodes holds a part of every step. Their writes of step 20 block."""
+    archive, marker = tmp_path / "archive", tmp_path / "marker"
+    preload_library(BLOCKING_BACKLOG_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("HANG_MARKER", str(marker))
+    marker.touch()
+    launcher = NodeLauncher(processes, tmp_path)
+    launcher.addresses.append(processes.reserve_address())
+    nodes = launcher.start_nodes("data", "--scale", 8, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 1,
+                                 "--keep-every", 1, "--archive", archive)
+    watch = launcher.start_watch()
+    wait_until(lambda: len(get_status(*launcher.connect_arguments)["nodes"]) == 4, "all nodes are members")
+    watch.wait_for_more_lines(250)
+    kill_nodes([watch, *nodes[2:]])
+    wait_until(lambda: get_status(*launcher.connect_arguments)["state"] == "paused", "the run has paused")
+    for node in nodes[:2]:
+        node.process.send_signal(signal.SIGUSR1)
+    last_name = f"step-{len(watch.read_lines()):010}"
+    wait_until(lambda: any(path.stem >= last_name for path in archive.glob("step-*.manifest")),
+               "the last step is archived")
+    marker.unlink()
+    for node in nodes[:2]:
+        node.wait_for_exit(EXIT_RESUMABLE)
+    assert "20 archive" in run_nudge("list-steps", "--archive", archive).stdout.splitlines()
+    run_nudge("verify", "--archive", archive)
+    expected_lines = watch.read_lines()
+    assert run_nudge("watch", "--archive", archive).stdout.splitlines()[:len(expected_lines)] == expected_lines
+    for pattern in ("*.manifest", "*/*.contribution"):
+        assert statistics.mean(path.stat().st_size for path in archive.glob(pattern)) < 10_000

@@ -19,6 +19,8 @@ namespace {
 
 /// Follows the name of a part. The file is a manifest with only that part.
 constexpr const char* kContributionExtension = ".contribution";
+/// In a contribution whose commits continue those of the contribution to an earlier step.
+constexpr const char* kPartialHistoryVariable = "has_partial_history";
 /// A node takes itself for the last contributor after this long, so that not every node reads all contributions.
 constexpr Duration kContributionQuietTime = std::chrono::seconds(1);
 
@@ -46,6 +48,13 @@ class NodeSegments {
         if (std::optional<SegmentIndex> index = scan_segment(*disk, file)) segments.push_back(std::move(*index));
       }
     }
+  }
+
+  [[nodiscard]] bool has_records(Step step) const {
+    return std::ranges::any_of(disks_, [&](const auto& disk) {
+      return std::ranges::any_of(
+          disk.second, [&](const SegmentIndex& segment) { return select_step_batches(segment, step, {}).has_value(); });
+    });
   }
 
   /// Passes the intact records of `step`, each patch once.
@@ -85,8 +94,7 @@ class OfflineArchiver {
     if (!stored_.has_run()) return;
     throw_if_foreign(describe_owner_difference(*archive_, get_run_key()));
     const std::vector<Step> archived_steps = list_archived_steps(*archive_);
-    // The run has gone on without these disks.
-    if (!archived_steps.empty() && archived_steps.back() > stored_.get_run().committed_step) return;
+    if (!archived_steps.empty() && has_run_left_disks(archived_steps.back())) return;
     std::optional<std::string> first_error;
     bool is_permanent = true;
     std::vector<Step> steps = list_missing_steps();
@@ -95,6 +103,7 @@ class OfflineArchiver {
       try {
         write_step(create_manifest(*step), allows_contributions);
         if (!std::exchange(has_written_step, true)) std::reverse(std::next(step), steps.rend());
+        combine_contributions(stored_.get_run().committed_step);
       } catch (const std::runtime_error& error) {
         if (!first_error) first_error = fmt::format("cannot archive step {}: {}", *step, error.what());
         is_permanent &= dynamic_cast<const PermanentArchiveError*>(&error) != nullptr;
@@ -121,12 +130,16 @@ class OfflineArchiver {
 
   [[nodiscard]] RunStatus get_stored_status() const { return stored_.has_run() ? stored_.get_status() : RunStatus{}; }
 
-  void combine_contributions() {
-    if (contribution_counts_.empty()) return;
+  /// Publishes the whole steps from `first_step` on to which this node was the last to contribute.
+  void combine_contributions(Step first_step = {}) {
+    if (!has_contributed_) return;
     do {
-      std::this_thread::sleep_for(kContributionQuietTime);
-    } while (join_other_contributions());
-    for (const auto& [step, contribution_count] : contribution_counts_) {
+      if (contribution_counts_.lower_bound(first_step) != contribution_counts_.end())
+        std::this_thread::sleep_for(kContributionQuietTime);
+    } while (join_other_contributions(first_step));
+    for (auto entry = contribution_counts_.lower_bound(first_step); entry != contribution_counts_.end();
+         entry = contribution_counts_.erase(entry)) {
+      const auto [step, contribution_count] = *entry;
       const std::vector<std::string> names = list_contributions(format_step_directory_name(step));
       if (names.size() != contribution_count) continue;
       ArchiveManifest manifest = read_contribution(names.front());
@@ -141,6 +154,35 @@ class OfflineArchiver {
  private:
   [[nodiscard]] RunKey get_run_key() const {
     return create_run_key(stored_.get_run().identity, stored_.get_run().variables);
+  }
+
+  /// False if `archived_step` is later only because other nodes of the same stop have learned of more commits.
+  [[nodiscard]] bool has_run_left_disks(Step archived_step) {
+    if (archived_step <= stored_.get_run().committed_step) return false;
+    const std::string name = format_step_directory_name(archived_step);
+    std::vector<std::string> contributions;
+    capture_error([&] { contributions = list_contributions(name); });
+    return contributions.empty() || !index_segments().has_records(archived_step);
+  }
+
+  [[nodiscard]] const NodeSegments& index_segments() {
+    return segments_ ? *segments_ : segments_.emplace(data_directory_);
+  }
+
+  /// An empty mount point lacks the identity file. So does a directory that the run has not claimed, which only a
+  /// cluster with a quorum can do.
+  void check_identity_exists() const {
+    try {
+      static_cast<void>(archive_->read_blocking(kArchiveIdentityName, 0, 1));
+    } catch (const Error& error) {
+      const Variables& variables = stored_.get_run().variables;
+      std::error_code ignored_error;
+      if (parse_archive_state(variables).is_claimed &&
+          weakly_canonical(get_archive_directory(variables) / kArchiveIdentityName, ignored_error) ==
+              weakly_canonical(absolute(directory_) / kArchiveIdentityName, ignored_error))
+        throw;
+      throw PermanentArchiveError(error.what());
+    }
   }
 
   /// Throws Error if the manifest that `replacement` would replace cannot be read, or has another run key or digest.
@@ -213,6 +255,10 @@ class OfflineArchiver {
     Step previous_step = step;
     while (manifest.commits.empty() && previous_step != Step{}) {
       previous_step = kept_steps.find_floor(previous_step - 1);
+      if (contribution_counts_.contains(previous_step)) {
+        manifest.variables[kPartialHistoryVariable] = "true";
+        break;
+      }
       if (const auto previous = find_manifest(previous_step))
         manifest.commits = select_repeated_commits(*previous, kept_steps);
     }
@@ -224,8 +270,7 @@ class OfflineArchiver {
   }
 
   void write_step(ArchiveManifest manifest, bool allows_contribution) {
-    // An empty mount point lacks the file.
-    static_cast<void>(archive_->read_blocking(kArchiveIdentityName, 0, 1));
+    check_identity_exists();
     check_existing_manifest(manifest);
     const Step step = manifest.commits.back().step;
     manifest.parts = {write_part(step)};
@@ -238,6 +283,7 @@ class OfflineArchiver {
     }
     if (part.batches.empty()) return;
     writer_.replace_file(part.file_name + kContributionExtension, encode_manifest(manifest));
+    has_contributed_ = true;
     contribution_counts_[step] = list_contributions(format_step_directory_name(step)).size();
   }
 
@@ -277,8 +323,7 @@ class OfflineArchiver {
       }
       size_bytes = 0;
     };
-    if (!segments_) segments_.emplace(data_directory_);
-    segments_->read_records(step, [&](PatchRecord record) {
+    index_segments().read_records(step, [&](PatchRecord record) {
       compressor.compress_record(record);
       size_bytes += summarize_record(records.emplace_back(std::move(record))).size_bytes;
       if (size_bytes >= kBatchTargetBytes) flush_records();
@@ -298,7 +343,26 @@ class OfflineArchiver {
     return tally.matches_commit(commit) ? "" : describe_loss(commit, list_summaries(records), {});
   }
 
-  void publish_manifest(const ArchiveManifest& manifest) {
+  /// Adds the commits of the earlier steps that are still unpublished, and those to repeat from the manifest before
+  /// them.
+  void complete_history(ArchiveManifest& manifest) const {
+    for (bool is_partial = manifest.variables.erase(kPartialHistoryVariable) > 0; is_partial;) {
+      const Step step = manifest.commits.front().previous_step;
+      std::optional<ArchiveManifest> previous = find_manifest(step);
+      if (previous) {
+        previous->commits = select_repeated_commits(*previous, parse_archive_state(manifest.variables).kept_steps);
+      } else {
+        const std::vector<std::string> names = list_contributions(format_step_directory_name(step));
+        if (names.empty()) throw_error("the contributions to step {} are missing", step);
+        previous = read_contribution(names.front());
+      }
+      is_partial = previous->variables.contains(kPartialHistoryVariable);
+      manifest.commits.insert(manifest.commits.begin(), previous->commits.begin(), previous->commits.end());
+    }
+  }
+
+  void publish_manifest(ArchiveManifest manifest) {
+    complete_history(manifest);
     const Step step = manifest.commits.back().step;
     const std::string name = format_manifest_name(step);
     const BufferChain file = encode_manifest(manifest);
@@ -313,11 +377,13 @@ class OfflineArchiver {
   }
 
   /// Nodes without a quorum may know different last steps. Returns true if another node's step was new to this one.
-  bool join_other_contributions() {
+  bool join_other_contributions(Step first_step) {
     const std::size_t former_count = written_steps_.size();
     for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
       const std::optional<Step> step = parse_step_directory_name(entry.path().filename());
-      if (!step || written_steps_.contains(*step) || exists(directory_ / format_manifest_name(*step))) continue;
+      if (!step || *step < first_step || written_steps_.contains(*step) ||
+          exists(directory_ / format_manifest_name(*step)))
+        continue;
       const std::vector<std::string> names = list_contributions(entry.path().filename());
       if (names.empty()) continue;
       ArchiveManifest manifest = read_contribution(names.front());
@@ -347,7 +413,8 @@ class OfflineArchiver {
   StepSet kept_steps_;
   std::set<Step> written_steps_;
   std::set<Step> published_steps_;
-  std::map<Step, std::size_t> contribution_counts_;  ///< Of all nodes, just after this node's own.
+  std::map<Step, std::size_t> contribution_counts_;  ///< Of all nodes, just after this node's own. Until combined.
+  bool has_contributed_ = false;
 };
 
 }  // namespace
