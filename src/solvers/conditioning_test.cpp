@@ -79,6 +79,58 @@ TEST(Conditioning, StiffLinesConvergeOnARefinedMesh) {
   }
 }
 
+/// Solves equations that are stiff along the closed axis 0, and whose solution equals the source 1 + gradient * y.
+void check_stiff_solve(MeshOptions options, double gradient,
+                       const std::function<void(TestMesh&, Field, double)>& add_solve) {
+  const auto get_expected = [=](const Point& point) { return 1 + gradient * point[1]; };
+  for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
+    for (const double stiffness : {1e3, 1e6, 1e8, 1e9}) {
+      options.boundaries[0] = boundary;
+      TestMesh mesh(2, options);
+      const Field solution = mesh.add_field(get_expected);
+      add_solve(mesh, solution, stiffness);
+      ASSERT_EQ(mesh.get_error_message(), "") << stiffness;
+      EXPECT_LT(mesh.measure_max_error(solution, get_expected), 1e-10)
+          << stiffness << ", max_level " << options.max_level;
+    }
+  }
+}
+
+TEST(Conditioning, StiffFourierSolveIsAccurate) {
+  check_stiff_solve({.root_patches = {3, 1}, .patch_cells = 8}, 0, [](TestMesh& mesh, Field u, double stiffness) {
+    mesh.simulation.add_elliptic_solve("solve", {.solution = u, .source = u, .a = 1.0, .b = {100 * stiffness, 1.0}});
+  });
+}
+
+TEST(Conditioning, StiffLineSolveIsAccurate) {
+  for (const int max_level : {0, 2}) {
+    // The narrow stiff region lies inside one root patch.
+    for (const double half_width : {0.1, 1.0}) {
+      const MeshOptions options{
+          .root_patches = {3, 4}, .patch_cells = 8, .max_level = max_level, .boundaries = kAllWalls};
+      check_stiff_solve(options, 0.7, [=](TestMesh& mesh, Field u, double stiffness) {
+        const Field b = mesh.add_field([=](const Point& point) {
+          return std::abs(point[0] - 0.5) < half_width ? stiffness * (1 + get_noise(point)) : 1;
+        });
+        mesh.simulation.add_elliptic_solve("solve", {.solution = u, .source = u, .a = 1.0, .b = {b}, .axes = {0}});
+      });
+    }
+  }
+}
+
+TEST(Conditioning, StiffTridiagonalSolveIsAccurate) {
+  for (const int max_level : {0, 2}) {
+    for (const double sign : {1.0, -1.0}) {
+      const MeshOptions options{
+          .root_patches = {3, 4}, .patch_cells = 8, .max_level = max_level, .boundaries = kAllWalls};
+      check_stiff_solve(options, 0.7, [=](TestMesh& mesh, Field u, double stiffness) {
+        const double r = sign * stiffness;
+        mesh.simulation.add_tridiagonal_solve("solve", {u, 0, -10 * r, sign + 21 * r, -11 * r, {u, 0, sign}});
+      });
+    }
+  }
+}
+
 TEST(Conditioning, NeumannWallInRobinFormEqualsThePlainForm) {
   const auto compute_solution = [](const std::function<double(const WallGhost&)>& wall) {
     TestMesh mesh(2, {.root_patches = {2, 1}, .patch_cells = 6, .boundaries = kAllWalls});

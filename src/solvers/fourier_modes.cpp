@@ -107,8 +107,11 @@ void FourierModes::load_equations(const PatchStage& stage, const Conductances& c
   inner_faces.origin += std::exchange(inner_faces.strides[periodic_axis_], 0);
   ConstArray eigenvalues{eigenvalues_.data()};
   eigenvalues.strides[periodic_axis_] = 1;
-  Box{{}, sources.extents}.for_each_index(
-      [=](const Index& cell) { equations.diagonals[cell] += eigenvalues[cell] * inner_faces[cell]; });
+  Box{{}, sources.extents}.for_each_index([=](const Index& cell) {
+    const double mode_term = eigenvalues[cell] * inner_faces[cell];
+    equations.diagonals[cell] += mode_term;
+    equations.row_sums[cell] += mode_term;
+  });
 }
 
 void FourierModes::transform_values(const ConstArray& input, const MutableArray& output) const {

@@ -5,8 +5,8 @@
 namespace nudge::mesh {
 
 LineEquations::LineEquations(TaskContext& task, BlockId block, const Index& extents, int line_axis) : axis(line_axis) {
-  std::span<double> storage = resize_values(task, block, 4 * count_elements(extents));
-  for (MutableArray* array : {&off_diagonals.front(), &off_diagonals.back(), &diagonals, &sources}) {
+  std::span<double> storage = resize_values(task, block, 5 * count_elements(extents));
+  for (MutableArray* array : {&off_diagonals.front(), &off_diagonals.back(), &diagonals, &sources, &row_sums}) {
     *array = view_dense(take_prefix(storage, count_elements(extents)).data(), extents);
   }
 }
@@ -14,7 +14,7 @@ LineEquations::LineEquations(TaskContext& task, BlockId block, const Index& exte
 LineEquations LineEquations::select_box(const Box& box) const {
   LineEquations part = *this;
   for (MutableArray* array :
-       {&part.off_diagonals.front(), &part.off_diagonals.back(), &part.diagonals, &part.sources}) {
+       {&part.off_diagonals.front(), &part.off_diagonals.back(), &part.diagonals, &part.sources, &part.row_sums}) {
     *array = array->select_box(box);
   }
   return part;
@@ -31,11 +31,13 @@ void LineEquations::load_conductances(const PatchStage& stage, const Conductance
     std::transform(lower_faces, lower_faces + size, &off_diagonals[0][row], std::negate{});
     std::transform(upper_faces, upper_faces + size, &off_diagonals[1][row], std::negate{});
     for (int i = 0; i < size; ++i) center[i] = masses[i] + lower_faces[i] + upper_faces[i];
+    std::copy_n(masses, size, &row_sums[row]);
   });
   for (const bool is_upper : {false, true}) {
     if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
     const auto outward = off_diagonals[is_upper ? 1 : 0].get_layer(axis, is_upper);
-    outward.for_each_element([&](int p, int q, int) { outward(p, q) = 0; });
+    const auto sums = row_sums.get_layer(axis, is_upper);
+    outward.for_each_element([&](int p, int q, int) { sums(p, q) -= std::exchange(outward(p, q), 0); });
   }
 }
 
@@ -46,6 +48,7 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
   double* upper = off_diagonals[1].origin;
   double* values = sources.origin;
   double* center = diagonals.origin;
+  double* sums = row_sums.origin;
   const std::ptrdiff_t stride = sources.strides[axis];
   const int last = sources.extents[axis] - 1;
   // All lines advance together, so that their divisions overlap.
@@ -57,8 +60,15 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       const double factor = depth == 1 ? 0 : lower[cell];
       const double magnitude = std::abs(center[cell]) + std::abs(factor * center[cell - stride]);
-      const double inverse = invert_pivot(name, center[cell] - factor * upper[cell - stride], magnitude);
-      lower[cell] = (depth == 1 ? lower[cell] : -factor * lower[cell - stride]) * inverse;
+      if (depth > 1) {
+        lower[cell] = -factor * lower[cell - stride];
+        sums[cell] -= factor * sums[cell - stride];
+      }
+      const double pivot =
+          select_pivot(center[cell] - factor * upper[cell - stride], sums[cell] - lower[cell] - upper[cell]);
+      const double inverse = invert_pivot(name, pivot, magnitude);
+      lower[cell] *= inverse;
+      sums[cell] *= inverse;
       values[cell] = (values[cell] - factor * values[cell - stride]) * inverse;
       upper[cell] *= inverse;
       center[cell] = propagate_magnitude(magnitude, inverse, upper[cell], lower[cell]);
@@ -68,6 +78,7 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       lower[cell] -= upper[cell] * lower[cell + stride];
       values[cell] -= upper[cell] * values[cell + stride];
+      sums[cell] -= upper[cell] * sums[cell + stride];
       center[cell] += std::abs(upper[cell]) * center[cell + stride];
       upper[cell] *= -upper[cell + stride];
     });
@@ -77,10 +88,11 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
   const auto add_ends = [&](int depth, std::ptrdiff_t step, const double* outward, const double* inward) {
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       LineEnd& end = ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell],
-                                               std::abs(center[cell]) + std::abs(outward[cell])});
+                                               std::abs(center[cell]) + std::abs(outward[cell]), sums[cell]});
       if (last == 1) return;
       end.diagonal -= inward[cell] * outward[cell + step];
       end.source -= inward[cell] * values[cell + step];
+      end.row_sum -= inward[cell] * sums[cell + step];
       end.magnitude += std::abs(inward[cell]) * center[cell + step];
       end.inner *= -inward[cell + step];
     });

@@ -28,6 +28,7 @@ struct LineEquations {
   std::array<MutableArray, 2> off_diagonals;  ///< Lower and upper.
   MutableArray diagonals;
   MutableArray sources;
+  MutableArray row_sums;  ///< Of the three coefficients, without the diagonal's rounding error. See select_pivot.
 };
 
 }  // namespace nudge::mesh

@@ -1,6 +1,16 @@
 #include "solvers/line_solve.h"
 
 namespace nudge::mesh {
+namespace {
+
+/// A compensated sum, which has no cancellation error if `diagonal` is dominant.
+double compute_row_sum(double lower, double diagonal, double upper) {
+  if (std::abs(lower) < std::abs(upper)) std::swap(lower, upper);
+  const double partial_sum = diagonal + lower;
+  return (partial_sum + upper) + (lower - (partial_sum - diagonal));
+}
+
+}  // namespace
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::compile(Program& program) {
@@ -96,6 +106,12 @@ void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext
   load_operand(stage, task, "diagonal", problem_.diagonal, equations.diagonals);
   load_operand(stage, task, "upper", problem_.upper, equations.off_diagonals[1]);
   load_operand(stage, task, "the source", problem_.source, equations.sources);
+  const MutableArray& lower = equations.off_diagonals[0];
+  const MutableArray& upper = equations.off_diagonals[1];
+  const Box cells{{}, get_grid().extents};
+  cells.for_each_index([&](const Index& cell) {
+    equations.row_sums[cell] = compute_row_sum(lower[cell], equations.diagonals[cell], upper[cell]);
+  });
   const PatchGeometry geometry = stage.get_geometry();
   get_grid().for_each_side([&](int axis, bool is_upper) {
     if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
@@ -104,8 +120,15 @@ void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext
       const WallCondition condition = get_wall_condition(stage, geometry, axis, is_upper, p, q);
       equations.diagonals.get_layer(axis, is_upper)(p, q) += outward(p, q) * condition.slope;
       equations.sources.get_layer(axis, is_upper)(p, q) -= outward(p, q) * condition.offset;
+      equations.row_sums.get_layer(axis, is_upper)(p, q) += outward(p, q) * (condition.slope - 1);
       outward(p, q) = 0;
     });
+  });
+  cells.for_each_index([&](const Index& cell) {
+    const double sign = std::copysign(1.0, equations.diagonals[cell]);
+    if (sign * lower[cell] > 0 || sign * upper[cell] > 0 || sign * equations.row_sums[cell] < 0) {
+      equations.row_sums[cell] = std::numeric_limits<double>::quiet_NaN();
+    }
   });
 }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr int kNoCell = -1;
 constexpr int kMaxInterpolationPassCount = 200;
 constexpr double kInterpolationTolerance = 1e-13;
+constexpr double kMaxUncorrectedRoundingError = 1e-10;
 
 struct ReducedNeighbor {
   int cell = kNoCell;  ///< Unset for finer cells, until they are eliminated.
@@ -22,6 +23,7 @@ struct ReducedCell {
   int level = 0;
   double diagonal = 0;  ///< Its inverse after the elimination.
   double magnitude = 0;
+  double row_sum = 0;
   std::array<ReducedNeighbor, 2> neighbors;  ///< Lower and upper.
 };
 
@@ -31,6 +33,13 @@ struct BranchFace {
   int fine_cell = 0;
   double coarse_conductance = 0;
   double fine_conductance = 0;
+};
+
+/// The term conductance * (u(cell) - u(other_cell)) in the equation of `cell`. Both cells have the same level.
+struct CellCoupling {
+  int cell = 0;
+  int other_cell = 0;
+  double conductance = 0;
 };
 
 class LineSystem {
@@ -50,9 +59,11 @@ class LineSystem {
       cells_.reserve(records.size() * ends.size());
       for (int end = 0; end < 2 * line_count_; ++end) {
         const int other_end = (end + line_count_) % (2 * line_count_);
-        cells_.push_back({level, ends[end].diagonal, ends[end].magnitude});
+        cells_.push_back({level, ends[end].diagonal, ends[end].magnitude, ends[end].row_sum});
         cells_.back().neighbors[end < other_end ? 1 : 0] = {start + other_end, ends[end].inner, ends[other_end].inner};
         sources_.push_back(ends[end].source);
+        row_sums_.push_back(ends[end].row_sum);
+        couplings_.push_back({start + end, start + other_end, -ends[end].inner});
         outer_coefficients.push_back(ends[end].outer);
       }
     }
@@ -64,37 +75,61 @@ class LineSystem {
   }
 
   /// The interpolation terms couple adjacent lines, so they are iterated. They cancel in a coarse cell's equation as
-  /// far as its branches are alike, so each pass settles about one level.
+  /// far as its branches are alike, so each pass settles about one level. In stiff equations their fluxes would
+  /// round away the sources, so each later pass solves for a correction to the previous one.
   [[nodiscard]] std::vector<double> compute_solution() const {
     std::vector<double> terms(branch_faces_.size());
     double previous_change = std::numeric_limits<double>::infinity();
+    const bool needs_correction = rounding_error_ > kMaxUncorrectedRoundingError &&
+                                  std::ranges::none_of(row_sums_, [](double sum) { return std::isnan(sum); });
+    const double stall_tolerance = needs_correction ? kMaxUncorrectedRoundingError : rounding_error_;
+    std::vector<double> guess;
     for (int pass = 0;; ++pass) {
-      std::vector<double> values = sources_;
-      for (std::size_t index = 0; index < terms.size(); ++index) {
-        const BranchFace& face = branch_faces_[index];
-        values[face.fine_cell] += face.fine_conductance * terms[index];
-        values[face.coarse_cell] -= face.coarse_conductance * terms[index];
-      }
+      std::vector<double> values = compute_residual(guess, terms);
       substitute_values(values);
-      const std::vector<double> previous_terms = std::exchange(terms, compute_interpolation_terms(values));
       double change = 0;
+      for (std::size_t cell = 0; cell < guess.size(); ++cell) {
+        change = std::max(change, std::abs(values[cell]));
+        values[cell] += guess[cell];
+      }
+      const std::vector<double> previous_terms = std::exchange(terms, compute_interpolation_terms(values));
       double magnitude = 0;
       for (std::size_t index = 0; index < terms.size(); ++index) {
         change = std::max(change, std::abs(terms[index] - previous_terms[index]));
       }
       for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
       if (change <= kInterpolationTolerance * magnitude) return values;
-      if (change >= std::exchange(previous_change, change) && change <= rounding_error_ * magnitude) return values;
+      if (change >= std::exchange(previous_change, change) && change <= stall_tolerance * magnitude) return values;
       if (pass == kMaxInterpolationPassCount) {
         throw Error(fmt::format(
             "'{}' has not converged at the faces between levels: after {} passes, values of up to {:g} still change by "
             "{:g}; make its equations diagonally dominant",
             name_, pass, magnitude, change));
       }
+      if (needs_correction) guess = std::move(values);
     }
   }
 
  private:
+  /// `terms` are the interpolation terms. An empty `guess` stands for zeros.
+  [[nodiscard]] std::vector<double> compute_residual(std::span<const double> guess,
+                                                     std::span<const double> terms) const {
+    std::vector<double> residual = sources_;
+    if (!guess.empty()) {
+      for (std::size_t cell = 0; cell < guess.size(); ++cell) residual[cell] -= row_sums_[cell] * guess[cell];
+      for (const auto& [cell, other_cell, conductance] : couplings_) {
+        residual[cell] -= conductance * (guess[cell] - guess[other_cell]);
+      }
+    }
+    for (std::size_t index = 0; index < terms.size(); ++index) {
+      const BranchFace& face = branch_faces_[index];
+      const double difference = terms[index] - (guess.empty() ? 0 : guess[face.fine_cell] - guess[face.coarse_cell]);
+      residual[face.fine_cell] += face.fine_conductance * difference;
+      residual[face.coarse_cell] -= face.coarse_conductance * difference;
+    }
+    return residual;
+  }
+
   [[nodiscard]] int get_first_cell(const GatheredLink& entry) const {
     const int side = entry.link.direction[entry.link.get_face_axis()] > 0 ? 1 : 0;
     return (2 * static_cast<int>(entry.record_index) + side) * line_count_;
@@ -132,15 +167,19 @@ class LineSystem {
       cells_[other_cell].neighbors[1 - side] = {cell, -other, -own};
       if (is_branch) return branch_faces_.push_back({cell, other_cell, own, other});
       cells_[cell].neighbors[side] = {other_cell, -own, -other};
+      couplings_.push_back({cell, other_cell, own});
+      couplings_.push_back({other_cell, cell, other});
     });
   }
 
   void eliminate_cell(int index) {
     ReducedCell& cell = cells_[index];
+    double row_sum_pivot = cell.row_sum;
     for (ReducedNeighbor& neighbor : cell.neighbors) {
       if (neighbor.cell == index) cell.diagonal += std::exchange(neighbor, {}).coefficient;
+      row_sum_pivot -= neighbor.coefficient;
     }
-    cell.diagonal = invert_pivot(name_, cell.diagonal, cell.magnitude);
+    cell.diagonal = invert_pivot(name_, select_pivot(cell.diagonal, row_sum_pivot), cell.magnitude);
     rounding_error_ =
         std::max(rounding_error_, std::numeric_limits<double>::epsilon() * cell.magnitude * std::abs(cell.diagonal));
     for (const int side : {0, 1}) {
@@ -149,6 +188,7 @@ class LineSystem {
       if (near.cell == kNoCell) continue;
       ReducedCell& neighbor = cells_[near.cell];
       neighbor.diagonal -= near.reverse_coefficient * cell.diagonal * near.coefficient;
+      neighbor.row_sum -= near.reverse_coefficient * cell.diagonal * cell.row_sum;
       neighbor.magnitude += std::abs(near.reverse_coefficient) * propagate_magnitude(cell.magnitude, cell.diagonal,
                                                                                      cell.diagonal * near.coefficient,
                                                                                      cell.diagonal * far.coefficient);
@@ -205,6 +245,8 @@ class LineSystem {
   std::vector<int> patch_starts_;  ///< The first cell of each patch, in the order of elimination.
   std::vector<ReducedCell> cells_;
   std::vector<double> sources_;
+  std::vector<double> row_sums_;  ///< Before the elimination, like couplings_.
+  std::vector<CellCoupling> couplings_;
   std::vector<BranchFace> branch_faces_;
   double rounding_error_ = 0;  ///< The largest relative one of a pivot, which the solution of each pass has too.
 };
@@ -214,7 +256,7 @@ class LineSystem {
 void throw_pivot_error(std::string_view name, double pivot, double magnitude) {
   throw Error(fmt::format(
       "'{}' has a line that is singular or needs pivoting: a pivot is {:g} where the coefficients are about {:g}; make "
-      "its equations diagonally dominant, such as by a positive a",
+      "its equations diagonally dominant, such as by a positive a above 1e-14 b / cell_size^2",
       name, pivot, magnitude));
 }
 

@@ -18,6 +18,7 @@ struct LineEnd {
   double outer = 0;
   double source = 0;
   double magnitude = 0;  ///< Of the terms whose rounding errors `diagonal` has, including those of the inner cells.
+  double row_sum = 0;    ///< diagonal + inner, as select_pivot needs it.
 };
 
 /// Where u_beyond lies.
@@ -32,6 +33,16 @@ enum class OuterCoupling : std::uint8_t {
 [[nodiscard]] inline double invert_pivot(std::string_view name, double pivot, double magnitude) {
   if (std::abs(pivot) > 16 * std::numeric_limits<double>::epsilon() * magnitude) return 1 / pivot;
   throw_pivot_error(name, pivot, magnitude);
+}
+
+/// A stiff equation's diagonal rounds away its row sum, which alone determines the mean of a closed line. So the row
+/// sums are eliminated like the sources, and give each pivot a second time, as a sum of terms of one sign. That holds
+/// for dominant diagonals whose off-diagonals have the opposite sign; other equations have a quiet NaN as their row
+/// sum. Returns `diagonal_pivot` unless it is inaccurate, so that well-conditioned solves keep their digests.
+[[nodiscard]] inline double select_pivot(double diagonal_pivot, double row_sum_pivot) {
+  constexpr double kPivotTolerance = 1e-11;
+  const double error = std::abs(diagonal_pivot - row_sum_pivot);
+  return std::isgreater(error, kPivotTolerance * std::abs(row_sum_pivot)) ? row_sum_pivot : diagonal_pivot;
 }
 
 /// The magnitude that an eliminated cell adds to an equation in which its coefficient is 1. `near` and `far` are its
