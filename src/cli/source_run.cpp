@@ -138,10 +138,12 @@ void SourceRun::check_initial_token(const RecordSummary& record) const {
   if (record.token.low != compute_initial_token(index, is_last ? index + 2 : index + 1).low) return;
   if (is_last) throw Error(describe_initial_patch_change(*application_, "more"));
   // A patch into which all later ones have merged has the token of a last one too.
-  bool may_have_merged = !has_commit() || extract_configuration(get_identity()) == application_->get_configuration();
-  if (may_have_merged) return;
+  if (!has_commit()) return;
+  const bool has_same_configuration = extract_configuration(get_identity()) == application_->get_configuration();
+  bool may_have_merged = has_same_configuration;
   stored_->read_commits(Step{1}, [&](const CommitRecord& first_commit) {
-    may_have_merged = first_commit.patch_count == application_->get_initial_patch_count();
+    if (first_commit.step == Step{1} && first_commit.patch_count == index + 1) may_have_merged = false;
+    may_have_merged |= first_commit.patch_count == application_->get_initial_patch_count();
     return false;
   });
   if (!may_have_merged) throw Error(describe_initial_patch_change(*application_, "fewer"));

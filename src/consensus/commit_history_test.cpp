@@ -57,12 +57,9 @@ std::vector<CommitRecord> create_large_commits(std::uint64_t previous_step, std:
   return commits;
 }
 
-/// Unaligned bytes of these values look like the sizes of records of 4 MB. To hash all of those takes minutes.
-TEST(HistorySegment, DamagedCommitOfWholeNumbersIsSkippedQuickly) {
-  std::vector<double> counts(1'000'000);
-  for (std::size_t index = 0; index < counts.size(); ++index) counts[index] = static_cast<double>(mix_bits(index) % 9);
+void expect_damaged_commit_is_skipped_quickly(std::vector<ReductionResult> reductions) {
   std::vector<CommitRecord> commits = create_large_commits(0, 3);
-  commits[0].reductions = {{.values = counts}};
+  commits[0].reductions = std::move(reductions);
   commits[2].reductions.clear();
   const Buffer contents = flatten_chain(encode_history_records(commits, true));
   Volume volume;
@@ -72,6 +69,24 @@ TEST(HistorySegment, DamagedCommitOfWholeNumbersIsSkippedQuickly) {
   const std::clock_t start_time = std::clock();
   EXPECT_EQ(read_history_segment(reader, {}).detached_commits.size(), 2);
   EXPECT_LT(std::clock() - start_time, 20 * CLOCKS_PER_SEC);
+}
+
+/// Unaligned bytes of these values look like the sizes of records of 4 MB. To hash all of those takes minutes.
+TEST(HistorySegment, DamagedCommitOfWholeNumbersIsSkippedQuickly) {
+  std::vector<double> counts(1'000'000);
+  for (std::size_t index = 0; index < counts.size(); ++index) counts[index] = static_cast<double>(mix_bits(index) % 9);
+  expect_damaged_commit_is_skipped_quickly({{.values = counts}});
+}
+
+TEST(HistorySegment, DamagedCommitOfShortReductionsIsSkippedQuickly) {
+  std::vector<ReductionResult> reductions;
+  for (std::uint64_t index = 0; index < 600'000; ++index) {
+    std::vector<double> values;
+    for (std::uint64_t element = 0; element < 4; ++element)
+      values.push_back(static_cast<double>(mix_bits(4 * index + element)));
+    reductions.push_back({{Step{1 + index / 200}, 150 + index % 50}, values});
+  }
+  expect_damaged_commit_is_skipped_quickly(std::move(reductions));
 }
 
 /// The steps 1 to 19, in files with the base steps 0, 4, 8, 12 and 16.

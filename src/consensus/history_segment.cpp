@@ -28,11 +28,13 @@ bool may_start_commit(const Buffer& contents, std::uint64_t offset) {
   struct {
     std::uint64_t payload_bytes, checksum, step, previous_step;
     Hash128 digest;
-    std::uint64_t patch_count, size_bytes, reduction_count;
+    std::uint64_t patch_count, size_bytes, reduction_count, first_reduction_step;
   } head{};
   if (contents.size() - offset < sizeof(head)) return false;
   std::memcpy(&head, contents.data() + offset, sizeof(head));
-  if (head.previous_step >= head.step) return false;
+  constexpr std::uint64_t kMaxPlausibleStep = std::uint64_t{1} << 40U;
+  if (head.previous_step >= head.step || head.step > kMaxPlausibleStep) return false;
+  if (head.reduction_count > 0 && head.first_reduction_step > head.step) return false;
   static const std::size_t kEmptyPayloadBytes = compute_commit_record_bytes({}) - kRecordHeaderBytes;
   return head.reduction_count == 0 ? head.payload_bytes <= kEmptyPayloadBytes
                                    : head.reduction_count <= head.payload_bytes / sizeof(ReductionKey);

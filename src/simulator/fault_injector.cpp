@@ -83,10 +83,24 @@ bool FaultInjector::recover_if_voters_are_lost() {
     VolumeReader disk(machine->get_volume());
     return !read_stored_run(disk);
   });
+  const auto read_generation = [](Machine* machine) {
+    VolumeReader disk(machine->get_volume());
+    return read_stored_run(disk).value().position.generation;
+  };
+  const auto recover_node = [this](Machine* machine) {
+    log_fault("the operator runs `recover` on " + machine->get_name());
+    run_recover_command(simulator_, *machine);
+    cluster_.start_node(*machine);
+  };
   Machine* machine = random_.draw_element(machines);
-  log_fault("the operator runs `recover` on " + machine->get_name());
-  run_recover_command(simulator_, *machine);
-  cluster_.start_node(*machine);
+  // The nodes ignore a mark if a later generation has committed a step. The operator then takes a node of that one.
+  const auto later_machine = std::ranges::find_if(machines, [&](Machine* other) {
+    VolumeReader disk(other->get_volume());
+    const StoredRun run = read_stored_run(disk).value();
+    return run.lineage.find_origin(run.committed_step).generation > read_generation(machine);
+  });
+  recover_node(machine);
+  if (later_machine != machines.end()) recover_node(std::ranges::max(machines, {}, read_generation));
   return true;
 }
 
