@@ -52,10 +52,12 @@ report_end() {
   end_job_without_script "$step"
 }
 
+get_job_state() { squeue --noheader --format=%T --jobs "$SLURM_JOB_ID"; }
+
 # $1 is the last archived step.
 end_job_without_script() {
   # scancel ends the script too.
-  [[ $(squeue --noheader --format=%T --jobs "$SLURM_JOB_ID") == RUNNING ]] || return 0
+  [[ $(get_job_state) == RUNNING ]] || return 0
   if (($1 > first_step)); then scontrol requeue "$SLURM_JOB_ID"; else scancel "$SLURM_JOB_ID"; fi
 }
 
@@ -124,15 +126,27 @@ answer_idle_queries() {
   done 2>/dev/null
 }
 
+# A monitor that always ignored SIGTERM would delay the end of the job by Slurm's KillWait.
+exit_if_job_ends() {
+  local state
+  state=$(get_job_state) && [[ $state != RUNNING ]] || return 0
+  kill -KILL "$responder_pid"
+  exit 0
+}
+
 # Runs on each host, in a job step of its own, and ends the job if the script's host has failed.
 monitor_host() {
   local hosts step
-  trap '' USR1
-  touch "$control_directory/monitors/$SLURMD_NODENAME"
+  # A stop signal for the nodes reaches all steps of the job.
+  trap '' USR1 INT TERM
   answer_idle_queries &
+  responder_pid=$!
+  trap exit_if_job_ends TERM
+  touch "$control_directory/monitors/$SLURMD_NODENAME"
   while true; do
     # The interval grows with the rank, which bounds the requests to Slurm's controller.
-    sleep $((10 + 5 * SLURM_PROCID))
+    sleep $((10 + 5 * SLURM_PROCID)) &
+    wait $!
     if has_live_node || ! hosts=$(list_job_hosts) || grep --quiet --line-regexp "$script_host" <<<"$hosts"; then
       continue
     fi

@@ -215,6 +215,15 @@ def test_paused_job_is_requeued(four_hosts: SlurmCluster, tmp_path: Path, host_i
     assert get_status("--archive", tmp_path / "archive")["committed_step"] >= step
 
 
+def test_paused_job_without_its_script_is_requeued_after_sigterm(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3")
+    job_id = get_job_id(four_hosts)
+    fail_host(four_hosts, 0)
+    wait_until(lambda: query_third_node(four_hosts, tmp_path, job_id)["state"] == "paused", "the run is paused")
+    four_hosts.run_command("scancel", "--signal=TERM", job_id)
+    wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
+
+
 def pause_campaign(slurm: SlurmCluster, directory: Path, signal_number: int) -> str:
     """Starts a job of 3 tasks, sends `signal_number` to the first, and returns the job's id."""
     start_campaign(slurm, directory, NUDGE, "--ntasks=3")
