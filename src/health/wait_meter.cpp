@@ -118,6 +118,9 @@ Wait WaitMeter::take_disk_wait(double seconds, bool is_degraded) {
 void WaitMeter::add_link_waits(double seconds, WaitSample& sample) {
   std::vector<PeerWait>& links = sample.slowest_links;
   std::vector<double> delays;
+  // The whole network may become slower, which must show before a node is excluded.
+  constexpr double kPeakDecayFactor = 0.25;
+  peak_link_bytes_per_second_ *= kPeakDecayFactor;
   for (auto& [id, peer] : peers_) {
     if (start_.time > peer.expiry_time) peer.min_clock_difference.reset();
     const auto bytes_per_second = static_cast<float>(std::exchange(peer.received_bytes, 0) / seconds);

@@ -35,7 +35,7 @@ struct WaitSample {
   float median_link_delay = 0;
   std::vector<PeerWait> slowest_links;  ///< Incoming.
   float received_bytes_per_second = 0;
-  float peak_link_bytes_per_second = 0;  ///< A lower bound of this node's bandwidth, from all of its samples.
+  float peak_link_bytes_per_second = 0;  ///< A lower bound of this node's bandwidth, from its recent samples.
   NUDGE_FIELDS(node, idle_fraction, storage_idle_fraction, task_fraction, cpu, disk, received_units_per_second,
                median_link_delay, slowest_links, received_bytes_per_second, peak_link_bytes_per_second)
 };

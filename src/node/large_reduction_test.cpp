@@ -28,6 +28,15 @@ class LargeReductionTest : public testing::Test {
     first_view_ = cluster_.get_newest_view();
   }
 
+  void expect_no_slow_link() {
+    const auto has_slow_link = [&] {
+      return std::ranges::count(cluster_.get_newest_view()->get_members(), Resource::kLink, &Member::slow_resource) > 0;
+    };
+    ASSERT_TRUE(cluster_.get_simulator().run_until(
+        [&] { return has_slow_link() || cluster_.get_acknowledged_step() == kFinalStep; }, 300s));
+    EXPECT_FALSE(has_slow_link());
+  }
+
   /// Returns the number of the first members that were never evicted.
   std::size_t run_until_finished() {
     for (int second = 0; second < 300 && cluster_.get_acknowledged_step() < kFinalStep; ++second)
@@ -52,13 +61,19 @@ TEST_F(LargeReductionTest, ResultsThatARecoverySpreadsCauseNoEviction) {
 }
 
 /// All links have the same bandwidth.
-TEST_F(LargeReductionTest, SaturatedLinkIsNotExcludedAsSlow) {
-  const auto has_slow_link = [&] {
-    return std::ranges::count(cluster_.get_newest_view()->get_members(), Resource::kLink, &Member::slow_resource) > 0;
+TEST_F(LargeReductionTest, SaturatedLinkIsNotExcludedAsSlow) { expect_no_slow_link(); }
+
+TEST_F(LargeReductionTest, LaterSlowdownOfAllLinksExcludesNoNode) {
+  Simulator& simulator = cluster_.get_simulator();
+  const auto set_wire_slowdown = [&](double slowdown) {
+    for (MachineIndex index = 0; index < simulator.get_machine_count(); ++index)
+      simulator.get_machine(index).get_link_conditions().wire_slowdown = slowdown;
   };
-  ASSERT_TRUE(cluster_.get_simulator().run_until(
-      [&] { return has_slow_link() || cluster_.get_acknowledged_step() == kFinalStep; }, 300s));
-  EXPECT_FALSE(has_slow_link());
+  set_wire_slowdown(0.01);
+  simulator.run_for(1500ms);
+  ASSERT_LT(cluster_.get_acknowledged_step(), kFinalStep);
+  set_wire_slowdown(1);
+  expect_no_slow_link();
 }
 
 }  // namespace
