@@ -12,13 +12,13 @@ from test_archive_faults import preload_library
 from test_damaged_storage import check_export, run_steps
 from test_run_key import NodeLauncher, kill_nodes
 
-BLOCKING_BACKLOG_SOURCE = """
+BLOCKING_CREATE_SOURCE = """
 #include <fcntl.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 int open(const char* path, int flags, ...) {
-  while ((flags & O_CREAT) && strstr(path, "/step-0000000020/") && access(getenv("HANG_MARKER"), F_OK) == 0)
+  while ((flags & O_CREAT) && strstr(path, getenv("BLOCKED_PATH")) && access(getenv("HANG_MARKER"), F_OK) == 0)
     usleep(10000);
   return openat(AT_FDCWD, path, flags, 0600);
 }
@@ -79,13 +79,35 @@ def test_paused_resume_does_not_retry_an_unclaimed_archive(processes: ProcessGro
     node.wait_for_exit(EXIT_RESUMABLE)
 
 
+def block_file_creation(path_part: str, directory: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """Until the returned file is deleted, new processes block when they create a path that contains `path_part`."""
+    marker = directory / "marker"
+    preload_library(BLOCKING_CREATE_SOURCE, directory, monkeypatch)
+    monkeypatch.setenv("BLOCKED_PATH", path_part)
+    monkeypatch.setenv("HANG_MARKER", str(marker))
+    marker.touch()
+    return marker
+
+
+def test_hung_write_without_quorum_fails_at_the_wall_time(processes: ProcessGroup, tmp_path: Path,
+                                                          monkeypatch: pytest.MonkeyPatch) -> None:
+    launcher = NodeLauncher(processes, tmp_path)
+    options = "--steps", ENDLESS_STEP_COUNT, "--keep-last", 1, "--archive", tmp_path / "archive"
+    nodes = launcher.start_nodes("data", *options)
+    wait_until((tmp_path / "archive" / "run.identity").exists, "the run has claimed the archive")
+    kill_nodes([launcher.start_watch(), *nodes])
+    block_file_creation("/archive/step-", tmp_path, monkeypatch)
+    node = launcher.start_node(tmp_path / "data" / "n00", launcher.addresses[0], *options, "--wall-time", 6)
+    node.wait_for_exit(1)
+    assert "has not answered" in node.read_stderr()
+    assert (tmp_path / "data" / "n00" / "unarchived.step").exists()
+
+
 def test_last_step_is_combined_before_the_backlog(processes: ProcessGroup, tmp_path: Path,
                                                   monkeypatch: pytest.MonkeyPatch) -> None:
     """Each of 2 survivors of 4 nodes holds a part of every step. Their writes of step 20 block."""
-    archive, marker = tmp_path / "archive", tmp_path / "marker"
-    preload_library(BLOCKING_BACKLOG_SOURCE, tmp_path, monkeypatch)
-    monkeypatch.setenv("HANG_MARKER", str(marker))
-    marker.touch()
+    archive = tmp_path / "archive"
+    marker = block_file_creation("/step-0000000020/", tmp_path, monkeypatch)
     launcher = NodeLauncher(processes, tmp_path)
     launcher.addresses.append(processes.reserve_address())
     nodes = launcher.start_nodes("data", "--scale", 8, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 1,

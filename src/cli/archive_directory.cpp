@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <limits>
 #include <thread>
 
@@ -39,10 +40,30 @@ std::string describe_incomplete_archive(const std::filesystem::path& archive_dir
                      archive_directory.string(), error.what());
 }
 
+/// Calls its argument between file operations. It owns all that it uses, since it is left behind if it hangs.
+using ArchiveAttempt = std::function<void(const std::function<void()>& report_progress)>;
+
+/// Calls `on_stall` if an operation hangs. Throws Error if that lasts beyond both its timeout and `may_retry`.
+void run_attempt(const ArchiveAttempt& attempt, std::optional<TimePoint> time_limit,
+                 const std::function<bool()>& may_retry, const std::function<void()>& on_stall) {
+  constexpr Duration kStallTime = std::chrono::seconds(5);
+  const auto progress_time = std::make_shared<std::atomic<TimePoint>>(std::chrono::steady_clock::now());
+  std::future<void> result = start_blocking_call(
+      [attempt, progress_time] { attempt([&] { *progress_time = std::chrono::steady_clock::now(); }); });
+  while (result.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
+    const TimePoint start_time = *progress_time;
+    const Duration wait_time = std::chrono::steady_clock::now() - start_time;
+    const Duration timeout = limit_timeout(kArchiveTimeout, start_time, time_limit);
+    if (wait_time >= kStallTime) on_stall();
+    if (wait_time >= timeout && !may_retry()) throw_error("it has not answered for {:.0f} s", to_seconds(wait_time));
+  }
+  result.get();
+}
+
 /// Repeats `attempt` every second while it throws Error. Rethrows a PermanentArchiveError, or the last Error.
 void retry_archiving(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory,
                      std::optional<TimePoint> time_limit, const std::function<bool()>& may_retry,
-                     const std::function<void()>& attempt) {
+                     const ArchiveAttempt& attempt) {
   Step last_step;
   try {
     const StoredCluster stored({data_directory});
@@ -51,18 +72,21 @@ void retry_archiving(const std::filesystem::path& archive_directory, const std::
     throw PermanentArchiveError(error.what());
   }
   if (last_step == Step{}) return;
+  bool is_marked = false;
+  const auto mark_unarchived_end = [&] {
+    if (std::exchange(is_marked, true)) return;
+    for (const std::filesystem::path& directory : expand_directories({data_directory}))
+      capture_error([&] { DirectoryWriter(directory).replace_file(kUnarchivedEndName, encode(last_step)); });
+  };
   for (bool is_first = true;; is_first = false, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     try {
       probe_archive_directory(archive_directory,
                               limit_timeout(kArchiveTimeout, std::chrono::steady_clock::now(), time_limit));
-      return attempt();
+      return run_attempt(attempt, time_limit, may_retry, mark_unarchived_end);
     } catch (const PermanentArchiveError&) {
       throw;
     } catch (const Error& error) {
-      if (is_first) {
-        for (const std::filesystem::path& directory : expand_directories({data_directory}))
-          capture_error([&] { DirectoryWriter(directory).replace_file(kUnarchivedEndName, encode(last_step)); });
-      }
+      mark_unarchived_end();
       if (!may_retry()) throw;
       if (is_first)
         print_to_stderr("{}{}. Retrying\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
@@ -95,8 +119,9 @@ std::optional<std::string> complete_archive(const std::filesystem::path& archive
                                             const std::function<bool()>& may_retry) {
   if (archive_directory.empty()) return std::nullopt;
   try {
-    retry_archiving(archive_directory, data_directory, time_limit, may_retry,
-                    [&] { archive_remaining_steps(data_directory, archive_directory, status); });
+    retry_archiving(archive_directory, data_directory, time_limit, may_retry, [=](const auto& report_progress) {
+      archive_remaining_steps(data_directory, archive_directory, status, report_progress);
+    });
     return std::nullopt;
   } catch (const Error& error) {
     return describe_incomplete_archive(archive_directory, error);
@@ -124,8 +149,8 @@ std::optional<std::string> contribute_to_archive(const std::filesystem::path& ar
   if (archive_directory.empty()) return std::nullopt;
   const auto may_retry = [deadline] { return std::chrono::steady_clock::now() < deadline; };
   try {
-    retry_archiving(archive_directory, data_directory, deadline, may_retry, [&] {
-      const StepSet steps = contribute_remaining_steps(data_directory, archive_directory);
+    retry_archiving(archive_directory, data_directory, deadline, may_retry, [=](const auto& report_progress) {
+      const StepSet steps = contribute_remaining_steps(data_directory, archive_directory, report_progress);
       if (!steps.is_empty()) print_to_stderr("archived {} from the nodes' disks\n", steps.format_steps());
     });
   } catch (const PermanentArchiveError& error) {

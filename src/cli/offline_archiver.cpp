@@ -40,11 +40,12 @@ void throw_if_foreign(const std::string& difference) {
 /// The segments of the nodes in one directory.
 class NodeSegments {
  public:
-  explicit NodeSegments(const std::filesystem::path& data_directory) {
+  NodeSegments(const std::filesystem::path& data_directory, const std::function<void()>& report_progress) {
     for (const std::filesystem::path& directory : expand_directories({data_directory})) {
       auto& [disk, segments] = disks_.emplace_back(open_directory_read_only(directory), std::vector<SegmentIndex>{});
       for (const FileInfo& file : disk->list_files()) {
         if (!is_segment_name(file.name)) continue;
+        report_progress();
         if (std::optional<SegmentIndex> index = scan_segment(*disk, file)) segments.push_back(std::move(*index));
       }
     }
@@ -81,8 +82,10 @@ class NodeSegments {
 
 class OfflineArchiver {
  public:
-  OfflineArchiver(const std::filesystem::path& data_directory, const std::filesystem::path& archive_directory)
-      : data_directory_(data_directory),
+  OfflineArchiver(const std::filesystem::path& data_directory, const std::filesystem::path& archive_directory,
+                  std::function<void()> report_progress)
+      : report_progress_(std::move(report_progress)),
+        data_directory_(data_directory),
         directory_(archive_directory),
         stored_({data_directory}),
         archive_(open_directory_read_only(archive_directory)),
@@ -166,7 +169,7 @@ class OfflineArchiver {
   }
 
   [[nodiscard]] const NodeSegments& index_segments() {
-    return segments_ ? *segments_ : segments_.emplace(data_directory_);
+    return segments_ ? *segments_ : segments_.emplace(data_directory_, report_progress_);
   }
 
   /// An empty mount point lacks the identity file. So does a directory that the run has not claimed, which only a
@@ -231,6 +234,7 @@ class OfflineArchiver {
   }
 
   [[nodiscard]] std::optional<ArchiveManifest> find_manifest(Step step) const {
+    report_progress_();
     try {
       return read_manifest(*archive_, step);
     } catch (const Error&) {
@@ -301,6 +305,7 @@ class OfflineArchiver {
     }
     SequentialReader reader;
     for (const BatchLocation& batch : batches) {
+      report_progress_();
       const Buffer bytes =
           reader.read_range(directory_ / part.file_name, batch.offset, batch.get_end_offset() - batch.offset);
       if (!is_batch_intact(segment, batch, bytes)) throw_error("{} is corrupt when read back", part.file_name);
@@ -320,6 +325,7 @@ class OfflineArchiver {
       for (const EncodedBatch& batch : encoder.encode_records(std::exchange(records, {}))) {
         writer_.write_file(part.file_name, batch.location.offset, batch.bytes);
         batches.push_back(batch.location);
+        report_progress_();
       }
       size_bytes = 0;
     };
@@ -363,6 +369,7 @@ class OfflineArchiver {
 
   void publish_manifest(ArchiveManifest manifest) {
     complete_history(manifest);
+    report_progress_();
     const Step step = manifest.commits.back().step;
     const std::string name = format_manifest_name(step);
     const BufferChain file = encode_manifest(manifest);
@@ -393,6 +400,7 @@ class OfflineArchiver {
   }
 
   [[nodiscard]] std::vector<std::string> list_contributions(const std::filesystem::path& step_directory) const {
+    report_progress_();
     std::vector<std::string> names;
     for (const auto& entry : std::filesystem::directory_iterator(directory_ / step_directory)) {
       if (entry.path().extension() == kContributionExtension) names.push_back(step_directory / entry.path().filename());
@@ -401,9 +409,11 @@ class OfflineArchiver {
   }
 
   [[nodiscard]] ArchiveManifest read_contribution(const std::string& name) const {
+    report_progress_();
     return decode_manifest(name, archive_->read_blocking(name, 0, kMaxManifestBytes));
   }
 
+  std::function<void()> report_progress_;
   std::filesystem::path data_directory_;
   std::filesystem::path directory_;
   StoredCluster stored_;
@@ -420,15 +430,17 @@ class OfflineArchiver {
 }  // namespace
 
 void archive_remaining_steps(const std::filesystem::path& data_directory,
-                             const std::filesystem::path& archive_directory, const RunStatus& status) {
-  OfflineArchiver archiver(data_directory, archive_directory);
+                             const std::filesystem::path& archive_directory, const RunStatus& status,
+                             const std::function<void()>& report_progress) {
+  OfflineArchiver archiver(data_directory, archive_directory, report_progress);
   archiver.write_missing_steps(false);
   archiver.write_outcome(status);
 }
 
 StepSet contribute_remaining_steps(const std::filesystem::path& data_directory,
-                                   const std::filesystem::path& archive_directory) {
-  OfflineArchiver archiver(data_directory, archive_directory);
+                                   const std::filesystem::path& archive_directory,
+                                   const std::function<void()>& report_progress) {
+  OfflineArchiver archiver(data_directory, archive_directory, report_progress);
   // The failure of one step must not keep the others from being published.
   std::exception_ptr failure;
   try {
