@@ -126,6 +126,20 @@ def test_offline_counts_include_the_last_commit_files(finished_run: SpectrumRun,
     finished_run.run_command("verify")
 
 
+def test_status_of_one_voter_whose_log_is_behind_reports_no_damage(tmp_path: Path) -> None:
+    """A voter leaves such files if it is removed during a freeze, catches up, and is killed before it saves its log."""
+    run = SpectrumRun(tmp_path)
+    run.run_until_step(5)
+    log_path = run.get_node_directory(0) / "control.log"
+    former_log = log_path.read_bytes()
+    run.run_until_step(60)
+    log_path.write_bytes(former_log)
+    result = subprocess.run([SPECTRUM, "status", "--json", "--data-dir", log_path.parent], capture_output=True)
+    status = json.loads(result.stdout)
+    assert (status["state"], status["committed_step"]) == ("paused", 60)
+    assert "lack a majority of the run's voters" in status["reason"]
+
+
 def test_status_of_a_backup_that_was_unpacked_over_newer_commit_files(tmp_path: Path) -> None:
     run = SpectrumRun(tmp_path)
     run.run_until_step(5)

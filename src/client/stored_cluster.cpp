@@ -148,13 +148,15 @@ RunStatus StoredCluster::get_status() const {
 
 std::string StoredCluster::describe_staleness() const {
   const Step step = get_run().committed_step;
-  if (!archive_end_ && has_outdated_outcome(get_run())) {
+  const bool is_outdated = !archive_end_ && has_outdated_outcome(get_run());
+  // A removed voter may store later commits before its removal. A majority of the voters includes a later log.
+  if (is_outdated && !lacks_voter_majority()) {
     return fmt::format(
         "the commit files reach step {}, but control.log is older, and so may be the settings. It is damaged, or a "
         "backup was unpacked over newer files. To return to a backup, unpack it into empty directories",
         step);
   }
-  if (step >= get_final_step()) return "";
+  if (!is_outdated && step >= get_final_step()) return "";
   if (archive_end_) return has_ended(archive_end_->status.state) ? "" : archive_end_->status.reason;
   if (!lacks_voter_majority()) return "";
   return fmt::format(
