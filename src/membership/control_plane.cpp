@@ -94,6 +94,9 @@ class ReplicatedControlPlane final : public ControlPlane {
       status.state = RunState::kPaused;
     } else if (root.state == RootState::kForming) {
       status.state = RunState::kRecovering;
+      // The announcement is renewed only on the coordinator's next tick.
+      if (state_ && state_->position.generation == root.generation && state_->has_epoch_in_generation())
+        status.reason.clear();
     } else if (pause_reason_ && !can_end_pause()) {
       status.state = RunState::kPaused;
       status.reason = *pause_reason_;

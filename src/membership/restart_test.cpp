@@ -55,6 +55,22 @@ TEST(RestartTest, RootThatWasBlockedDoesNotCallItsDiskEmpty) {
   }
 }
 
+TEST(RestartTest, MemberOfTheFirstEpochReportsNoWaitForNodes) {
+  ControlCluster cluster({.node_count = 3, .seed_count = 3});
+  const auto reports_wait = [&](MachineIndex index) {
+    return cluster.get_node(index) != nullptr && cluster.get_node(index)->get_view() &&
+           cluster.get_status(index).reason.starts_with("waiting for nodes");
+  };
+  for (int invocation = 0; invocation < 3; ++invocation) {
+    cluster.start_all_nodes();
+    EXPECT_FALSE(
+        cluster.get_simulator().run_until([&] { return reports_wait(0) || reports_wait(1) || reports_wait(2); }, 10s))
+        << cluster.get_status(0).reason;
+    ASSERT_TRUE(cluster.wait_until_running(3));
+    cluster.cut_all_power();
+  }
+}
+
 TEST(RestartTest, TwoReplacedVotersAndADamagedLogWaitForTheNewestVoters) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SCOPED_TRACE(seed);
