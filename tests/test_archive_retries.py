@@ -12,6 +12,29 @@ from test_archive_faults import preload_library
 from test_damaged_storage import check_export, run_steps
 from test_run_key import NodeLauncher, kill_nodes
 
+FAILING_RENAME_SOURCE = """
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+/* While the file FAILURE_LOG exists, renames in the archive fail, and each appends a byte to it. */
+int renameat2(int source_directory, const char* source, int target_directory, const char* target, unsigned flags) {
+  int descriptor = strstr(target, "/archive/step-") ? open(getenv("FAILURE_LOG"), O_WRONLY | O_APPEND) : -1;
+  if (descriptor < 0) return syscall(SYS_renameat2, source_directory, source, target_directory, target, flags);
+  write(descriptor, "x", 1);
+  close(descriptor);
+  errno = EIO;
+  return -1;
+}
+int rename(const char* source, const char* target) { return renameat2(AT_FDCWD, source, AT_FDCWD, target, 0); }
+int link(const char* source, const char* target) {
+  errno = EIO;
+  return strstr(target, "/archive/step-") ? -1 : linkat(AT_FDCWD, source, AT_FDCWD, target, 0);
+}
+"""
+
 BLOCKING_CREATE_SOURCE = """
 #include <fcntl.h>
 #include <stdlib.h>
@@ -77,6 +100,22 @@ def test_paused_resume_does_not_retry_an_unclaimed_archive(processes: ProcessGro
     node.wait_for_stderr("lacks steps")
     assert "Retrying" not in node.read_stderr()
     node.wait_for_exit(EXIT_RESUMABLE)
+
+
+def test_failed_attempts_leave_no_parts(processes: ProcessGroup, tmp_path: Path,
+                                        monkeypatch: pytest.MonkeyPatch) -> None:
+    archive, failure_log = tmp_path / "archive", tmp_path / "failures"
+    preload_library(FAILING_RENAME_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAILURE_LOG", str(failure_log))
+    [run] = stop_during_outage(processes, tmp_path, "run")
+    failure_log.touch()
+    (tmp_path / "unmounted").rename(archive)
+    wait_until(lambda: failure_log.stat().st_size >= 4, "2 attempts have failed, each with 2 renames")
+    failure_log.unlink()
+    run.wait_for_exit(EXIT_RESUMABLE)
+    step = get_status("--archive", archive)["committed_step"]
+    assert len(list(archive.glob(f"step-{step:010}/*.segment"))) == 1
+    check_export(step, tmp_path, "--archive", archive)
 
 
 def block_file_creation(path_part: str, directory: Path, monkeypatch: pytest.MonkeyPatch) -> Path:

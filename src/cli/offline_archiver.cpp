@@ -277,7 +277,27 @@ class OfflineArchiver {
     check_identity_exists();
     check_existing_manifest(manifest);
     const Step step = manifest.commits.back().step;
-    manifest.parts = {write_part(step)};
+    std::random_device random;
+    const SegmentId segment{NodeId{stored_.get_run().disk.value},
+                            std::uniform_int_distribution<std::uint64_t>()(random)};
+    try {
+      manifest.parts = {write_part(step, segment)};
+      publish_part(manifest, allows_contribution);
+    } catch (const std::runtime_error&) {
+      capture_error([&] { remove_unreferenced_part(step, format_part_name(step, segment)); });
+      throw;
+    }
+  }
+
+  /// A manifest or contribution may be in place although its write has reported an error.
+  void remove_unreferenced_part(Step step, const std::string& name) {
+    if (exists(directory_ / format_manifest_name(step)) || exists(directory_ / (name + kContributionExtension))) return;
+    writer_.remove_file(name);
+  }
+
+  /// Writes `manifest`, which has one part, as the step's manifest or as a contribution.
+  void publish_part(const ArchiveManifest& manifest, bool allows_contribution) {
+    const Step step = manifest.commits.back().step;
     const std::string loss = find_loss(manifest);
     if (loss.empty()) return publish_manifest(manifest);
     const ArchivePart& part = manifest.parts.front();
@@ -292,11 +312,8 @@ class OfflineArchiver {
   }
 
   /// The file is synced and read back. It is not created if these disks have no record of `step`.
-  [[nodiscard]] ArchivePart write_part(Step step) {
+  [[nodiscard]] ArchivePart write_part(Step step, const SegmentId& segment) {
     written_steps_.insert(step);
-    std::random_device random;
-    const SegmentId segment{NodeId{stored_.get_run().disk.value},
-                            std::uniform_int_distribution<std::uint64_t>()(random)};
     ArchivePart part{format_part_name(step, segment), segment, {}, kAllPatches};
     std::vector<BatchLocation> batches;
     if (const std::error_code error = capture_error([&] { batches = write_batches(step, part); })) {
