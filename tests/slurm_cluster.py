@@ -18,7 +18,7 @@ SlurmctldHost=localhost({controller_address})
 SlurmctldPort={controller_port}
 SlurmdPort={daemon_port}
 # The nodes derive their ports from the job id, so concurrent tests need different ones.
-FirstJobId={controller_port}
+FirstJobId={first_job_id}
 SlurmUser={user}
 SlurmdUser={user}
 AuthType=auth/munge
@@ -60,6 +60,32 @@ def enable_reset_on_close(pid: int) -> None:
                 connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
+def compute_base_port(job_id: int, step_id: int) -> int:
+    """As set_slurm_addresses in src/cli/slurm.cpp."""
+    value = job_id << 16 ^ step_id
+    for shift, factor in (30, 0xbf58476d1ce4e5b9), (27, 0x94d049bb133111eb), (31, 1):
+        value = (value ^ value >> shift) * factor % 2**64
+    return 20000 + value % 10000
+
+
+def reserve_job_ids(processes: ProcessGroup, first_job_id: int) -> int:
+    """Returns the first of 4 job ids whose loopback ports no other test uses. Abstract sockets serve as locks."""
+    while True:
+        ports = {compute_base_port(first_job_id + job_index, step_id) + task_index
+                 for job_index in range(4) for step_id in range(2) for task_index in range(8)}
+        locks = {port: socket.socket(socket.AF_UNIX) for port in ports}
+        try:
+            for port, lock in locks.items():
+                lock.bind(f"\0nudge-test-slurm-port-{port}")
+        except OSError:
+            for lock in locks.values():
+                lock.close()
+            first_job_id += 4
+            continue
+        processes.port_reservations.extend(locks.values())
+        return first_job_id
+
+
 class SlurmCluster:
     def __init__(self, processes: ProcessGroup, directory: Path, network: IsolatedNetwork | None = None,
                  limits_memory: bool = False) -> None:
@@ -78,6 +104,7 @@ class SlurmCluster:
         configuration_path = directory / "slurm.conf"
         configuration_path.write_text(CONFIGURATION.format(
             directory=directory, user=getpass.getuser(), controller_port=controller_port, daemon_port=daemon_port,
+            first_job_id=controller_port if network else reserve_job_ids(processes, int(controller_port)),
             controller_address=network.get_ip_address(len(prefixes)) if network else "127.0.0.1",
             hosts="\n".join(hosts), task_settings=MEMORY_LIMITED_TASKS if limits_memory else UNLIMITED_TASKS))
         if MAY_CREATE_CGROUPS:

@@ -289,6 +289,23 @@ def test_second_watch_of_a_client_waits_for_the_next_job(processes: ProcessGroup
         assert int(watcher.stdout.readline()) > stop_step
 
 
+def test_evicted_node_rejoins_once_its_directory_is_writable(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 4)
+    cluster.start_nodes(range(4), "--nodes", 4)
+    cluster.wait_until_running()
+    node = cluster.nodes.pop(3)
+    node.process.send_signal(signal.SIGSTOP)
+    cluster.wait_until_running()
+    log_path = cluster.get_directory(3) / "node.log"
+    log_path.unlink()
+    log_path.mkdir()
+    node.process.send_signal(signal.SIGCONT)
+    node.wait_for_stderr("rejoins when its data directory is writable")
+    log_path.rmdir()
+    cluster.nodes[3] = node
+    cluster.wait_until_running()
+
+
 def test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted(processes: ProcessGroup, data_directory: Path,
                                                                     tmp_path: Path) -> None:
     cluster = NodeProcesses(processes, data_directory, 4)

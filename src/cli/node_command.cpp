@@ -1,6 +1,7 @@
 // `node`: one node, which forms a cluster with the nodes of --join or joins their running cluster.
 #include <sys/resource.h>
 #include <algorithm>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -306,6 +307,24 @@ void report_job_end(const NodeConfig& config, ProcessState& state) {
   }
 }
 
+/// The next incarnation needs its log file, and the run may need this node. A disk that has failed for good must not
+/// keep a batch job from ending, so the wait is limited there.
+void wait_for_writable_directory(const NodeConfig& config, ProcessState& state) {
+  const TimePoint deadline =
+      find_wall_deadline(state.start_time, config.process.wall_time_s).value_or(TimePoint::max());
+  const TimePoint batch_deadline = std::chrono::steady_clock::now() + kMaxWallTimeMargin;
+  for (bool is_first = true; !std::ofstream(config.data_directory / kLogFileName, std::ios::app); is_first = false) {
+    if (const std::optional<int> signal_number = state.signal_latch.poll_signal())
+      state.stop_reason = describe_stop_signal(config.name, *signal_number);
+    std::error_code error;
+    const bool is_deleted = !std::filesystem::exists(config.data_directory, error) && !error;
+    if (is_deleted || state.stop_reason || state.end_status) return;
+    if (std::chrono::steady_clock::now() > (is_slurm_task() ? std::min(deadline, batch_deadline) : deadline)) return;
+    if (is_first) print_to_stderr("{}{} rejoins when its data directory is writable\n", kWarningPrefix, config.name);
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
+
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
   ignore_broken_pipes();
   ProcessState state;
@@ -361,6 +380,7 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
     outcome = run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
+    if (outcome.is_restart) wait_for_writable_directory(config, state);
     if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
       config.is_new_run = false;
       continue;
