@@ -131,6 +131,51 @@ TEST(Conditioning, StiffTridiagonalSolveIsAccurate) {
   }
 }
 
+TEST(Conditioning, StiffLinesWithAZeroMeanSourceConverge) {
+  for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
+    for (const bool is_tridiagonal : {false, true}) {
+      // The source is proportional to the stiffness, so the solution has a limit of order 1.
+      const auto compute_solution = [=](double stiffness) {
+        TestMesh mesh(
+            2, {.root_patches = {2, 3}, .patch_cells = 16, .max_level = 2, .boundaries = {boundary, Boundary::kWall}});
+        const Field u =
+            mesh.add_field([](const Point& point) { return std::cos(2 * kTwoPi * point[0]) * (1 + point[1]); });
+        const Operand source(u, 0, 100 * stiffness);
+        if (is_tridiagonal) {
+          const double r = 1024 * stiffness;
+          mesh.simulation.add_tridiagonal_solve("solve", {u, 0, -r, 1 + 2 * r, -r, source});
+        } else {
+          mesh.simulation.add_elliptic_solve(
+              "solve", {.solution = u, .source = source, .a = 1.0, .b = {stiffness}, .axes = {0}});
+        }
+        mesh.run_steps();
+        return collect_values(mesh, u);
+      };
+      const auto is_near_limit = testing::Pointwise(testing::DoubleNear(1e-3), compute_solution(1e4));
+      for (const double stiffness : {1e5, 1e6, 1e7, 1e8}) {
+        EXPECT_THAT(compute_solution(stiffness), is_near_limit) << stiffness << ", is_tridiagonal " << is_tridiagonal;
+      }
+    }
+  }
+}
+
+TEST(Conditioning, StiffOneSidedPeriodicLinesConverge) {
+  for (const int patch_cells : {4, 6, 8}) {
+    for (const double r : {1e9, 3e9, 1e10, 3e10, 1e11}) {
+      TestMesh mesh(2, {.root_patches = {4, 4}, .max_level = 3, .patch_shape = {patch_cells, 8}});
+      mesh.simulation.set_refinement_criterion([](const Region& region) {
+        const auto position = region.get_geometry().position;
+        return position[0] + position[1] == 0 ? Refinement::kRefine : Refinement::kKeep;
+      });
+      const Field u =
+          mesh.add_field([](const Point& point) { return std::cos(4 * kTwoPi * point[0]) * (1 + point[1]); });
+      mesh.simulation.add_tridiagonal_solve("solve", {u, 0, 0.0, 1 + r, -r, u});
+      ASSERT_EQ(mesh.get_error_message(), "") << patch_cells << " cells, r " << r;
+      EXPECT_LT(mesh.measure_max_error(u, get_zero), 2);  // The maximum of the source.
+    }
+  }
+}
+
 TEST(Conditioning, NeumannWallInRobinFormEqualsThePlainForm) {
   const auto compute_solution = [](const std::function<double(const WallGhost&)>& wall) {
     TestMesh mesh(2, {.root_patches = {2, 1}, .patch_cells = 6, .boundaries = kAllWalls});

@@ -12,6 +12,7 @@ constexpr int kNoCell = -1;
 constexpr int kMaxInterpolationPassCount = 200;
 constexpr double kInterpolationTolerance = 1e-13;
 constexpr double kMaxUncorrectedRoundingError = 1e-10;
+constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsilon();
 
 struct ReducedNeighbor {
   int cell = kNoCell;  ///< Unset for finer cells, until they are eliminated.
@@ -33,6 +34,7 @@ struct BranchFace {
   int fine_cell = 0;
   double coarse_conductance = 0;
   double fine_conductance = 0;
+  int side = 0;  ///< Of the coarse cell: 0 is lower, 1 is upper.
 };
 
 /// The term conductance * (u(cell) - u(other_cell)) in the equation of `cell`. Both cells have the same level.
@@ -85,7 +87,8 @@ class LineSystem {
     const double stall_tolerance = needs_correction ? kMaxUncorrectedRoundingError : rounding_error_;
     std::vector<double> guess;
     for (int pass = 0;; ++pass) {
-      std::vector<double> values = compute_residual(guess, terms);
+      std::vector<double> values = sources_;
+      for_each_residual_term(guess, terms, [&](std::size_t cell, double term) { values[cell] += term; });
       substitute_values(values);
       double change = 0;
       for (std::size_t cell = 0; cell < guess.size(); ++cell) {
@@ -99,7 +102,10 @@ class LineSystem {
       }
       for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
       if (change <= kInterpolationTolerance * magnitude) return values;
-      if (change >= std::exchange(previous_change, change) && change <= stall_tolerance * magnitude) return values;
+      if (change >= std::exchange(previous_change, change)) {
+        if (change <= stall_tolerance * magnitude) return values;
+        if (needs_correction && change <= estimate_correction_error(guess, previous_terms)) return values;
+      }
       if (pass == kMaxInterpolationPassCount) {
         throw Error(fmt::format(
             "'{}' has not converged at the faces between levels: after {} passes, values of up to {:g} still change by "
@@ -111,23 +117,45 @@ class LineSystem {
   }
 
  private:
-  /// `terms` are the interpolation terms. An empty `guess` stands for zeros.
-  [[nodiscard]] std::vector<double> compute_residual(std::span<const double> guess,
-                                                     std::span<const double> terms) const {
-    std::vector<double> residual = sources_;
+  /// Calls visit(cell, term) for each term that the residual adds to sources_. `terms` are the interpolation terms.
+  /// An empty `guess` stands for zeros.
+  template <typename Visitor>
+  void for_each_residual_term(std::span<const double> guess, std::span<const double> terms, Visitor visit) const {
     if (!guess.empty()) {
-      for (std::size_t cell = 0; cell < guess.size(); ++cell) residual[cell] -= row_sums_[cell] * guess[cell];
+      for (std::size_t cell = 0; cell < guess.size(); ++cell) visit(cell, -row_sums_[cell] * guess[cell]);
       for (const auto& [cell, other_cell, conductance] : couplings_) {
-        residual[cell] -= conductance * (guess[cell] - guess[other_cell]);
+        visit(cell, -conductance * (guess[cell] - guess[other_cell]));
       }
     }
     for (std::size_t index = 0; index < terms.size(); ++index) {
       const BranchFace& face = branch_faces_[index];
       const double difference = terms[index] - (guess.empty() ? 0 : guess[face.fine_cell] - guess[face.coarse_cell]);
-      residual[face.fine_cell] += face.fine_conductance * difference;
-      residual[face.coarse_cell] -= face.coarse_conductance * difference;
+      visit(face.fine_cell, face.fine_conductance * difference);
+      visit(face.coarse_cell, -face.coarse_conductance * difference);
     }
-    return residual;
+  }
+
+  /// The largest correction that the rounding errors of the residual can cause. It is proportional to the sources and
+  /// fluxes, which far exceed row_sum * solution if the sources of a stiff line cancel.
+  [[nodiscard]] double estimate_correction_error(std::span<const double> guess, std::span<const double> terms) const {
+    std::vector<double> errors(sources_.size());
+    for_each_residual_term(guess, terms, [&](std::size_t cell, double term) { errors[cell] += std::abs(term); });
+    for (std::size_t cell = 0; cell < errors.size(); ++cell) {
+      const double error = kResidualRoundingError * (errors[cell] + std::abs(sources_[cell]));
+      errors[cell] = std::copysign(error, cells_[cell].diagonal);
+    }
+    substitute_values(errors);
+    // The error of an interpolation term is a jump of the solution at its face. Jumps of one direction add up, and
+    // act as a source in an asymmetric line.
+    std::vector<double> term_errors(terms.size());
+    for (std::size_t index = 0; index < terms.size(); ++index) {
+      term_errors[index] = (2 * branch_faces_[index].side - 1) * kResidualRoundingError * std::abs(terms[index]);
+    }
+    std::vector<double> jump_errors(errors.size());
+    for_each_residual_term({}, term_errors, [&](std::size_t cell, double term) { jump_errors[cell] += term; });
+    substitute_values(jump_errors);
+    for (std::size_t cell = 0; cell < errors.size(); ++cell) errors[cell] += std::abs(jump_errors[cell]);
+    return std::ranges::max(errors);
   }
 
   [[nodiscard]] int get_first_cell(const GatheredLink& entry) const {
@@ -165,7 +193,7 @@ class LineSystem {
       cells_[cell].diagonal += own;
       cells_[other_cell].diagonal += other;
       cells_[other_cell].neighbors[1 - side] = {cell, -other, -own};
-      if (is_branch) return branch_faces_.push_back({cell, other_cell, own, other});
+      if (is_branch) return branch_faces_.push_back({cell, other_cell, own, other, side});
       cells_[cell].neighbors[side] = {other_cell, -own, -other};
       couplings_.push_back({cell, other_cell, own});
       couplings_.push_back({other_cell, cell, other});
