@@ -100,7 +100,12 @@ bool FaultInjector::recover_if_voters_are_lost() {
     return run.lineage.find_origin(run.committed_step).generation > read_generation(machine);
   });
   recover_node(machine);
-  if (later_machine != machines.end()) recover_node(std::ranges::max(machines, {}, read_generation));
+  if (later_machine == machines.end()) return true;
+  // Longer than the wait for absent voters.
+  simulator_.run_for(35s);
+  if (!std::ranges::all_of(machines, requests_recovery))
+    throw_error("pause: a lapsed mark of `recover` had an effect{}", cluster_.describe_nodes());
+  recover_node(std::ranges::max(machines, {}, read_generation));
   return true;
 }
 

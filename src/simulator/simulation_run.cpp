@@ -96,7 +96,7 @@ void SimulationRun::run_until_finished() {
     const std::uint64_t previous_task_count = std::exchange(task_count, count_executed_tasks());
     if (step != previous_step || !injector_.is_healed()) commit_time = task_time = now;
     if (task_count != previous_task_count) task_time = now;
-    if (now - task_time > kTaskTimeout && injector_.recover_if_voters_are_lost()) task_time = now;
+    if (now - task_time > kTaskTimeout && injector_.recover_if_voters_are_lost()) task_time = simulator.get_time();
     if (now - task_time > kTaskTimeout || now - commit_time > kCommitTimeout) {
       const bool has_outages = !options_.outages.empty() || !options_.outage_rates.empty();
       throw_error("progress: nothing was committed after step {} for {:.0f} s of virtual time {}{}", step,
