@@ -7,6 +7,9 @@ The run stayed paused after the disk worked again. That fix made such restarts l
 
 **Fix.** Between two incarnations, the node waits until it can open that file, or until it is stopped.
 
+**Undone under `run`.** A second model tester showed that a node that still waits at the end makes `run` fail, and kill the nodes that are retrying the archive.
+That is worse than the exit, so only `node` waits. It also still exits if `node.log` opens but no file can be created.
+
 **Cost.** With a disk that has failed for good, the process stays until a signal or its `--wall-time`. Under Slurm it exits after 10 minutes.
 
 **Test.** `test_evicted_node_rejoins_once_its_directory_is_writable`.

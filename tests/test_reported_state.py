@@ -306,6 +306,20 @@ def test_evicted_node_rejoins_once_its_directory_is_writable(processes: ProcessG
     cluster.wait_until_running()
 
 
+@pytest.mark.xfail(strict=True, reason="only `node` waits for its directory")
+def test_evicted_node_of_run_waits_for_its_directory(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 4, "--steps", ENDLESS_STEP_COUNT)
+    cluster.wait_for_status(state="running", node_count=4)
+    cluster.signal_node(3, signal.SIGSTOP)
+    cluster.wait_for_status(state="running", node_count=3)
+    (data_directory / "n03/node.log").unlink()
+    (data_directory / "n03/node.log").mkdir()
+    cluster.signal_node(3, signal.SIGCONT)
+    match = wait_until(lambda: re.search("rejoins when|cannot open the log file",
+                                         (data_directory / "n03/stderr.log").read_text()), "the node restarts")
+    assert match[0] == "rejoins when"
+
+
 def test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted(processes: ProcessGroup, data_directory: Path,
                                                                     tmp_path: Path) -> None:
     cluster = NodeProcesses(processes, data_directory, 4)

@@ -380,7 +380,8 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
     outcome = run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
-    if (outcome.is_restart) wait_for_writable_directory(config, state);
+    // `run` takes a node that fails after the end of the run for a failure of the invocation.
+    if (outcome.is_restart && !config.is_in_local_cluster) wait_for_writable_directory(config, state);
     if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
       config.is_new_run = false;
       continue;

@@ -313,7 +313,10 @@ TEST(ConditioningDeathTest, TrapsApplyOnlyToTheCallbacksOfASolve) {
   EXPECT_EXIT(solve_with_traps(0.0, 1), testing::ExitedWithCode(0), "");
   EXPECT_EXIT(solve_with_traps(1.0, 1e-300), testing::ExitedWithCode(0), "");
   EXPECT_EXIT(solve_with_traps(0.0, 1e160), testing::ExitedWithCode(0), "");
-  const Operand invalid_source([](const GlobalState&) { return 1.0 + std::feraiseexcept(FE_INVALID); });
+  const Operand invalid_source([](const GlobalState&) {
+    std::signal(SIGFPE, SIG_DFL);  // AddressSanitizer has a handler.
+    return 1.0 + std::feraiseexcept(FE_INVALID);
+  });
   EXPECT_EXIT(solve_with_traps(invalid_source, 1), testing::KilledBySignal(SIGFPE), "");
 }
 
