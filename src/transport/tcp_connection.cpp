@@ -77,7 +77,7 @@ void TcpConnection::check_timeouts(TimePoint now) {
   }
   // TCP_USER_TIMEOUT would also end a connection whose peer is alive but does not read.
   update_silence(now);
-  if (!is_unanswered_ || now - silence_start_time_.value_or(now) < context_.limits.silence_timeout) return;
+  if (!silence_detector_.has_timed_out(now, context_.limits.silence_timeout, expected_delay_)) return;
   fail_link(LinkFailure::kTimeout,
             fmt::format("no acknowledgement for {} s", to_seconds(context_.limits.silence_timeout)));
 }
@@ -85,22 +85,21 @@ void TcpConnection::check_timeouts(TimePoint now) {
 void TcpConnection::update_silence(TimePoint now) {
   const TcpStatus status = get_tcp_status(socket_.native_handle());
   context_.estimator.record_round_trip(status.min_round_trip);
-  is_unanswered_ = status.is_unanswered;
   has_data_in_flight_ = status.has_data_in_flight;
   const bool has_progress = std::exchange(acknowledged_bytes_, status.acknowledged_bytes) != status.acknowledged_bytes;
   if (has_progress || !status.is_awaiting_acknowledgement) progress_time_ = now;
   expected_delay_ = std::min(status.max_expected_round_trip, kMaxExpectedDelay);
-  if (!status.is_retrying) return silence_start_time_.reset();
-  silence_start_time_ = std::max(silence_start_time_.value_or(now), now - status.time_since_acknowledgement);
+  silence_detector_.record_status(status, now);
 }
 
 Duration TcpConnection::measure_stall(TimePoint now) {
   // New messages wait for a close to end, and the kernel shows nothing while only the peer's close frame is missing.
   if (is_connecting_ || is_closing()) return now - activity_time_;
-  if (state_ == State::kClosed || is_private_ || (!has_data_in_flight_ && !silence_start_time_)) return {};
+  if (state_ == State::kClosed || is_private_ || (!has_data_in_flight_ && !silence_detector_.get_start_time()))
+    return {};
   update_silence(now);
   // Retransmissions are no measure: after an outage, the kernel's timeout can be tens of seconds.
-  return now - std::min(progress_time_ + expected_delay_, silence_start_time_.value_or(now));
+  return now - std::min(progress_time_ + expected_delay_, silence_detector_.get_start_time().value_or(now));
 }
 
 void TcpConnection::start_as_connector(const Address& address, NodeId expected_peer) {

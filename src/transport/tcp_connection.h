@@ -15,6 +15,7 @@
 #include "transport/host_resolver.h"
 #include "transport/link_estimator.h"
 #include "transport/link_limits.h"
+#include "transport/silence_detector.h"
 #include "transport/unix_socket.h"
 
 namespace nudge {
@@ -132,8 +133,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
 
   TimePoint activity_time_;
   std::atomic<TimePoint> receive_time_{};
-  std::optional<TimePoint> silence_start_time_;
-  bool is_unanswered_ = false;
+  SilenceDetector silence_detector_;
   bool has_data_in_flight_ = false;
   std::uint64_t acknowledged_bytes_ = 0;
   Duration expected_delay_{};
