@@ -131,6 +131,88 @@ TEST(Conditioning, StiffTridiagonalSolveIsAccurate) {
   }
 }
 
+TEST(Conditioning, StiffLinesStayAccurateBesideNonDominantRows) {
+  for (const double off_diagonal : {0.25, 1.5}) {
+    const MeshOptions options{.root_patches = {3, 4}, .patch_cells = 8, .max_level = 2, .boundaries = kAllWalls};
+    check_stiff_solve(options, 0.7, [=](TestMesh& mesh, Field u, double stiffness) {
+      // The last line of each root patch has positive off-diagonals. All row sums are 1.
+      const auto add_coefficient = [&](double last_line_value, double stiff_value) {
+        return mesh.add_field(
+            [=](const Point& point) { return std::fmod(32 * point[1], 8) > 7 ? last_line_value : stiff_value; });
+      };
+      mesh.simulation.add_tridiagonal_solve(
+          "solve", {u, 0, add_coefficient(off_diagonal, -10 * stiffness), add_coefficient(1, 1 + 21 * stiffness),
+                    add_coefficient(-off_diagonal, -11 * stiffness), u});
+    });
+  }
+}
+
+TEST(Conditioning, LongWellConditionedNonDominantLinesAreSolved) {
+  // Implicit central advection, and indefinite Helmholtz equations.
+  for (const auto& [lower, diagonal, upper] :
+       {std::array{-50.0, 1.0, 50.0}, {-300.0, 1.0, 300.0}, {-1.0, 1.1, -1.0}, {-1.0, 1.7, -1.0}}) {
+    for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
+      TestMesh mesh(2, {.root_patches = {7, 1}, .boundaries = {boundary}, .patch_shape = {64, 2}});
+      const Field u = mesh.add_field(get_zero);
+      mesh.simulation.add_tridiagonal_solve("solve", {u, 0, lower, diagonal, upper, lower + diagonal + upper});
+      ASSERT_EQ(mesh.get_error_message(), "") << "lower " << lower << ", diagonal " << diagonal;
+      EXPECT_LT(mesh.measure_max_error(u, [](const Point&) { return 1.0; }), 1e-8);
+    }
+  }
+}
+
+TEST(Conditioning, SingularNonDominantLinesAreErrors) {
+  for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
+    for (int velocity = 1; velocity <= 40; ++velocity) {
+      TestMesh mesh(2, {.root_patches = {1 + velocity % 7, 1}, .boundaries = {boundary}, .patch_shape = {32, 2}});
+      const double lower = -0.7 - velocity, upper = -0.7 + velocity;
+      mesh.simulation.add_tridiagonal_solve("solve", {mesh.add_field(get_zero), 0, lower, -lower - upper, upper, 1.0});
+      EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("singular")) << velocity;
+    }
+  }
+}
+
+/// Solves u(i - 1) + diagonal u(i) + u(i + 1) = source on a periodic line, whose condition number is below its cell
+/// count unless that is a multiple of 4. Returns the largest error of u, which is a wave of amplitude 1.
+double measure_small_pivot_error(int patch_cells, double diagonal) {
+  TestMesh mesh(2, {.root_patches = {3, 1}, .patch_cells = patch_cells});
+  const auto get_wave = [](const Point& point) { return std::sin(kTwoPi * point[0] + point[1]); };
+  const Field u = mesh.add_field(get_wave);
+  const double eigenvalue = diagonal + 2 * std::cos(kTwoPi / (3 * patch_cells));
+  mesh.simulation.add_tridiagonal_solve("solve", {u, 0, 1.0, diagonal, 1.0, {u, 0, eigenvalue}});
+  mesh.run_steps();
+  return mesh.measure_max_error(u, get_wave);
+}
+
+TEST(Conditioning, PivotFarBelowItsOffDiagonalsIsAnError) {
+  // Patches of 2 cells have no inner cells, so the root eliminates all.
+  for (const int patch_cells : {2, 6, 10}) {
+    for (const double diagonal : {1e-11, 1e-13, 1e-15, 1e-20, 1e-100}) {
+      EXPECT_THAT([=] { return measure_small_pivot_error(patch_cells, diagonal); },
+                  testing::ThrowsMessage<Error>(testing::HasSubstr("needs pivoting")))
+          << patch_cells << " cells, diagonal " << diagonal;
+    }
+    for (const double diagonal : {1e-2, 1e-3, 1e-4}) {
+      EXPECT_LT(measure_small_pivot_error(patch_cells, diagonal), 1e-15 / (diagonal * diagonal));
+    }
+  }
+}
+
+// Expected failure: see journal/mesh-small-pivots.md.
+TEST(Conditioning, SmallPivotsKeepTheAccuracy) {
+  const double error = measure_small_pivot_error(6, 1e-4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 1e-13), "error");
+}
+
+// Expected failure: see journal/mesh-non-dominant-lines-refused.md.
+TEST(Conditioning, EverySingularAdvectionLineIsAnError) {
+  TestMesh mesh(2, {.root_patches = {7, 1}, .boundaries = {Boundary::kWall}, .patch_shape = {8, 2}});
+  const double lower = -1.4012144133764233, upper = 0.0012144133764232512;
+  mesh.simulation.add_tridiagonal_solve("solve", {mesh.add_field(get_zero), 0, lower, -lower - upper, upper, 1.0});
+  const std::string message = mesh.get_error_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(message, testing::HasSubstr("singular")), "message");
+}
+
 TEST(Conditioning, StiffLinesWithAZeroMeanSourceConverge) {
   for (const Boundary boundary : {Boundary::kWall, Boundary::kPeriodic}) {
     for (const bool is_tridiagonal : {false, true}) {

@@ -56,11 +56,15 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
     const auto layer = sources.get_layer(axis, false, depth);
     layer.for_each_element([&](int p, int q, int) { function(&layer(p, q) - values); });
   };
+  const auto compute_row_norm = [&](std::ptrdiff_t cell) {
+    return std::abs(lower[cell]) + std::abs(center[cell]) + std::abs(upper[cell]);
+  };
   for (int depth = 1; depth < last; ++depth) {
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       const double factor = depth == 1 ? 0 : lower[cell];
       const double magnitude = std::abs(center[cell]) + std::abs(factor * center[cell - stride]);
       if (depth > 1) {
+        check_element_growth(name, factor * upper[cell - stride], compute_row_norm(cell));
         lower[cell] = -factor * lower[cell - stride];
         sums[cell] -= factor * sums[cell - stride];
       }
@@ -90,6 +94,7 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
       LineEnd& end = ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell],
                                                std::abs(center[cell]) + std::abs(outward[cell]), sums[cell]});
       if (last == 1) return;
+      check_element_growth(name, inward[cell] * outward[cell + step], compute_row_norm(cell));
       end.diagonal -= inward[cell] * outward[cell + step];
       end.source -= inward[cell] * values[cell + step];
       end.row_sum -= inward[cell] * sums[cell + step];

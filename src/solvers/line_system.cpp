@@ -12,6 +12,9 @@ constexpr int kNoCell = -1;
 constexpr int kMaxInterpolationPassCount = 200;
 constexpr double kInterpolationTolerance = 1e-13;
 constexpr double kMaxUncorrectedRoundingError = 1e-10;
+constexpr double kMaxStallTolerance = 1e-5;
+/// Allows for the terms that propagate_magnitude omits in rows that are not dominant.
+constexpr double kNonDominantMagnitudeFactor = 8;
 constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsilon();
 
 struct ReducedNeighbor {
@@ -64,7 +67,7 @@ class LineSystem {
         cells_.push_back({level, ends[end].diagonal, ends[end].magnitude, ends[end].row_sum});
         cells_.back().neighbors[end < other_end ? 1 : 0] = {start + other_end, ends[end].inner, ends[other_end].inner};
         sources_.push_back(ends[end].source);
-        row_sums_.push_back(ends[end].row_sum);
+        row_sums_.push_back(std::isnan(ends[end].row_sum) ? ends[end].diagonal + ends[end].inner : ends[end].row_sum);
         couplings_.push_back({start + end, start + other_end, -ends[end].inner});
         outer_coefficients.push_back(ends[end].outer);
       }
@@ -82,9 +85,9 @@ class LineSystem {
   [[nodiscard]] std::vector<double> compute_solution() const {
     std::vector<double> terms(branch_faces_.size());
     double previous_change = std::numeric_limits<double>::infinity();
-    const bool needs_correction = rounding_error_ > kMaxUncorrectedRoundingError &&
-                                  std::ranges::none_of(row_sums_, [](double sum) { return std::isnan(sum); });
-    const double stall_tolerance = needs_correction ? kMaxUncorrectedRoundingError : rounding_error_;
+    const bool needs_correction = rounding_error_ > kMaxUncorrectedRoundingError;
+    const double stall_tolerance = std::max(std::min(rounding_error_, kMaxUncorrectedRoundingError),
+                                            std::min(non_dominant_rounding_error_, kMaxStallTolerance));
     std::vector<double> guess;
     for (int pass = 0;; ++pass) {
       std::vector<double> values = sources_;
@@ -207,15 +210,21 @@ class LineSystem {
       if (neighbor.cell == index) cell.diagonal += std::exchange(neighbor, {}).coefficient;
       row_sum_pivot -= neighbor.coefficient;
     }
-    cell.diagonal = invert_pivot(name_, select_pivot(cell.diagonal, row_sum_pivot), cell.magnitude);
-    rounding_error_ =
-        std::max(rounding_error_, std::numeric_limits<double>::epsilon() * cell.magnitude * std::abs(cell.diagonal));
+    const bool is_dominant = !std::isnan(cell.row_sum);
+    cell.diagonal = invert_pivot(name_, select_pivot(cell.diagonal, row_sum_pivot),
+                                 (is_dominant ? 1 : kNonDominantMagnitudeFactor) * cell.magnitude);
+    double& max_error = is_dominant ? rounding_error_ : non_dominant_rounding_error_;
+    max_error = std::max(max_error, std::numeric_limits<double>::epsilon() * cell.magnitude * std::abs(cell.diagonal));
     for (const int side : {0, 1}) {
       const ReducedNeighbor& near = cell.neighbors[side];
       const ReducedNeighbor& far = cell.neighbors[1 - side];
       if (near.cell == kNoCell) continue;
       ReducedCell& neighbor = cells_[near.cell];
-      neighbor.diagonal -= near.reverse_coefficient * cell.diagonal * near.coefficient;
+      const double term = near.reverse_coefficient * cell.diagonal * near.coefficient;
+      check_element_growth(
+          name_, term,
+          neighbor.magnitude + std::abs(near.reverse_coefficient) + std::abs(neighbor.neighbors[side].coefficient));
+      neighbor.diagonal -= term;
       neighbor.row_sum -= near.reverse_coefficient * cell.diagonal * cell.row_sum;
       neighbor.magnitude += std::abs(near.reverse_coefficient) * propagate_magnitude(cell.magnitude, cell.diagonal,
                                                                                      cell.diagonal * near.coefficient,
@@ -277,6 +286,7 @@ class LineSystem {
   std::vector<CellCoupling> couplings_;
   std::vector<BranchFace> branch_faces_;
   double rounding_error_ = 0;  ///< The largest relative one of a pivot, which the solution of each pass has too.
+  double non_dominant_rounding_error_ = 0;  ///< Replaces rounding_error_ for the pivots whose row sum is NaN.
 };
 
 }  // namespace
@@ -286,6 +296,13 @@ void throw_pivot_error(std::string_view name, double pivot, double magnitude) {
       "'{}' has a line that is singular or needs pivoting: a pivot is {:g} where the coefficients are about {:g}; make "
       "its equations diagonally dominant, such as by a positive a above 1e-14 b / cell_size^2",
       name, pivot, magnitude));
+}
+
+void throw_growth_error(std::string_view name, double term, double row_norm) {
+  throw Error(fmt::format(
+      "'{}' has a line that is singular or needs pivoting: a small pivot adds {:g} to an equation whose coefficients "
+      "are about {:g}; make its equations diagonally dominant",
+      name, -term, row_norm));
 }
 
 std::vector<double> solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,

@@ -35,6 +35,15 @@ enum class OuterCoupling : std::uint8_t {
   throw_pivot_error(name, pivot, magnitude);
 }
 
+[[noreturn]] void throw_growth_error(std::string_view name, double term, double row_norm);
+
+/// Throws Error that names the operation if `term`, which an elimination subtracts from a diagonal, rounds away over 10
+/// digits of an equation whose absolute coefficients sum to `row_norm`. Dominant diagonals have no such growth.
+inline void check_element_growth(std::string_view name, double term, double row_norm) {
+  constexpr double kMaxElementGrowth = 1e10;
+  if (std::abs(term) * (1 / kMaxElementGrowth) > row_norm) throw_growth_error(name, term, row_norm);
+}
+
 /// A stiff equation's diagonal rounds away its row sum, which alone determines the mean of a closed line. So the row
 /// sums are eliminated like the sources, and give each pivot a second time, as a sum of terms of one sign. That holds
 /// for dominant diagonals whose off-diagonals have the opposite sign; other equations have a quiet NaN as their row
@@ -47,9 +56,15 @@ enum class OuterCoupling : std::uint8_t {
 
 /// The magnitude that an eliminated cell adds to an equation in which its coefficient is 1. `near` and `far` are its
 /// coefficients, divided by its pivot, of that equation's cell and of its other neighbor. The last pivot of a singular
-/// line has the rounding errors of all its cells, so its own terms do not bound it.
+/// line has the rounding errors of all its cells, so its own terms do not bound it. `far` counts only in a dominant
+/// row, since factors above 1 would grow exponentially along a well-conditioned line.
 [[nodiscard]] inline double propagate_magnitude(double magnitude, double inverse_pivot, double near, double far) {
-  return magnitude * std::abs(inverse_pivot) * std::min(std::abs(near) + std::abs(far), std::max(1.0, std::abs(near)));
+  constexpr double kDominanceTolerance = 1e-9;
+  const double ratio = magnitude * std::abs(inverse_pivot);
+  const double off_diagonal_sum = std::abs(near) + std::abs(far);
+  const bool is_dominant =
+      off_diagonal_sum <= 1 + kDominanceTolerance + 16 * std::numeric_limits<double>::epsilon() * ratio;
+  return ratio * (is_dominant ? std::min(off_diagonal_sum, std::max(1.0, std::abs(near))) : std::abs(near));
 }
 
 /// A record has its patch's links, its level, and the LineEnds of its lower and then its upper side. Returns the values
