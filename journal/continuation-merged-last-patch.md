@@ -9,6 +9,6 @@ of patches. It is also if the configuration is the same, unless step 1 already h
 
 **Failed attempt.** An equal configuration alone sufficed at first. A second model tester raised the number in the code, and the mistake went unnoticed.
 
-**Left.** An older source does not record what step 1 has merged or spawned, so a merge in that step is still refused. The rule for older sources was checked by hand against 48feb99, and has no test.
+**Left.** An older source does not record what step 1 has merged or spawned. See [early merges](continuation-early-merge.md).
 
 **Tests.** `test_unchanged_program_continues_with_the_digests_of_the_reference` with `merged_last_patch`, `test_another_initial_patch_count_is_refused_also_after_a_merge`.

@@ -15,6 +15,7 @@ class TableApplication final : public Application {
     Parameters input(options.workload_path);
     patch_count_ = input.get_integer("patch_count", 6, 2, 100);
     merge_step_ = input.get_integer("merge_step", 0, 0, 100);
+    if (input.get_boolean("has_configuration", false)) configuration_["has_configuration"] = "true";
     const bool sets_mode_once = input.get_boolean("sets_mode_once", false);
     static bool is_mode_set = false;
     const auto set_mode = [&] {
@@ -27,7 +28,7 @@ class TableApplication final : public Application {
     set_mode();
   }
 
-  [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return {}; }
+  [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return configuration_; }
   [[nodiscard]] std::uint64_t get_step_count() const override { return 8; }
   [[nodiscard]] std::string get_kernel_name(std::uint32_t /*kernel*/) const override { return "store"; }
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override { return patch_count_; }
@@ -52,6 +53,7 @@ class TableApplication final : public Application {
   std::uint64_t patch_count_;
   std::uint64_t merge_step_;
   double increment_;
+  std::map<std::string, std::string> configuration_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -108,6 +109,41 @@ def test_another_initial_patch_count_is_refused_also_after_a_merge(tmp_path, dat
     write_input(path, patch_count=patch_count)
     result = run_program("table_application", "reference", path, "--from", data_directory, expected_code=1)
     assert f"initial patches: this input has {patch_count}, and the source has 6" in result.stderr
+
+
+@pytest.fixture
+def older_archives(tmp_path: Path) -> Path:
+    """Archives of step 3 of table_application with 6 initial patches, written by the library of commit 48feb99."""
+    with tarfile.open(REPOSITORY / "tests/stored_runs/no-initial-patch-count.tar.xz") as tar_file:
+        tar_file.extractall(tmp_path / "archives")
+    return tmp_path / "archives"
+
+
+@pytest.mark.parametrize("has_configuration", [False, True])
+@pytest.mark.parametrize("name, merge_step",
+                         [("no-merge", 0), ("merge-1", 1), ("merge-2", 2), ("merge-2-interval-3", 2)])
+def test_older_source_continues_after_a_merge(older_archives: Path, tmp_path: Path, data_directory: Path, name: str,
+                                              merge_step: int, has_configuration: bool) -> None:
+    path = write_input(tmp_path / "input.toml", merge_step=merge_step, has_configuration=has_configuration)
+    expected = run_program("table_application", "reference", path).stdout.splitlines()[2:]
+    for command, *options in [["reference"], ["run", "--nodes", "3", "--data-dir", str(data_directory)]]:
+        result = run_program("table_application", command, path, *options, "--from", older_archives / name)
+        assert result.stdout.splitlines()[-len(expected):] == expected
+
+
+@pytest.mark.parametrize("has_configuration", [False, True])
+@pytest.mark.parametrize("patch_count, comparison", [(5, "more"), (7, "fewer")])
+def test_older_source_refuses_another_initial_patch_count(older_archives: Path, tmp_path: Path, patch_count: int,
+                                                          comparison: str, has_configuration: bool) -> None:
+    path = write_input(tmp_path / "input.toml", patch_count=patch_count, has_configuration=has_configuration)
+    result = run_program("table_application", "reference", path, "--from", older_archives / "no-merge", expected_code=1)
+    assert f"this input has {patch_count}, and the source has {comparison}" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the source lacks its initial patch count, and the new input omits the merge")
+def test_older_source_continues_without_its_early_merge(older_archives: Path, tmp_path: Path) -> None:
+    run_program("table_application", "reference", write_input(tmp_path / "input.toml"), "--from",
+                older_archives / "merge-1")
 
 
 def test_state_matches_by_name_and_new_state_is_initialized(source, tmp_path, data_directory):

@@ -6,6 +6,7 @@
 #include "client/protocol.h"
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
+#include "reference/reference.h"
 #include "routing/tile_map.h"
 #include "storage/record_tally.h"
 
@@ -15,6 +16,32 @@ namespace {
 std::string describe_initial_patch_change(const Application& application, std::string_view source_count) {
   return fmt::format("--from cannot change the number of initial patches: this input has {}, and the source has {}",
                      application.get_initial_patch_count(), source_count);
+}
+
+/// True if `application` has the patch count of `first_commit` at its step. A source does not record the merges and
+/// spawns before that commit, so this computes its steps again. False if they fail or exceed the limits.
+bool reproduces_patch_count(const Application& application, const CommitRecord& first_commit) {
+  constexpr double kMaxSizeBytes = 1 << 30;
+  constexpr std::chrono::seconds kMaxTaskCpuTime{60};
+  if (is_history_gap(first_commit)) return false;
+  const double cost_factor = std::max(
+      1.0, static_cast<double>(application.get_initial_patch_count()) / static_cast<double>(first_commit.patch_count));
+  if (cost_factor * static_cast<double>(first_commit.size_bytes) > kMaxSizeBytes ||
+      cost_factor * first_commit.work.task_cpu_time > kMaxTaskCpuTime) {
+    return false;
+  }
+  std::uint64_t patch_count = 0;
+  const auto record_patch_count = [&](const CommitRecord& commit, const std::vector<PatchRecord>&) {
+    patch_count = commit.patch_count;
+  };
+  try {
+    run_reference(
+        application,
+        {.final_step = first_commit.step, .commit_interval = first_commit.step.value, .on_step = record_patch_count});
+  } catch (const Error&) {
+    return false;
+  }
+  return patch_count == first_commit.patch_count;
 }
 
 void convert_commit(const Continuation& continuation, CommitRecord& commit) {
@@ -132,21 +159,23 @@ void SourceRun::read_commits(Step first_step, const CommitConsumer& consume_comm
 }
 
 /// The token of an initial patch that has neither split nor merged shows whether it was the last one.
-void SourceRun::check_initial_token(const RecordSummary& record) const {
+void SourceRun::check_initial_token(const RecordSummary& record) {
   const std::uint64_t index = find_initial_index(*application_, record.patch);
   const bool is_last = index + 1 >= application_->get_initial_patch_count();
   if (record.token.low != compute_initial_token(index, is_last ? index + 2 : index + 1).low) return;
   if (is_last) throw Error(describe_initial_patch_change(*application_, "more"));
   // A patch into which all later ones have merged has the token of a last one too.
-  if (!has_commit()) return;
+  if (!has_commit() || is_merge_accepted_) return;
   const bool has_same_configuration = extract_configuration(get_identity()) == application_->get_configuration();
   bool may_have_merged = has_same_configuration;
   stored_->read_commits(Step{1}, [&](const CommitRecord& first_commit) {
     if (first_commit.step == Step{1} && first_commit.patch_count == index + 1) may_have_merged = false;
     may_have_merged |= first_commit.patch_count == application_->get_initial_patch_count();
+    may_have_merged = may_have_merged || reproduces_patch_count(*application_, first_commit);
     return false;
   });
   if (!may_have_merged) throw Error(describe_initial_patch_change(*application_, "fewer"));
+  is_merge_accepted_ = true;
 }
 
 void SourceRun::check_step_is_saved() const {

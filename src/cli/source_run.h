@@ -49,14 +49,15 @@ class SourceRun {
   bool reopen_if_changed();
   void check_step_is_saved() const;
   /// For a source whose identity lacks kInitialPatchCountKey.
-  void check_initial_token(const RecordSummary& record) const;
+  void check_initial_token(const RecordSummary& record);
   void add_own_archive(const SourceOptions& options, Step step);
   [[nodiscard]] bool has_commit() const { return commit_.step <= stored_->get_run().committed_step; }
 
   std::unique_ptr<StoredCluster> stored_;
   std::vector<std::unique_ptr<StoredCluster>> former_clusters_;  ///< listed_records_ may refer to their disks.
   std::optional<DeletionDetector> deletion_detector_;            ///< From the first listing on.
-  bool is_one_node_;  ///< Of the given directories, without the archive that add_own_archive adds.
+  bool is_one_node_;                ///< Of the given directories, without the archive that add_own_archive adds.
+  bool is_merge_accepted_ = false;  ///< By check_initial_token, which each epoch's listing repeats.
   CommitRecord commit_;
   RunOrigin origin_;
   std::shared_ptr<const Application> application_;
