@@ -8,7 +8,7 @@ The run stayed paused after the disk worked again. That fix made such restarts l
 **Fix.** Between two incarnations, the node waits until it can open that file, or until it is stopped.
 
 **Undone under `run`.** A second model tester showed that a node that still waits at the end makes `run` fail, and kill the nodes that are retrying the archive.
-That is worse than the exit, so only `node` waits. It also still exits if `node.log` opens but no file can be created.
+That is worse than the exit, so only `node` waits. [Two gaps of that wait](rejoin-with-a-writable-log-file.md) were fixed later.
 
 **Cost.** With a disk that has failed for good, the process stays until a signal or its `--wall-time`. Under Slurm it exits after 10 minutes.
 

@@ -1,6 +1,7 @@
 // The deadlines that --wall-time sets for the end of an invocation.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "cli/slurm.h"
@@ -12,6 +13,15 @@ namespace nudge {
 inline constexpr Duration kMaxWallTimeMargin = std::chrono::minutes(10);
 /// The retries of a failing archive end this long before --wall-time does, so that the cause is still reported.
 inline constexpr Duration kArchiveExitMargin = std::chrono::seconds(5);
+
+inline constexpr const char* kWallTimeStopReason = "the wall time is nearly over";
+
+/// When a process that has started at `start_time` requests a stop. Nothing without --wall-time.
+[[nodiscard]] inline std::optional<TimePoint> find_wall_stop_time(TimePoint start_time, double wall_time_s) {
+  if (wall_time_s <= 0) return std::nullopt;
+  const Duration wall_time = from_seconds(wall_time_s);
+  return start_time + wall_time - std::min(wall_time / 10, kMaxWallTimeMargin);
+}
 
 /// `start_time` is that of the process. Nothing without --wall-time.
 [[nodiscard]] inline std::optional<TimePoint> find_wall_deadline(TimePoint start_time, double wall_time_s) {

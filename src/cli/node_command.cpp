@@ -1,5 +1,6 @@
 // `node`: one node, which forms a cluster with the nodes of --join or joins their running cluster.
 #include <sys/resource.h>
+#include <unistd.h>
 #include <algorithm>
 #include <fstream>
 #include <random>
@@ -307,22 +308,35 @@ void report_job_end(const NodeConfig& config, ProcessState& state) {
   }
 }
 
-/// The next incarnation needs its log file, and the run may need this node. A disk that has failed for good must not
-/// keep a batch job from ending, so the wait is limited there.
-void wait_for_writable_directory(const NodeConfig& config, ProcessState& state) {
-  const TimePoint deadline =
-      find_wall_deadline(state.start_time, config.process.wall_time_s).value_or(TimePoint::max());
-  const TimePoint batch_deadline = std::chrono::steady_clock::now() + kMaxWallTimeMargin;
-  for (bool is_first = true; !std::ofstream(config.data_directory / kLogFileName, std::ios::app); is_first = false) {
+/// The access that an incarnation needs to start. It creates no other file, since a node with a full disk can rejoin.
+bool is_directory_writable(const std::filesystem::path& directory) {
+  return ::access(directory.c_str(), W_OK) == 0 && std::ofstream(directory / kLogFileName, std::ios::app);
+}
+
+/// The run may need this node. A disk that has failed for good must not keep a batch job from ending, so the wait is
+/// limited there. Returns the outcome of the process if a stop ends the wait.
+std::optional<HostOutcome> wait_for_writable_directory(const NodeConfig& config, ProcessState& state) {
+  const TimePoint stop_time =
+      find_wall_stop_time(state.start_time, config.process.wall_time_s).value_or(TimePoint::max());
+  const TimePoint deadline = is_slurm_task() ? std::chrono::steady_clock::now() + kMaxWallTimeMargin : TimePoint::max();
+  for (bool is_first = true; !is_directory_writable(config.data_directory); is_first = false) {
+    const TimePoint now = std::chrono::steady_clock::now();
     if (const std::optional<int> signal_number = state.signal_latch.poll_signal())
       state.stop_reason = describe_stop_signal(config.name, *signal_number);
     std::error_code error;
     const bool is_deleted = !std::filesystem::exists(config.data_directory, error) && !error;
-    if (is_deleted || state.stop_reason || state.end_status) return;
-    if (std::chrono::steady_clock::now() > (is_slurm_task() ? std::min(deadline, batch_deadline) : deadline)) return;
+    if (is_deleted || state.end_status || now > deadline) break;
+    if (!state.stop_reason && now >= stop_time) state.stop_reason = kWallTimeStopReason;
+    if (state.stop_reason) {
+      state.stop_heartbeat.start_updates();
+      return HostOutcome{.exit_code = ExitCode::kResumable,
+                         .reason = fmt::format("{}, while the data directory {} was not writable", *state.stop_reason,
+                                               config.data_directory.string())};
+    }
     if (is_first) print_to_stderr("{}{} rejoins when its data directory is writable\n", kWarningPrefix, config.name);
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
+  return std::nullopt;
 }
 
 ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& create_application) {
@@ -381,7 +395,8 @@ ExitCode execute_node(const NodeConfig& arguments, const ApplicationFactory& cre
   while (outcome.is_restart) {
     outcome = run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
     // `run` takes a node that fails after the end of the run for a failure of the invocation.
-    if (outcome.is_restart && !config.is_in_local_cluster) wait_for_writable_directory(config, state);
+    if (outcome.is_restart && !config.is_in_local_cluster)
+      outcome = wait_for_writable_directory(config, state).value_or(outcome);
     if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
       config.is_new_run = false;
       continue;

@@ -34,7 +34,7 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       telemetry_(telemetry),
       service_(service),
       setup_time_(std::chrono::steady_clock::now() - state.start_time),
-      wall_timer_(host.get_event_loop(), [this] { request_stop("the wall time is nearly over"); }),
+      wall_timer_(host.get_event_loop(), [this] { request_stop(kWallTimeStopReason); }),
       activity_timer_(host.get_event_loop(), [this] { report_activity(); }) {
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
@@ -55,10 +55,8 @@ void NodeSupervisor::start() {
     return request_stop(describe_stop_signal(config_.name, *signal_number));
   }
   if (state_.stop_heartbeat.is_enabled()) report_activity();
-  if (config_.process.wall_time_s <= 0) return;
-  const Duration wall_time = from_seconds(config_.process.wall_time_s);
-  const TimePoint stop_time = state_.start_time + wall_time - std::min(wall_time / 10, kMaxWallTimeMargin);
-  wall_timer_.start(std::max<Duration>(stop_time - std::chrono::steady_clock::now(), 0s));
+  if (const std::optional<TimePoint> stop_time = find_wall_stop_time(state_.start_time, config_.process.wall_time_s))
+    wall_timer_.start(std::max<Duration>(*stop_time - std::chrono::steady_clock::now(), 0s));
 }
 
 void NodeSupervisor::on_view(const ViewPointer& view) {

@@ -1,0 +1,51 @@
+"""A separate node that must rejoin while its data directory is not writable."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import EXIT_RESUMABLE, NUDGE, BackgroundProcess, ProcessGroup
+from network_namespaces import require_namespaces
+from test_reported_state import NodeProcesses
+
+WAIT_MESSAGE = "rejoins when its data directory is writable"
+
+
+def evict_fourth_node(cluster: NodeProcesses) -> BackgroundProcess:
+    """Starts 4 nodes. Returns the last one, which is suspended."""
+    cluster.start_nodes(range(4), "--nodes", 4)
+    cluster.wait_until_running()
+    node = cluster.nodes.pop(3)
+    node.process.send_signal(signal.SIGSTOP)
+    cluster.wait_until_running()
+    return node
+
+
+def test_node_waits_for_a_read_only_directory_with_a_writable_log(processes: ProcessGroup, data_directory: Path,
+                                                                  monkeypatch: pytest.MonkeyPatch) -> None:
+    require_namespaces()
+    # In a user namespace without a mapping, the permission bits apply to root too.
+    monkeypatch.setattr(processes, "start_nudge",
+                        lambda *arguments: processes.start_process("unshare", "--user", NUDGE, *arguments))
+    cluster = NodeProcesses(processes, data_directory, 4)
+    node = evict_fourth_node(cluster)
+    cluster.get_directory(3).chmod(0o500)
+    node.process.send_signal(signal.SIGCONT)
+    node.wait_for_stderr(WAIT_MESSAGE)
+    cluster.get_directory(3).chmod(0o700)
+    cluster.nodes[3] = node
+    cluster.wait_until_running()
+
+
+def test_sigterm_during_the_wait_gives_the_resumable_exit_code(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 4)
+    node = evict_fourth_node(cluster)
+    log_path = cluster.get_directory(3) / "node.log"
+    log_path.unlink()
+    log_path.mkdir()
+    node.process.send_signal(signal.SIGCONT)
+    node.wait_for_stderr(WAIT_MESSAGE)
+    node.process.terminate()
+    node.wait_for_exit(EXIT_RESUMABLE)
+    assert "was not writable" in node.read_stderr()
