@@ -10,7 +10,7 @@ alone, the others were cancelled about 50 s into an outage, while they were retr
 delays the end. The monitors also replace a script whose host is down. The epilog requeues only after a complete archive.
 
 **Cost.** A shell loop on each host, which reads `/proc` every 2 s. A paused job with a frozen task ends 10 s later, and one with a failed
-host only after Slurm has marked it as down. A node that hangs without being suspended holds a paused job until the time limit.
+host only after Slurm has marked it as down. A [hung node](slurm-hung-node.md) held a paused job until the time limit.
 
 **Rejected.**
 - Always waiting for the archive deadline. It equals the margin of the signal, so no paused job with a frozen task would be requeued.

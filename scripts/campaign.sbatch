@@ -94,15 +94,28 @@ have_all_hosts_reported() {
 
 have_all_hosts_exited() { have_all_hosts_reported "$control_directory/exited-hosts"; }
 
-# True if a node of this job exists on this host, and no signal or debugger has suspended it.
+# True if the main thread of process $1, whose /proc status is $2, has had no context switch since a call 300 s ago.
+# The longest wait of that thread, for a file of the campaign directory, times out after 60 s.
+is_node_hung() {
+  declare -gA switch_counts switch_times_s
+  [[ $2 =~ voluntary_ctxt_switches:.([1-9][0-9]*).nonvoluntary_ctxt_switches:.([0-9]+) ]] || return 1
+  local switch_count=$((BASH_REMATCH[1] + BASH_REMATCH[2]))
+  if [[ ${switch_counts[$1]:-} != "$switch_count" ]]; then
+    switch_counts[$1]=$switch_count
+    switch_times_s[$1]=$SECONDS
+  fi
+  ((SECONDS - ${switch_times_s[$1]} >= 300))
+}
+
+# True if a node of this job exists on this host, and is neither hung nor suspended by a signal or a debugger.
 has_live_node() {
-  local file status
+  local file status result=1
   while read -r file; do
     status=$(cat "${file%cmdline}status" 2>/dev/null) || continue
-    [[ $status == $'Name:\tsrun\n'* || $status == *$'\nState:\t'[Tt]* ]] || return 0
+    [[ $status == $'Name:\tsrun\n'* || $status == *$'\nState:\t'[Tt]* ]] || is_node_hung "${file//[^0-9]/}" "$status" || result=0
   done < <(grep --files-with-matches --no-messages --null-data --line-regexp --fixed-strings \
     --regexp="$data_directory" /proc/[0-9]*/cmdline)
-  return 1
+  return "$result"
 }
 
 # True if each host confirms that it has no live node. One that can't write the campaign directory does not confirm.
@@ -136,23 +149,25 @@ exit_if_job_ends() {
 
 # Runs on each host, in a job step of its own, and ends the job if the script's host has failed.
 monitor_host() {
-  local hosts step
+  local hosts step is_interrupted
   # A stop signal for the nodes reaches all steps of the job.
   trap '' USR1 INT TERM
   answer_idle_queries &
   responder_pid=$!
-  trap exit_if_job_ends TERM
+  trap 'is_interrupted=1; exit_if_job_ends' TERM
   touch "$control_directory/monitors/$SLURMD_NODENAME"
   while true; do
     # The interval grows with the rank, which bounds the requests to Slurm's controller.
     sleep $((10 + 5 * SLURM_PROCID)) &
     wait $!
+    is_interrupted=0
     if has_live_node || ! hosts=$(list_job_hosts) || grep --quiet --line-regexp "$script_host" <<<"$hosts"; then
       continue
     fi
     if have_all_hosts_exited || { has_control_file ended && are_all_hosts_idle; }; then
-      step=$(get_archived_step)
-      end_job_without_script "${step:-0}"
+      step=$(set -o pipefail && get_archived_step)
+      # SIGTERM also ends the commands above (status 143), which invalidates their results.
+      (($? == 143 || is_interrupted)) || end_job_without_script "${step:-0}"
     fi
   done
 }

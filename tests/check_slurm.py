@@ -348,6 +348,24 @@ def test_job_without_its_script_is_requeued_after_all_nodes_die(four_hosts: Slur
     wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
 
 
+def test_sigterm_during_the_archive_query_of_a_monitor_does_not_cancel_the_job(four_hosts: SlurmCluster,
+                                                                               tmp_path: Path) -> None:
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1" = status ] && rmdir {tmp_path}/trigger 2>/dev/null && exec sleep 600\n'
+                       f'exec {NUDGE} "$@"\n')
+    wrapper.chmod(0o755)
+    start_campaign(four_hosts, tmp_path, wrapper, "--nodes=2", "--ntasks-per-node=2")
+    job_id = get_job_id(four_hosts)
+    fail_host(four_hosts, 0)
+    (tmp_path / "trigger").mkdir()
+    for pid in list_node_pids(four_hosts, 1):
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not (tmp_path / "trigger").exists(), "the monitor of h1 queries the archive")
+    four_hosts.run_command("scancel", "--signal=TERM", job_id)
+    wait_until(lambda: four_hosts.get_job_state(job_id) in ("PENDING", "CANCELLED"), "the job has ended")
+    assert four_hosts.get_job_state(job_id) == "PENDING"
+
+
 @pytest.fixture
 def program_without_heartbeat(tmp_path: Path) -> Path:
     """Its nodes fail to write their heartbeat files, as in an outage of the campaign directory."""
