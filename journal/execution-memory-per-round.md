@@ -8,7 +8,6 @@
 
 **Cost.** 8 bytes in each lent or moved execution. The time was not measured. A step of up to 64 rounds keeps its plain list of them.
 
-**Open.** Tags and rounds without a period cannot be stored exactly in constant space. A node also keeps the key of each spilled input, which is the index
-of its files. Early messages arrive in no fixed order, so their locations have no period. An index on disk was not tried.
+**Open.** Tags and rounds without a period cannot be stored exactly in constant space. For the keys of spilled inputs, see `spilled-input-keys.md`.
 
-**Tests.** `StepDeclarations.SizeIsIndependentOfTheIterationCount`. `test_memory_bound_holds_with_millions_of_early_messages` is expected to fail.
+**Tests.** `StepDeclarations.SizeIsIndependentOfTheIterationCount`. `StepDeclarations.SizeIsBoundedWithIrregularTags` is expected to fail.

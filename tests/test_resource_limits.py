@@ -87,7 +87,6 @@ def test_memory_bound_holds_without_a_commit(tmp_path: Path, parameters: dict[st
     assert read_peak_bytes(tmp_path) < BOUND_TOLERANCE * BASE_BOUND_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key of each spilled input stays in memory")
 def test_memory_bound_holds_with_millions_of_early_messages(processes: ProcessGroup, tmp_path: Path) -> None:
     path = write_input(tmp_path, patch_count=2, step_count=10, round_count=500_000, last_task_us=10_000)
     directory = tmp_path / "data"

@@ -1,5 +1,6 @@
 #include "graph/step_declarations.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace nudge {
@@ -46,6 +47,14 @@ TEST(StepDeclarations, SizeIsIndependentOfTheIterationCount) {
   add_round(declarations, create_spec(~std::uint64_t{0}));
   add_iterations(declarations, 100'000);
   EXPECT_LT(get_size_bytes(encode(declarations)), 16 << 10);
+}
+
+// Expected to fail: see the README's known issues.
+TEST(StepDeclarations, SizeIsBoundedWithIrregularTags) {
+  StepDeclarations declarations;
+  for (std::uint64_t index = 0; index < 20'000; ++index) add_exchange(declarations, index * index, 1);
+  const std::uint64_t size_bytes = get_size_bytes(encode(declarations));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(size_bytes, 16 << 10), "size_bytes");
 }
 
 TEST(StepDeclarations, FindsExactlyTheDeclaredMessagesOfAllIterations) {

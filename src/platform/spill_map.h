@@ -9,12 +9,13 @@
 
 #include "base/codec.h"
 #include "base/lz4_block.h"
+#include "platform/packed_map.h"
 #include "platform/spill_files.h"
 
 namespace nudge {
 
 /// Collects the values in *parts*, in the order of their addition, and spills the oldest parts. The keys stay in
-/// memory. `Key` is ordered by its member `step` first.
+/// memory, beyond a limit in compressed form. `Key` is ordered by its member `step` first.
 template <typename Key, typename Value>
 class SpillMap {
  public:
@@ -28,7 +29,12 @@ class SpillMap {
   void add_value(const Key& key, Value value, std::uint64_t payload_bytes) {
     if (contains(key)) return;
     Part& part = parts_[open_serial_];
-    locations_.emplace(key, Location{open_serial_, static_cast<std::uint32_t>(part.values->size())});
+    const Location location{.index = static_cast<std::uint32_t>(part.values->size()), .serial = open_serial_};
+    if (locations_.size() < base_resident_bytes_ / kBaseBytesPerUnpackedKey) {
+      locations_.emplace(key, location);
+    } else {
+      packed_locations_.add_value(key, location);
+    }
     part.values->push_back(std::move(value));
     ++part.key_count;
     // The factor covers the spare capacity of the vector, and the allocation of the payload.
@@ -36,21 +42,21 @@ class SpillMap {
     if (part.size_bytes >= base_resident_bytes_ / kPartsPerBase) close_open_part();
   }
 
-  [[nodiscard]] bool is_empty() const { return locations_.empty(); }
-  [[nodiscard]] bool contains(const Key& key) const { return locations_.contains(key); }
+  [[nodiscard]] bool is_empty() const { return locations_.empty() && packed_locations_.is_empty(); }
+  [[nodiscard]] bool contains(const Key& key) const { return find_location(key).has_value(); }
   /// Null if `key` is absent or spilled. Valid until the map changes.
   [[nodiscard]] const Value* find_resident(const Key& key) const {
-    const auto found = locations_.find(key);
-    if (found == locations_.end()) return nullptr;
-    const Part& part = parts_.at(found->second.serial);
-    return part.values ? &part.values->at(found->second.index) : nullptr;
+    const std::optional<Location> location = find_location(key);
+    if (!location) return nullptr;
+    const Part& part = parts_.at(location->serial);
+    return part.values ? &part.values->at(location->index) : nullptr;
   }
 
   /// Starts to read the value, and returns true, if it is spilled. It may be spilled again after `on_load`.
   bool load_value(const Key& key) {
-    const auto found = locations_.find(key);
-    if (found == locations_.end()) return false;
-    const std::uint32_t serial = found->second.serial;
+    const std::optional<Location> location = find_location(key);
+    if (!location) return false;
+    const std::uint32_t serial = location->serial;
     Part& part = parts_.at(serial);
     if (part.values) return false;
     if (!std::exchange(part.is_loading, true))
@@ -59,9 +65,15 @@ class SpillMap {
   }
 
   /// `key` is present.
-  void erase_value(const Key& key) { erase_location(locations_.find(key)); }
+  void erase_value(const Key& key) {
+    const auto unpacked = locations_.extract(key);
+    release_location(unpacked ? unpacked.mapped() : packed_locations_.take_value(key));
+  }
   void drop_steps_through(Step step) {
-    while (!is_empty() && locations_.begin()->first.step <= step) erase_location(locations_.begin());
+    while (!locations_.empty() && locations_.begin()->first.step <= step)
+      release_location(locations_.extract(locations_.begin()).mapped());
+    packed_locations_.erase_prefix([step](const Key& key) { return key.step <= step; },
+                                   [this](Location location) { release_location(location); });
   }
 
   /// Appends the values of the parts without a file to `values`, erased ones too. Returns the serials of the others.
@@ -82,10 +94,11 @@ class SpillMap {
 
  private:
   static constexpr std::uint64_t kPartsPerBase = 16;
+  static constexpr std::uint64_t kBaseBytesPerUnpackedKey = 128;
 
   struct Location {
-    std::uint32_t serial = 0;
     std::uint32_t index = 0;
+    std::uint32_t serial = 0;
   };
   struct Part {
     std::shared_ptr<Values> values = std::make_shared<Values>();  ///< Null while it is only in `file`.
@@ -133,6 +146,11 @@ class SpillMap {
     return decode<Values>({size_bytes > 0 ? decompress_lz4_block(bytes.get_bytes(), size_bytes) : bytes});
   }
 
+  [[nodiscard]] std::optional<Location> find_location(const Key& key) const {
+    const auto found = locations_.find(key);
+    return found == locations_.end() ? packed_locations_.find_value(key) : found->second;
+  }
+
   void close_open_part() {
     unwritten_parts_.push_part(open_serial_, parts_.at(open_serial_).size_bytes);
     ++open_serial_;
@@ -157,9 +175,8 @@ class SpillMap {
     on_load_();
   }
 
-  void erase_location(absl::btree_map<Key, Location>::iterator location) {
-    const std::uint32_t serial = location->second.serial;
-    locations_.erase(location);
+  void release_location(Location location) {
+    const std::uint32_t serial = location.serial;
     Part& part = parts_.at(serial);
     if (--part.key_count > 0) return;
     if (part.file) files_.release_file(*part.file);
@@ -171,7 +188,8 @@ class SpillMap {
   std::uint64_t base_resident_bytes_;
   std::function<void()> on_load_;
   absl::btree_map<Key, Location> locations_;
-  std::map<std::uint32_t, Part> parts_;  ///< By serial. Each has a key.
+  PackedMap<Key, Location> packed_locations_;  ///< Of the keys that were added while `locations_` was full.
+  std::map<std::uint32_t, Part> parts_;        ///< By serial. Each has a key.
   std::uint32_t open_serial_ = 0;
   PartQueue unwritten_parts_;
   PartQueue cached_parts_;
