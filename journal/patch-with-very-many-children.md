@@ -1,11 +1,21 @@
 # A patch with very many children got nodes evicted
 
-**Found by** a model tester of the core, once, with 100,000 children that merge back. Reproduced with 200,000. There are two causes.
+**Found by** a model tester of the core, once, with 100,000 children that merge back. Reproduced with 200,000. There are several causes.
 
 **The merge, fixed.** `settle_tokens` compared each merged token with all earlier ones. That took over 5 s for 100,000, and exceeded the task
 timeout for 200,000, which restarted the node and blamed `finish_stage`. It now uses a set.
 `MergeOfManyPatchesEndsWithinTheTaskTimeout` fails without the fix.
 
-**The spawn, open.** `Engine::finish_step` admits all children and writes their records in one callback under the node lock. On a loaded machine,
-100,000 children evicted no node, 200,000 evicted one, and 400,000 evicted each node that took the patch. No fix was attempted: it must admit
-the children in slices, and the census must count the pending ones. `test_patch_with_very_many_children_evicts_no_node` is expected to fail.
+**The spawn, fixed.** `Engine::finish_step` admitted all children in one callback under the node lock, so no heartbeat left. A profile showed a linear
+cost, led by page faults: about 2 s for 400,000. `Engine::continue_spawn` now starts 2,048 children per timer callback, each slice with its records.
+The parent stays live until the last slice, as one does that runs again after a failure, so the census, reductions and commits are unchanged.
+Spawns of up to 2,048 children take the former path.
+
+With 400,000 children on 4 nodes of a loaded machine, 2 steps took 4 evictions and 25 s before (1 run), and none and 10 s after (3 runs), with equal digests.
+`LargeSpawnTest.SurvivesNodeLossBetweenSlices` fails without the slices. A build with slices of 1 child every 30 ms passed 1,798 of 1,800 seeds
+of the fault campaign. The other two, 5119 and 5830, failed in the same way without the change.
+
+**Very many patches on one node, open.** Other callbacks still grow with a node's patches: the flush of a step's records, the census, the delivery
+of a reduction's result, and the moves of a new tile table. `Borrower::cancel_tasks` scans its whole queue for each message, and led one profile.
+With 400,000 patches, 1 of 2 runs of 6 steps had one eviction, and so had a run under `--policy shuffle`. Both runs with an eviction finished.
+`test_patch_with_very_many_children_evicts_no_node` now includes the step after the spawn. It depends on the load, and stays a non-strict expected failure.

@@ -48,10 +48,11 @@ def test_siblings_with_one_id_are_named(workload, tmp_path, commit_interval):
     assert "two patches have the id 7" in reference.stderr and "two patches have the id 7" in run.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="a node admits all children of a patch under the node lock")
+@pytest.mark.xfail(strict=False, reason="some callbacks take a time proportional to the patches of a node")
 def test_patch_with_very_many_children_evicts_no_node(processes: ProcessGroup, workload: Path, tmp_path: Path) -> None:
     workload.write_text("".join(f"1 200 {201 + index}\n" for index in range(400_000)))
     run = processes.start_process(BINARY_DIRECTORY / PROGRAM, "run", workload, "--scale", 1, "--nodes", 4, "--steps", 2,
                                   "--data-dir", tmp_path / "data")
-    run.wait_for_output(lambda: "evicting" in run.read_stderr() or bool(run.read_lines()), "an eviction or a commit")
+    run.wait_for_output(lambda: "evicting" in run.read_stderr() or len(run.read_lines()) == 2,
+                        "an eviction or the last commit")
     assert "evicting" not in run.read_stderr()

@@ -13,6 +13,13 @@ constexpr std::uint64_t kMaxNewStepsPerVisit = 3;
 /// Light patches are in several stages at once, so peers may need the halos of an older stage long before this node
 /// begins a new one. Those leave in this many parts per stage. See journal/visits.md.
 constexpr std::size_t kLateFlushesPerStage = 4;
+/// No heartbeat is sent while a callback holds the node lock. A slice takes some milliseconds.
+constexpr std::size_t kMaxChildrenPerSlice = 2048;
+constexpr Duration kSpawnSliceInterval = std::chrono::milliseconds(1);
+
+Hash128 get_record_hash(const FinishedStep& finished, std::size_t index) {
+  return finished.records.empty() ? Hash128{} : finished.records[index].hash;
+}
 
 }  // namespace
 
@@ -37,13 +44,15 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                .on_congestion_end = [this] { context_.platform.executor.wake_worker(); },
                .on_backlog_load = [this] { deliver_loaded_inputs(); }}),
       window_(context, reducer_),
-      effect_timer_(context.platform.clock, [this] {
-        apply_effects();
-        reducer_.forward_partials();
-        report_progress();
-        wake_workers();
-        router_.flush();
-      }) {}
+      effect_timer_(context.platform.clock,
+                    [this] {
+                      apply_effects();
+                      reducer_.forward_partials();
+                      report_progress();
+                      wake_workers();
+                      router_.flush();
+                    }),
+      spawn_timer_(context.platform.clock, [this] { continue_spawn(); }) {}
 
 void Engine::on_view(const ViewPointer& view) {
   is_recovering_ = true;
@@ -130,7 +139,14 @@ void Engine::apply_effects() {
     const std::uint64_t size_bytes = message.payload.size();
     if (router_.send_message(std::move(message), is_deferrable)) window_.add_remote_bytes(step, size_bytes);
   }
-  for (auto& [activation, finished] : effects.finished_steps) finish_step(*activation, finished);
+  for (auto& [activation, finished] : effects.finished_steps) {
+    if (finished.end.spawned.size() <= kMaxChildrenPerSlice) {
+      finish_step(*activation, finished);
+    } else {
+      pending_spawns_.emplace_back(activation, std::move(finished));
+      spawn_timer_.start_unless_pending(kSpawnSliceInterval);
+    }
+  }
   for (const auto& [activation, task] : effects.ready_tasks) lender_->on_task_ready(*activation, task);
   unflushed_late_visit_count_ += effects.late_visit_count;
   effects.clear();
@@ -160,7 +176,8 @@ void Engine::flush_messages(bool has_idle_worker, bool is_packing) {
 
 bool Engine::has_pending_work() const {
   // The owner runs a lent task itself if the loan is lost.
-  return is_recovering_ || core_.count_queued_jobs() + core_.get_lent_task_count() > 0 || router_.has_background_work();
+  return is_recovering_ || core_.count_queued_jobs() + core_.get_lent_task_count() > 0 ||
+         router_.has_background_work() || !pending_spawns_.empty();
 }
 
 Duration IdleTimes::*Engine::find_idle_cause() const {
@@ -218,32 +235,53 @@ void Engine::finish_step(Activation& activation, FinishedStep& finished) {
   for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
 }
 
-void Engine::start_successors(Activation& activation, FinishedStep& finished) {
-  const auto [patch, step] = activation.id;
-  sample_successors(activation, finished.end);
-  if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
-  const auto get_record_hash = [&](std::size_t index) {
-    return finished.records.empty() ? Hash128{} : finished.records[index].hash;
-  };
+void Engine::continue_spawn() {
+  auto& [activation, finished] = pending_spawns_.front();
+  if (finished.end.spawned.size() <= kMaxChildrenPerSlice) {
+    finish_step(*activation, finished);
+    pending_spawns_.pop_front();
+  } else {
+    finished.set_chunk_generation(*activation, context_.storage.get_chunk_generation());
+    FinishedStep slice = finished.take_children(kMaxChildrenPerSlice);
+    window_.add_successors(*activation, slice.end);
+    if (activation->id.step < window_.get_final_step()) {
+      sample_successors(*activation, slice.end, {});
+      start_children(*activation, slice);
+    }
+    for (PatchRecord& record : slice.records) context_.storage.write_record(std::move(record));
+  }
+  if (!pending_spawns_.empty()) spawn_timer_.start(kSpawnSliceInterval);
+  open_window();
+  schedule_effects();
+}
 
-  const std::size_t child_count = finished.end.spawned.size();
-  for (std::size_t index = 0; index < child_count; ++index) {
+void Engine::start_children(const Activation& activation, FinishedStep& finished) {
+  const Step step = activation.id.step;
+  for (std::size_t index = 0; index < finished.end.spawned.size(); ++index) {
     ActivationState child{.last_repeated_step = activation.last_repeated_step,
                           .load = activation.load,
                           .execution = PatchExecution(std::move(finished.end.spawned[index])),
-                          .uncommitted_reductions = activation.uncommitted_reductions,
                           .cost = CostModel::create_cost(&activation.cost)};
     child.load.unamortized_seconds = 0;
-    child.begin_step(step + 1, get_record_hash(index));
+    if (!window_.is_stored(step)) child.uncommitted_reductions = activation.uncommitted_reductions;
+    child.begin_step(step + 1, get_record_hash(finished, index));
     route_state(std::move(child));
   }
+}
+
+void Engine::start_successors(Activation& activation, FinishedStep& finished) {
+  const auto [patch, step] = activation.id;
+  sample_successors(activation, finished.end, activation.load);
+  start_children(activation, finished);
+  if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
+  const std::size_t child_count = finished.end.spawned.size();
   if (finished.end.continues && step < activation.last_step && !router_.is_remote({patch, step + 1})) {
-    core_.continue_activation(activation, get_record_hash(child_count));
+    core_.continue_activation(activation, get_record_hash(finished, child_count));
     return router_.reserve_step(step + 1);
   }
   ActivationState state = remove_activation(activation);
   if (!finished.end.continues) return;
-  state.begin_step(step + 1, get_record_hash(child_count));
+  state.begin_step(step + 1, get_record_hash(finished, child_count));
   route_state(std::move(state));
 }
 

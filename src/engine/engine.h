@@ -1,6 +1,7 @@
 // Connects the EngineCore to the rest of the node: it passes events in, and carries out the effects.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -96,7 +97,11 @@ class Engine final : private EngineQueries {
   void deliver_loaded_inputs();
   void finish_step(Activation& activation, FinishedStep& finished);
   void start_successors(Activation& activation, FinishedStep& finished);
-  void sample_successors(const Activation& activation, const StepEnd& end);
+  void start_children(const Activation& activation, FinishedStep& finished);
+  /// Starts one slice of the children of the first of `pending_spawns_`. The last slice finishes the parent's step.
+  void continue_spawn();
+  /// `finished_load` is added to the load of the sampled step.
+  void sample_successors(const Activation& activation, const StepEnd& end, const PatchLoad& finished_load);
   /// As admit_activation, but leaves the activation gated.
   void route_state(ActivationState state);
   /// Returns its undelivered messages to the router.
@@ -120,7 +125,11 @@ class Engine final : private EngineQueries {
   std::size_t unflushed_late_visit_count_ = 0;
   bool is_recovering_ = true;
   bool has_failed_ = false;
+  /// The activations whose children are started in slices. Each stays live and visited until its last one, so that no
+  /// census, reduction or commit takes its step as finished.
+  std::deque<std::pair<Activation*, FinishedStep>> pending_spawns_;
   Timer effect_timer_;
+  Timer spawn_timer_;
 };
 
 }  // namespace nudge

@@ -88,7 +88,7 @@ bool Engine::is_repeated(const ActivationState& state) {
   return true;
 }
 
-void Engine::sample_successors(const Activation& activation, const StepEnd& end) {
+void Engine::sample_successors(const Activation& activation, const StepEnd& end, const PatchLoad& finished_load) {
   if (!end.spawned.empty()) sampler_.record_spawn(activation.id.step);
   if (activation.id.step != sampler_.get_step()) return;
   std::vector<PatchSample> samples;
@@ -99,7 +99,7 @@ void Engine::sample_successors(const Activation& activation, const StepEnd& end)
   };
   for (const PatchState& child : end.spawned) add_sample(child, true);
   if (end.continues) add_sample(activation.execution.get_state(), false);
-  sampler_.add_activation(activation.load, std::move(samples));
+  sampler_.add_activation(finished_load, std::move(samples));
 }
 
 }  // namespace nudge

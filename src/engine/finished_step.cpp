@@ -33,4 +33,17 @@ void FinishedStep::set_chunk_generation(Activation& activation, std::uint64_t ch
   if (!records.empty()) records = create_uncompressed_records(activation.execution, end);
 }
 
+FinishedStep FinishedStep::take_children(std::size_t child_count) {
+  const auto take_elements = [child_count, end_index = std::ssize(end.spawned)](auto& source, auto& destination) {
+    const auto last = source.begin() + end_index;
+    const auto first = last - static_cast<std::ptrdiff_t>(child_count);
+    destination.assign(std::make_move_iterator(first), std::make_move_iterator(last));
+    source.erase(first, last);
+  };
+  FinishedStep slice{.end = {.continues = false}};
+  take_elements(end.spawned, slice.end.spawned);
+  if (!records.empty()) take_elements(records, slice.records);
+  return slice;
+}
+
 }  // namespace nudge

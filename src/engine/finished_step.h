@@ -23,6 +23,8 @@ struct FinishedStep {
   void create_records(Activation& activation, RecordContext& context);
   /// See Storage::get_chunk_generation. Creates the records again if they lack chunks that a new generation needs.
   void set_chunk_generation(Activation& activation, std::uint64_t chunk_generation);
+  /// Removes the last `child_count` spawned patches, and returns them with their records.
+  [[nodiscard]] FinishedStep take_children(std::size_t child_count);
 };
 
 }  // namespace nudge
