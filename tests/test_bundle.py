@@ -169,3 +169,32 @@ def test_launch_names_each_unreachable_host(launcher: Launcher, processes: Proce
     result = launcher.launch_nodes(addresses)
     assert result.returncode == 1
     assert all(f"{address} did not start: Connection refused" in result.stderr for address in addresses)
+
+
+@pytest.mark.parametrize("dynamic_tags", ["--disable-new-dtags", "--enable-new-dtags"])
+def test_bundled_libraries_precede_an_rpath(tmp_path: Path, dynamic_tags: str) -> None:
+    site_directory = tmp_path / "site's libraries"
+    site_directory.mkdir()
+
+    def compile_source(name: str, source: str, *options: str) -> None:
+        subprocess.run(["cc", "-xc", "-", "-fPIC", "-o", site_directory / name, f"-L{site_directory}",
+                        f"-Wl,-rpath,{site_directory},--disable-new-dtags", *options],
+                       input=source, text=True, check=True)
+
+    def build_libraries(version: int) -> None:
+        compile_source("libinner.so", f"int get_inner() {{ return {version}; }}", "-shared")
+        compile_source("libouter.so", f"int get_inner(); int get_outer() {{ return {version}0 + get_inner(); }}",
+                       "-shared", "-linner")
+
+    build_libraries(1)
+    compile_source("libplugin.so", "int value;", "-shared")
+    compile_source("program", '#include <dlfcn.h>\n#include <stdio.h>\nint get_outer();\n'
+                   'int main() { printf("%d %d", get_outer(), dlopen("libplugin.so", RTLD_NOW) != NULL); }',
+                   "-louter", "-ldl", f"-Wl,{dynamic_tags}")
+    archive = tmp_path / "bundle.tar.gz"
+    subprocess.run([REPOSITORY / "scripts/nudge-bundle", site_directory / "program", archive], check=True)
+    directory = tmp_path / "job 11:00"
+    directory.mkdir()
+    subprocess.run(["tar", "--extract", "--file", archive, "--directory", directory], check=True)
+    build_libraries(2)
+    assert run_command(directory / "program/bin/program").stdout == "11 1"
