@@ -1,5 +1,6 @@
 """`recover` continues a run whose voters are lost for good."""
 
+import fcntl
 import os
 import shutil
 import signal
@@ -9,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import (SMALL_WORKLOAD, LocalCluster, ProcessGroup, compute_reference, get_status, run_nudge,
-                             wait_until)
+from cluster_harness import (NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, ProcessGroup, compute_reference,
+                             get_status, run_nudge, wait_until)
 
 
 def run_recover(directory: Path, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
@@ -261,3 +262,22 @@ def test_directories_with_only_segments_get_their_key_back(data_directory: Path,
     else:
         run_to_step(data_directory, 10)
     assert sorted(path.parent.name for path in data_directory.glob("*/run-*.key")) == ["n00", "n01", "n02"]
+
+
+@pytest.mark.parametrize("fault", ["lock", "missing_label", "write_error", "full_stdout"])
+def test_failed_recover_leaves_no_mark(data_directory: Path, fault: str) -> None:
+    run_to_step(data_directory, 5)
+    last_directory = data_directory / "n02"
+    descriptor = os.open(last_directory, os.O_RDONLY)
+    if fault == "lock":
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    elif fault == "missing_label":
+        (last_directory / "control.id").unlink()
+    elif fault == "write_error":
+        (last_directory / "recover.stamp-anchor-0").mkdir()
+    labels = {path: path.read_bytes() for path in data_directory.glob("*/control.id")}
+    with open("/dev/full" if fault == "full_stdout" else os.devnull, "w") as output:
+        result = subprocess.run([NUDGE, "recover", "--data-dir", data_directory], stdout=output, timeout=TIMEOUT_S)
+    os.close(descriptor)
+    assert result.returncode == 1
+    assert labels and {path: path.read_bytes() for path in labels} == labels

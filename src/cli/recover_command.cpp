@@ -1,6 +1,7 @@
 // `recover`: lets a run continue from the surviving disks when its voters are lost for good.
 #include "cli/commands.h"
 #include "cli/key_restoration.h"
+#include "cli/output.h"
 #include "cli/recovery_mark.h"
 #include "client/endpoint_file.h"
 #include "platform/linux_disk.h"
@@ -17,21 +18,47 @@ void bind_options(CLI::App& command, RecoverOptions& options) {
       ->required();
 }
 
-ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory& /*create_application*/) {
-  std::optional<Step> committed_step;
-  const std::vector<std::filesystem::path> directories = expand_directories(options.directories);
-  restore_run_keys(directories);
+/// Returns false if one of `directories` keeps its mark.
+bool remove_recovery_marks(const std::vector<std::filesystem::path>& directories) {
+  bool is_complete = true;
   for (const std::filesystem::path& directory : directories) {
-    if (!read_stored_run(*open_directory_read_only(directory))) continue;
-    const Step step = mark_for_recovery(directory).committed_step;
-    fmt::print("{}: commits up to step {}\n", directory.string(), step);
-    committed_step = std::max(step, committed_step.value_or(step));
+    try {
+      remove_recovery_mark(directory);
+    } catch (const std::exception& error) {
+      print_to_stderr("error: {} may stay marked for recovery: {}\n", directory.string(), error.what());
+      is_complete = false;
+    }
   }
-  if (!committed_step) throw_error("{} holds no run", options.directories.front().string());
-  fmt::print(
-      "Start all surviving nodes. They restart the log from the latest one on their disks, and continue after step {} "
-      "or later.\n",
-      *committed_step);
+  return is_complete;
+}
+
+ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory& /*create_application*/) {
+  const std::vector<std::filesystem::path> directories = expand_directories(options.directories);
+  std::vector<std::filesystem::path> run_directories = directories;
+  std::erase_if(run_directories, [](const auto& path) { return !read_stored_run(*open_directory_read_only(path)); });
+  if (run_directories.empty()) throw_error("{} holds no run", options.directories.front().string());
+  for (const std::filesystem::path& directory : run_directories) check_recovery_preconditions(directory);
+  restore_run_keys(directories);
+
+  std::vector<std::filesystem::path> attempted_directories;
+  try {
+    Step committed_step;
+    for (const std::filesystem::path& directory : run_directories) {
+      const Step step = mark_for_recovery(attempted_directories.emplace_back(directory)).committed_step;
+      fmt::print("{}: commits up to step {}\n", directory.string(), step);
+      committed_step = std::max(step, committed_step);
+    }
+    fmt::print(
+        "Start all surviving nodes. They restart the log from the latest one on their disks, and continue after step "
+        "{} or later.\n",
+        committed_step);
+    flush_stdout();
+  } catch (const std::exception& error) {
+    // One mark on a stale directory suffices to fork the run, and ExitCode::kFailed promises no later effect.
+    if (remove_recovery_marks(attempted_directories)) throw;
+    print_to_stderr("error: {}\n", error.what());
+    return ExitCode::kResumable;
+  }
   return ExitCode::kFinished;
 }
 

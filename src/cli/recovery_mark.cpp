@@ -1,5 +1,6 @@
 #include "cli/recovery_mark.h"
 
+#include "consensus/disk_label.h"
 #include "membership/recover.h"
 #include "platform/linux_disk.h"
 
@@ -24,6 +25,24 @@ StoredRun mark_for_recovery(const std::filesystem::path& directory) {
     run = abandon_stored_voters(disk, std::move(callback));
   });
   return run;
+}
+
+void check_recovery_preconditions(const std::filesystem::path& directory) {
+  write_to_directory(directory, [](Disk& /*disk*/, const Disk::WriteCallback& callback) { callback({}); });
+  if (!read_disk_label(*open_directory_read_only(directory)))
+    throw_error("{} is missing or corrupt", (directory / kLabelFileName).string());
+}
+
+void remove_recovery_mark(const std::filesystem::path& directory) {
+  const std::optional<DiskLabel> unlocked_label = read_disk_label(*open_directory_read_only(directory));
+  if (!unlocked_label || unlocked_label->abandoned_generation == Generation{}) return;
+  write_to_directory(directory, [](Disk& disk, Disk::WriteCallback callback) {
+    // Read again under the lock, since a node may have raised promised_generation.
+    std::optional<DiskLabel> label = read_disk_label(disk);
+    if (!label) return callback({});
+    label->abandoned_generation = {};
+    write_disk_label(disk, *label, std::move(callback));
+  });
 }
 
 void recover_complete_cluster(const std::vector<std::filesystem::path>& directories, bool is_parent_copied) {
