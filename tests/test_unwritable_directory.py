@@ -1,11 +1,12 @@
-"""A separate node that must rejoin while its data directory is not writable."""
+"""Nodes that rejoin or end while their data directories are not writable."""
 
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import EXIT_RESUMABLE, NUDGE, BackgroundProcess, ProcessGroup
+from cluster_harness import EXIT_RESUMABLE, NUDGE, BackgroundProcess, LocalCluster, ProcessGroup
 from network_namespaces import require_namespaces
 from test_reported_state import NodeProcesses
 
@@ -49,3 +50,16 @@ def test_sigterm_during_the_wait_gives_the_resumable_exit_code(processes: Proces
     node.process.terminate()
     node.wait_for_exit(EXIT_RESUMABLE)
     assert "was not writable" in node.read_stderr()
+
+
+@pytest.mark.parametrize(("failed_count", "expected_code"), [(1, EXIT_RESUMABLE), (3, 1)])
+def test_run_needs_the_report_of_only_one_node(start_cluster: Callable[..., LocalCluster], tmp_path: Path,
+                                               failed_count: int, expected_code: int) -> None:
+    report_path = tmp_path / "run-report.json"
+    cluster = start_cluster(3, "--report", report_path)
+    cluster.run.wait_for_lines(5)
+    for index in range(failed_count):
+        (cluster.directory / f"n{index:02}" / "report.json").symlink_to("/dev/full")
+    cluster.run.process.terminate()
+    cluster.run.wait_for_exit(expected_code)
+    assert report_path.exists() if failed_count == 1 else "no node wrote a report" in cluster.run.read_stderr()

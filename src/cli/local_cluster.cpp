@@ -116,7 +116,8 @@ std::string LocalNode::describe_exit() const {
 
 LocalCluster::LocalCluster(const std::filesystem::path& directory, bool is_copied,
                            const std::filesystem::path& secret_file, const RunOptions& options,
-                           const ProcessOptions& process_options) {
+                           const ProcessOptions& process_options)
+    : needs_report_(!options.workload.report_path.empty()) {
   const auto add_node = [&](std::uint32_t index) {
     const std::string name = format_node_name(index);
     nodes_.push_back({name, directory / name, index >= options.node_count, ports_.emplace_back().get_address()});
@@ -240,6 +241,18 @@ std::optional<std::string> LocalCluster::read_report() const {
     }
   }
   return best.is_null() ? std::nullopt : std::optional(best.dump(2) + "\n");
+}
+
+std::optional<std::string> LocalCluster::find_report_failure() const {
+  if (!needs_report_ || read_report()) return std::nullopt;
+  const std::string prefix = fmt::format("{}{}", kWarningPrefix, kReportWarningPrefix);
+  for (const LocalNode& node : nodes_) {
+    std::ifstream stream(node.data_directory / kStderrFileName);
+    for (std::string line; std::getline(stream, line);) {
+      if (line.starts_with(prefix)) return "no node wrote a report for --report: " + line.substr(prefix.size());
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<std::uint32_t> list_node_directories(const std::filesystem::path& directory) {

@@ -57,10 +57,13 @@ class LocalCluster {
   void kill_frozen_nodes();
   /// The report of the node that saw the most steps, if any node wrote one.
   [[nodiscard]] std::optional<std::string> read_report() const;
+  /// The error of a failed write, if `run` has --report and no node wrote one.
+  [[nodiscard]] std::optional<std::string> find_report_failure() const;
 
  private:
   void write_cluster_file(const std::filesystem::path& path) const;
 
+  bool needs_report_;
   CallTable call_table_;
   std::vector<LocalNode> nodes_;
   std::mutex reap_mutex_;  ///< Keeps send_signal from using the id of a reaped process.

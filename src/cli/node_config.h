@@ -19,6 +19,8 @@ inline constexpr const char* kEndedFileName = "ended";
 inline constexpr const char* kCrashReportFileName = "crash-report";
 /// Of a node that `run` has started. It also has its stdout.
 inline constexpr const char* kStderrFileName = "stderr.log";
+/// Starts the warning by which such a node tells `run` that the write of its report has failed.
+inline constexpr const char* kReportWarningPrefix = "this node wrote no report: ";
 
 /// For real processes: `run` passes these to its nodes.
 struct ProcessOptions {

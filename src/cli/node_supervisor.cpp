@@ -167,6 +167,9 @@ void NodeSupervisor::write_report() {
     const std::filesystem::path& path = config_.run.workload.report_path;
     call_with_timeout(path, kOutputFileTimeout, [path, totals] { write_report_file(path, totals); });
   } catch (const std::exception& error) {
+    // `run` needs the report of only one node.
+    if (config_.is_in_local_cluster)
+      return print_to_stderr("{}{}{}\n", kWarningPrefix, kReportWarningPrefix, error.what());
     print_to_stderr("error: {}\n", error.what());
     is_report_failed_ = true;
   }

@@ -123,7 +123,7 @@ std::optional<std::string> RunFollower::wait_for_nodes(bool is_storing) {
   }
   next_warning_time_ = {};
   show_warnings();
-  return failure;
+  return failure ? failure : nodes_.find_report_failure();
 }
 
 bool RunFollower::has_client_sessions() const {
