@@ -32,6 +32,22 @@ def test_readers_of_an_archive_know_its_consumers(tmp_path):
     assert get_status("--archive", archive)["consumers"] == {"spectra": 0}
 
 
+def test_stale_directory_does_not_override_a_rewound_consumer(processes, start_cluster, data_directory, tmp_path):
+    archive = tmp_path / "archive"
+    run_to_step(data_directory, 10, "--archive", archive, "--keep-last", 1, "--keep-every", 5, "--consumer", "spectra")
+    position_file = archive / "consumer-spectra.position"
+    initial_position = position_file.read_bytes()
+    cluster = start_cluster(3)
+    cluster.wait_for_status(state="running")
+    processes.start_nudge("watch", *cluster.get_connect_arguments(), "--consumer", "spectra")
+    wait_until(lambda: get_status(*cluster.get_connect_arguments())["consumers"]["spectra"] > 10, "step 10 is read")
+    cluster.stop_run()
+    # As after a rewind through other nodes.
+    position_file.write_bytes(initial_position)
+    run_nudge("prune", "--data-dir", data_directory / "n00", "--archive", archive, "--keep-every", 10)
+    assert list_verified_steps("--archive", archive)[:2] == [5, 10]
+
+
 def test_archive_of_the_source_run_is_refused(data_directory, tmp_path):
     source = tmp_path / "source"
     run_batch_job(source, 12)
@@ -64,6 +80,50 @@ def test_pruned_backup_does_not_prune_the_run(has_original_continued, restore_di
     run_nudge("export", "--data-dir", data_directory, "--step", 1, "--output", tmp_path / "step")
     run_to_step(data_directory, 30)
     assert list_verified_steps("--data-dir", data_directory) == list(range(1, 31))
+
+
+def test_prune_on_each_host_does_not_adopt_the_rule_of_a_backup(data_directory, tmp_path):
+    run_to_step(data_directory, 12, "--keep-last", 1, "--keep-every", 5)
+    backup = shutil.copytree(data_directory / "n01", tmp_path / "backup")
+    run_nudge("prune", "--data-dir", backup, "--keep-every", 0)
+    shutil.rmtree(data_directory / "n01")
+    shutil.copytree(backup, data_directory / "n01")
+    for name in ("n00", "n01", "n02"):
+        run_nudge("prune", "--data-dir", data_directory / name)
+    run_to_step(data_directory, 20)
+    assert list_verified_steps("--data-dir", data_directory)[:2] == [5, 10]
+
+
+def restore_from_pruned_archive_backup(data_directory, archive):
+    run_to_step(data_directory, 20, "--archive", archive, "--keep-last", 1, "--keep-every", 5)
+    backup = shutil.copytree(archive, archive.parent / "backup")
+    run_nudge("prune", "--archive", backup, "--keep-every", 10)
+    shutil.copytree(backup, archive, dirs_exist_ok=True)
+
+
+def test_prune_does_not_apply_the_rule_of_an_archive_backup(data_directory, tmp_path):
+    archive = tmp_path / "archive"
+    restore_from_pruned_archive_backup(data_directory, archive)
+    [rule_file] = archive.glob("pruned-*")
+    run_nudge("prune", "--data-dir", data_directory, "--archive", archive)
+    run_nudge("prune", "--archive", archive)
+    rule_file.unlink()
+    assert list_verified_steps("--data-dir", data_directory, "--archive", archive) == [5, 10, 15, 20]
+
+
+@pytest.mark.xfail(strict=True, reason="a rule file of an archive does not record the archive in which it was written")
+def test_rule_of_an_archive_backup_hides_no_step(data_directory, tmp_path):
+    restore_from_pruned_archive_backup(data_directory, tmp_path / "archive")
+    assert list_verified_steps("--archive", tmp_path / "archive") == [5, 10, 15, 20]
+
+
+def test_backup_of_node_directories_is_pruned_without_the_original_archive(data_directory, tmp_path):
+    archive = tmp_path / "archive"
+    run_to_step(data_directory, 15, "--archive", archive, "--keep-last", 1, "--keep-every", 5)
+    for name in ("n00", "n01", "n02"):
+        shutil.copytree(data_directory / name, tmp_path / "backup" / name)
+    assert "is left unchanged" in run_nudge("prune", "--data-dir", tmp_path / "backup", "--keep-every", 0).stderr
+    assert list_verified_steps("--archive", archive) == [5, 10, 15]
 
 
 def test_pruned_run_stays_pruned_after_a_copy(data_directory, tmp_path):

@@ -90,14 +90,13 @@ void write_archive_prune_file(const std::filesystem::path& directory, const Prun
       .replace_file(name, {Buffer::copy_from(std::as_bytes(std::span(text)))});
 }
 
-/// Also completes the archive's earlier rules. The manifests stay, because they hold the digests of all steps.
+/// Ignores the archive's other rules, which may be from a pruned backup. The manifests stay, because they hold the
+/// digests of all steps.
 void prune_archive(const std::filesystem::path& directory, const std::vector<Step>& steps, PruneRule rule) {
   rule.last_step = std::min(rule.last_step, steps.back() - 1);
   write_archive_prune_file(directory, rule);
-  const std::vector<Step> kept_steps = StoredCluster({directory}).list_unpruned_archived_steps();
   for (const Step step : steps) {
-    if (step != steps.back() && !std::ranges::binary_search(kept_steps, step))
-      std::filesystem::remove_all(directory / format_step_directory_name(step));
+    if (rule.deletes_step(step)) std::filesystem::remove_all(directory / format_step_directory_name(step));
   }
 }
 
@@ -114,13 +113,13 @@ void check_newest_archived_step(const std::filesystem::path& directory, Step new
 }
 
 /// The stored archive of a copy is the original's, so without --archive only the copy itself is pruned.
-void drop_inherited_archive(const PruneOptions& options, StatusReply& run) {
+void drop_inherited_archive(const PruneOptions& options, bool are_logs_copied, StatusReply& run) {
   const std::string stored_directory = get_setting(run.settings, kArchiveSetting);
   if (!options.archive_directory.empty() || stored_directory.empty()) return;
   const auto is_copy = [](const std::filesystem::path& path) {
     return is_copied_directory(path) || is_copied_directory(path / "..");
   };
-  if (std::ranges::none_of(options.location.directories, is_copy)) return;
+  if (!are_logs_copied && std::ranges::none_of(options.location.directories, is_copy)) return;
   print_to_stderr(
       "{} was copied or moved, so its stored archive {}, which may belong to the original, is left unchanged\n",
       options.location.directories.front().string(), stored_directory);
@@ -128,15 +127,20 @@ void drop_inherited_archive(const PruneOptions& options, StatusReply& run) {
 }
 
 /// Throws Error if `run` is older than the archive, whose settings and consumers it may then lack.
-void merge_archive_status(const std::filesystem::path& directory, Step newest_step, Step node_step, StatusReply& run) {
+void merge_archive_status(const std::filesystem::path& directory, Step newest_step, const StoppedRun* stopped_run,
+                          StatusReply& run) {
+  const Step node_step = stopped_run != nullptr ? stopped_run->get_logged_step() : run.status.committed_step;
   if (node_step < newest_step) {
     throw_error(
         "the data directories end at step {}, but the archive has step {}. Give the run's current data directories, "
         "or --archive alone if they are gone",
         node_step, newest_step);
   }
-  add_unknown_consumers(read_consumer_positions(*open_directory_read_only(directory), run.identity, newest_step),
-                        run.variables);
+  const std::unique_ptr<Disk> archive = open_directory_read_only(directory);
+  // The run may have continued on other nodes, where a consumer may have been rewound.
+  if (stopped_run != nullptr)
+    lower_consumer_positions(read_consumer_positions(*archive, run.identity, node_step), run.variables);
+  add_unknown_consumers(read_consumer_positions(*archive, run.identity, newest_step), run.variables);
 }
 
 ExitCode execute_prune(const PruneOptions& options, const ApplicationFactory& /*create_application*/) {
@@ -154,11 +158,10 @@ ExitCode execute_prune(const PruneOptions& options, const ApplicationFactory& /*
                                                : list_archived_steps(*open_directory_read_only(archive_directory));
   StatusReply run = cluster ? cluster->query_current_cluster() : stopped_run->get_status();
   if (run.settings.empty()) throw_error("the nodes have not formed a cluster: wait until they have, or stop them");
-  drop_inherited_archive(options, run);
+  drop_inherited_archive(options, stopped_run && stopped_run->are_logs_copied(), run);
   check_archive_owner(archive_directory, archived_steps, run);
   if (!archived_steps.empty()) {
-    const Step node_step = cluster ? run.status.committed_step : stopped_run->get_logged_step();
-    merge_archive_status(archive_directory, archived_steps.back(), node_step, run);
+    merge_archive_status(archive_directory, archived_steps.back(), stopped_run.get(), run);
     check_newest_archived_step(archive_directory, archived_steps.back());
   }
   const PruneRule rule = choose_prune_rule(options, run, archived_steps);

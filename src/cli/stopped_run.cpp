@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "consensus/directory_stamp.h"
 #include "consensus/prune_marks.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
@@ -101,6 +102,19 @@ StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directorie
   status_.identity = run.identity;
   status_.settings = read_stored_settings(run.settings, run.variables);
   status_.variables = run.variables;
+  if (archive_directory.empty() || directories_.empty()) return;
+  // A rule that only the archive has may be from a pruned backup.
+  const Variables node_variables = StoredCluster(directories_).get_run().variables;
+  std::erase_if(status_.variables, [&](const auto& entry) {
+    return entry.first.starts_with(kPruneVariablePrefix) && !node_variables.contains(entry.first);
+  });
+}
+
+bool StoppedRun::are_logs_copied() const {
+  return !directories_.empty() && std::ranges::all_of(directories_, [](const std::filesystem::path& directory) {
+    const std::unique_ptr<Disk> disk = open_directory_read_only(directory);
+    return read_log_provenance(*disk, read_stored_log(*disk)) == Provenance::kCopied;
+  });
 }
 
 Step StoppedRun::get_logged_step() const {
@@ -117,14 +131,18 @@ void StoppedRun::check_newest_step() {
 void StoppedRun::write_marks(const PruneRule& rule) const {
   const StoredRun& run = stored_->get_run();
   // prune_segments also applies the earlier rules, which a directory may have missed.
-  std::vector<PruneRule> rules = parse_retention_state(run.variables).prune_rules;
-  rules.push_back(rule);
+  const std::vector<PruneRule> earlier_rules = parse_retention_state(status_.variables).prune_rules;
   for (const std::filesystem::path& directory : directories_) {
     const BufferChain mark =
         encode_prune_mark(*open_directory_read_only(directory), run.run_id, run.position.generation);
     DirectoryWriter writer(directory);
     const std::error_code error = capture_error([&] {
-      for (const PruneRule& marked_rule : rules) writer.replace_file(format_prune_file_name(marked_rule), mark);
+      for (const PruneRule& earlier_rule : earlier_rules) {
+        // Rewriting the mark of a pruned backup would make its rule binding.
+        const std::string name = format_prune_file_name(earlier_rule);
+        if (!exists(directory / name)) writer.replace_file(name, mark);
+      }
+      writer.replace_file(format_prune_file_name(rule), mark);
     });
     if (error) throw_error("cannot write to {}: {}", directory.string(), error.message());
   }

@@ -20,6 +20,8 @@ class StoppedRun {
   /// The newest step in the directories' logs, which may be unacknowledged, or that of an archive alone.
   [[nodiscard]] Step get_logged_step() const;
   [[nodiscard]] const std::vector<std::filesystem::path>& get_directories() const { return directories_; }
+  /// True if there are data directories, and the log of each was copied or restored.
+  [[nodiscard]] bool are_logs_copied() const;
 
   /// Throws if the directories are those of all nodes, and neither they nor the archive hold the newest step.
   void check_newest_step();

@@ -203,4 +203,14 @@ void add_unknown_consumers(const Variables& archived, Variables& variables) {
   }
 }
 
+void lower_consumer_positions(const Variables& archived, Variables& variables) {
+  for (const auto& entry : archived) {
+    if (!entry.first.starts_with(kConsumerVariablePrefix)) continue;
+    const std::string name(absl::StripPrefix(entry.first, kConsumerVariablePrefix));
+    if (is_consumer_removed(variables, name, get_removal_id(archived, name))) continue;
+    auto& position = *variables.insert(entry).first;
+    if (find_last_consumed_step({entry}) < find_last_consumed_step({position})) position.second = entry.second;
+  }
+}
+
 }  // namespace nudge

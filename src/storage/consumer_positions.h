@@ -78,5 +78,8 @@ class ConsumerPositionWriter {
 /// Adds those of the `archived` consumers that `variables` has neither as registered nor as removed, and the
 /// tombstones that it lacks.
 void add_unknown_consumers(const Variables& archived, Variables& variables);
+/// For a log that may be stale: takes the lower position of each consumer, unless `variables` has a removal of it that
+/// `archived` lacks.
+void lower_consumer_positions(const Variables& archived, Variables& variables);
 
 }  // namespace nudge
