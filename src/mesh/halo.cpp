@@ -257,7 +257,7 @@ void HaloExchange::save_halos(TaskContext& task, Field field) const {
   }
 }
 
-std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayLayout layout) const {
+std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int loop_depth, ArrayLayout layout) const {
   if (all_fields_.empty()) return {};
   const OverheadScope overhead;
   thread_local std::array<InputView, kMaxFieldCount> views;
@@ -291,7 +291,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, ArrayL
     if (field.wall) wall_fields.push_back({all_fields_[field_index], padded});
     views[field_index] = make_input_view(padded);
   }
-  fill_walls(stage_, task, wall_fields);
+  fill_walls(stage_, task, wall_fields, loop_depth);
   return std::span(views).first(all_fields_.size());
 }
 

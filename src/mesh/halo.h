@@ -67,7 +67,8 @@ class HaloExchange {
   /// Sends from the fields' current blocks.
   void send_current_halos(TaskContext& task) const;
   /// Returns one view per field, of a copy of its current block with ghost cells. Valid until this thread's next call.
-  [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task,
+  /// `loop_depth` is that of the reading operation, for get_iteration in boundary kernels.
+  [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task, int loop_depth,
                                                          ArrayLayout layout = ArrayLayout::kAlignedRows) const;
 
  private:

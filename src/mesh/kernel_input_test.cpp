@@ -144,6 +144,34 @@ TEST_F(BoundaryKernelInput, HasTheWallValuesOfALaterAxis) {
   EXPECT_THAT(read_in_boundary_kernel(field, field, {0, -1, 0}), testing::ElementsAre(5, 5));
 }
 
+TEST(BoundaryKernel, GetsTheIterationOfTheReadingOperation) {
+  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 8, .max_level = 1, .boundaries = {Boundary::kWall}});
+  const Field field = simulation.add_field("density", {.halo_width = 1});
+  simulation.set_initializer([](Region&) {});
+  simulation.set_boundary_kernel(field, 0, {}, [](WallRegion& wall) {
+    wall.get_ghost_box().for_each_index([&](const Index& ghost) { wall.write_ghosts()(ghost) = wall.get_iteration(); });
+  });
+  std::vector<double> kernel_values, criterion_values;
+  const auto evaluate_criterion = [&](const Region& region) {
+    criterion_values.push_back(region.read(field)(-1, 0));
+    return Refinement::kKeep;
+  };
+  simulation.set_refinement_criterion(evaluate_criterion, {field});
+  const auto add_reader = [&] {
+    simulation.add_kernel("read", [&](Region& region) { kernel_values.push_back(region.read(field)(-1, 0)); })
+        .reads(field);
+  };
+  const auto add_outer_body = [&] {
+    simulation.add_while([](Control& control) { return control.get_iteration() < 3; }, add_reader);
+    add_reader();
+  };
+  simulation.add_while([](Control& control) { return control.get_iteration() < 2; }, add_outer_body);
+  add_reader();
+  static_cast<void>(run_simulation(simulation, 1));
+  EXPECT_THAT(kernel_values, testing::ElementsAre(0, 1, 2, 0, 0, 1, 2, 1, 0));
+  EXPECT_THAT(criterion_values, testing::ElementsAre(0));
+}
+
 TEST_F(BoundaryKernelInput, ExcludesUndeclaredCorners) {
   const Field field = add_constant_field("velocity", 2, false);
   const auto read_corner = [&] { return read_in_boundary_kernel(field, field, {-1, -1, 0}); };

@@ -224,7 +224,8 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     for (const Field field : saved_halo_fields) get_exchange(stage).save_halos(task, field);
   }
   const std::span<const InputView> padded_views =
-      shape.task_index == 0 ? get_exchange(stage).receive_halos(task, layout_) : std::span<const InputView>{};
+      shape.task_index == 0 ? get_exchange(stage).receive_halos(task, scope.loop_depth, layout_)
+                            : std::span<const InputView>{};
   thread_local std::vector<double> contributions;
   const auto run_kernel = [&](std::span<const MutableBytes> outputs, bool is_speculative = false) {
     reset_contributions(stage, contributions);

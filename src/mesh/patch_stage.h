@@ -65,12 +65,14 @@ class StageGlobals : public Interface {
  public:
   /// `source` may be null if `operation` awaits nothing.
   StageGlobals(const PatchStage& stage, const Operation& operation, const Source* source)
-      : stage_(stage), operation_(operation), source_(source) {}
+      : StageGlobals(stage, operation, source, operation.scope.loop_depth) {}
+  /// `loop_depth` selects the loop whose iterations get_iteration counts.
+  StageGlobals(const PatchStage& stage, const Operation& operation, const Source* source, int loop_depth)
+      : stage_(stage), operation_(operation), source_(source), loop_depth_(loop_depth) {}
 
   [[nodiscard]] Step get_step() const final { return stage_.step; }
   [[nodiscard]] int get_iteration() const final {
-    const int depth = operation_.scope.loop_depth;
-    return depth == 0 ? 0 : static_cast<int>(stage_.get_cursor().iterations[depth - 1]);
+    return loop_depth_ == 0 ? 0 : static_cast<int>(stage_.get_cursor().iterations[loop_depth_ - 1]);
   }
   [[nodiscard]] int get_attempt() const final { return static_cast<int>(stage_.get_cursor().attempt); }
   [[nodiscard]] double get_scalar(Scalar scalar) const final { return stage_.descriptor.scalars[check_scalar(scalar)]; }
@@ -111,6 +113,7 @@ class StageGlobals : public Interface {
   const PatchStage& stage_;
   const Operation& operation_;
   const Source* source_;
+  int loop_depth_;
 };
 
 }  // namespace nudge::mesh

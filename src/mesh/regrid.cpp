@@ -178,7 +178,7 @@ class RefineOperation final : public ApplyPlanOperation {
   }
 
   void pad_fields(const PatchStage& stage, TaskContext& task) const {
-    const std::span<const InputView> views = get_exchange(stage).receive_halos(task);
+    const std::span<const InputView> views = get_exchange(stage).receive_halos(task, scope.loop_depth);
     for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
       const FieldSpec& spec = specs_[padded_fields_[slot].index];
       const Box padded_box = spec.get_padded_box();

@@ -177,7 +177,8 @@ class AgreementOperation final : public Operation {
     RegridPlan& plan = view_as<RegridPlan>(task.write_block(plan_block_))[0];
     if (stores_scalars(stage, round)) submit_scalars(stage, task);
     if (evaluates_criterion(stage, round)) {
-      const TaskRegion region(stage, *this, task, get_whole_patch(stage), get_exchange(stage).receive_halos(task));
+      const TaskRegion region(stage, *this, task, get_whole_patch(stage),
+                              get_exchange(stage).receive_halos(task, scope.loop_depth));
       plan.change = plan.tag = stage.program.criterion(region);
       plan.link_changes.fill(Refinement::kKeep);
     }

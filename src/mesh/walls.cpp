@@ -29,8 +29,8 @@ const Operation& get_boundary_operation() {
 class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
  public:
   PatchWall(const PatchStage& stage, const TaskContext& task, std::span<const PaddedField> fields,
-            const PaddedField& padded, int axis, bool is_upper)
-      : StageGlobals(stage, get_boundary_operation(), &task),
+            const PaddedField& padded, int axis, bool is_upper, int loop_depth)
+      : StageGlobals(stage, get_boundary_operation(), &task, loop_depth),
         task_(task),
         fields_(fields),
         field_(padded.field),
@@ -117,13 +117,13 @@ void SimulationBase::set_boundary_kernel(Field field, int axis, const std::vecto
   for (const Field input : inputs) add_handle(spec.boundary_inputs, input);
 }
 
-void fill_walls(const PatchStage& stage, const TaskContext& task, std::span<PaddedField> fields) {
+void fill_walls(const PatchStage& stage, const TaskContext& task, std::span<PaddedField> fields, int loop_depth) {
   const Topology& topology = stage.program.topology;
   const auto for_each_wall = [&](const PaddedField& padded, void (PatchWall::*function)()) {
     for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
       for (const bool is_upper : {false, true}) {
         if (!topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
-        std::invoke(function, PatchWall(stage, task, fields, padded, axis, is_upper));
+        std::invoke(function, PatchWall(stage, task, fields, padded, axis, is_upper, loop_depth));
       }
     }
   };

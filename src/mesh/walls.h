@@ -12,6 +12,7 @@ struct PaddedField {
 
 /// `fields` have all other values. Applies all wall functions, and then the boundary kernels by field index and axis.
 /// `task` must have declared reads of their boundary_inputs. Sorts `fields`.
-void fill_walls(const PatchStage& stage, const TaskContext& task, std::span<PaddedField> fields);
+/// `loop_depth` is that of the operation that reads the ghost cells.
+void fill_walls(const PatchStage& stage, const TaskContext& task, std::span<PaddedField> fields, int loop_depth);
 
 }  // namespace nudge::mesh
