@@ -36,6 +36,7 @@ class BranchOperation final : public Operation {
       throw Error(fmt::format("a loop has not ended after {} conditions", kMaxBranchCount));
     }
     if (jumps != is_jump_likely_) abandon_prefetch(stage);
+    if (jumps && is_retry_exit) discard_rejected_rounds(stage, outcome.get_patch());
     return jumps ? jump_target : index + 1;
   }
 
@@ -46,6 +47,7 @@ class BranchOperation final : public Operation {
   }
 
   int jump_target;
+  bool is_retry_exit = false;  ///< The jump accepts an attempt of add_retry.
 
  private:
   SimulationBase::Condition condition_;
@@ -74,6 +76,7 @@ class RetryBackupOperation final : public Operation {
       }
     }
     back_up_open_contributions(stage.program, outcome.get_patch(), restores_);
+    save_retry_rounds(stage, outcome.get_patch(), !restores_);
     if (restores_) ++stage.get_cursor().attempt;
     return index + 1;
   }
@@ -156,6 +159,7 @@ ControlBuilder SimulationBase::add_retry(const Body& body, Condition should_reje
   auto& accept_branch = program_->add_operation<BranchOperation>(std::move(should_reject), false, true);
   program_->add_operation<RetryBackupOperation>(true);
   program_->add_operation<BranchOperation>(body_index);
+  accept_branch.is_retry_exit = true;
   accept_branch.jump_target = program_->count_operations();
   program_->open_scope.is_in_retry = false;
   return ControlBuilder(accept_branch);

@@ -40,6 +40,7 @@ void compile_operations(Program& program) {
   add_regrid_operations(program);
   for (const auto& operation : program.operations) operation->compile(program);
   program.ordering_block = program.reserve_block("task order");
+  reserve_retry_rounds_block(program);
   compile_halo_reuse(program);
   compile_prefetches(program);
   compile_field_liveness(program);

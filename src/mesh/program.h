@@ -99,6 +99,8 @@ struct Program {
   TaskType await_task = 0;
   TaskType prefetch_task = 0;
   BlockId ordering_block = 0;  ///< Always empty. Accesses to it only order tasks.
+  /// See save_retry_rounds.
+  std::optional<BlockId> retry_rounds_block;
   int agreement_operation = kNoOperation;
 
   std::mutex compile_mutex;

@@ -26,12 +26,18 @@ void submit_stored_round(const PatchStage& stage, TaskContext& task, Reduction r
   task.contribute(reduction.index, values);
 }
 
+/// Earlier values of ReductionRound::latest. Program::retry_rounds_block has one element per reduction.
+struct RetryRounds {
+  std::uint64_t before_retry;
+  std::uint64_t before_attempt;
+};
+
 struct ContributionFlags {
   bool is_open;
   bool was_open_before_retry;
 };
 
-/// A view of a reduction's history_block.
+/// A view of a reduction's history_block: the values, their backup from before the current retry, and the flags.
 class ReductionHistory {
  public:
   ReductionHistory(const ReductionSpec& spec, MutableBytes bytes)
@@ -51,11 +57,20 @@ class ReductionHistory {
   void close_contributions() const {
     for (ContributionFlags& flags : flags_) flags.is_open = false;
   }
+  void save_backup() const {
+    std::ranges::copy(values_.first(values_.size() / 2), get_backup_values().begin());
+    for (ContributionFlags& flags : flags_) flags.was_open_before_retry = flags.is_open;
+  }
+  void restore_backup() const {
+    std::ranges::copy(get_backup_values(), values_.begin());
+    for (ContributionFlags& flags : flags_) flags.is_open = flags.was_open_before_retry;
+  }
 
  private:
   [[nodiscard]] static std::size_t get_flags_offset(const ReductionSpec& spec) {
-    return (1 + spec.contributors.size()) * spec.size * sizeof(double);
+    return 2 * (1 + spec.contributors.size()) * spec.size * sizeof(double);
   }
+  [[nodiscard]] std::span<double> get_backup_values() const { return values_.last(values_.size() / 2); }
 
   std::size_t size_;
   std::span<double> values_;
@@ -67,6 +82,8 @@ ReductionHistory open_history(const ReductionSpec& spec, TaskContext& task) {
   const ReductionHistory history(
       spec, task.resize_block(*spec.history_block, ReductionHistory::get_size_bytes(spec), Lifetime::kStep));
   std::ranges::fill(history.get_combined_values(), get_identity(spec.op));
+  // The first contribution of the step may be inside a retry.
+  history.save_backup();
   return history;
 }
 
@@ -328,14 +345,36 @@ void close_awaited_results(const PatchStage& stage, PatchEditor& patch) {
 void back_up_open_contributions(const Program& program, PatchEditor& patch, bool restores) {
   for (const ReductionSpec& spec : program.reductions) {
     const std::optional<ReductionHistory> history = find_history(spec, patch);
-    if (!history) continue;
-    for (ContributionFlags& flags : history->get_flags()) {
-      if (restores) {
-        flags.is_open = flags.was_open_before_retry;
-      } else {
-        flags.was_open_before_retry = flags.is_open;
-      }
-    }
+    if (history) restores ? history->restore_backup() : history->save_backup();
+  }
+}
+
+void reserve_retry_rounds_block(Program& program) {
+  // Only a loop lets an attempt skip a contribution.
+  for (const auto& operation : program.operations) {
+    const Scope& scope = operation->scope;
+    if (scope.is_in_retry && scope.loop_depth > 0 && !operation->accesses.contributed_reductions.empty())
+      program.retry_rounds_block = program.reserve_block("backup of reduction rounds");
+  }
+}
+
+void save_retry_rounds(const PatchStage& stage, PatchEditor& patch, bool is_first_attempt) {
+  const std::optional<BlockId> block = stage.program.retry_rounds_block;
+  if (!block) return;
+  if (is_first_attempt)
+    patch.resize_block(*block, stage.program.reductions.size() * sizeof(RetryRounds), Lifetime::kStep);
+  for (std::size_t index = 0; RetryRounds & saved : view_as<RetryRounds>(patch.write_block(*block))) {
+    saved.before_attempt = stage.descriptor.reduction_rounds[index++].latest;
+    if (is_first_attempt) saved.before_retry = saved.before_attempt;
+  }
+}
+
+void discard_rejected_rounds(PatchStage& stage, PatchEditor& patch) {
+  const std::optional<BlockId> block = stage.program.retry_rounds_block;
+  if (!block) return;
+  for (std::size_t index = 0; const RetryRounds& saved : view_as<RetryRounds>(patch.read_block(*block))) {
+    ReductionRound& round = stage.descriptor.reduction_rounds[index++];
+    if (round.latest == saved.before_attempt) round.latest = saved.before_retry;
   }
 }
 

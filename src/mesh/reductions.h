@@ -58,8 +58,14 @@ void submit_contributions(const PatchStage& stage, TaskContext& task, std::span<
 void record_contributions(PatchStage& stage);
 /// Makes the next contribution to each awaited reduction start a new result.
 void close_awaited_results(const PatchStage& stage, PatchEditor& patch);
-/// Saves which contributions are open before a retry. With `restores`, opens them again for its next attempt.
+/// Saves the contributions and their flags before a retry. With `restores`, restores them for its next attempt.
 void back_up_open_contributions(const Program& program, PatchEditor& patch, bool restores);
+/// Sets Program::retry_rounds_block if an attempt of a retry can skip a contribution.
+void reserve_retry_rounds_block(Program& program);
+/// Records the latest round of each reduction before an attempt of a retry.
+void save_retry_rounds(const PatchStage& stage, PatchEditor& patch, bool is_first_attempt);
+/// Each reduction for which the accepted attempt started no round returns to its round from before the retry.
+void discard_rejected_rounds(PatchStage& stage, PatchEditor& patch);
 
 /// The stricter of the limit `value` and its equivalent after `level_count` refinements. See cell_size_exponent.
 [[nodiscard]] double scale_for_refinements(const ReductionSpec& spec, double value, int level_count);

@@ -155,6 +155,56 @@ TEST_F(Reductions, LagIncludesAKernelThatTheLastIterationSkips) {
   EXPECT_THAT(list_results(2), testing::ElementsAre(0, 2 * (2 + 1008)));
 }
 
+class RejectedContribution : public Reductions {
+ protected:
+  /// Adds a retry that rejects attempts 0 and 1. Only attempt 0 contributes.
+  void add_retry_with_skipped_loop(Reduction reduction) {
+    const auto should_continue = [](Control& control) { return control.get_attempt() + control.get_iteration() == 0; };
+    simulation.add_retry([&] { simulation.add_while(should_continue, [&] { add_contributor(reduction, 10); }); },
+                         [](Control& control) { return control.get_attempt() < 2; });
+  }
+};
+
+TEST_F(RejectedContribution, IsNotStored) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{}, {.lag = 1});
+  add_reader(sum);
+  add_contributor(sum, 1);
+  add_retry_with_skipped_loop(sum);
+  EXPECT_THAT(list_results(2), testing::ElementsAre(0, 2));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(2));
+}
+
+TEST_F(RejectedContribution, LeavesTheIdentityIfItWasTheOnlyOne) {
+  add_retry_with_skipped_loop(simulation.add_reduction("dt", Min{}));
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(get_identity(ReductionOperator::kMin)));
+}
+
+TEST_F(RejectedContribution, IsNotAwaitedAfterTheRetry) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{}, {.lifetime = Lifetime::kStep});
+  add_contributor(sum, 1);
+  add_reader(sum);
+  add_retry_with_skipped_loop(sum);
+  add_reader(sum);
+  EXPECT_THAT(list_results(), testing::ElementsAre(2, 2));
+}
+
+TEST_F(RejectedContribution, DoesNotReplaceThatOfAnEarlierIteration) {
+  const Reduction sum = simulation.add_reduction("sum", Sum{});
+  const Scalar outer_iteration = simulation.add_scalar("outer_iteration");
+  const auto contribute = [=](Region& region) { region.contribute(sum, 1 + region.get_scalar(outer_iteration)); };
+  const auto add_retry_body = [&] {
+    simulation.add_while([](Control& control) { return control.get_attempt() + control.get_iteration() == 0; },
+                         [&] { simulation.add_kernel("contribute", contribute).contributes(sum); });
+  };
+  simulation.add_while(is_before_iteration_2, [&] {
+    simulation.add_control([=](Control& control) { control.set_scalar(outer_iteration, control.get_iteration()); });
+    simulation.add_retry(add_retry_body,
+                         [](Control& control) { return control.get_attempt() < control.get_iteration(); });
+  });
+  add_contributor(sum, 0);
+  EXPECT_THAT(list_stored_values(), testing::ElementsAre(2 * (1 + 100)));
+}
+
 TEST_F(Reductions, LaggedMinimumIsRefreshedAfterARegrid) {
   const Reduction dt = simulation.add_reduction("dt", Min{}, {.lag = 2});
   refine_in_step_3();
