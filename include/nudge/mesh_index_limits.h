@@ -40,10 +40,12 @@ struct LoopState {
   LoopValue kind{};
   LoopValue is_speculative{};
   LoopFlags violations{};  ///< Nonzero after an access whose constant offset is not valid from every index.
+  /// All ones if the index may be an upper face of the patch. At any other index of a loop, every output is valid.
+  LoopFlags upper_face_mask{};
 };
 inline thread_local constinit LoopState loop_state;
 
-/// Takes the speculative writes that may be invalid.
+/// Takes the speculative accesses to outputs that are invalid.
 inline thread_local constinit double* discarded_row = nullptr;
 
 // The index is passed as scalars: packing it into registers stalls callers that have just stored its elements.

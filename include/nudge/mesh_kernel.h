@@ -114,7 +114,7 @@ class Region : public GlobalState {
       } else if (computes_fluxes_) {
         detail::run_unordered_loop(box, axis, function);
       } else {
-        detail::run_loop<true>(box, axis, function);
+        detail::run_speculative_face_loop(box, axis, get_geometry().patch_shape, function);
       }
     }
   }

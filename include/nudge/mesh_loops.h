@@ -27,8 +27,9 @@ inline thread_local constinit PrefetchQueue prefetch_queue;
 
 /// Calls `function`, and returns the violations of its accesses. See mesh_index_limits.h.
 template <bool IsSpeculative, typename Function>
-std::uint64_t visit_index(Function& function, int kind, int i, int j, int k) {
-  loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}};
+std::uint64_t visit_index(Function& function, int kind, int i, int j, int k, std::uint64_t upper_face_mask = ~0ULL) {
+  loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}, {}};
+  loop_state.upper_face_mask = LoopFlags{upper_face_mask};
   function(Index{i, j, k});
   return static_cast<std::uint64_t>(loop_state.violations);
 }
@@ -38,7 +39,7 @@ inline void end_loop(std::uint64_t violations) {
   loop_state = {.i = LoopValue{std::numeric_limits<int>::min()}, .violations = LoopFlags{violations}};
 }
 
-/// Visits `box` in memory order.
+/// Visits `box` in memory order. If IsSpeculative, `kind` must be kCellLoop.
 template <bool IsSpeculative, typename Function>
 void run_loop(const Box& box, int kind, Function& function) {
   const auto [lower_i, lower_j, lower_k] = box.lower;
@@ -47,7 +48,29 @@ void run_loop(const Box& box, int kind, Function& function) {
   auto violations = static_cast<std::uint64_t>(loop_state.violations);
   for (int k = lower_k; k < upper_k; ++k) {
     for (int j = lower_j; j < upper_j; ++j) {
-      for (int i = lower_i; i < upper_i; ++i) violations |= visit_index<IsSpeculative>(function, kind, i, j, k);
+      for (int i = lower_i; i < upper_i; ++i) violations |= visit_index<IsSpeculative>(function, kind, i, j, k, 0);
+    }
+  }
+  end_loop(violations);
+}
+
+/// Visits the faces of `box` in memory order. The upper face at the end of a row is a segment of its own, so that
+/// upper_face_mask is invariant in the innermost loop.
+template <typename Function>
+void run_speculative_face_loop(const Box& box, int axis, const Index& patch_shape, Function& function) {
+  const auto [lower_i, lower_j, lower_k] = box.lower;
+  const auto [upper_i, upper_j, upper_k] = box.upper;
+  const auto [cell_count_i, cell_count_j, cell_count_k] = patch_shape;
+  if (lower_i >= upper_i || lower_j >= upper_j) return;
+  auto violations = static_cast<std::uint64_t>(loop_state.violations);
+  const int cell_end = upper_i < cell_count_i ? upper_i : cell_count_i;
+  for (int k = lower_k; k < upper_k; ++k) {
+    for (int j = lower_j; j < upper_j; ++j) {
+      for (int begin = lower_i, end = cell_end; begin < upper_i; begin = end, end = upper_i) {
+        const std::uint64_t upper_face_mask =
+            std::int64_t{(cell_count_i - 1 - begin) | (cell_count_j - 1 - j) | (cell_count_k - 1 - k)} >> 63;
+        for (int i = begin; i < end; ++i) violations |= visit_index<true>(function, axis, i, j, k, upper_face_mask);
+      }
     }
   }
   end_loop(violations);

@@ -87,10 +87,15 @@ struct ArrayView {
     const std::int64_t dj = std::int64_t{j} - static_cast<int>(loop_state.j);
     std::int64_t dk = std::int64_t{k} - static_cast<int>(loop_state.k);
     std::uint64_t violations = bad_component_mask;
+    // An output access is redirected only if it is invalid at this index, so that a valid kernel sees its own writes.
+    std::uint64_t discard_flags = bad_component_mask;
+    auto upper_face_mask = static_cast<std::uint64_t>(loop_state.upper_face_mask);
     // view(i, j) of a 2D mesh.
     if (__builtin_constant_p(k) && k == 0) {
       violations |= dk;
       dk = 0;
+      discard_flags |= -std::int64_t{limits.included.k_range.lower} >> 63;
+      upper_face_mask &= ~detail::get_distance_bit(2, 0);
     }
     if (detail::is_small_constant(di) && detail::is_small_constant(dj) && detail::is_small_constant(dk) &&
         !(kIsOutput && (di | dj | dk) != 0)) {
@@ -98,7 +103,8 @@ struct ArrayView {
       loop_state.violations = detail::LoopFlags{static_cast<std::uint64_t>(loop_state.violations) | violations};
       if (loop_state.is_speculative != detail::LoopValue{}) {
         if constexpr (!kIsOutput) return origin[get_offset(i, j, k, component & ~bad_component_mask)];
-        const std::uintptr_t valid_mask = ((violations | -violations) >> 63U) - 1;
+        discard_flags |= limits.find_violations(0, 0, 0) & upper_face_mask;
+        const std::uintptr_t valid_mask = ((discard_flags | -discard_flags) >> 63U) - 1;
         const auto row = reinterpret_cast<std::uintptr_t>(origin) + get_offset(0, j, k, component) * sizeof(Value);
         return reinterpret_cast<Value*>((row & valid_mask) |
                                         (reinterpret_cast<std::uintptr_t>(detail::discarded_row) & ~valid_mask))[i];

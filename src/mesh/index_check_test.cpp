@@ -194,6 +194,43 @@ TEST(IndexCheck, AGuardedOffsetInALaterStepIsAppliedOnce) {
             2 * 14 * 16);
 }
 
+TEST(IndexCheck, AGuardedOutputAccessInAFaceLoopNeverSeesWrongValues) {
+  for (const int axis : {0, 1}) {
+    int mismatch_count = 0;
+    const auto update_output = [&](Region& region, const InputView&, const OutputView& output) {
+      if (region.get_step() != Step{4}) return;
+      region.for_each_cell([&](const Index& cell) { output(cell) = 2; });
+      region.for_each_face(axis, [&](const Index& face) {
+        if (face[0] == 16 || face[1] == 16) return;
+        mismatch_count += int{output(face) != 2};
+        output(face) = 3;
+      });
+      region.for_each_cell([&](const Index& cell) { mismatch_count += int{output(cell) != 3}; });
+    };
+    EXPECT_EQ(sum_after_steps(update_output), 2 * 3 * 256);
+    EXPECT_EQ(mismatch_count, 0) << "axis " << axis;
+  }
+}
+
+TEST(IndexCheck, AnOutputWithTwoIndicesIn3dNeverSeesWrongValues) {
+  int mismatch_count = 0;
+  const auto count_layers = [&](const Region&, const Index& cell, const InputView&, const OutputView& output) {
+    mismatch_count += int{output(cell[0], cell[1]) != cell[2]};
+    output(cell[0], cell[1]) += 1;
+  };
+  EXPECT_THAT(run_scenario({.dimension_count = 3, .interior_task_count = 0}, count_layers), IsEmpty());
+  EXPECT_EQ(mismatch_count, 0);
+}
+
+TEST(IndexCheck, AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow) {
+  const auto write_upper_faces = [](Region& region, const InputView&, const OutputView& output) {
+    region.for_each_face(0, [&](const Index& face) { output(face) += face[0]; });
+    EXPECT_EQ(output(0, 1), 0);
+  };
+  EXPECT_THAT([&] { return sum_after_steps(write_upper_faces); },
+              testing::ThrowsMessage<Error>(HasSubstr("is written at index (16, 0, 0)")));
+}
+
 TEST(IndexCheck, RefusesAFaceLoopOverACellFieldInALaterStep) {
   const auto write_faces = [](Region& region, const InputView&, const OutputView& output) {
     if (region.get_step() == Step{4}) region.for_each_face(1, [&](const Index& face) { output(face) = 1; });
