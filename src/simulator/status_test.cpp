@@ -91,5 +91,33 @@ TEST(StatusTest, InspectorCountsAnErasedDiskOnlyForTheIncarnationThatHadItsData)
   EXPECT_THAT(find_shortage(*cluster.get_newest_view()), testing::HasSubstr("only on the disks [0, 1]"));
 }
 
+TEST(StatusTest, InspectorDoesNotSpliceAReplacedFileWithItsPredecessor) {
+  const FaultScenario scenario = create_status_scenario(3, {1});
+  const auto application = stencil::create_application(scenario.workload, 1, scenario.cost_scale);
+  const ExpectedRun expected = compute_expected_run(*application, {1}, 1);
+  SimulatedCluster cluster(*application, scenario.simulation.cluster);
+  DiskInspector inspector(cluster, expected);
+  cluster.start_nodes();
+  Machine& machine = cluster.get_simulator().get_machine(0);
+  auto& files = machine.get_volume().files;
+  for (const char* name : {"appended", "replaced"}) files[name].write(0, encode(std::uint8_t{1}));
+  inspector.record_data_loss(machine);
+  files["appended"].corrupt_byte(0);
+  files["appended"].write(1, encode(std::uint8_t{2}));
+  files["replaced"] = {};
+  files["replaced"].write(0, encode(std::uint8_t{3}, std::uint8_t{4}));
+
+  DiskSet set;
+  inspector.add_undamaged_disks(set);
+  Disk& restored_disk = *set.get_disks().at(1);
+  EXPECT_EQ(decode<std::uint16_t>({restored_disk.read_blocking("appended", 0, 2)}), 0x0201);
+  EXPECT_EQ(restored_disk.read_blocking("replaced", 0, 2).size(), 1);
+}
+
+TEST(StatusTest, EvictedRootReportsNoCopyCountForLaterCommits) {
+  // The root is paused, is evicted, and then receives the commits of later epochs.
+  EXPECT_NO_THROW(run_fault_scenario(generate_fault_scenario(5830)));
+}
+
 }  // namespace
 }  // namespace nudge

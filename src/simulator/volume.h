@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <system_error>
 
@@ -23,6 +24,8 @@ class SimulatedFile {
   /// As a restore from a backup does, unlike the rollback of a snapshot. See Disk::is_copy.
   void mark_as_copy() { is_copy_ = true; }
   [[nodiscard]] bool is_copy() const { return is_copy_; }
+  /// True for snapshots of one file. False if it was replaced, or removed and created again, between them.
+  [[nodiscard]] bool has_same_inode(const SimulatedFile& other) const { return inode_ == other.inode_; }
 
  private:
   /// Makes `offset` the start of an extent if it lies inside one.
@@ -30,6 +33,7 @@ class SimulatedFile {
 
   std::map<std::uint64_t, Buffer> extents_;
   bool is_copy_ = false;
+  std::shared_ptr<const void> inode_ = std::make_shared<char>();  ///< Only its address is used.
 };
 
 /// Copy `files` for a snapshot, assign it for a stale disk and clear it for an empty one.

@@ -177,8 +177,10 @@ void Auditor::on_proposal(Step step, std::uint32_t domain_count) {
 std::optional<Redundancy> Auditor::get_redundancy() const {
   // While the log is unavailable no epoch records the loss of members, so their copies would still be counted.
   if (!redundancy_ || !(context_.has_run_ended() || context_.control.is_log_available())) return std::nullopt;
-  // Another root has committed that step, in an epoch whose view has not arrived here.
-  if (context_.committed_step > proposed_step_) return std::nullopt;
+  // Another root has committed that step, in an epoch whose view has not arrived here. After an eviction, only the
+  // control plane's step advances.
+  if (std::max(context_.committed_step, context_.control.get_status().committed_step) > proposed_step_)
+    return std::nullopt;
   Redundancy redundancy = *redundancy_;
   if (!unaudited_steps_.empty()) {
     redundancy.min_failure_domains = std::min(redundancy.min_failure_domains, unaudited_steps_.begin()->first);

@@ -56,7 +56,11 @@ void DiskInspector::add_disks_of(const Incarnation& incarnation, DiskSet& set) c
     for (const DataLoss& loss : earlier_losses) {
       for (auto& [name, file] : volume.files) {
         const auto earlier = loss.volume.files.find(name);
-        if (earlier != loss.volume.files.end()) file.write(0, {earlier->second.read(0, file.get_size_bytes())});
+        if (earlier == loss.volume.files.end()) continue;
+        const Buffer earlier_bytes = earlier->second.read(0, file.get_size_bytes());
+        // The tail of a replacement does not continue the earlier file.
+        if (!file.has_same_inode(earlier->second)) file = {};
+        file.write(0, {earlier_bytes});
       }
       set.add_owned_volume(owner, volume);
     }
