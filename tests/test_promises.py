@@ -9,6 +9,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -16,7 +17,7 @@ from collections.abc import Callable, Iterator
 import pytest
 
 from client_history import PROMISE_CHECKS, Outage, check_exactly_once
-from cluster_harness import SMALL_WORKLOAD, ProcessGroup, wait_until
+from cluster_harness import NUDGE, SMALL_WORKLOAD, TIMEOUT_S, ProcessGroup, wait_until
 from recorded_cluster import RecordedCluster
 
 CLUSTER_SIZE = 6
@@ -169,6 +170,32 @@ def test_run_pauses_while_only_two_nodes_are_connected(cluster: RecordedCluster,
         cluster.audit_disks()
         cluster.history.outages.append(Outage(statuses, first_step, cluster.history.get_acknowledged_step()))
     check_promises(cluster)
+
+
+@pytest.mark.parametrize("command", ["status", "export"])
+def test_partitioned_node_does_not_mislead_a_client(cluster: RecordedCluster, command: str) -> None:
+    target = CLUSTER_SIZE - 1
+    cluster.wait_for_full_health()
+
+    def run_on_target_host(*arguments: object) -> subprocess.CompletedProcess[str]:
+        argv = [*cluster.network.hosts[target].get_command_prefix(), NUDGE, *arguments, "--data-dir",
+                cluster.get_data_directory(target)]
+        return subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    def has_lost_coordinator() -> bool:
+        status = json.loads(run_on_target_host("status", "--json").stdout)
+        return bool(status["state"] == "paused" and not status["coordinator"])
+
+    with isolate_nodes(cluster, [target]):
+        wait_until(has_lost_coordinator, "the partitioned node is paused without a coordinator")
+        if command == "status":
+            cluster.wait_for_status([target], state="running", node_count=CLUSTER_SIZE - 1)
+        else:
+            # The directory must lack records, whatever the placement is.
+            for path in cluster.get_data_directory(target).glob("*.segment"):
+                path.write_bytes(b"")
+            error = run_on_target_host("export", "--step", 3, "--output", cluster.directory / "step.raw").stderr
+            assert "may be stale" in error and "no available disk" not in error
 
 
 def test_whole_cluster_restarts_with_two_empty_disks(cluster: RecordedCluster) -> None:

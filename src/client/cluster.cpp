@@ -350,7 +350,11 @@ bool Cluster::is_outdated_by_directories(const StatusReply& reply) {
 
 StatusReply Cluster::get_status() {
   const TimePoint deadline = get_time() + kCopyCountTimeout;
+  std::size_t known_address_count = addresses_.size();
   while (std::optional<StatusReply> reply = query_nodes(kAllMembers)) {
+    // The members that this reply has made known have not been asked yet.
+    const bool has_new_addresses = std::exchange(known_address_count, addresses_.size()) < addresses_.size();
+    if (has_new_addresses && is_possibly_stale(*reply)) static_cast<void>(update_to_newest_status(*reply));
     if (is_outdated_by_directories(*reply)) break;
     const bool is_running = reply->status.state == RunState::kRunning;
     if (!reply->min_copies && !reply->members.empty() && is_current(*reply)) {

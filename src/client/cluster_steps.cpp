@@ -194,6 +194,7 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
     }
   }
   StatusReply reply;
+  std::exception_ptr node_error;
   try {
     reply = query_running_cluster(0);
     return read_step_from_nodes(step, reply, consume_record, selection, request_timeout);
@@ -202,6 +203,7 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
       if (read_if_archived(reply.variables, reply.identity, [&] { return fetch_commits(step, 1).front(); })) return;
       throw;
     }
+    node_error = std::current_exception();
   }
   // The directories also have the copies of dead nodes.
   StoredCluster stored = open_directories();
@@ -209,9 +211,11 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
     stored.read_step(stored.read_commit(step), consume_record, selection);
   } catch (const Error&) {
     const StoredRun& run = stored.get_run();
-    if (stored.has_archive() ||
-        !read_if_archived(run.variables, run.identity, [&] { return stored.read_commit(step); }))
-      throw;
+    if (stored.has_archive()) throw;
+    if (read_if_archived(run.variables, run.identity, [&] { return stored.read_commit(step); })) return;
+    // The records that a minority's directories lack may be on the other nodes.
+    if (stored.is_saved_on_nodes(step) && !are_directories_current()) std::rethrow_exception(node_error);
+    throw;
   }
 }
 
