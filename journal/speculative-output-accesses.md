@@ -16,7 +16,9 @@ Throwing at the end of a loop with violations was rejected: it leaves wrong valu
 have to exist in every call, since the first invalid write can occur in any step.
 
 **Limits.** The unordered loops of a flux function have no segments. There, a loop over the faces of another axis than that of `flux`
-still has all its accesses to `flux` redirected in the speculative call.
+still has all its accesses to `flux` redirected in the speculative call, so the bug is open for it:
+`AFluxLoopAlongAnotherAxisSeesItsWrites` is expected to fail. Running such loops in the exact copy was not tried, because it could
+change the results of vector math.
 
 **Tests.** `IndexCheck.AGuardedOutputAccessInAFaceLoopNeverSeesWrongValues` and `AnOutputWithTwoIndicesIn3dNeverSeesWrongValues`
 were seen to fail without the fix. `AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow` checks that invalid writes are still redirected.

@@ -1,5 +1,6 @@
 // The diagnosis of indices that a kernel must not access.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <limits>
 #include <utility>
@@ -229,6 +230,26 @@ TEST(IndexCheck, AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow) {
   };
   EXPECT_THAT([&] { return sum_after_steps(write_upper_faces); },
               testing::ThrowsMessage<Error>(HasSubstr("is written at index (16, 0, 0)")));
+}
+
+// Expected to fail. See journal/speculative-output-accesses.md.
+TEST(IndexCheck, AFluxLoopAlongAnotherAxisSeesItsWrites) {
+  if (!detail::kCanSpeculate) GTEST_SKIP() << "this build has no speculative loops";
+  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 8});
+  const Field field = simulation.add_field("density", {.halo_width = 1});
+  simulation.set_initializer([](Region&) {});
+  std::vector<double> read_values;
+  simulation.add_flux_update("advect", field, 0.1, [&](Region& region, int axis, const OutputView& flux) {
+    if (axis != 0) return;
+    region.for_each_face(1, [&](const Index& face) {
+      if (face[1] < 8) flux(face) = 2;
+    });
+    read_values.push_back(flux(0, 0));
+  });
+  static_cast<void>(run_simulation(simulation, 1));
+  ASSERT_EQ(read_values.back(), 2);
+  if (read_values.size() == 1) GTEST_SKIP() << "the compiler did not recognize the constant offset";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_values.front(), 2), "read_values");
 }
 
 TEST(IndexCheck, RefusesAFaceLoopOverACellFieldInALaterStep) {
