@@ -7,7 +7,6 @@
 
 **Fix.** A node that remains the root continues an audit that has found no defect. A new root starts again.
 
-**Unchanged.** The audit has no deadline, so it can outlast `--wall-time`. Exit code 0 requires it, and it begins only when all steps
-are archived, so a kill at the time limit loses no step. A stop before the final step has no such audit.
+`--wall-time` [ends the audit](archive-final-audit-time-limit.md). A stop before the final step has no such audit.
 
 **Test.** `Archive.FinalAuditContinuesInTheNextEpoch` fails without the fix.

@@ -9,6 +9,10 @@ A model tester named these without reproducing them.
 | An output makes a claimed archive foreign. | [Fixed](identity-j-output-before-first-archived-step.md). |
 | One `prune` took 100 s. | Not reproduced. Pruning 1,485 of 1,500 archived steps took 1.6 s at a load average of 40. |
 | `cp -al` of a live cluster shares `node.log` and `stderr.log`. | Reproduced, and [fixed for `node.log`](deletion-20-live-snapshot.md). No step or state is read from them. |
+| An archive backlog gives no warning in `status`. | Reproduced and [fixed](archive-backlog-warning.md). |
+| One failing spill file keeps a disk marked as failed. | Reproduced and [fixed](execution-one-unwritable-spill-file.md). |
+| Prune rules accumulate in status replies. | Reproduced, and unchanged. 5 `prune` commands left 5 variables, of about 30 bytes each, and a reply has all variables. Clients need them to tell pruned steps from lost ones. An hourly `prune` for 30 days adds about 30 KB. |
+| `ReadQueue` closes the session of a reader that it disconnects. | Refuted by the code only: `Network::disconnect` reports no link failure, so the session lasts until 10 s of silence. A watcher that was suspended for 6 s behind 40 blocked exports read all steps, but was not disconnected. |
 
 ## Random operator sequences
 

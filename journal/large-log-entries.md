@@ -62,7 +62,7 @@ prefix, by key, of the persistent results after the committed step.
 commit took 82 s and 1.6 GiB. On 5 nodes with 1 Gbit/s links, it finishes in 35 s.
 
 **Unchanged.** The state has the last commit, and a restart of the log sends the state in the control lane. On those links a
-resume took 43 s, with two elections and a restart of one node. Larger commits were not tried.
+resume took 43 s, with two elections and a [restart of one node](resume-with-a-large-snapshot.md). Larger commits were not tried.
 
 **Tests.** `LargeEntryTest`, `LargeReductionTest`, `LargeCommitTest`, `ReductionValuesTest` and
 `HistorySizeTest.CheckpointEntriesHaveABoundedSize`.

@@ -16,5 +16,8 @@ and a paused run cannot write the third copy.
 | Write a third copy. | Only 2 disks remain, and a run need not have an archive. |
 | Fail with an unknown outcome. | The stop has worked, and repeating it reaches no node. Scripts would lose the documented stop of a paused run. |
 
+No rule avoids all of these. The survivors have the same logs and messages whether the coordinator died before its sync, or just after it had acknowledged the commit
+to a client. In the second case the resume must keep the commit, so it keeps it in both, and `stop_run` promises the step of the resume.
+
 **Tests.** `test_stop_of_paused_run_names_the_step_of_the_resume`. `test_stop_of_paused_run_returns_an_acknowledged_step` is expected
 to fail. It passes if no commit was in flight when the sync was blocked.

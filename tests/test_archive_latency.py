@@ -24,6 +24,16 @@ static void log_path(const char* path) {
 int stat(const char* path, struct stat* status) { log_path(path); return fstatat(AT_FDCWD, path, status, 0); }
 int access(const char* path, int mode) { log_path(path); return faccessat(AT_FDCWD, path, mode, 0); }
 """
+HUNG_PART_SOURCE = """
+#include <fcntl.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int stat(const char* path, struct stat* status) {
+  while (strstr(path, "/archive/step-0000000002/")) pause();
+  return fstatat(AT_FDCWD, path, status, 0);
+}
+"""
 
 
 @pytest.mark.parametrize("directory_name", ["first", "empty"])
@@ -61,3 +71,16 @@ def test_failing_archive_does_not_overrun_the_wall_time(processes: ProcessGroup,
     step = get_status("--data-dir", tmp_path / "data")["committed_step"]
     run_steps(tmp_path / "data", step + 5)
     check_export(step, tmp_path, "--archive", archive)
+
+
+def test_wall_time_ends_the_final_audit_of_run(processes: ProcessGroup, tmp_path: Path,
+                                               monkeypatch: pytest.MonkeyPatch) -> None:
+    run_steps(tmp_path / "data", 5, "--archive", tmp_path / "archive", "--keep-every", 1, "--keep-last", 1)
+    with monkeypatch.context() as context:
+        preload_library(HUNG_PART_SOURCE, tmp_path, context)
+        # The run is at its final step, so it finishes however early --wall-time stops it.
+        run = processes.start_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 5, "--data-dir", tmp_path / "data",
+                                    "--cost-scale", 0, "--wall-time", 20)
+        run.wait_for_exit(1)
+    assert "--wall-time ended before the final audit" in run.read_stderr()
+    run_steps(tmp_path / "data", 5)

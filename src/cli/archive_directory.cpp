@@ -15,6 +15,7 @@
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "storage/archive_owner.h"
+#include "storage/archiver.h"
 #include "storage/timeout_disk.h"
 
 namespace nudge {
@@ -94,6 +95,20 @@ void retry_archiving(const std::filesystem::path& archive_directory, const std::
   }
 }
 
+void check_kept_steps(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory) {
+  StoredCluster stored({data_directory, archive_directory});
+  std::set<Step> steps = stored.list_unarchived_steps(std::numeric_limits<std::size_t>::max());
+  const Step last_step = stored.get_run().committed_step;
+  const RetentionState retention = parse_retention_state(stored.get_run().variables);
+  // The nodes have just read the last step back, unless it was released before.
+  if (last_step > retention.origin_step && last_step <= retention.archived && !steps.contains(last_step)) {
+    const std::optional<StepVerification> result = stored.verify_in_archive(stored.read_commit(last_step));
+    if (!result || result->min_copies == 0) steps.insert(last_step);
+  }
+  const std::string loss = describe_final_loss({steps.begin(), steps.end()}, last_step, stored.get_run().variables);
+  if (!loss.empty()) throw Error(loss);
+}
+
 }  // namespace
 
 std::string describe_unwritable_archive(const std::filesystem::path& archive_directory) {
@@ -129,19 +144,13 @@ std::optional<std::string> complete_archive(const std::filesystem::path& archive
 }
 
 void check_archive_is_complete(const std::filesystem::path& archive_directory,
-                               const std::filesystem::path& data_directory) {
+                               const std::filesystem::path& data_directory, std::optional<TimePoint> time_limit) {
   if (archive_directory.empty()) return;
-  StoredCluster stored({data_directory, archive_directory});
-  std::set<Step> steps = stored.list_unarchived_steps(std::numeric_limits<std::size_t>::max());
-  const Step last_step = stored.get_run().committed_step;
-  const RetentionState retention = parse_retention_state(stored.get_run().variables);
-  // The nodes have just read the last step back, unless it was released before.
-  if (last_step > retention.origin_step && last_step <= retention.archived && !steps.contains(last_step)) {
-    const std::optional<StepVerification> result = stored.verify_in_archive(stored.read_commit(last_step));
-    if (!result || result->min_copies == 0) steps.insert(last_step);
-  }
-  const std::string loss = describe_final_loss({steps.begin(), steps.end()}, last_step, stored.get_run().variables);
-  if (!loss.empty()) throw Error(loss);
+  if (!time_limit) return check_kept_steps(archive_directory, data_directory);
+  const TimePoint deadline = std::max(*time_limit, std::chrono::steady_clock::now() + kMinFinalAuditTimeout);
+  std::future<void> result = start_blocking_call([=] { check_kept_steps(archive_directory, data_directory); });
+  if (result.wait_until(deadline) != std::future_status::ready) throw Error(describe_final_audit_timeout());
+  result.get();
 }
 
 std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,

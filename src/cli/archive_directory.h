@@ -26,9 +26,10 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
                                                           const RunStatus& status, std::optional<TimePoint> time_limit,
                                                           const std::function<bool()>& may_retry);
 
-/// For a `run` that has finished. Throws Error if the archive lacks a kept step, or if the last step is corrupt there.
+/// For a `run` that has finished. Throws Error if the archive lacks a kept step, if the last step is corrupt there,
+/// or if the check outlasts both `time_limit` and kMinFinalAuditTimeout.
 void check_archive_is_complete(const std::filesystem::path& archive_directory,
-                               const std::filesystem::path& data_directory);
+                               const std::filesystem::path& data_directory, std::optional<TimePoint> time_limit);
 
 /// For a `node` that exits before its cluster has completed the archive. Returns the error of an archive that still
 /// fails at `deadline`, and prints any other outcome.

@@ -154,7 +154,8 @@ ExitCode execute_run(const RunCommandOptions& arguments, const ApplicationFactor
   }
   if (exit_failure) throw Error(*exit_failure);
   if (archive_failure) throw Error(*archive_failure);
-  if (code == ExitCode::kFinished) check_archive_is_complete(options.run.archive_directory, options.directory);
+  if (code == ExitCode::kFinished)
+    check_archive_is_complete(options.run.archive_directory, options.directory, time_limit);
   print_to_stderr("{}\n", format_outcome(status, workload.final_step));
   return code;
 }

@@ -5,6 +5,7 @@
 #include "membership/pause_reason.h"
 #include "membership/start_check.h"
 #include "membership/voter_plan.h"
+#include "transport/encoded_message.h"
 
 namespace nudge {
 namespace {
@@ -103,6 +104,7 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
     }
     round_.reset();
   }
+  extend_installation_timeout();
   if (round_ || now < earliest_round_time_) return describe_round();
   const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
   for (const JoinRequest* joiner : joiners) {
@@ -130,6 +132,15 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   }
   begin_round(joiners, participants, latest ? latest->log.position : LogPosition{});
   return describe_round();
+}
+
+void Bootstrapper::extend_installation_timeout() {
+  for (auto& [id, queued_bytes] : installation_bytes_) {
+    const std::uint64_t former_bytes =
+        std::exchange(queued_bytes, std::min<std::uint64_t>(queued_bytes, platform_.network.get_queued_bytes(id)));
+    if (queued_bytes < former_bytes)
+      earliest_round_time_ = platform_.clock.get_time() + options_.timeouts.get_installation_timeout();
+  }
 }
 
 bool Bootstrapper::has_open_link(NodeId id) const {
@@ -365,6 +376,7 @@ void Bootstrapper::begin_round(Joiners joiners, const std::set<NodeId>& particip
                            platform_.process.generate_random() >> (64 - kGenerationRandomBits);
   messenger_.send_to_all({participants.begin(), participants.end()}, Prepare{round.generation});
   round_ = std::move(round);
+  installation_bytes_.clear();
 }
 
 void Bootstrapper::receive_promise(NodeId source, Promise promise) {
@@ -432,9 +444,11 @@ void Bootstrapper::finish_round(const Round& round) {
 
   platform_.process.log(LogLevel::kInfo, fmt::format("{} run {:016x} at step {}", previous ? "resuming" : "founding",
                                                      state.run_id, state.committed_step));
-  const InstallGeneration installation{create_snapshot(state)};
+  const EncodedMessage installation(InstallGeneration{create_snapshot(state)});
   for (const Server& voter : state.configuration) {
-    if (round.promises.contains(voter.id)) messenger_.send(voter.id, installation);
+    if (!round.promises.contains(voter.id)) continue;
+    messenger_.send(voter.id, installation);
+    if (installation.is_large()) installation_bytes_[voter.id] = platform_.network.get_queued_bytes(voter.id);
   }
   earliest_round_time_ = platform_.clock.get_time() + options_.timeouts.get_installation_timeout();
 }

@@ -76,6 +76,8 @@ class Bootstrapper {
   void begin_round(Joiners joiners, const std::set<NodeId>& participants, const LogPosition& position);
   void receive_promise(NodeId source, Promise promise);
   void finish_round(const Round& round);
+  /// A new round would void the generation whose large snapshot is still being sent.
+  void extend_installation_timeout();
 
   Platform platform_;
   Messenger& messenger_;
@@ -86,6 +88,8 @@ class Bootstrapper {
   TimePoint founding_time_;
   std::optional<Round> round_;
   TimePoint earliest_round_time_;
+  /// By voter, the shortest send queue since a large snapshot was added to it.
+  std::map<NodeId, std::uint64_t> installation_bytes_;
   int timeout_factor_ = 1;  ///< Of the last round. It doubles while rounds need a slow node.
   /// The waits for further nodes begin at this arrival. While the joiners have a quorum, only one that exceeds
   /// `max_joiner_count_` counts, so a node that leaves and returns postpones nothing.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "graph/testing/ring_application.h"
+#include "platform/spill_files.h"
 #include "simulator/simulation_run.h"
 #include "storage/segment_format.h"
 
@@ -139,6 +140,22 @@ TEST(SpilledMessages, ShortReadErrorsRestartNoNode) {
   };
   run.get_simulator().schedule(3s, [&] { volume.intercept_read = nullptr; });
   EXPECT_TRUE(run.finish_without_last_machine());
+}
+
+TEST(SpilledMessages, OneUnwritableFileDoesNotFailTheDisk) {
+  DistantCommitRun run(DistantCommitRun::create_options(3));
+  ASSERT_TRUE(run.wait_for_computed_step({1}));
+  Machine& machine = run.get_simulator().get_machine(0);
+  machine.get_volume().intercept_write = [](const std::string& name, std::uint64_t, BufferChain&) {
+    return name.starts_with("messages-0.") ? std::make_error_code(std::errc::io_error) : std::error_code();
+  };
+  const Platform platform = machine.get_platform();
+  SpillFiles files(platform, [] {});
+  bool is_written = false;
+  files.write_file([] { return encode(1); }, [&](SpillFiles::File) { is_written = true; });
+  run.get_simulator().run_for(2 * kDiskStallTimeout);
+  EXPECT_TRUE(is_written);
+  EXPECT_FALSE(files.has_failed_disk());
 }
 
 TEST(SpilledMessages, HungDiskDoesNotStallTheRecoveryFromAnotherFailure) {

@@ -64,7 +64,7 @@ void SpillFiles::start_write(File file, std::function<BufferChain()> encode_body
       [this, file, encode_body = std::move(encode_body), on_written = std::move(on_written)](std::error_code error) {
         if (error && classify_disk_error(error) != DiskErrorKind::kNoSpace) {
           platform_.clock.start_timer(kSpillWriteRetryInterval,
-                                      [=, this] { start_write(file, encode_body, on_written); });
+                                      [=, this] { start_write(replace_file(file), encode_body, on_written); });
           return;
         }
         if (error) {
@@ -141,6 +141,14 @@ std::optional<SpillFiles::File> SpillFiles::acquire_file() {
   unused_indices_.pop_back();
   serials_[file.index] = file.serial;
   return file;
+}
+
+SpillFiles::File SpillFiles::replace_file(File failed_file) {
+  const std::optional<File> file = acquire_file();
+  if (!file) return failed_file;
+  serials_[failed_file.index] = 0;
+  unused_indices_.insert(unused_indices_.begin(), failed_file.index);
+  return *file;
 }
 
 void SpillFiles::release_file(File file) {

@@ -36,6 +36,8 @@ class SpillFiles {
 
  private:
   [[nodiscard]] std::optional<File> acquire_file();
+  /// Returns the file for a retry, since the error may concern only `failed_file`. That one is reused last.
+  [[nodiscard]] File replace_file(File failed_file);
   void start_write(File file, std::function<BufferChain()> encode_body, std::function<void(File)> on_written);
   void finish_write();
   void mark_disk_as_failed();

@@ -54,9 +54,11 @@ std::string format_part_name(Step step, const SegmentId& segment) {
 }
 
 BufferChain encode_manifest(const ArchiveManifest& manifest) {
-  const Buffer body =
-      flatten_chain(encode(manifest.run_identity, manifest.parts, manifest.commits, manifest.variables));
-  return encode(kManifestMagic, kManifestVersion, hash_bytes(body.get_bytes()), body);
+  // The file shares the values of the reductions: a copy of them could block the event loop until an eviction.
+  const BufferChain body = encode(manifest.run_identity, manifest.parts, manifest.commits, manifest.variables);
+  BufferChain file = encode(kManifestMagic, kManifestVersion, hash_chain(body), std::uint64_t{get_size_bytes(body)});
+  file.insert(file.end(), body.begin(), body.end());
+  return file;
 }
 
 ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file) {

@@ -14,6 +14,21 @@ constexpr std::size_t kMaxNamedMountCount = 4;
 /// Bounds the share of the time that listings take, whatever the size of the directory.
 constexpr Duration kListingLifetimePerEntry = std::chrono::microseconds(50);
 
+/// Has the encoding of one Buffer, but neither encoding nor decoding concatenates its pieces.
+struct ArchiveFileContent {
+  BufferChain pieces;
+
+  void save(Encoder& encoder) const {
+    encoder(std::uint64_t{get_size_bytes(pieces)});
+    for (const Buffer& piece : pieces) encoder.write_buffer(piece);
+  }
+  void load(Decoder& decoder) {
+    std::uint64_t size_bytes = 0;
+    decoder(size_bytes);
+    pieces = decoder.read_chain(size_bytes);
+  }
+};
+
 }  // namespace
 
 struct ArchiveMounts::FileRequest {
@@ -24,7 +39,7 @@ struct ArchiveMounts::FileRequest {
   std::string name;
   std::uint64_t offset = 0;
   std::uint64_t size_bytes = 0;
-  Buffer data;
+  ArchiveFileContent data;
   std::uint64_t request_id = 0;
   NUDGE_FIELDS(kind, name, offset, size_bytes, data, request_id)
 };
@@ -104,7 +119,7 @@ void ArchiveMounts::read_file(const std::string& name, std::uint64_t offset, std
 void ArchiveMounts::replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback,
                                  bool is_exclusive) {
   const FileRequest::Kind kind = is_exclusive ? FileRequest::Kind::kCreate : FileRequest::Kind::kReplace;
-  send_file_request({.kind = kind, .name = name, .data = flatten_chain(data)},
+  send_file_request({.kind = kind, .name = name, .data = {data}},
                     [callback](std::error_code error, const Buffer&) { callback(error); });
 }
 
@@ -158,9 +173,9 @@ void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request
     case FileRequest::Kind::kRead:
       return context_.archive->read(request.name, request.offset, request.size_bytes, send_reply);
     case FileRequest::Kind::kReplace:
-      return context_.archive->replace(request.name, {request.data}, send_reply);
+      return context_.archive->replace(request.name, request.data.pieces, send_reply);
     case FileRequest::Kind::kCreate:
-      return context_.archive->create_exclusively(request.name, {request.data}, send_reply);
+      return context_.archive->create_exclusively(request.name, request.data.pieces, send_reply);
     case FileRequest::Kind::kRemove:
       return context_.archive->remove(request.name, send_reply);
     case FileRequest::Kind::kReadEntryNames:

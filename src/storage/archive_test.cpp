@@ -155,6 +155,69 @@ TEST(Archive, FinalAuditContinuesInTheNextEpoch) {
   EXPECT_EQ(all_read_manifests.size(), kStepCount);
 }
 
+TEST(Archive, TimeLimitEndsOnlyALongFinalAudit) {
+  constexpr std::uint64_t kStepCount = 200;
+  for (const bool is_slow : {false, true}) {
+    StorageCluster cluster(3, kLayout, {.keep_last = 1, .keep_every = 1}, true);
+    ASSERT_TRUE(cluster.commit_steps(kStepCount));
+    cluster.get_simulator().run_for(60s);
+    if (is_slow)
+      cluster.get_simulator().get_archive().slowdown = to_seconds(1s) / to_seconds(HardwareProfile{}.read_latency);
+    cluster.get_storage(0).set_archive_time_limit(cluster.get_machine(0).get_platform().clock.get_time());
+    cluster.update_log([](SharedLog& log) {
+      log.settings.final_step = {kStepCount};
+      log.state = RunState::kFinished;
+    });
+    const SharedLog& log = cluster.get_log();
+    const auto has_ended = [&] {
+      return !log.failure.empty() || parse_archive_state(log.variables).completed_epoch != Epoch{};
+    };
+    ASSERT_TRUE(cluster.get_simulator().run_until(has_ended, 1h));
+    EXPECT_EQ(log.failure, is_slow ? describe_final_audit_timeout() : "");
+    EXPECT_EQ(list_archived_steps(cluster.get_archive()).size(), kStepCount);
+  }
+}
+
+TEST(Archive, SlowProbesAndAuditsDoNotPreventTheExit) {
+  StorageCluster cluster(3, kLayout, kSettings, true);
+  ASSERT_TRUE(cluster.commit_steps(8));
+  cluster.get_simulator().run_for(60s);
+  cluster.get_simulator().get_archive().slowdown = to_seconds(1s) / to_seconds(HardwareProfile{}.read_latency);
+  cluster.update_log([](SharedLog& log) { log.state = RunState::kFinished; });
+  EXPECT_TRUE(cluster.get_simulator().run_until(
+      [&] { return parse_archive_state(cluster.get_log().variables).completed_epoch != Epoch{}; }, 1h));
+}
+
+TEST(Archive, BacklogCausesAWarningUntilItIsWritten) {
+  StorageCluster cluster(3, kLayout, {.keep_last = 1, .keep_every = 1}, true);
+  const auto list_warnings = [&] { return list_archive_warnings(parse_archive_state(cluster.get_log().variables)); };
+  Volume& archive = cluster.get_simulator().get_archive();
+  archive.slowdown = to_seconds(100ms) / to_seconds(HardwareProfile{}.read_latency);
+  ASSERT_TRUE(cluster.commit_steps(10));
+  EXPECT_THAT(list_warnings(), ElementsAre());
+  ASSERT_TRUE(cluster.commit_steps(190));
+  cluster.get_simulator().run_for(60s);
+  EXPECT_THAT(list_warnings(), ElementsAre(HasSubstr("the archive is slow")));
+  archive.slowdown = 1;
+  cluster.get_simulator().run_for(60s);
+  EXPECT_THAT(list_warnings(), ElementsAre());
+}
+
+TEST(Archive, ManifestIsWrittenWithoutCopyingItsReductions) {
+  StorageCluster cluster(3, kLayout, kSettings, true);
+  ASSERT_TRUE(cluster.commit_steps(2));
+  const ReductionValues values(std::vector<double>(4096, 1));
+  cluster.update_log([&](SharedLog& log) { log.commits.front().reductions.push_back({{Step{1}}, values}); });
+  bool shares_values = false;
+  cluster.get_simulator().get_archive().intercept_write = [&](const std::string&, std::uint64_t, BufferChain& data) {
+    for (const Buffer& piece : data) shares_values |= piece.data() == values.get_bytes().data();
+    return std::error_code();
+  };
+  ASSERT_TRUE(cluster.finish_run());
+  EXPECT_TRUE(shares_values);
+  expect_archive_holds(cluster, {{2}});
+}
+
 TEST(Archive, CatchesUpAfterHang) {
   StorageCluster cluster(3, kLayout, kSettings, true);
   ASSERT_TRUE(cluster.commit_steps(3));

@@ -27,6 +27,8 @@ constexpr Duration kMissingRecordsRetryTime = 90s;
 constexpr std::uint32_t kMinFinalAttemptCount = 3;
 /// A lasting failure is logged this often. Its text changes with every kept step.
 constexpr Duration kArchiveWarningInterval = 60s;
+/// `status` warns of a kept step that has waited this long for its write.
+constexpr Duration kArchiveBacklogWarningDelay = 60s;
 constexpr std::size_t kScannedCommitsPerRead = 4096;
 
 std::string describe_unarchived_steps(const std::set<Step>& steps, const std::string& error) {
@@ -43,6 +45,11 @@ std::vector<std::string> list_warning_prefixes(std::vector<std::string> warnings
 }
 
 }  // namespace
+
+std::string describe_final_audit_timeout() {
+  return "--wall-time ended before the final audit of the --archive directory had checked every kept step. The final "
+         "step is archived. Repeat the command with a longer --wall-time, or use `verify --archive`";
+}
 
 Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change)
     : context_(context),
@@ -82,6 +89,7 @@ void Archiver::on_view() {
   if (former.is_final_audit && !has_defect && context_.has_run_ended() &&
       former.scanned_step == context_.committed_step) {
     progress_.is_final_audit = true;
+    progress_.final_audit_start_time = former.final_audit_start_time;
     progress_.audited_step = former.audited_step;
     progress_.audit_step_count = former.audit_step_count;
   }
@@ -146,6 +154,7 @@ void Archiver::start_next_job() {
   if (is_release_due) return release_step(oldest_step);
   if (!unchecked_steps.empty() && !std::exchange(progress_.is_audit_due, false))
     return store_step(select_unchecked_step());
+  if (has_final_audit_timed_out()) return abandon_archive(describe_final_audit_timeout());
   if (progress_.audit_step_count > 0 || !unchecked_steps.empty()) return audit_steps();
   if (progress_.end_time && progress_.incomplete_steps.empty() &&
       state_.completed_epoch != context_.view->get_epoch()) {
@@ -157,6 +166,20 @@ void Archiver::start_next_job() {
     publish_state();
   }
   progress_.is_busy = false;
+}
+
+bool Archiver::has_final_audit_timed_out() const {
+  return progress_.final_audit_start_time && progress_.audit_step_count > 0 && progress_.unchecked_steps.empty() &&
+         progress_.incomplete_steps.empty() &&
+         context_.platform.clock.get_time() >=
+             std::max(time_limit_, *progress_.final_audit_start_time + kMinFinalAuditTimeout);
+}
+
+bool Archiver::has_overdue_step() const {
+  if (progress_.unchecked_steps.empty()) return false;
+  const auto selection = progress_.selection_times.lower_bound(*progress_.unchecked_steps.begin());
+  return selection != progress_.selection_times.end() &&
+         context_.platform.clock.get_time() - selection->second >= kArchiveBacklogWarningDelay;
 }
 
 Step Archiver::select_unchecked_step() const {
@@ -188,11 +211,14 @@ void Archiver::select_kept_steps() {
                           state_.completed_epoch = {};
                           if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
                         }
+                        progress_.selection_times.emplace(progress_.scanned_step, context_.platform.clock.get_time());
                         finish_job();
                       });
 }
 
 void Archiver::probe_directory() {
+  // If the timer expired during a slow probe, only probes would follow.
+  probe_timer_.cancel();
   progress_.is_probe_due = progress_.is_release_suspended = false;
   for (const auto& [step, error] : progress_.incomplete_steps) progress_.unchecked_steps.insert(step);
   validator_.claim_directory(find_newest_released_step(), [this] {
@@ -211,6 +237,10 @@ void Archiver::store_step(Step step) {
   const auto on_stored = [this, step] {
     progress_.unchecked_steps.erase(step);
     progress_.incomplete_steps.erase(step);
+    auto& times = progress_.selection_times;
+    times.erase(times.begin(), progress_.unchecked_steps.empty()
+                                   ? times.end()
+                                   : times.lower_bound(*progress_.unchecked_steps.begin()));
     if (progress_.end_time) progress_.resume_step = std::max(progress_.resume_step, step);
     if (progress_.incomplete_steps.empty()) {
       const std::set<Step>& steps = progress_.unchecked_steps;
@@ -316,6 +346,7 @@ void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
 
 void Archiver::start_final_audit() {
   progress_.is_final_audit = true;
+  if (!progress_.final_audit_start_time) progress_.final_audit_start_time = context_.platform.clock.get_time();
   progress_.audit_step_count = state_.kept_steps.count_steps();
   audit_steps();
 }
@@ -442,6 +473,10 @@ std::vector<std::string> Archiver::list_failures() const {
     const bool has_writer = mounts_.get_failures().size() < context_.view->get_members().size();
     failures.push_back(describe_unarchived_steps({}, mounts_.describe_errors(mounts_.get_failures())) +
                        (has_writer ? ". The other nodes write the archive from their copies" : ""));
+  }
+  if (progress_.error.empty() && progress_.incomplete_steps.empty() && has_overdue_step()) {
+    failures.push_back(fmt::format("the archive is slow: step {} has waited on the nodes' disks for over {} s",
+                                   *progress_.unchecked_steps.begin(), to_seconds(kArchiveBacklogWarningDelay)));
   }
   if (validator_.is_unconfirmed()) failures.push_back(describe_unconfirmed_archive());
   return failures;

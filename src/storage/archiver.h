@@ -10,6 +10,11 @@ namespace nudge {
 
 /// Set once the root has given up, so that the nodes exit without the archive. The next invocation erases it.
 inline constexpr const char* kArchiveFailureVariable = "storage/archive_failed";
+/// The time limit ends no audit after the final step sooner, so that a run that finishes late can still succeed.
+inline constexpr Duration kMinFinalAuditTimeout = std::chrono::seconds(15);
+
+/// The error of a run whose audit after the final step has reached the time limit.
+[[nodiscard]] std::string describe_final_audit_timeout();
 
 /// Runs one job at a time. It relies on nothing that an earlier job has seen in the archive: a step is *released* for
 /// deletion only by a job that has just read all of it back, once nothing else keeps it on the nodes.
@@ -26,7 +31,7 @@ class Archiver {
   void amend_retention(RetentionState& state);
   /// Once the run has ended, failed jobs are repeated at least until `deadline`.
   void set_retry_deadline(TimePoint deadline) { retry_deadline_ = deadline; }
-  /// Overrides the minimum times and counts of those repetitions.
+  /// Overrides the minimum times and counts of those repetitions, and ends the audit after the final step.
   void set_time_limit(TimePoint time_limit) { time_limit_ = time_limit; }
   /// On any member, after the end of the run: true if the archive no longer needs this node.
   [[nodiscard]] bool is_settled() const;
@@ -42,6 +47,8 @@ class Archiver {
     Step scanned_step;               ///< ArchiveState::kept_steps is complete up to it.
     Step released_step;              ///< What RetentionState::archived may advance to.
     std::set<Step> unchecked_steps;  ///< Kept, and on the nodes. The archive may lack them.
+    /// When the `unchecked_steps` up to each key were selected.
+    std::map<Step, TimePoint> selection_times;
     /// Steps whose records the members lack, with the error. They are tried again after the next probe.
     std::map<Step, std::string> incomplete_steps;
     Step current_step;                  ///< Of the last store_step.
@@ -55,7 +62,8 @@ class Archiver {
     std::optional<TimePoint> end_time;
     Step resume_step;                     ///< The newest one that has been stored or checked since `end_time`.
     std::uint32_t final_audit_count = 0;  ///< Of those that have found a lost step.
-    bool is_final_audit = false;          ///< After the final step, one audit covers every part of every kept step.
+    std::optional<TimePoint> final_audit_start_time;
+    bool is_final_audit = false;  ///< After the final step, one audit covers every part of every kept step.
   };
 
   // The jobs.
@@ -88,6 +96,8 @@ class Archiver {
   [[nodiscard]] bool is_kept(Step step) const;
   /// Zero if there is none, or all are pruned.
   [[nodiscard]] Step find_newest_released_step() const;
+  [[nodiscard]] bool has_final_audit_timed_out() const;
+  [[nodiscard]] bool has_overdue_step() const;
   [[nodiscard]] std::vector<std::string> list_failures() const;
 
   StorageContext& context_;
