@@ -29,6 +29,7 @@ std::string find_command_error(const CommandRequest& request) {
       return {};
     case CommandKind::kSetConsumer:
     case CommandKind::kSetPosition:
+    case CommandKind::kFenceConsumer:
     case CommandKind::kRemoveConsumer:
       return is_consumer_name(request.name) ? "" : "the consumer name is invalid";
     case CommandKind::kPrune:
@@ -204,9 +205,18 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
   ControlPlane& control = node_.get_control();
   // A new run has a log before it has the id that would conflict with the request.
   if (request.run.campaign_id != CampaignId{} && control.get_run_tag().run_id == RunId{}) return reply;
-  reply.is_accepted = control.forward_command(
-      {{}, request.kind, request.name, request.last_read_step, request.disk, request.removal_id});
-  if (request.kind != CommandKind::kSetPosition && request.kind != CommandKind::kRemoveConsumer) return reply;
+  reply.is_accepted = control.forward_command({{},
+                                               request.kind,
+                                               request.name,
+                                               request.last_read_step,
+                                               request.disk,
+                                               request.removal_id,
+                                               request.fencing_token});
+  reply.fencing_token = get_fencing_token(control.get_variables(), request.name);
+  const bool is_valid_position =
+      (request.kind == CommandKind::kSetPosition || request.kind == CommandKind::kFenceConsumer) &&
+      request.fencing_token == reply.fencing_token;
+  if (!is_valid_position && request.kind != CommandKind::kRemoveConsumer) return reply;
   const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);
   const bool is_removed = is_consumer_removed(control.get_variables(), request.name, request.removal_id);
   reply.is_position_logged = position == control.get_variables().end()

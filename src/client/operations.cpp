@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/history_gap.h"
+#include "consensus/client_commands.h"
 #include "consensus/replicated_state.h"
 #include "storage/archive_format.h"
 #include "transport/listener.h"
@@ -142,8 +143,19 @@ StatusReply wait_for_current_status(Cluster& cluster, const WatchOptions& option
 class PositionRecorder {
  public:
   /// Does nothing if `consumer` is empty.
-  PositionRecorder(Cluster& cluster, std::string consumer, Step logged_step, std::uint64_t removal_id)
-      : cluster_(cluster), consumer_(std::move(consumer)), last_read_step_(logged_step), removal_id_(removal_id) {}
+  PositionRecorder(Cluster& cluster, std::string consumer, Step logged_step, std::uint64_t removal_id,
+                   std::uint64_t fencing_token)
+      : cluster_(cluster),
+        consumer_(std::move(consumer)),
+        last_read_step_(logged_step),
+        removal_id_(removal_id),
+        fencing_token_(fencing_token) {}
+
+  /// Voids the delayed positions of former watches. It does not wait for the log, because the run may be paused.
+  void fence_former_watches() {
+    repeats_fence_ = true;
+    send_position();
+  }
 
   void set_position(Step last_read_step) {
     last_read_step_ = last_read_step;
@@ -155,7 +167,8 @@ class PositionRecorder {
     // The next job of a campaign limits the position to the step from which it resumes.
     const RunId former_run_id = std::exchange(run_id_, cluster_.get_run_id());
     if (former_run_id != RunId{} && former_run_id != run_id_) is_logged_ = consumer_.empty();
-    if (!is_logged_ && std::chrono::steady_clock::now() - send_time_ >= kConsumerUpdateInterval) send_position();
+    const bool is_pending = !is_logged_ || (repeats_fence_ && !is_fenced_);
+    if (is_pending && std::chrono::steady_clock::now() - send_time_ >= kConsumerUpdateInterval) send_position();
   }
 
   void flush_position() {
@@ -164,12 +177,22 @@ class PositionRecorder {
   }
 
  private:
+  std::optional<CommandReply> send_command() {
+    return cluster_.send_command({.kind = is_fenced_ ? CommandKind::kSetPosition : CommandKind::kFenceConsumer,
+                                  .name = consumer_,
+                                  .last_read_step = last_read_step_,
+                                  .removal_id = removal_id_,
+                                  .fencing_token = fencing_token_});
+  }
+
   /// Returns true if another attempt is needed, and may succeed.
   bool send_position() {
-    const std::optional<CommandReply> reply = cluster_.send_command({.kind = CommandKind::kSetPosition,
-                                                                     .name = consumer_,
-                                                                     .last_read_step = last_read_step_,
-                                                                     .removal_id = removal_id_});
+    std::optional<CommandReply> reply = send_command();
+    if (reply && std::exchange(fencing_token_, reply->fencing_token) != reply->fencing_token) {
+      // A node without a log may have a stale token.
+      is_fenced_ |= reply->is_accepted && fencing_token_ != initial_token_;
+      reply = send_command();
+    }
     is_logged_ = reply && reply->is_position_logged;
     bool can_succeed = reply && reply->is_accepted;
     if (!is_logged_ && !can_succeed) {
@@ -185,6 +208,10 @@ class PositionRecorder {
   std::string consumer_;
   Step last_read_step_;
   std::uint64_t removal_id_;
+  std::uint64_t fencing_token_;
+  std::uint64_t initial_token_ = fencing_token_;  ///< That of the former watches.
+  bool is_fenced_ = false;
+  bool repeats_fence_ = false;
   RunId run_id_ = cluster_.get_run_id();
   bool is_logged_ = true;
   TimePoint send_time_ = std::chrono::steady_clock::now();
@@ -239,9 +266,15 @@ bool register_consumer(Cluster& cluster, const std::string& consumer, Step first
     return has_ended(current.status.state) || (entry != current.consumers.end() && entry->second < first_step.value);
   };
   if (reply.epoch == Epoch{} || cluster.is_stopped()) return false;
-  if (!is_settled(reply)) {
+  while (!is_settled(reply)) {
+    const std::uint64_t token = get_fencing_token(reply.variables, consumer);
     reply = repeat_command(
-        cluster, {.kind = CommandKind::kSetConsumer, .name = consumer, .last_read_step = first_step - 1}, is_settled);
+        cluster,
+        {.kind = CommandKind::kSetConsumer, .name = consumer, .last_read_step = first_step - 1, .fencing_token = token},
+        [&](const StatusReply& current) {
+          return is_settled(current) ||
+                 (!is_possibly_stale(current) && get_fencing_token(current.variables, consumer) != token);
+        });
   }
   return !has_ended(reply.status.state);
 }
@@ -370,11 +403,17 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   Step next_step = options.first_step.value_or(Step{1});
   bool needs_registration = false;
   std::uint64_t removal_id = 0;
+  std::uint64_t fencing_token = 0;
+  Step logged_step;
   if (!options.consumer.empty()) {
     check_consumer_name(options.consumer);
     const StatusReply reply = query_consumer_status(cluster, options);
     removal_id = get_removal_id(reply.variables, options.consumer);
     next_step = options.first_step.value_or(find_first_unread_step(reply, options.consumer));
+    fencing_token = get_fencing_token(reply.variables, options.consumer);
+    logged_step = next_step - 1;
+    if (const auto position = reply.consumers.find(options.consumer); position != reply.consumers.end())
+      logged_step = std::min(logged_step, Step{position->second});
     needs_registration = !register_consumer(cluster, options.consumer, next_step, reply);
   }
   // A resume may start at any time after a status that showed the end of the former invocation.
@@ -386,7 +425,8 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   TimePoint contact_time = std::chrono::steady_clock::now();
   bool is_retrying = false;
   Step last_step;
-  PositionRecorder recorder(cluster, options.consumer, next_step - 1, removal_id);
+  PositionRecorder recorder(cluster, options.consumer, logged_step, removal_id, fencing_token);
+  if (!options.consumer.empty() && !needs_registration) recorder.fence_former_watches();
   while (true) {
     const Step first_step = next_step;
     PollResult result = cluster.poll_commits(next_step, false, [&](CommitRecord commit) {

@@ -106,7 +106,8 @@ struct CommandReply {
   bool is_position_logged = false;  ///< The log already has the consumer's position, or its removal.
   DiskId disk_id;                   ///< Of the answering node.
   RunTag run;
-  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run)
+  std::uint64_t fencing_token = 0;  ///< Of the consumer, before the command.
+  NUDGE_FIELDS(request_id, error, is_accepted, is_position_logged, disk_id, run, fencing_token)
 };
 
 /// From a client that is making progress, or from a node that answers a SessionQuery while it has such a client.
@@ -144,7 +145,8 @@ struct CommandRequest {
   DiskId disk;  ///< Of the node to drain.
   RunTag run;
   std::uint64_t removal_id = 0;
-  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk, run, removal_id)
+  std::uint64_t fencing_token = 0;
+  NUDGE_FIELDS(request_id, kind, name, last_read_step, disk, run, removal_id, fencing_token)
 };
 
 struct TimelineReply {

@@ -7,6 +7,10 @@ namespace nudge {
 
 inline constexpr const char* kClientStopReason = "a client requested a stop";
 
+/// Changes with each watch of the consumer `name`, so that the delayed commands of a former watch are void.
+[[nodiscard]] std::uint64_t get_fencing_token(const std::map<std::string, std::string>& variables,
+                                              const std::string& name);
+
 /// The commands that carry out `command`, in order. None if `state` makes it invalid or unsafe.
 [[nodiscard]] std::vector<Command> expand_client_command(const ReplicatedState& state, const ClientCommand& command);
 

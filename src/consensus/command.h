@@ -78,17 +78,19 @@ struct ClientCommand {
     kSetConsumer,
     kRemoveConsumer,
     kPrune,
-    kSetPosition,  ///< As kSetConsumer, but void for a consumer that was removed after `removal_id`.
-    kExitNode,     ///< Has the effect of SIGTERM on the node that receives it, and needs no coordinator.
+    kSetPosition,    ///< As kSetConsumer, but void for a consumer that was removed after `removal_id`.
+    kExitNode,       ///< Has the effect of SIGTERM on the node that receives it, and needs no coordinator.
+    kFenceConsumer,  ///< As kSetPosition, but also changes the fencing token, as kSetConsumer does.
   };
 
   Epoch epoch;  ///< The command is void in any other.
   Kind kind = Kind::kStop;
   std::string name;  ///< Of the consumer, or of the variable of the prune rule.
   Step last_read_step;
-  DiskId disk;                   ///< Of the node to drain.
-  std::uint64_t removal_id = 0;  ///< The result of get_removal_id at the start of the watch.
-  NUDGE_FIELDS(epoch, kind, name, last_read_step, disk, removal_id)
+  DiskId disk;                      ///< Of the node to drain.
+  std::uint64_t removal_id = 0;     ///< The result of get_removal_id at the start of the watch.
+  std::uint64_t fencing_token = 0;  ///< A position is void unless this equals get_fencing_token.
+  NUDGE_FIELDS(epoch, kind, name, last_read_step, disk, removal_id, fencing_token)
 };
 
 /// Logs results ahead of their commit, so that no entry grows with the commit interval.
