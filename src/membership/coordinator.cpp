@@ -1,6 +1,7 @@
 #include "membership/coordinator.h"
 
 #include "consensus/client_commands.h"
+#include "consensus/run_origin.h"
 #include "membership/pause_reason.h"
 #include "membership/voter_plan.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 /// Of a generation's first election. Its winner has not received the join requests yet, although the nodes are there.
 constexpr Term kFirstElectedTerm = 2;
+/// The first commit after --from waits this long for an import that makes no progress, as from a damaged source.
+constexpr Duration kImportStallTimeout = std::chrono::seconds(30);
 
 std::string describe_shortage_remedy(const ReplicatedState& head, const std::string& coordinator_name) {
   std::vector<Server> absent_voters = head.configuration;
@@ -90,8 +93,22 @@ void Coordinator::handle_command(Command command) {
     std::erase_if(steps->commits, [&](const CommitRecord& commit) { return commit.step <= head_.committed_step; });
     if (steps->commits.front().previous_step != head_.committed_step) return;
     steps->history_step = replica_.get_common_history_step();
+    // The proposer retransmits its commits on each tick.
+    if (check_origin_import_pending(steps->history_step)) return;
   }
   submit_command(command);
+}
+
+bool Coordinator::check_origin_import_pending(Step history_step) {
+  if (head_.recent_commits.empty() || history_step >= head_.recent_commits.front().previous_step) return false;
+  const std::optional<RunOrigin> origin = find_run_origin(head_.variables);
+  if (!origin || origin->step != head_.committed_step) return false;
+  const TimePoint now = platform_.clock.get_time();
+  if (!imported_step_ || *imported_step_ < history_step) {
+    imported_step_ = history_step;
+    import_deadline_ = now + kImportStallTimeout;
+  }
+  return now < import_deadline_;
 }
 
 void Coordinator::handle_client_command(const ClientCommand& command) {

@@ -32,6 +32,9 @@ class Coordinator {
 
  private:
   void handle_command(Command command);
+  /// True while the first commit after --from must wait for the voters to sync the inherited commits, since it allows
+  /// the deletion of the source. `history_step` is the step that all voters have synced.
+  [[nodiscard]] bool check_origin_import_pending(Step history_step);
   void handle_client_command(const ClientCommand& command);
   void submit_command(const Command& command);
   void probe_unwatched_members();
@@ -49,6 +52,8 @@ class Coordinator {
   EpochPlanner epochs_;
   VoterManager voters_;
   std::map<NodeId, std::uint64_t> sequence_numbers_;  ///< Of each origin's last commands: older ones were overtaken.
+  std::optional<Step> imported_step_;                 ///< The greatest `history_step` at which a commit has waited.
+  TimePoint import_deadline_;
   Timer epoch_timer_;
 };
 
