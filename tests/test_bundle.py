@@ -125,6 +125,16 @@ def test_launch_waits_for_the_nodes_of_a_stopped_run(launcher: Launcher, process
     assert len(launcher.list_live_pids()) == 3
 
 
+def test_archive_follows_the_login_umask(launcher: Launcher, processes: ProcessGroup, tmp_path: Path) -> None:
+    launcher.mock_ssh.write_text('#!/bin/sh\numask 027\nexec sh -c "$2"\n')
+    archive = tmp_path / "archive"
+    result = launcher.launch_nodes([processes.reserve_address() for _ in range(3)], "--steps", 2, "--archive", archive)
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: not launcher.list_live_pids(), "the nodes have exited")
+    assert archive.stat().st_mode & 0o777 == 0o750
+    assert [path.stat().st_mode & 0o777 for path in launcher.remote_directory.iterdir()] == [0o700] * 3
+
+
 def test_launch_reports_a_killed_node(launcher: Launcher, processes: ProcessGroup) -> None:
     addresses = [processes.reserve_address() for _ in range(3)]
     # The last host is unreachable, so the launch lasts until the other nodes exit.

@@ -4,9 +4,11 @@ import fcntl
 import secrets
 import signal
 import socket
+import struct
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -303,3 +305,26 @@ def test_consumer_is_archived_although_the_registering_node_dies(start_cluster, 
                                   "--acknowledge").wait_for_exit(1)
     cluster.kill_nodes(3)
     wait_until((archive / "consumer-spectra.position").exists, "the archive has the consumer")
+
+
+def test_dry_run_of_prune_writes_no_file(tmp_path: Path) -> None:
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", tmp_path / "data", "--steps", 8, "--keep-last", 1,
+              "--keep-every", 2)
+    expected_times = {path: path.stat().st_mtime_ns for path in tmp_path.rglob("*")}
+    result = run_nudge("prune", "--data-dir", tmp_path / "data", "--keep-every", 4, "--dry-run")
+    assert "would delete" in result.stdout
+    assert {path: path.stat().st_mtime_ns for path in tmp_path.rglob("*")} == expected_times
+
+
+def test_wire_version_mismatch_does_not_name_the_secret(tmp_path: Path) -> None:
+    secret_file = tmp_path / "secret"
+    secret_file.touch(0o600)
+    secret_file.write_text(secrets.token_hex())
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as executor:
+        server.settimeout(120)
+        status = executor.submit(run_nudge, "status", "--connect", f"127.0.0.1:{server.getsockname()[1]}",
+                                 "--secret-file", secret_file, expected_code=1)
+        with server.accept()[0] as connection:
+            connection.sendall(struct.pack("<8sQQ24x", b"NUDGETCP", 999, 1))
+            stderr = status.result().stderr
+    assert "wire version 999" in stderr and "--secret-file" not in stderr

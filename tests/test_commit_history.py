@@ -153,3 +153,22 @@ def test_status_of_a_backup_that_was_unpacked_over_newer_commit_files(tmp_path: 
     run.run_command("recover")
     run.run_until_step(62)
     assert run.get_status()["state"] == "finished"
+
+
+def test_unacknowledged_commit_in_one_log_is_no_damage(finished_run: SpectrumRun) -> None:
+    """Builds the files that SIGKILL leaves when only the first voter has synced the last commit."""
+    directories = [finished_run.get_node_directory(node_index) for node_index in range(3)]
+    paths = [path for directory in directories for path in directory.glob("commits-*.log")]
+    paths += [path for directory in directories[1:] for path in directory.glob("control.*")]
+    saved_files = {path: path.read_bytes() for path in paths}
+    finished_run.run_until_step(FINAL_STEP + 1)
+    for path in list(finished_run.directory.glob("*/commits-*.log")):
+        path.unlink()
+    for path, contents in saved_files.items():
+        path.write_bytes(contents)
+    assert f"step {FINAL_STEP + 1}: 3 copies on nodes" in finished_run.run_command("verify").stdout
+    assert finished_run.get_status()["min_copies"] == 3
+
+    # The missing log may have held the commit.
+    (directories[1] / "control.log").unlink()
+    assert f"step {FINAL_STEP + 1}: 1 copies on nodes" in finished_run.run_command("verify", expected_code=1).stdout

@@ -150,7 +150,7 @@ ExitCode execute_prune(const PruneOptions& options, const ApplicationFactory& /*
   if (!options.location.addresses.empty() || find_endpoints(options.location.directories).is_in_use) {
     cluster = std::make_unique<Cluster>(options.location);
   } else {
-    stopped_run = std::make_unique<StoppedRun>(options.location.directories, archive_directory);
+    stopped_run = std::make_unique<StoppedRun>(options.location.directories, archive_directory, options.is_dry_run);
   }
   // Listed first, so that the status of a running cluster is not older.
   const std::vector<Step> archived_steps = archive_directory.empty()

@@ -81,12 +81,13 @@ std::vector<std::string> prune_stopped_directory(const std::filesystem::path& di
 }  // namespace
 
 StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directories,
-                       const std::filesystem::path& archive_directory) {
+                       const std::filesystem::path& archive_directory, bool is_read_only) {
   Step acknowledged_step;
   for (const std::filesystem::path& directory : expand_directories(data_directories)) {
     const StoredLog log = read_stored_log(*open_directory_read_only(directory));
     if (!log.state) continue;
-    locks_.emplace_back(directories_.emplace_back(directory));
+    directories_.push_back(directory);
+    if (!is_read_only) locks_.emplace_back(directory);
     acknowledged_step = std::max(acknowledged_step, log.acknowledged_step);
     member_count_ = std::max<std::size_t>(member_count_, log.state->member_count);
   }

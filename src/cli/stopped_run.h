@@ -12,9 +12,9 @@ namespace nudge {
 /// Locks the directories, so that no node starts in them. The methods throw Error.
 class StoppedRun {
  public:
-  /// One of the arguments may be empty.
-  StoppedRun(const std::vector<std::filesystem::path>& data_directories,
-             const std::filesystem::path& archive_directory);
+  /// One of the paths may be empty. With `is_read_only` no lock is taken, because that writes a file.
+  StoppedRun(const std::vector<std::filesystem::path>& data_directories, const std::filesystem::path& archive_directory,
+             bool is_read_only);
 
   [[nodiscard]] const StatusReply& get_status() const { return status_; }
   /// The newest step in the directories' logs, which may be unacknowledged, or that of an archive alone.

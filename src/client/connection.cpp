@@ -73,8 +73,9 @@ void ClientConnection::throw_if_refused(std::size_t min_count) {
   const std::scoped_lock lock(mutex_);
   if (has_received_reply_ || refusals_.empty() || refusals_.size() < min_count) return;
   const auto& [address, detail] = *refusals_.begin();
-  throw_error("the connection was refused by {}: {}. Check that --secret-file holds the cluster's secret", address,
-              detail);
+  const bool is_secret_mismatch = detail.starts_with("authentication failed");
+  throw_error("the connection was refused by {}: {}{}", address, detail,
+              is_secret_mismatch ? ". Check that --secret-file holds the cluster's secret" : "");
 }
 
 void ClientConnection::begin_session(const Address& address) {

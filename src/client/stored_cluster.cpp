@@ -33,9 +33,21 @@ bool is_archive_part_directory(const std::filesystem::path& directory) {
          directory.filename().string().starts_with(kManifestPrefix);
 }
 
+/// The last step of any commit file, if `runs` has an intact log of each voter of `latest`. Otherwise its last commit.
+Step find_last_replicated_step(const std::vector<StoredRun>& runs, const StoredRun& latest) {
+  const bool has_all_voter_logs = std::ranges::all_of(latest.servers, [&](const Server& server) {
+    return !server.is_voter || std::ranges::any_of(runs, [&](const StoredRun& run) {
+      return run.disk == server.disk && run.is_log_intact;
+    });
+  });
+  if (!has_all_voter_logs) return latest.committed_step;
+  return std::ranges::max_element(runs, {}, &StoredRun::acknowledged_step)->acknowledged_step;
+}
+
 /// `directories` has the path of each of `disks`. Throws Error if they hold different runs.
+/// Sets `replicated_step` to find_last_replicated_step.
 std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
-                                         const std::vector<std::filesystem::path>& directories) {
+                                         const std::vector<std::filesystem::path>& directories, Step& replicated_step) {
   std::vector<StoredRun> runs;
   std::vector<std::vector<PruneMark>> marks_by_directory;
   for (std::size_t index = 0; index < disks.size(); ++index) {
@@ -56,6 +68,7 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
   }
   StoredRun latest = select_latest_run(runs);
   apply_prune_marks(marks_by_directory, latest);
+  replicated_step = find_last_replicated_step(runs, latest);
   return latest;
 }
 
@@ -69,7 +82,7 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   for (const std::filesystem::path& directory : expand_directories(directories)) {
     if (!is_archive_part_directory(directory)) add_directory(directory);
   }
-  run_ = read_latest_run(node_disks_, node_directories_);
+  run_ = read_latest_run(node_disks_, node_directories_, replicated_step_);
   if (run_) {
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
@@ -261,7 +274,8 @@ void StoredCluster::read_step(const CommitRecord& commit, const std::function<vo
 
 std::uint32_t StoredCluster::count_commit_copies(Step step, std::uint32_t max_count) {
   if (!commit_counter_) commit_counter_.emplace(node_disks_);
-  return commit_counter_->count_copies(step, max_count);
+  const std::uint32_t copy_count = commit_counter_->count_copies(step, max_count);
+  return copy_count > 0 && step > replicated_step_ ? max_count : copy_count;
 }
 
 StoredCopyCount StoredCluster::count_copies() {

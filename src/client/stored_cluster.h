@@ -99,7 +99,7 @@ class StoredCluster {
   void add_directory(const std::filesystem::path& directory);
   [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_archived(Step step) const;
-  /// On the nodes' disks, at most `max_count`.
+  /// On the nodes' disks, at most `max_count`. An unacknowledged commit lacks no copy.
   [[nodiscard]] std::uint32_t count_commit_copies(Step step, std::uint32_t max_count);
 
   std::vector<std::filesystem::path> directories_;
@@ -107,6 +107,8 @@ class StoredCluster {
   std::vector<Disk*> node_disks_;
   std::vector<std::filesystem::path> node_directories_;  ///< Parallel to node_disks_.
   Step node_step_;                                       ///< The newest commit on the nodes' disks.
+  /// A later commit with fewer than 3 copies is unacknowledged, because an intact log of a voter lacks it.
+  Step replicated_step_;
   Disk* archive_ = nullptr;
   std::filesystem::path archive_directory_;
   std::vector<Step> archived_steps_;

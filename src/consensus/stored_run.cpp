@@ -79,7 +79,8 @@ std::optional<StoredRun> read_stored_run(Disk& disk) {
                    .position = state->position,
                    .acknowledged_step = log.acknowledged_step,
                    .lineage = state->lineage,
-                   .is_log_outdated = log.is_outdated};
+                   .is_log_outdated = log.is_outdated,
+                   .is_log_intact = log.is_intact};
 }
 
 const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {
