@@ -20,6 +20,8 @@ void Messenger::begin_epoch(Epoch epoch, const std::function<void()>& notify_com
   NUDGE_CHECK(epoch > epoch_);
   epoch_ = epoch;
   send_surpluses_ = {};
+  for (const auto& [type, count] : early_delivery_counts_[epoch]) send_surpluses_[type >> 8U] -= count;
+  early_delivery_counts_.erase(early_delivery_counts_.begin(), early_delivery_counts_.upper_bound(epoch));
   blocked_sources_.clear();
   blocked_destinations_.clear();
   notify_components();
@@ -77,7 +79,8 @@ void Messenger::deliver_message(NodeId source, MessageType type, BufferChain pay
   Epoch epoch;
   decoder(epoch);
   if (subscription->second.scope == MessageScope::kAlways || (epoch == epoch_ && !blocked_sources_.contains(source))) {
-    --send_surpluses_[type >> 8U];
+    if (epoch == epoch_) --send_surpluses_[type >> 8U];
+    if (epoch > epoch_) ++early_delivery_counts_[epoch][type];
     subscription->second.handler(source, decoder);
   } else if (epoch > epoch_) {
     defer_message(epoch, {source, type, std::move(payload)});

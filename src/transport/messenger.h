@@ -136,7 +136,8 @@ class Messenger final : private NetworkHandler {
 
   /// Switches to `epoch`, calls `notify_components`, then delivers the messages that were deferred until it.
   void begin_epoch(Epoch epoch, const std::function<void()>& notify_components);
-  /// The messages of an epoch-scoped protocol that this node sent in this epoch, less those it received.
+  /// The messages of `protocol` that this node sent in this epoch, less those it received. A message counts in its
+  /// sender's epoch at both ends, even if it is delivered in another.
   [[nodiscard]] std::int64_t get_send_surplus(Protocol protocol) const {
     return send_surpluses_[static_cast<std::size_t>(protocol)];
   }
@@ -195,6 +196,8 @@ class Messenger final : private NetworkHandler {
   Epoch epoch_;
   std::map<MessageType, Subscription> subscriptions_;
   std::array<std::int64_t, 256> send_surpluses_{};  ///< By protocol.
+  /// The kAlways messages that were delivered before their epoch began on this node.
+  std::map<Epoch, std::map<MessageType, std::int64_t>> early_delivery_counts_;
   std::vector<Envelope> deferred_;
   std::uint64_t deferred_bytes_ = 0;
   std::map<Epoch, std::set<NodeId>> overflow_sources_;  ///< By epoch: the senders of the messages that were dropped.

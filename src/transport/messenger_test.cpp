@@ -143,6 +143,22 @@ TEST_F(MessengerTest, DropsMessagesOfAnEarlierEpochUnlessTheyAreUnscoped) {
   EXPECT_THAT(receiver.values, ElementsAre(2));
 }
 
+TEST_F(MessengerTest, CountsAnUnscopedMessageOnlyInTheEpochOfItsSender) {
+  receiver.messenger.begin_epoch(Epoch{2}, [] {});
+  for (const int epoch : {1, 2, 3, 4, 5}) {
+    sender.messenger.begin_epoch(Epoch{} + epoch, [] {});
+    for (int index = 0; index < epoch; ++index) sender.messenger.send(receiver_id, UnscopedMessage{epoch});
+  }
+  deliver_messages();
+  EXPECT_EQ(receiver.values.size(), 15U);
+  EXPECT_EQ(receiver.messenger.get_send_surplus(Protocol::kRouting), -2);
+  for (const int epoch : {3, 5}) {
+    receiver.messenger.begin_epoch(Epoch{} + epoch, [] {});
+    EXPECT_EQ(receiver.messenger.get_send_surplus(Protocol::kRouting), -epoch);
+  }
+  EXPECT_EQ(sender.messenger.get_send_surplus(Protocol::kRouting), 5);
+}
+
 TEST_F(MessengerTest, DeliversToItselfLaterAndInOrder) {
   sender.messenger.send_to_all({sender.messenger.get_self(), receiver_id}, EpochMessage{1});
   sender.messenger.send(sender.messenger.get_self(), EpochMessage{2});
