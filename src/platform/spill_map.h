@@ -38,11 +38,15 @@ class SpillMap {
     part.values->push_back(std::move(value));
     ++part.key_count;
     // The factor covers the spare capacity of the vector, and the allocation of the payload.
-    part.size_bytes += 2 * sizeof(Value) + payload_bytes;
+    const std::uint64_t value_bytes = 2 * sizeof(Value) + payload_bytes;
+    part.size_bytes += value_bytes;
+    size_bytes_ += value_bytes;
     if (part.size_bytes >= base_resident_bytes_ / kPartsPerBase) close_open_part();
   }
 
   [[nodiscard]] bool is_empty() const { return locations_.empty() && packed_locations_.is_empty(); }
+  /// Of the parts that have a value, spilled or not.
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] bool contains(const Key& key) const { return find_location(key).has_value(); }
   /// Null if `key` is absent or spilled. Valid until the map changes.
   [[nodiscard]] const Value* find_resident(const Key& key) const {
@@ -181,6 +185,7 @@ class SpillMap {
     if (--part.key_count > 0) return;
     if (part.file) files_.release_file(*part.file);
     (part.file ? cached_parts_ : unwritten_parts_).erase_part(serial);
+    size_bytes_ -= part.size_bytes;
     parts_.erase(serial);
   }
 
@@ -191,6 +196,7 @@ class SpillMap {
   PackedMap<Key, Location> packed_locations_;  ///< Of the keys that were added while `locations_` was full.
   std::map<std::uint32_t, Part> parts_;        ///< By serial. Each has a key.
   std::uint32_t open_serial_ = 0;
+  std::uint64_t size_bytes_ = 0;
   PartQueue unwritten_parts_;
   PartQueue cached_parts_;
 };

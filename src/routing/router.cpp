@@ -28,7 +28,8 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
       deliveries_(messenger),
       replayer_(platform.clock, messenger, retained_, deliveries_,
                 {std::bind_front(&Router::route_traffic, this), std::bind_front(&Router::receive_batch, this),
-                 [this] { return is_idle_; }, [this] { return spill_files_.is_congested(); }}) {
+                 [this] { return is_idle_; }, [this] { return spill_files_.is_congested(); },
+                 [this] { return backlog_.get_size_bytes(); }}) {
   messenger.subscribe<DecompressedBatch>(
       [this](NodeId sender, DecompressedBatch message) { receive_batch(sender, std::move(message.batch)); });
   messenger.subscribe<RouteBatch>(std::bind_front(&Router::receive_batch, this));

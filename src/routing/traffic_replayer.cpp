@@ -52,7 +52,7 @@ TrafficReplayer::TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTra
 void TrafficReplayer::on_view() {
   remaining_parts_.clear();
   recipients_.clear();
-  burst_bytes_ = missing_reply_count_ = raised_limit_bytes_ = 0;
+  burst_bytes_ = missing_reply_count_ = raised_limit_bytes_ = raised_backlog_limit_bytes_ = 0;
   is_reading_ = false;
   senders_.clear();
   oldest_step_ = {};
@@ -123,7 +123,12 @@ void TrafficReplayer::answer_offers() {
     if (!sender.offered_step || *sender.offered_step > oldest_step_) continue;
     // The held messages may be of no use before a later one has arrived.
     if (is_stalled) raised_limit_bytes_ = std::max(raised_limit_bytes_, *sender.held_bytes * 3 / 2);
-    if (callbacks_.is_disk_congested() ||
+    const std::uint64_t backlog_bytes = callbacks_.get_backlog_bytes();
+    if (is_stalled) raised_backlog_limit_bytes_ = backlog_bytes * 3 / 2;
+    const bool is_backlog_full =
+        backlog_bytes >
+        std::max(raised_backlog_limit_bytes_, retained_.get_resident_limit() / kReplayBurstsPerResidentLimit);
+    if (callbacks_.is_disk_congested() || is_backlog_full ||
         *sender.held_bytes > std::max(raised_limit_bytes_, retained_.get_resident_limit() / 2 / senders_.size())) {
       poll_timer_.start_unless_pending(kHeldBytesPollInterval);
       continue;

@@ -12,9 +12,10 @@
 namespace nudge {
 
 /// After each burst of parts, the sender offers the next part to the earlier recipients. A recipient replies once it
-/// has finished the steps before that part, and has used enough of that sender's messages. This cannot deadlock: no
-/// part with the cluster's oldest unfinished step waits for the first condition, and a stalled recipient raises its
-/// limit. The messages beyond a few stages then enter the backlog of the Router, which spills them.
+/// has finished the steps before that part, and has used enough of that sender's messages and of its backlog. This
+/// cannot deadlock: no part with the cluster's oldest unfinished step waits for the first condition, and a stalled
+/// recipient raises its limit. The messages beyond a few stages then enter the backlog of the Router, which spills
+/// them.
 class TrafficReplayer {
  public:
   struct Callbacks {
@@ -23,6 +24,7 @@ class TrafficReplayer {
     std::function<void(NodeId sender, RouteBatch)> deliver_batch;
     std::function<bool()> is_idle;
     std::function<bool()> is_disk_congested;
+    std::function<std::uint64_t()> get_backlog_bytes;
   };
 
   TrafficReplayer(Clock& clock, Messenger& messenger, RetainedTraffic& retained, DeliveryTracker& deliveries,
@@ -64,6 +66,7 @@ class TrafficReplayer {
   std::map<NodeId, Sender> senders_;
   Step oldest_step_;
   std::uint64_t raised_limit_bytes_ = 0;  ///< Per sender.
+  std::uint64_t raised_backlog_limit_bytes_ = 0;
   std::uint64_t last_held_bytes_ = 0;
   TimePoint progress_time_;
   Timer poll_timer_;
