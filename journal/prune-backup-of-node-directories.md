@@ -8,4 +8,7 @@ original's path. That command deleted the only copies of the original's steps.
 **Fix.** Directories whose logs are all copies count too, as they do for a [resume](identity-20-copy-shares-archive.md).
 Both need a file system with birth times and user attributes.
 
+**First attempt.** It accepted a single directory. A model tester of the fix pruned a restored directory of the original
+that way, and the resume hid the archive's steps. Fewer directories than nodes are now refused, with both remedies.
+
 **Test.** `test_backup_of_node_directories_is_pruned_without_the_original_archive`.

@@ -122,6 +122,8 @@ def test_backup_of_node_directories_is_pruned_without_the_original_archive(data_
     run_to_step(data_directory, 15, "--archive", archive, "--keep-last", 1, "--keep-every", 5)
     for name in ("n00", "n01", "n02"):
         shutil.copytree(data_directory / name, tmp_path / "backup" / name)
+    # One directory could also be a restored one of the original.
+    assert "If it is a backup" in run_nudge("prune", "--data-dir", tmp_path / "backup/n00", expected_code=1).stderr
     assert "is left unchanged" in run_nudge("prune", "--data-dir", tmp_path / "backup", "--keep-every", 0).stderr
     assert list_verified_steps("--archive", archive) == [5, 10, 15]
 

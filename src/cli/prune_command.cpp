@@ -113,13 +113,22 @@ void check_newest_archived_step(const std::filesystem::path& directory, Step new
 }
 
 /// The stored archive of a copy is the original's, so without --archive only the copy itself is pruned.
-void drop_inherited_archive(const PruneOptions& options, bool are_logs_copied, StatusReply& run) {
+void drop_inherited_archive(const PruneOptions& options, const StoppedRun* stopped_run, StatusReply& run) {
   const std::string stored_directory = get_setting(run.settings, kArchiveSetting);
   if (!options.archive_directory.empty() || stored_directory.empty()) return;
   const auto is_copy = [](const std::filesystem::path& path) {
     return is_copied_directory(path) || is_copied_directory(path / "..");
   };
-  if (!are_logs_copied && std::ranges::none_of(options.location.directories, is_copy)) return;
+  if (std::ranges::none_of(options.location.directories, is_copy)) {
+    if (stopped_run == nullptr || !stopped_run->are_logs_copied()) return;
+    // A restored directory passes its rule on to the original run.
+    if (!stopped_run->has_all_directories()) {
+      throw_error(
+          "{} was copied or restored. If it is a backup, give the directories of all its nodes. If the run uses it, "
+          "add the run's --archive, whose steps are then deleted too",
+          options.location.directories.front().string());
+    }
+  }
   print_to_stderr(
       "{} was copied or moved, so its stored archive {}, which may belong to the original, is left unchanged\n",
       options.location.directories.front().string(), stored_directory);
@@ -158,7 +167,7 @@ ExitCode execute_prune(const PruneOptions& options, const ApplicationFactory& /*
                                                : list_archived_steps(*open_directory_read_only(archive_directory));
   StatusReply run = cluster ? cluster->query_current_cluster() : stopped_run->get_status();
   if (run.settings.empty()) throw_error("the nodes have not formed a cluster: wait until they have, or stop them");
-  drop_inherited_archive(options, stopped_run && stopped_run->are_logs_copied(), run);
+  drop_inherited_archive(options, stopped_run.get(), run);
   check_archive_owner(archive_directory, archived_steps, run);
   if (!archived_steps.empty()) {
     merge_archive_status(archive_directory, archived_steps.back(), stopped_run.get(), run);

@@ -124,7 +124,7 @@ Step StoppedRun::get_logged_step() const {
 
 void StoppedRun::check_newest_step() {
   const Step step = status_.status.committed_step;
-  if (directories_.size() < member_count_ || std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
+  if (!has_all_directories() || std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
   const std::string loss = stored_->verify_on_nodes(stored_->read_commit(step)).value_or(StepVerification{}).loss;
   if (!loss.empty()) throw_error("nothing is deleted, because the newest step {} is damaged: {}", step, loss);
 }

@@ -20,6 +20,7 @@ class StoppedRun {
   /// The newest step in the directories' logs, which may be unacknowledged, or that of an archive alone.
   [[nodiscard]] Step get_logged_step() const;
   [[nodiscard]] const std::vector<std::filesystem::path>& get_directories() const { return directories_; }
+  [[nodiscard]] bool has_all_directories() const { return directories_.size() >= member_count_; }
   /// True if there are data directories, and the log of each was copied or restored.
   [[nodiscard]] bool are_logs_copied() const;
 

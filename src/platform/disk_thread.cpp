@@ -1,5 +1,6 @@
 #include "platform/disk_thread.h"
 
+#include <malloc.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -7,11 +8,16 @@
 #include <thread>
 
 #include "base/check.h"
+#include "platform/cpu_clock.h"
 
 namespace nudge {
 namespace {
 
 using Kind = DiskOperation::Kind;
+
+constexpr Duration kMinMemoryReleaseInterval = std::chrono::milliseconds(50);
+/// Limits the releases to 1% of the time on a large heap.
+constexpr int kMemoryReleaseIntervalFactor = 100;
 
 /// Bounds how long one write waits for the others that share its sync.
 constexpr std::uint64_t kMaxRoundBytes = 16 << 20;
@@ -151,9 +157,19 @@ void DiskThread::execute_round(Round& round) {
   }
 }
 
+void DiskThread::release_free_memory() {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  if (start_time < next_release_time_) return;
+  const Duration start_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+  malloc_trim(0);
+  const Duration cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+  next_release_time_ = start_time + std::max(kMinMemoryReleaseInterval, kMemoryReleaseIntervalFactor * cpu_time);
+}
+
 void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& data) {
   switch (operation.kind) {
     case Kind::kRead:
+      if (operation.name.ends_with(kScratchExtension)) release_free_memory();
       operation.result = access_ == FileAccess::kShared
                              ? reader_.read_range(directory_ / operation.name, operation.offset, operation.size_bytes)
                              : read_file_range(directory_ / operation.name, operation.offset, operation.size_bytes);

@@ -65,6 +65,8 @@ class DiskThread {
   [[nodiscard]] Round take_round();
   void execute_round(Round& round);
   void execute_operation(DiskOperation& operation, const BufferChain& data);
+  /// Spilled data is read back by another thread than wrote it, and no thread reuses the free memory of another arena.
+  void release_free_memory();
   void sync_written_files(Round& round);
   void post_results(Round round);
   void measure_free_bytes();
@@ -78,6 +80,7 @@ class DiskThread {
   std::atomic<std::uint64_t> free_bytes_;
   /// When the thread last began a round or completed an operation. TimePoint::max() while it waits for operations.
   std::atomic<TimePoint> progress_time_{TimePoint::max()};
+  TimePoint next_release_time_;
   double recent_write_seconds_ = 0;
   double recent_write_bytes_ = 0;
   std::atomic<double> write_seconds_per_byte_{0};

@@ -98,7 +98,7 @@ class SpillMap {
 
  private:
   static constexpr std::uint64_t kPartsPerBase = 16;
-  static constexpr std::uint64_t kBaseBytesPerUnpackedKey = 128;
+  static constexpr std::uint64_t kBaseBytesPerUnpackedKey = 64;
 
   struct Location {
     std::uint32_t index = 0;
