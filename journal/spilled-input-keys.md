@@ -4,8 +4,8 @@
 
 **Cause.** `SpillMap` kept each key and its location in a B-tree, at 30 to 50 bytes.
 
-**Fix.** Beyond 131,072 keys, it adds them to a `PackedMap`, whose sorted blocks are delta-encoded. Lookups stay exact and synchronous.
-With a chain of 2 patches, in single runs on a loaded machine:
+**Fix.** Beyond 262,144 keys, it adds them to a `PackedMap`, whose sorted blocks are delta-encoded. Lookups stay exact and synchronous.
+With a chain of 2 patches, in single runs on a loaded machine, with the former threshold of 131,072 (see `early-message-backlog.md`):
 
 | | resident at 100 spill files | at 500 | time to 500 |
 |---|---|---|---|

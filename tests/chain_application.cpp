@@ -49,7 +49,7 @@ class ChainApplication final : public Application {
     if (has_next_patch(stage)) builder.sends(stage.patch + 1, stage.stage_index);
     if (has_reductions()) builder.contributes(stage.stage_index, ReductionOperator::kMax, Lifetime::kStep);
     builder.add_task(kUpdate).writes(0, kValueRange);
-    if (stage.patch.value > 0) builder.receives(stage.patch - 1, stage.stage_index);
+    for (const std::uint64_t tag : list_received_tags(stage)) builder.receives(stage.patch - 1, tag);
     if (has_reductions()) builder.awaits({stage.step, stage.stage_index});
   }
 
@@ -70,6 +70,17 @@ class ChainApplication final : public Application {
     return stage.patch.value + 1 < get_initial_patch_count();
   }
 
+  /// With has_backlog, round 0 receives the last tag, so that all others are early messages of round 1.
+  [[nodiscard]] std::vector<std::uint64_t> list_received_tags(const StageInfo& stage) const {
+    if (stage.patch.value == 0) return {};
+    if (get_parameter("has_backlog") == 0) return {stage.stage_index};
+    const std::uint64_t last_tag = get_parameter("round_count") - 1;
+    if (stage.stage_index == 0) return {last_tag};
+    std::vector<std::uint64_t> tags(stage.stage_index == 1 ? last_tag : 0);
+    for (std::uint64_t tag = 0; tag < tags.size(); ++tag) tags[tag] = tag;
+    return tags;
+  }
+
   void send_value(TaskContext& task) const {
     const StageInfo& stage = task.get_stage();
     const std::uint64_t value = view_as<std::uint64_t>(task.read_block(0, kValueRange))[0];
@@ -87,7 +98,8 @@ class ChainApplication final : public Application {
     const StageInfo& stage = task.get_stage();
     std::uint64_t& value = view_as<std::uint64_t>(task.write_block(0, kValueRange))[0];
     value = 31 * value + 1;
-    if (stage.patch.value > 0) value += view_as<std::uint64_t>(task.receive(stage.patch - 1, stage.stage_index)).back();
+    for (const std::uint64_t tag : list_received_tags(stage))
+      value += view_as<std::uint64_t>(task.receive(stage.patch - 1, tag)).back();
     if (has_reductions())
       value += static_cast<std::uint64_t>(task.get_reduction({stage.step, stage.stage_index}).back());
     if (stage.step.value == get_parameter("zero_division_step")) {
@@ -101,7 +113,7 @@ class ChainApplication final : public Application {
       {"step_count", 3},        {"round_count", 1},       {"patch_count", 6},   {"patch_bytes", 8},
       {"large_patch_count", 0}, {"large_patch_bytes", 0}, {"message_bytes", 8}, {"reduced_value_count", 0},
       {"initializer_ms", 0},    {"last_task_us", 0},      {"has_traps", 0},     {"zero_division_step", 0},
-      {"has_sse_traps", 0}};
+      {"has_sse_traps", 0},     {"has_backlog", 0}};
 };
 
 }  // namespace

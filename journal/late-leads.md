@@ -1,0 +1,15 @@
+# Reports that were not investigated
+
+Model testers reported these. None was reproduced independently, and none has a test or an attempted fix.
+
+- Nearly singular elliptic solves succeed with true residuals of up to 1e6 times the documented rounding.
+- An elliptic solve with a = 1 and b = 1e12 mostly fails to converge.
+- By the code, the refinement criterion sees the state after a solve that precedes the first kernel.
+- While one node serves a slow consumer after `stop`, restarted nodes show as finished. Seen once.
+- One hung disk of five stalled commits for about 17 s.
+- `read_archived_variables` falls back to an older manifest after a read error, so `prune --archive` could use old settings.
+- A directory named `report.json` in one node makes a finished `run --report` exit with 1.
+- The report's counters restarted after all members died while an evicted node lived. Seen once.
+- Commits resumed on full disks under `--keep-last`. Seen once; retention probably freed space.
+- Some dominant periodic lines are refused at a margin of 2.8e-14 of the diagonal. `docs/solvers.md`, which gave 1e-14 as the limit,
+  now says so. The largest refused margin was not measured.
