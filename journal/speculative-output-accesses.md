@@ -22,3 +22,6 @@ change the results of vector math.
 
 **Tests.** `IndexCheck.AGuardedOutputAccessInAFaceLoopNeverSeesWrongValues` and `AnOutputWithTwoIndicesIn3dNeverSeesWrongValues`
 were seen to fail without the fix. `AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow` checks that invalid writes are still redirected.
+
+**Cost found later.** A model tester of this fix measured 1.2 to 2 times the CPU time for light `for_each_face` loops, on a loaded
+machine. The Euler example was within the noise. Sanitizer builds do not speculate, so they do not cover this code.
