@@ -36,7 +36,6 @@ test:
 
 lint:
 	scripts/install-dependencies ci
-	cmake --preset release
 	JOBS=$(JOBS) scripts/lint
 
 test-asan:
