@@ -61,7 +61,7 @@ def enable_reset_on_close(pid: int) -> None:
 
 
 def compute_base_port(job_id: int, step_id: int) -> int:
-    """As set_slurm_addresses in src/cli/slurm.cpp."""
+    """As set_slurm_addresses in src/supervisor/slurm.cpp."""
     value = job_id << 16 ^ step_id
     for shift, factor in (30, 0xbf58476d1ce4e5b9), (27, 0x94d049bb133111eb), (31, 1):
         value = (value ^ value >> shift) * factor % 2**64

@@ -49,14 +49,14 @@ def test_traps_of_the_application_apply_to_its_tasks(tmp_path: Path, trap_parame
 
 
 @pytest.mark.parametrize("budget_mib", [16, 128])
-def test_trial_does_not_throw_through_the_initializer(tmp_path: Path, budget_mib: int) -> None:
+def test_placement_benchmark_does_not_throw_through_the_initializer(tmp_path: Path, budget_mib: int) -> None:
     """The initializer is noexcept, and two patches exceed half of the budget."""
     path = write_input(tmp_path, large_patch_count=2, large_patch_bytes=(budget_mib // 2 + 1) << 20)
     result = run_program(PROGRAM, "simulate", path, "--scale", 1, "--nodes", 3, "--memory-budget-mib", budget_mib)
     assert result.stdout == run_program(PROGRAM, "reference", path, "--scale", 1).stdout
 
 
-def test_task_timeout_applies_to_each_initializer_of_the_trial(tmp_path: Path) -> None:
+def test_task_timeout_applies_to_each_initializer_of_the_placement_benchmark(tmp_path: Path) -> None:
     """One initializer takes less than the third of the timeout that causes a warning, and two take more."""
     path = write_input(tmp_path, initializer_ms=2000, patch_count=6)
     run_cluster(path, "--nodes", 3, "--workers", 1, "--task-timeout", 9)

@@ -34,7 +34,7 @@ def test_aliased_payloads_do_not_change_the_report(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("options", [["none"], ["tiles", "--memory-budget-mib", "100"]])
 def test_payload_counts_for_the_heap_of_its_node_alone(tmp_path: Path, options: list[str]) -> None:
-    """The trial of `tiles` initializes patches on nodes that do not own them, unless the budget is small."""
+    """The placement benchmark of `tiles` initializes patches on nodes that do not own them, unless the budget is small."""
     commit = simulate_report("nudge_heap_accounting", tmp_path, *options)["commits"][0]
     assert commit["peer_count"] == {"mean": 2, "max": 2}
     peak_bytes = commit["peak_heap_bytes"]
@@ -42,7 +42,7 @@ def test_payload_counts_for_the_heap_of_its_node_alone(tmp_path: Path, options: 
     assert 3 * peak_bytes["mean"] - peak_bytes["max"] < PAYLOAD_BYTES / 4
 
 
-def test_trial_does_not_raise_the_maximum_peak_heap(tmp_path: Path) -> None:
+def test_placement_benchmark_does_not_raise_the_maximum_peak_heap(tmp_path: Path) -> None:
     peak_bytes = {policy: simulate_report("nudge_heap_accounting", tmp_path, policy)["commits"][0]["peak_heap_bytes"]
                   for policy in ("none", "tiles")}
     assert peak_bytes["tiles"]["max"] - peak_bytes["none"]["max"] < PAYLOAD_BYTES / 4

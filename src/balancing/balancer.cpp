@@ -60,7 +60,7 @@ void Balancer::on_first_table(TileTable table) {
   context_.set_table(std::move(table));
 }
 
-void Balancer::on_census_complete() {
+void Balancer::on_recovery_complete() {
   if (tree_.parent) return;
   planner_ =
       create_planner(context_.policy_name, {context_.platform, context_.application, view_, settings_.final_step});

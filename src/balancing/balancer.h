@@ -39,7 +39,7 @@ class Balancer {
   /// The first table of the epoch. No node has finished an activation of its last step.
   void on_first_table(TileTable table);
   /// Every member has the first table.
-  void on_census_complete();
+  void on_recovery_complete();
 
   /// The measured ratio of this node's elapsed time to that of a healthy node with the same work, beyond what the CPU
   /// times of its tasks show. Later surveys give it work in inverse proportion.

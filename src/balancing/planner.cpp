@@ -95,25 +95,27 @@ std::unique_ptr<Planner> create_planner(const std::string& policy_name, const Pl
   return policy_name == "none" ? nullptr : create_tile_planner(context);
 }
 
-TileMap create_initial_map(const PlannerContext& context, const TrialResult& trial) {
+TileMap create_initial_map(const PlannerContext& context, const BenchmarkResult& benchmark) {
   const Application& application = context.application;
   const std::vector<NodeId> owners = list_owners(*context.view);
   const TilePosition grid = application.get_tile_grid();
   const double tiles_per_node = static_cast<double>(grid[0] * grid[1] * grid[2]) / static_cast<double>(owners.size());
   const double compact_remote_share = std::pow(tiles_per_node, -1.0 / std::max(count_dimensions(grid), 1));
-  // A trial misses rare jumps of the cost, which larger blocks would concentrate. So only surveys choose those.
-  const bool prefers_lattice = trial.patch_count > 0 && tiles_per_node > 1 &&
-                               estimate_first_step_seconds(trial, 1, tiles_per_node) <
-                                   estimate_first_step_seconds(trial, compact_remote_share, 1);
+  // A placement benchmark misses rare jumps of the cost, which larger blocks would concentrate. So only surveys choose
+  // those.
+  const bool prefers_lattice = benchmark.patch_count > 0 && tiles_per_node > 1 &&
+                               estimate_first_step_seconds(benchmark, 1, tiles_per_node) <
+                                   estimate_first_step_seconds(benchmark, compact_remote_share, 1);
   TileMap map = prefers_lattice ? TileMap(choose_lattice(grid, owners.size(), 1), owners)
                                 : TileMap::create_compact(application, owners);
-  const double patch_count = std::max(trial.patch_count, 1.0);
+  const double patch_count = std::max(benchmark.patch_count, 1.0);
   context.platform.process.log(
-      LogLevel::kDebug,
-      fmt::format("trial of {} patches: mean task time {:.3g} s, deviation {:.3g} s, {:.0f} halo bytes at {:.3g} s. "
-                  "The placement is {}",
-                  trial.patch_count, trial.task_seconds / patch_count, trial.deviation_seconds / patch_count,
-                  trial.halo_bytes / patch_count, trial.seconds_per_byte / patch_count, describe_layout(map)));
+      LogLevel::kDebug, fmt::format("placement benchmark of {} patches: mean task time {:.3g} s, deviation {:.3g} s, "
+                                    "{:.0f} halo bytes at {:.3g} s. "
+                                    "The placement is {}",
+                                    benchmark.patch_count, benchmark.task_seconds / patch_count,
+                                    benchmark.deviation_seconds / patch_count, benchmark.halo_bytes / patch_count,
+                                    benchmark.seconds_per_byte / patch_count, describe_layout(map)));
   return map;
 }
 

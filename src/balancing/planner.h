@@ -49,7 +49,7 @@ void validate_policy_name(const std::string& name);
 /// Null for the policy that never moves a tile.
 [[nodiscard]] std::unique_ptr<Planner> create_planner(const std::string& policy_name, const PlannerContext& context);
 /// The map with which a run starts.
-[[nodiscard]] TileMap create_initial_map(const PlannerContext& context, const TrialResult& trial);
+[[nodiscard]] TileMap create_initial_map(const PlannerContext& context, const BenchmarkResult& benchmark);
 
 /// The members that are not draining, in rank order, or all if there is none.
 [[nodiscard]] std::vector<NodeId> list_owners(const View& view);

@@ -22,9 +22,9 @@ constexpr double kMinLoanShare = 0.02;
 constexpr double kMaxLoanShare = 0.5;
 /// Of the tasks of a busy node under a lattice.
 constexpr double kTypicalLentShare = 0.25;
-/// Equal tasks differ by the first share of their time in a trial. The second share stands for differences that appear
-/// later.
-constexpr double kTrialNoiseShare = 0.1;
+/// Equal tasks differ by the first share of their time in a placement benchmark. The second share stands for
+/// differences that appear later.
+constexpr double kBenchmarkNoiseShare = 0.1;
 constexpr double kMinDeviationShare = 0.01;
 /// The busiest node is this many standard deviations above the mean.
 constexpr double kMaxDeviationCount = 3;
@@ -238,19 +238,20 @@ double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, st
       {.transferred_bytes = static_cast<double>(size_bytes), .stored_bytes = static_cast<double>(stored_bytes) / 2});
 }
 
-double estimate_first_step_seconds(const TrialResult& trial, double remote_share, double blocks_per_node) {
-  const auto get_mean = [&](double sum) { return static_cast<std::uint64_t>(sum / trial.patch_count); };
-  const double task_seconds = trial.task_seconds / trial.patch_count;
+double estimate_first_step_seconds(const BenchmarkResult& benchmark, double remote_share, double blocks_per_node) {
+  const auto get_mean = [&](double sum) { return static_cast<std::uint64_t>(sum / benchmark.patch_count); };
+  const double task_seconds = benchmark.task_seconds / benchmark.patch_count;
   const PatchSample sample{.load = {static_cast<float>(task_seconds)},
-                           .size_bytes = get_mean(trial.size_bytes),
-                           .halo_bytes = get_mean(trial.halo_bytes),
-                           .message_count = get_mean(trial.message_count),
-                           .neighbors = std::vector<PatchId>(get_mean(trial.message_count))};
-  const SurveyRequest request{CostFunction({.cpu_seconds_per_byte = trial.seconds_per_byte / trial.patch_count}, 1)};
+                           .size_bytes = get_mean(benchmark.size_bytes),
+                           .halo_bytes = get_mean(benchmark.halo_bytes),
+                           .message_count = get_mean(benchmark.message_count),
+                           .neighbors = std::vector<PatchId>(get_mean(benchmark.message_count))};
+  const SurveyRequest request{
+      CostFunction({.cpu_seconds_per_byte = benchmark.seconds_per_byte / benchmark.patch_count}, 1)};
   const double loan_share = estimate_loan_share(request.cost, sample);
-  const double deviation_seconds = std::sqrt(
-      std::max(std::pow(trial.deviation_seconds / trial.patch_count, 2) - std::pow(kTrialNoiseShare * task_seconds, 2),
-               std::pow(kMinDeviationShare * task_seconds, 2)));
+  const double deviation_seconds = std::sqrt(std::max(std::pow(benchmark.deviation_seconds / benchmark.patch_count, 2) -
+                                                          std::pow(kBenchmarkNoiseShare * task_seconds, 2),
+                                                      std::pow(kMinDeviationShare * task_seconds, 2)));
   const double surplus_seconds = kMaxDeviationCount * deviation_seconds / std::sqrt(blocks_per_node);
   double lost_share = blocks_per_node > 1 ? std::max(loan_share, kMinLoanShare) : loan_share + kMinUnlendableShare;
   if (loan_share == 1) {

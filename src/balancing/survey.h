@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "balancing/load_sampler.h"
-#include "balancing/trial.h"
+#include "balancing/placement_benchmark.h"
 #include "routing/tile_map.h"
 #include "scheduler/cost_function.h"
 
@@ -110,8 +110,9 @@ struct Layouts {
 [[nodiscard]] double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes);
 
 /// Per patch of the busiest node, under a layout in which `remote_share` of the halos leave a node. The patches of a
-/// block are taken to have equal costs, and different blocks independent ones. `trial` has patches.
-[[nodiscard]] double estimate_first_step_seconds(const TrialResult& trial, double remote_share, double blocks_per_node);
+/// block are taken to have equal costs, and different blocks independent ones. `benchmark` has patches.
+[[nodiscard]] double estimate_first_step_seconds(const BenchmarkResult& benchmark, double remote_share,
+                                                 double blocks_per_node);
 
 struct SurveyContext {
   const Application& application;

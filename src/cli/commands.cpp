@@ -9,10 +9,11 @@
 #include <optional>
 
 #include "cli/classic_locale.h"
-#include "cli/output.h"
-#include "cli/setting_options.h"
 #include "client/operations.h"
 #include "client/protocol.h"
+#include "invocation/output.h"
+#include "invocation/setting_options.h"
+#include "mesh/numbering.h"
 
 namespace nudge {
 namespace {
@@ -68,6 +69,11 @@ void track_named_settings(CLI::App& command, RunOptions& options) {
       ->take_all()
       ->check(CLI::IsMember(names))
       ->each(add_name);
+}
+
+std::string normalize_directory(const std::string& directory) {
+  if (directory.empty()) return directory;
+  return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
 }
 
 }  // namespace
@@ -155,6 +161,37 @@ void add_run_options(CLI::App& command, RunOptions& options) {
                   "A node steals no patches beyond this total size; by default a third of its share of memory")
       ->check(require_integer(1, 1U << 30U));
   track_named_settings(command, options);
+}
+
+void add_source_options(CLI::App& command, SourceOptions& options) {
+  CLI::Option* directories =
+      command
+          .add_option("--from", options.directories,
+                      "Start from a saved step of this archive or data directory, whose build and input may differ")
+          ->allow_extra_args(false)
+          ->transform(normalize_directory);
+  command.add_option("--from-step", options.step, "The step of --from; by default its last")
+      ->check(require_integer(1))
+      ->needs(directories);
+}
+
+CLI::Option* add_export_options(CLI::App& command, ExportTarget& target) {
+  command
+      .add_option("--format", target.format,
+                  "raw: a file of the stored bytes, in patch order; plotfile: a directory for ParaView, VisIt and yt")
+      ->check(CLI::IsMember({"raw", kPlotfileFormat}));
+  CLI::Option* output = command.add_option("--output", target.path, "The file or directory to write");
+  command.add_option("--box", target.box, "Only the patches that overlap X0,Y0,X1,Y1 or X0,Y0,Z0,X1,Y1,Z1")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(output);
+  command.add_option("--level", target.level, "raw: only the patches of this level; plotfile: no finer level")
+      ->check(require_integer(0, mesh::kMaxLevel))
+      ->needs(output);
+  command.add_option("--field", target.field_names, "Only this field; may be repeated")
+      ->allow_extra_args(false)
+      ->needs(output);
+  return output;
 }
 
 void add_cluster_options(CLI::App& command, ClusterLocation& location) {

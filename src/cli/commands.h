@@ -6,8 +6,9 @@
 #include <memory>
 #include <string>
 
-#include "cli/node_config.h"
+#include "invocation/node_config.h"
 #include "nudge/client.h"
+#include "stored_run/step_export.h"
 
 namespace nudge {
 
@@ -49,6 +50,10 @@ void add_run_options(CLI::App& command, RunOptions& options);
 
 /// --data-dir, --archive, --connect and --secret-file.
 void add_cluster_options(CLI::App& command, ClusterLocation& location);
+/// --from and --from-step.
+void add_source_options(CLI::App& command, SourceOptions& options);
+/// Adds --format, --box, --level, --field and --output, and returns the last.
+CLI::Option* add_export_options(CLI::App& command, ExportTarget& target);
 void add_process_options(CLI::App& command, ProcessOptions& options);
 
 void add_run_command(CommandLine& command_line);

@@ -3,8 +3,8 @@
 
 #include "cli/commands.h"
 #include "cli/http_server.h"
-#include "cli/output.h"
 #include "client/secret.h"
+#include "invocation/output.h"
 #include "observability/snapshot_collector.h"
 #include "platform/process_tuning.h"
 

@@ -1,9 +1,9 @@
 // `export`: writes one saved step to a file or a plotfile directory.
 #include "cli/commands.h"
-#include "cli/output.h"
-#include "cli/step_export.h"
 #include "client/cluster.h"
 #include "consensus/run_origin.h"
+#include "invocation/output.h"
+#include "stored_run/step_export.h"
 
 namespace nudge {
 namespace {

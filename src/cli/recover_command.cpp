@@ -1,10 +1,10 @@
 // `recover`: lets a run continue from the surviving disks when its voters are lost for good.
 #include "cli/commands.h"
-#include "cli/key_restoration.h"
-#include "cli/output.h"
-#include "cli/recovery_mark.h"
 #include "client/endpoint_file.h"
+#include "invocation/output.h"
 #include "platform/linux_disk.h"
+#include "stored_run/key_restoration.h"
+#include "stored_run/recovery_mark.h"
 
 namespace nudge {
 namespace {

@@ -3,12 +3,12 @@
 
 #include "base/history_gap.h"
 #include "cli/commands.h"
-#include "cli/crash_report.h"
-#include "cli/output.h"
-#include "cli/source_options.h"
-#include "cli/step_export.h"
+#include "invocation/output.h"
 #include "platform/process_tuning.h"
 #include "reference/reference.h"
+#include "stored_run/source_options.h"
+#include "stored_run/step_export.h"
+#include "supervisor/crash_report.h"
 #include "telemetry/run_totals.h"
 
 namespace nudge {

@@ -1,7 +1,7 @@
 // `replay`: runs one saved task alone, on the main thread, for a debugger.
 #include "cli/commands.h"
-#include "cli/crash_report.h"
 #include "graph/task_replay.h"
+#include "supervisor/crash_report.h"
 
 namespace nudge {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "base/history_gap.h"
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "client/cluster.h"
+#include "invocation/output.h"
 #include "mesh/stored_layout.h"
 #include "platform/linux_process.h"
 

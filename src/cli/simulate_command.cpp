@@ -6,14 +6,14 @@
 #include <tuple>
 
 #include "cli/commands.h"
-#include "cli/crash_report.h"
-#include "cli/output.h"
 #include "cli/simulation_outputs.h"
+#include "invocation/output.h"
 #include "platform/process_tuning.h"
 #include "simulator/commit_series.h"
 #include "simulator/discarding_disk.h"
 #include "simulator/lower_bound.h"
 #include "simulator/simulation_run.h"
+#include "supervisor/crash_report.h"
 #include "telemetry/report.h"
 
 namespace nudge {

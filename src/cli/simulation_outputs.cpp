@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "cli/trace_output.h"
+#include "invocation/output.h"
 #include "observability/snapshot.h"
 
 namespace nudge {

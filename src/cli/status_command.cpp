@@ -2,10 +2,10 @@
 #include <cmath>
 
 #include "cli/commands.h"
-#include "cli/run_identity.h"
-#include "cli/setting_options.h"
 #include "client/operations.h"
 #include "consensus/run_origin.h"
+#include "invocation/run_identity.h"
+#include "invocation/setting_options.h"
 #include "telemetry/report.h"
 
 namespace nudge {

@@ -2,9 +2,9 @@
 #include <random>
 
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "cli/trace_output.h"
 #include "client/operations.h"
+#include "invocation/output.h"
 #include "platform/process_tuning.h"
 
 namespace nudge {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cli/output.h"
+#include "invocation/output.h"
 #include "observability/chrome_trace.h"
 
 namespace nudge {

@@ -2,11 +2,11 @@
 #include <algorithm>
 #include <set>
 
+#include "archive/archive_format.h"
 #include "base/history_gap.h"
 #include "cli/commands.h"
 #include "client/deletion_detector.h"
 #include "client/stored_cluster.h"
-#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {

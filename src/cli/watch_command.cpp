@@ -3,10 +3,10 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
-#include "cli/output.h"
-#include "cli/progress.h"
 #include "client/client_cache.h"
 #include "client/operations.h"
+#include "invocation/output.h"
+#include "invocation/progress.h"
 
 namespace nudge {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "archive/archive_state.h"
 #include "consensus/client_commands.h"
 #include "health/health_monitor.h"
 #include "node/incident_log.h"
-#include "storage/archive_state.h"
-#include "storage/history_audit.h"
+#include "repair/history_audit.h"
 
 namespace nudge {
 namespace {
@@ -182,7 +182,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
     reply.task_warnings = IncidentLog(reply.variables, *view_, reply.status.committed_step).list_warnings();
     std::ranges::move(list_health_warnings(*view_), std::back_inserter(reply.task_warnings));
   }
-  // A census waits for the workers too.
+  // A recovery waits for the workers too.
   const bool is_active = reply.status.state == RunState::kRunning || reply.status.state == RunState::kRecovering;
   if (is_active && clock_.get_time() - progress_time_ > kStuckTime) {
     reply.waiting_tasks = node_.describe_waiting_tasks();

@@ -6,10 +6,10 @@
 #include <optional>
 #include <set>
 
+#include "archive/consumer_positions.h"
 #include "client/protocol.h"
 #include "consensus/stored_run.h"
 #include "node/node.h"
-#include "storage/consumer_positions.h"
 #include "telemetry/telemetry.h"
 
 namespace nudge {

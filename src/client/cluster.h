@@ -11,7 +11,7 @@
 #include "client/connection.h"
 #include "client/stored_cluster.h"
 #include "nudge/client.h"
-#include "storage/history_audit.h"
+#include "repair/history_audit.h"
 
 namespace nudge {
 

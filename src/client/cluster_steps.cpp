@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "archive/archive_owner.h"
 #include "client/cluster.h"
-#include "storage/archive_owner.h"
 
 namespace nudge {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "archive/archive_format.h"
 #include "client/endpoint_file.h"
 #include "consensus/prune_marks.h"
 #include "platform/linux_disk.h"
-#include "storage/archive_format.h"
 #include "storage/segment_compaction.h"
 
 namespace nudge {

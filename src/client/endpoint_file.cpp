@@ -13,9 +13,9 @@
 #include <system_error>
 #include <thread>
 
+#include "archive/archive_format.h"
 #include "base/check.h"
 #include "platform/host_lock.h"
-#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {

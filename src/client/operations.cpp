@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "archive/archive_format.h"
 #include "base/history_gap.h"
 #include "consensus/client_commands.h"
 #include "consensus/replicated_state.h"
-#include "storage/archive_format.h"
 #include "transport/listener.h"
 
 namespace nudge {

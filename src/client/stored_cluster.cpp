@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "archive/archive_owner.h"
+#include "archive/consumer_positions.h"
+#include "archive/prune_files.h"
 #include "base/history_gap.h"
 #include "client/deletion_detector.h"
 #include "client/endpoint_file.h"
@@ -12,10 +15,7 @@
 #include "consensus/prune_marks.h"
 #include "consensus/stored_settings.h"
 #include "platform/linux_disk.h"
-#include "storage/archive_owner.h"
-#include "storage/auditor.h"
-#include "storage/consumer_positions.h"
-#include "storage/prune_files.h"
+#include "repair/auditor.h"
 
 namespace nudge {
 namespace {

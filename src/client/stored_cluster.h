@@ -8,11 +8,11 @@
 #include <set>
 #include <vector>
 
+#include "archive/archive_outcome.h"
+#include "archive/archive_state.h"
+#include "archive/offline_reader.h"
 #include "consensus/stored_commit_index.h"
 #include "consensus/stored_run.h"
-#include "storage/archive_outcome.h"
-#include "storage/archive_state.h"
-#include "storage/offline_reader.h"
 #include "storage/retention.h"
 
 namespace nudge {

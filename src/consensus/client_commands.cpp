@@ -46,7 +46,7 @@ std::vector<Command> expand_client_command(const ReplicatedState& state, const C
               SetVariable{{}, consumer_key, ""}};
     }
     case ClientCommand::Kind::kPrune: {
-      // Until the census has found the newest step complete, an older one may be the last intact state.
+      // Until recovery has found the newest step complete, an older one may be the last intact state.
       if (!state.is_recovered && state.outcome != Outcome::kFinished) return {};
       const std::optional<PruneRule> rule = parse_prune_rule(command.name, kPruneVariablePrefix);
       if (!rule || !is_prune_rule_safe(*rule, state.variables, state.committed_step)) return {};

@@ -99,7 +99,7 @@ struct Activation : ActivationState {
   Step first_step;                 ///< It has had the same token on this node since then.
   Step last_step = kMaxStep;       ///< The patch's next step after this one was admitted separately.
   Phase phase = Phase::kGated;
-  bool is_light = false;             ///< Its visits run its compute tasks, which are never in the ready queue.
+  bool runs_inline = false;          ///< Its visits run its compute tasks, which are never in the ready queue.
   bool is_on_border = false;         ///< A message of its last visit that sent any was not delivered directly.
   std::uint32_t max_port_count = 0;  ///< Of its stages on this node.
 

@@ -80,7 +80,7 @@ void Engine::on_commit(const CommitRecord& commit) {
   report_step_failure_if_due();
 }
 
-void Engine::on_census_complete() {
+void Engine::on_recovery_complete() {
   is_recovering_ = false;
   schedule_effects();
 }

@@ -28,7 +28,7 @@ class Engine final : private EngineQueries {
   void on_commit(const CommitRecord& commit);
   /// Sends the waiting activations whose owners `table` names to them, and starts the own ones.
   void set_tile_table(TileTable table);
-  void on_census_complete();
+  void on_recovery_complete();
   /// Starts the activations that the window now allows.
   void open_window();
   /// Stops this node's computation, and the run.
@@ -126,7 +126,7 @@ class Engine final : private EngineQueries {
   bool is_recovering_ = true;
   bool has_failed_ = false;
   /// The activations whose children are started in slices. Each stays live and visited until its last one, so that no
-  /// census, reduction or commit takes its step as finished.
+  /// recovery, reduction or commit takes its step as finished.
   std::deque<std::pair<Activation*, FinishedStep>> pending_spawns_;
   Timer effect_timer_;
   Timer spawn_timer_;

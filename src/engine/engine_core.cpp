@@ -58,7 +58,7 @@ Duration EngineCore::get_light_task_time(const Activation& activation) const {
 Activation& EngineCore::add_activation(ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
   Activation& activation = table_.add_activation(std::move(state));
-  activation.is_light = false;
+  activation.runs_inline = false;
   activation.max_port_count = static_cast<std::uint32_t>(activation.neighbors.size());
   ++unassigned_count_;
   gate_activation(activation);
@@ -69,7 +69,7 @@ void EngineCore::continue_activation(Activation& activation, const Hash128& inpu
   table_.advance_step(activation, activation.execution.get_state().get_token(), input_hash);
   activation.execution.begin_step(activation.id.step);
   activation.visit_time = activation.measurements.longest_task_time;
-  activation.is_light = activation.visit_time <= get_light_task_time(activation);
+  activation.runs_inline = activation.visit_time <= get_light_task_time(activation);
   gate_activation(activation);
 }
 
@@ -103,8 +103,9 @@ void EngineCore::open_steps(Step last_step) {
   const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * worker_count_;
   for (; !gated_.empty() && gated_.begin()->first <= last_step; gated_.erase(gated_.begin())) {
     for (Activation* activation : gated_.begin()->second) {
-      activation->is_light = activation->is_light && has_enough_patches && !queries_.needs_ready_queue(*activation);
-      if (activation->is_light && kPatchesPerUnassignedPatch * unassigned_count_ > table_.get_live().size())
+      activation->runs_inline =
+          activation->runs_inline && has_enough_patches && !queries_.needs_ready_queue(*activation);
+      if (activation->runs_inline && kPatchesPerUnassignedPatch * unassigned_count_ > table_.get_live().size())
         assign_workers();
       activation->phase = Activation::Phase::kQueued;
       erase_all(activation->tasks);

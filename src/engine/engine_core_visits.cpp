@@ -18,9 +18,9 @@ void EngineCore::queue_visit(Activation& activation) {
   if (activation.phase == Activation::Phase::kVisited) return;
   if (activation.visit_list == nullptr) {
     ++new_job_count_;
-    if (!activation.is_light) activation.queued_interior_time = interior_time_;
+    if (!activation.runs_inline) activation.queued_interior_time = interior_time_;
   }
-  const bool may_compute = activation.is_light && activation.phase == Activation::Phase::kInStage;
+  const bool may_compute = activation.runs_inline && activation.phase == Activation::Phase::kInStage;
   may_compute ? visits_.push_compute_visit(activation) : visits_.push_short_visit(activation);
 }
 
@@ -59,7 +59,7 @@ void EngineCore::assign_visit(VisitBatch& batch, Activation& activation) {
   activation.phase = Activation::Phase::kVisited;
   Visit& visit = batch.add_visit(activation);
   activation.mailbox.take_messages(visit.messages);
-  if (!activation.is_light) {
+  if (!activation.runs_inline) {
     visit.finished_tasks.swap(activation.finished_tasks);
     activation.measurements.merge_measurements(std::exchange(activation.finished_measurements, {}));
   }
@@ -68,7 +68,7 @@ void EngineCore::assign_visit(VisitBatch& batch, Activation& activation) {
     if (const ResolvedReduction* result = queries_.find_result(key)) batch.add_reduction(*result);
   }
   const Step step = activation.id.step;
-  const auto limit = queries_.reserve_steps(step, activation.is_light ? activation.last_step : step);
+  const auto limit = queries_.reserve_steps(step, activation.runs_inline ? activation.last_step : step);
   visit.last_step = limit.last_step;
   visit.record_context = limit.record_context;
   // The margin keeps noise from changing the kind of a patch.
@@ -103,7 +103,7 @@ void EngineCore::finish_visit(Visit& visit) {
   if (visit.finished_step) {
     activation.mailbox.begin_wait({}, visit.messages);
     erase_all(activation.awaited_keys);
-    if (!activation.is_light) cost_model_.finish_step(activation.cost);
+    if (!activation.runs_inline) cost_model_.finish_step(activation.cost);
     update_load(activation, activation.measurements.work.task_cpu_time);
     effects_.finished_steps.emplace_back(&activation, std::move(*visit.finished_step));
     return;
@@ -122,7 +122,7 @@ void EngineCore::finish_visit(Visit& visit) {
   activation.max_port_count = std::max(activation.max_port_count, activation.port_count);
   take_backlog_messages(activation);
   bool has_new_input = await_reductions(visit) || activation.mailbox.is_wait_over();
-  if (activation.is_light) {
+  if (activation.runs_inline) {
     if (visit.cpu_time > Duration{}) activation.visit_time = visit.cpu_time;
     if (!visit.compute_tasks.empty()) {
       queue_visit(activation);

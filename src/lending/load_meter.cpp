@@ -55,7 +55,7 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
   double stage_count_sum = 0;
   for (const Activation* live : engine_.get_core().get_table().get_live()) {
     const Activation& activation = *live;
-    if (activation.is_light) {
+    if (activation.runs_inline) {
       task_seconds += activation.load.task_seconds;
       continue;
     }
@@ -87,7 +87,7 @@ StageKey LoadMeter::find_blocked_stage() const {
     const Activation& activation = *live;
     const bool is_gated = activation.phase == Activation::Phase::kGated;
     stage = std::min(stage, make_stage_key(activation.id.step + (is_gated ? 0 : 1), 0));
-    if (activation.is_light || activation.phase != Activation::Phase::kInStage || get_stage_key(activation) >= stage)
+    if (activation.runs_inline || activation.phase != Activation::Phase::kInStage || get_stage_key(activation) >= stage)
       continue;
     if (!activation.execution.is_awaiting_reduction() && !activation.execution.is_awaiting_message()) continue;
     stage = get_stage_key(activation) + (has_blocked_compute_task(activation) ? 0 : 1);

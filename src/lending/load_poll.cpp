@@ -39,7 +39,7 @@ void LoadPoll::on_step(Step step) {
   if (tree_.parent || tree_.children.empty() || step <= loads_step_ + 2) return;
   if (context_.platform.clock.get_time() < next_poll_time_) return;
   next_poll_time_ = TimePoint::max();
-  wave_.start_wave({step}, [this](const Result& result) {
+  wave_.send_request({step}, [this](const Result& result) {
     const double message_count = kPollMessagesPerChild * static_cast<double>(tree_.children.size());
     next_poll_time_ =
         context_.platform.clock.get_time() + from_seconds(message_count * costs_.get_message_seconds() / kMaxPollShare);

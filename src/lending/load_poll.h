@@ -1,7 +1,7 @@
 // Collects and spreads the members' loads in a run whose steps have no reduction to carry them.
 #pragma once
 
-#include "collective/tree_wave.h"
+#include "collective/tree_request.h"
 #include "engine/engine_context.h"
 #include "engine/task_lender.h"
 #include "lending/loan_costs.h"
@@ -37,7 +37,7 @@ class LoadPoll {
   const LoanCosts& costs_;
   TaskLender& lender_;
   TreePosition tree_;
-  TreeWave<Request, Result, MessageTraits{Protocol::kStealing, 5}> wave_;
+  TreeRequest<Request, Result, MessageTraits{Protocol::kStealing, 5}> wave_;
   Step newest_step_;
   Step loads_step_;
   TimePoint next_poll_time_;  ///< The maximum while a poll runs.

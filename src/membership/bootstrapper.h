@@ -13,7 +13,7 @@
 
 #include "membership/archive_import.h"
 #include "membership/control_tree.h"
-#include "membership/seed_survey.h"
+#include "membership/seed_prober.h"
 #include "membership/voter_quorum.h"
 
 namespace nudge {
@@ -84,7 +84,7 @@ class Bootstrapper {
   const ControlOptions& options_;
   JoinerTable& joiners_;
   ArchiveImporter archive_;
-  SeedSurvey survey_;
+  SeedProber survey_;
   TimePoint founding_time_;
   std::optional<Round> round_;
   TimePoint earliest_round_time_;

@@ -160,7 +160,7 @@ class ControlPlane {
   virtual void propose_reductions(Epoch epoch, std::vector<ReductionResult> results) = 0;
   /// The acknowledged results of uncommitted steps, by key. An addition causes ControlObserver::on_status_change.
   [[nodiscard]] virtual std::span<const ReductionResult> get_pending_reductions() const = 0;
-  /// From the tree root: the epoch's census is complete, so the state changes from kRecovering to kRunning.
+  /// From the tree root: the epoch's recovery is complete, so the state changes from kRecovering to kRunning.
   virtual void report_recovered(Epoch epoch) = 0;
   /// Shows the run as paused on every node until the epoch ends or `source` reports an empty `reason`.
   virtual void report_pause(Epoch epoch, const std::string& source, const std::string& reason) = 0;

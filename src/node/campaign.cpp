@@ -1,7 +1,7 @@
 #include "node/campaign.h"
 
-#include "storage/archive_owner.h"
-#include "storage/consumer_positions.h"
+#include "archive/archive_owner.h"
+#include "archive/consumer_positions.h"
 
 namespace nudge {
 

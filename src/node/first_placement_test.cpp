@@ -42,7 +42,8 @@ TEST(FirstPlacementTest, SurvivorsKeepTheirInitialPatches) {
   ASSERT_TRUE(simulator.run_until([&] { return application.get_initializer_call_count() >= 90; }, 100s));
   simulator.get_machine(0).kill();
   ASSERT_TRUE(simulator.run_until([&] { return cluster.get_acknowledged_step() == Step{1}; }, 200s));
-  // The lost node's share is repeated. Each node also has one call in its trial, and one that the new epoch interrupts.
+  // The lost node's share is repeated. Each node also has one call in its placement benchmark, and one that the new
+  // epoch interrupts.
   constexpr std::uint64_t kPatchCount = SlowInitializerApplication::kPatchCount;
   EXPECT_LE(application.get_initializer_call_count(), kPatchCount + kPatchCount / kNodeCount + 2 * kNodeCount);
 }

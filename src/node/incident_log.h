@@ -24,7 +24,7 @@ struct Incident {
     kTimeout,  ///< The node has abandoned the task.
     kCrash,
     kOutOfMemory,
-    kLoss,  ///< The node was lost without a report while the task ran. See TaskWitness.
+    kLoss,  ///< The node was lost without a report while the task ran. See FatalTaskDetector.
   };
 
   [[nodiscard]] bool is_crash() const { return kind == Kind::kCrash || kind == Kind::kOutOfMemory; }

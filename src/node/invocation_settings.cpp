@@ -2,10 +2,10 @@
 
 #include <absl/strings/str_split.h>
 
+#include "archive/archive_format.h"
+#include "archive/archive_state.h"
+#include "archive/prune_files.h"
 #include "consensus/resume_point.h"
-#include "storage/archive_format.h"
-#include "storage/archive_state.h"
-#include "storage/prune_files.h"
 
 namespace nudge {
 

@@ -2,6 +2,9 @@
 
 #include <vector>
 
+#include "archive/archive_owner.h"
+#include "archive/consumer_positions.h"
+#include "archive/prune_files.h"
 #include "balancing/balancer.h"
 #include "consensus/resume_point.h"
 #include "health/health_monitor.h"
@@ -9,11 +12,9 @@
 #include "node/campaign.h"
 #include "node/checkpoint_tracker.h"
 #include "node/invocation_settings.h"
-#include "recovery/census.h"
+#include "node/node_storage.h"
 #include "recovery/deadlock_detector.h"
-#include "storage/archive_owner.h"
-#include "storage/consumer_positions.h"
-#include "storage/prune_files.h"
+#include "recovery/recovery_coordinator.h"
 
 namespace nudge {
 namespace {
@@ -115,9 +116,9 @@ class Node::Components final : public ControlObserver {
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
         lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
-        census(context, engine, dispatcher, options.origin_source, options.policy == kDefaultPolicyName,
-               {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
-                .on_complete = [this] { finish_recovery(); }}),
+        recovery(context, engine, dispatcher, options.origin_source, options.policy == kDefaultPolicyName,
+                 {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
+                  .on_complete = [this] { finish_recovery(); }}),
         deadlock_detector(context, engine, dispatcher) {
     if (!options.has_task_priorities) engine.get_core().get_queue().disable_priorities();
   }
@@ -136,7 +137,7 @@ class Node::Components final : public ControlObserver {
       lender.on_view(view);
       engine.on_view(view);
       balancer.on_view(view, control->get_settings());
-      census.on_view(view);
+      recovery.on_view(view);
       deadlock_detector.on_view(*view);
       dispatcher.update_idle_times();
       for (NodeObserver* observer : observers) observer->on_view(view);
@@ -170,7 +171,7 @@ class Node::Components final : public ControlObserver {
   void release_steps(const CommitRecord& commit) {
     engine.on_commit(commit);
     lender.on_commit(commit.step);
-    census.on_commit(commit);
+    recovery.on_commit(commit);
     deadlock_detector.on_commit();
     health.on_durable_step();
   }
@@ -181,9 +182,9 @@ class Node::Components final : public ControlObserver {
   }
 
   void finish_recovery() {
-    engine.on_census_complete();
+    engine.on_recovery_complete();
     dispatcher.update_idle_times();
-    balancer.on_census_complete();
+    balancer.on_recovery_complete();
   }
 
   Platform platform;
@@ -200,7 +201,7 @@ class Node::Components final : public ControlObserver {
   Dispatcher dispatcher;
   Balancer balancer;
   LoanScheduler lender;
-  Census census;
+  RecoveryCoordinator recovery;
   DeadlockDetector deadlock_detector;
   ViewPointer view;
   std::vector<NodeObserver*> observers;

@@ -1,8 +1,8 @@
-// Keeps the patches that a census places within the members' memory budgets.
+// Keeps the patches that a recovery places within the members' memory budgets.
 #pragma once
 
 #include "balancing/planner.h"
-#include "recovery/census_messages.h"
+#include "recovery/recovery_messages.h"
 
 namespace nudge {
 

@@ -34,8 +34,8 @@ DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine,
     : context_(context),
       engine_(engine),
       dispatcher_(dispatcher),
-      poll_wave_(context.messenger, tree_,
-                 [this](std::monostate, const auto& callback) { callback(measure_activity()); }),
+      poll_request_(context.messenger, tree_,
+                    [this](std::monostate, const auto& callback) { callback(measure_activity()); }),
       finished_step_check_(context.messenger, tree_, engine.get_window()),
       poll_timer_(context.platform.clock, [this] { start_poll(); }) {}
 
@@ -53,7 +53,7 @@ void DeadlockDetector::on_commit() {
 
 void DeadlockDetector::start_poll() {
   is_polling_ = true;
-  poll_wave_.start_wave({}, [this](const Activity& activity) { evaluate_activity(activity); });
+  poll_request_.send_request({}, [this](const Activity& activity) { evaluate_activity(activity); });
 }
 
 void DeadlockDetector::evaluate_activity(const Activity& activity) {

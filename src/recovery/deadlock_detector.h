@@ -5,7 +5,7 @@
 #include <string>
 #include <variant>
 
-#include "collective/tree_wave.h"
+#include "collective/tree_request.h"
 #include "engine/dispatcher.h"
 #include "recovery/finished_step_check.h"
 
@@ -49,7 +49,7 @@ class DeadlockDetector {
   Engine& engine_;
   const Dispatcher& dispatcher_;
   TreePosition tree_;
-  TreeWave<std::monostate, Activity, MessageTraits{Protocol::kDeadlock, 1}> poll_wave_;
+  TreeRequest<std::monostate, Activity, MessageTraits{Protocol::kDeadlock, 1}> poll_request_;
   FinishedStepCheck finished_step_check_;
   bool is_polling_ = false;
   Activity previous_activity_;

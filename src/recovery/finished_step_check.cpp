@@ -15,7 +15,7 @@ FinishedStepCheck::FinishedStepCheck(Messenger& messenger, const TreePosition& t
       }) {}
 
 void FinishedStepCheck::check_steps_before(Step end_step, Callback callback) {
-  wave_.start_wave({end_step}, [this, end_step, callback = std::move(callback)](const Result& total) {
+  wave_.send_request({end_step}, [this, end_step, callback = std::move(callback)](const Result& total) {
     std::optional<std::string> violation;
     std::vector<PatchReference> references;
     for (const auto& [step, summary] : total.reports) {
@@ -25,7 +25,7 @@ void FinishedStepCheck::check_steps_before(Step end_step, Callback callback) {
       std::ranges::copy(summary.get_references(), std::back_inserter(references));
     }
     if (references.empty()) return callback(violation);
-    wave_.start_wave({end_step, references}, [callback, violation, references](Result lookup) {
+    wave_.send_request({end_step, references}, [callback, violation, references](Result lookup) {
       const auto earlier_violation = find_reference_violation(references, std::move(lookup.matches));
       callback(earlier_violation ? earlier_violation : violation);
     });

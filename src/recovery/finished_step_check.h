@@ -1,7 +1,7 @@
 // Checks the rules that span patches in the finished steps that no commit will reach.
 #pragma once
 
-#include "collective/tree_wave.h"
+#include "collective/tree_request.h"
 #include "engine/step_window.h"
 
 namespace nudge {
@@ -35,7 +35,7 @@ class FinishedStepCheck {
   [[nodiscard]] Result answer_request(const Request& request) const;
 
   const StepWindow& window_;
-  TreeWave<Request, Result, MessageTraits{Protocol::kDeadlock, 3}> wave_;
+  TreeRequest<Request, Result, MessageTraits{Protocol::kDeadlock, 3}> wave_;
 };
 
 }  // namespace nudge

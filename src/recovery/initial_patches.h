@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "engine/dispatcher.h"
-#include "recovery/census_messages.h"
+#include "recovery/recovery_messages.h"
 
 namespace nudge {
 

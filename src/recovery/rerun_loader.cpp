@@ -29,7 +29,7 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
       }) {
   context.messenger.subscribe<RerunOrder>([this](NodeId owner, const RerunOrder& message) {
     const auto order = std::make_shared<Order>(Order{owner, message.entries.size(), message.has_survivors});
-    for (const CensusEntry& entry : message.entries) {
+    for (const RecoveryEntry& entry : message.entries) {
       queued_loads_.push_back({entry, order, context_.messenger.get_epoch()});
     }
     start_loads();

@@ -1,13 +1,13 @@
-// Carries out the orders of a census: creates activations from records or the initializer.
+// Carries out the orders of a recovery: creates activations from records or the initializer.
 #pragma once
 
 #include <deque>
 #include <memory>
 
 #include "engine/dispatcher.h"
-#include "recovery/census_messages.h"
 #include "recovery/initial_patches.h"
 #include "recovery/origin_source.h"
+#include "recovery/recovery_messages.h"
 
 namespace nudge {
 
@@ -37,7 +37,7 @@ class RerunLoader {
     bool has_survivors = false;
   };
   struct Load {
-    CensusEntry entry;
+    RecoveryEntry entry;
     std::shared_ptr<Order> order;
     Epoch epoch;
   };

@@ -18,11 +18,11 @@ struct LostRecords {
 };
 
 /// Leaves each record with its best holder, if the result is compact.
-TileMap find_stored_map(const Application& application, const View& view, const std::vector<CensusEntry>& entries,
+TileMap find_stored_map(const Application& application, const View& view, const std::vector<RecoveryEntry>& entries,
                         bool allows_lattice) {
   std::vector<TileAssignment> assignments;
   std::optional<PatchId> previous_patch;
-  for (const CensusEntry& entry : entries) {
+  for (const RecoveryEntry& entry : entries) {
     const PatchId patch = entry.summary.id.patch;
     if (std::exchange(previous_patch, patch) == patch) continue;
     if (assignments.empty() || assignments.back().owner != entry.holder) {
@@ -39,10 +39,10 @@ TileMap find_stored_map(const Application& application, const View& view, const 
   return map;
 }
 
-void replace_lost_owners(const Application& application, const View& view, const std::vector<CensusEntry>& entries,
+void replace_lost_owners(const Application& application, const View& view, const std::vector<RecoveryEntry>& entries,
                          TileTable& table) {
   std::map<NodeId, LostRecords> lost_records;
-  for (const CensusEntry& entry : entries) {
+  for (const RecoveryEntry& entry : entries) {
     const auto [patch, step] = entry.summary.id;
     const NodeId owner = table.get_map(step).find_owner(application, patch);
     if (view.find_rank(owner) || !view.get_members()[view.find_rank(entry.holder).value()].is_active()) continue;
@@ -74,9 +74,9 @@ void replace_lost_owners(const Application& application, const View& view, const
 }
 
 /// `entries` are sorted by patch.
-std::vector<SizedPatch> list_patch_sizes(const std::vector<CensusEntry>& entries) {
+std::vector<SizedPatch> list_patch_sizes(const std::vector<RecoveryEntry>& entries) {
   std::vector<SizedPatch> patches;
-  for (const CensusEntry& entry : entries) {
+  for (const RecoveryEntry& entry : entries) {
     const PatchId patch = entry.summary.id.patch;
     if (patches.empty() || patches.back().ids.first != patch) {
       if (!patches.empty()) patches.back().ids.last = patch - 1;
@@ -89,19 +89,20 @@ std::vector<SizedPatch> list_patch_sizes(const std::vector<CensusEntry>& entries
 
 }  // namespace
 
-CensusResult recover_tiles(const PlannerContext& context, Step base_step, CensusReport report, bool allows_lattice) {
+RecoveryResult recover_tiles(const PlannerContext& context, Step base_step, RecoveryReport report,
+                             bool allows_lattice) {
   const Application& application = context.application;
   const View& view = *context.view;
-  std::ranges::sort(report.entries, {}, [](const CensusEntry& entry) {
+  std::ranges::sort(report.entries, {}, [](const RecoveryEntry& entry) {
     return std::tuple(entry.summary.id.patch, entry.evidence, entry.rank, entry.holder);
   });
   const Step first_step = base_step + 1;
-  CensusResult result{report.table, report.newest_step != Step{}};
+  RecoveryResult result{report.table, report.newest_step != Step{}};
   TileTable& table = result.table;
   if (table.maps.empty() && base_step == Step{}) table = report.proposed_table;
   if (table.maps.empty()) {
     table.maps.emplace(first_step, report.entries.empty()
-                                       ? create_initial_map(context, report.trial)
+                                       ? create_initial_map(context, report.benchmark)
                                        : find_stored_map(application, view, report.entries, allows_lattice));
   }
   table.drop_steps_through(base_step);
@@ -112,9 +113,9 @@ CensusResult recover_tiles(const PlannerContext& context, Step base_step, Census
   apply_memory_budgets(context, report.table, first_step, {list_patch_sizes(report.entries), report.spare_bytes},
                        table);
 
-  for (const CensusEntry& entry : report.entries) {
+  for (const RecoveryEntry& entry : report.entries) {
     const NodeId owner = table.get_map(first_step).find_owner(application, entry.summary.id.patch);
-    std::vector<CensusEntry>& entries = result.entries[view.find_rank(owner).value()];
+    std::vector<RecoveryEntry>& entries = result.entries[view.find_rank(owner).value()];
     if (entries.empty() || entries.back().summary.id != entry.summary.id) {
       entries.push_back(entry);
     } else if (entry.holder == owner && entry.evidence == entries.back().evidence) {

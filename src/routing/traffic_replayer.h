@@ -33,7 +33,7 @@ class TrafficReplayer {
   void on_view();
   /// Replays what is retained now.
   void start_replay();
-  /// The oldest step of which this node has an unfinished activation. Call only once the epoch's census is complete.
+  /// The oldest step of which this node has an unfinished activation. Call only once the epoch's recovery is complete.
   void set_oldest_step(Step step);
   [[nodiscard]] bool has_unsent_parts() const { return is_reading_ || !remaining_parts_.empty(); }
   /// True if it will continue without any message.

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "archive/archive_format.h"
 #include "simulator/simulation_run.h"
 #include "stencil/application.h"
-#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/archive_fault_injector.h"
 
-#include "storage/archive_format.h"
+#include "archive/archive_format.h"
 
 namespace nudge {
 

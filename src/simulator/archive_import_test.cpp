@@ -1,10 +1,10 @@
 // A resume from the archive copies the commit history in the background.
 #include <gtest/gtest.h>
 
+#include "archive/archive_format.h"
+#include "repair/history_audit.h"
 #include "simulator/simulation_run.h"
 #include "stencil/application.h"
-#include "storage/archive_format.h"
-#include "storage/history_audit.h"
 
 namespace nudge {
 namespace {

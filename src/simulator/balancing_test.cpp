@@ -96,7 +96,7 @@ TEST_F(BalancingTest, LightKernelStartsAndStaysCompact) {
   }
 }
 
-TEST_F(BalancingTest, TrialChoosesALatticeForUnequalTasksButNotForShortEqualOnes) {
+TEST_F(BalancingTest, BenchmarkChoosesALatticeForUnequalTasksButNotForShortEqualOnes) {
   for (const int dimension_count : {2, 3}) {
     for (const bool has_equal_costs : {false, true}) {
       start_run(fmt::format("mesh = {{dimensions = {}, patches_per_node = 64, patch_cells = 4, fields = 1}}\n"

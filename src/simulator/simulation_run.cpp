@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "archive/archive_format.h"
 #include "base/check.h"
 #include "simulator/checkers/archive_checker.h"
 #include "simulator/checkers/bit_identity_checker.h"
@@ -11,7 +12,6 @@
 #include "simulator/checkers/exactly_once_checker.h"
 #include "simulator/checkers/pause_checker.h"
 #include "simulator/checkers/status_checker.h"
-#include "storage/archive_format.h"
 
 namespace nudge {
 namespace {

@@ -126,7 +126,7 @@ void CommitReporter::propose_complete_steps() {
     const std::span<const ReductionResult> entry_results = unlogged.first(count_entry_results(unlogged));
     if (is_checkpoint ? !unlogged.empty() : entry_results.size() < unlogged.size())
       return propose_reductions(entry_results);
-    // Members read the checkpoint when they begin an epoch, and must all get the same one for their census.
+    // Members read the checkpoint when they begin an epoch, and must all get the same one for their recovery.
     if (is_checkpoint && context_.control.get_status().state != RunState::kRunning) return;
     CommitRecord commit{.step = total.step,
                         .previous_step = proposed_step_,

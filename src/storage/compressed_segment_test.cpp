@@ -1,7 +1,7 @@
 // Segments with compressed chunks, and in reused files, on every path that reads or copies them.
 #include <gtest/gtest.h>
 
-#include "storage/prune_files.h"
+#include "archive/prune_files.h"
 #include "storage/segment_format.h"
 #include "storage/testing/storage_cluster.h"
 

@@ -1,8 +1,8 @@
 // Live nodes whose disks return errors, hang or fill.
 #include <gmock/gmock.h>
 
+#include "repair/auditor.h"
 #include "simulator/volume_reader.h"
-#include "storage/auditor.h"
 #include "storage/disk_forecast.h"
 #include "storage/testing/storage_cluster.h"
 

@@ -15,7 +15,7 @@ constexpr Duration kMaxPassInterval = std::chrono::minutes(5);
 constexpr Duration kSalvageDelay = std::chrono::minutes(1);
 /// Two ticks of the control plane. A node that is not a voter writes a changed state on the next one.
 constexpr Duration kStateSaveDelay = std::chrono::seconds(1);
-/// The coordinator ignores a rule until the census of the epoch is complete.
+/// The coordinator ignores a rule until recovery of the epoch is complete.
 constexpr Duration kMarkRetryInterval = std::chrono::milliseconds(200);
 /// If repair brings a segment back this often, one of its holders can't compact it, for example because its disk is
 /// full.

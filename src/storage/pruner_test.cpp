@@ -1,4 +1,4 @@
-#include "storage/prune_files.h"
+#include "archive/prune_files.h"
 #include "storage/segment_format.h"
 #include "storage/testing/matchers.h"
 #include "storage/testing/storage_cluster.h"

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "storage/archive_format.h"
+#include "archive/archive_format.h"
 #include "storage/testing/storage_cluster.h"
 
 namespace nudge {

@@ -21,7 +21,7 @@ struct RecordSummary {
   Hash128 hash;
   /// 0 on the disk of the node that computed the record, and higher on other copies. The lowest is read.
   std::uint8_t copy_index = 0;
-  std::uint64_t size_bytes = 0;  ///< Of the blocks, for the census. Not encoded.
+  std::uint64_t size_bytes = 0;  ///< Of the blocks, for recovery. Not encoded.
   NUDGE_FIELDS(patch, token, hash, copy_index)
 };
 
@@ -125,10 +125,5 @@ class Storage {
   /// after the final step, the copies repaired.
   virtual void prepare_exit(std::function<void()> callback) = 0;
 };
-
-/// Indexes this node's segment files.
-[[nodiscard]] std::unique_ptr<Storage> create_storage(
-    const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
-    StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval = kDefaultMaxCheckpointInterval);
 
 }  // namespace nudge

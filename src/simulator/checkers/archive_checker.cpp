@@ -1,8 +1,8 @@
 #include "simulator/checkers/archive_checker.h"
 
+#include "archive/archive_format.h"
+#include "archive/offline_reader.h"
 #include "simulator/volume_reader.h"
-#include "storage/archive_format.h"
-#include "storage/offline_reader.h"
 
 namespace nudge {
 

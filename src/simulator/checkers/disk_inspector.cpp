@@ -6,9 +6,9 @@
 #include <ranges>
 #include <set>
 
+#include "archive/offline_reader.h"
 #include "consensus/stored_commit_index.h"
 #include "simulator/checkers/kept_steps.h"
-#include "storage/offline_reader.h"
 
 namespace nudge {
 

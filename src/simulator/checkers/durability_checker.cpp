@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "storage/offline_reader.h"
+#include "archive/offline_reader.h"
 #include "storage/redundancy_warnings.h"
 
 namespace nudge {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "balancing/trial.h"
+#include "balancing/placement_benchmark.h"
 #include "lending/borrower.h"
 #include "simulator/intercepted_application.h"
 
@@ -12,7 +12,7 @@ void ExactlyOnceChecker::on_node_start(Machine& machine, NodeEnvironment& enviro
   const NodeId id = machine.get_platform().process.get_node_id();
   const auto application = std::make_shared<InterceptedApplication>(
       *environment.application, [this, &machine, id](const Application& inner, TaskContext& task) {
-        if (!is_running_task_copy() && !is_running_trial()) record_execution(machine, id, get_task_key(task));
+        if (!is_running_task_copy() && !is_running_benchmark()) record_execution(machine, id, get_task_key(task));
         inner.run_task(task);
       });
   environment.add_decorator(environment.application, application);

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "storage/prune_files.h"
+#include "archive/prune_files.h"
 
 namespace nudge {
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/node_storage.h"
 #include "storage/chunk_codec.h"
 #include "storage/cluster_reader.h"
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "archive/offline_reader.h"
 #include "simulator/simulator.h"
-#include "storage/offline_reader.h"
 #include "storage/retention.h"
 
 namespace nudge {

@@ -1,0 +1,50 @@
+#include "archive/archive_outcome.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/hash.h"
+#include "consensus/stored_settings.h"
+#include "storage/segment_index.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::uint32_t kOutcomeFileVersion = 1;
+constexpr std::uint64_t kMaxOutcomeFileBytes = 16 << 20;
+
+Hash128 hash_outcome(const RunIdentity& identity, const ArchiveOutcome& outcome) {
+  const Buffer content = flatten_chain(encode(kOutcomeFileVersion, identity, outcome));
+  return hash_bytes(content.get_bytes());
+}
+
+}  // namespace
+
+BufferChain encode_archive_outcome(const RunIdentity& identity, const ArchiveOutcome& outcome) {
+  return encode(kOutcomeFileVersion, outcome, hash_outcome(identity, outcome));
+}
+
+std::optional<ArchiveOutcome> read_archive_outcome(Disk& archive, const RunIdentity& identity, Step archived_step) {
+  const BufferChain file{read_or_return_empty(archive, kArchiveOutcomeName, 0, kMaxOutcomeFileBytes)};
+  std::uint32_t version = 0;
+  ArchiveOutcome outcome;
+  Hash128 checksum;
+  try {
+    Decoder decoder(file);
+    decoder(version, outcome, checksum);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  if (checksum != hash_outcome(identity, outcome) || outcome.committed_step != archived_step) return std::nullopt;
+  return outcome;
+}
+
+std::optional<Step> find_archived_final_step(const Variables& variables) {
+  for (const std::string& key :
+       {std::string(kFinalStepVariable), kSettingVariablePrefix + std::string(kStepsSetting)}) {
+    const auto entry = variables.find(key);
+    if (Step step; entry != variables.end() && absl::SimpleAtoi(entry->second, &step.value)) return step;
+  }
+  return std::nullopt;
+}
+
+}  // namespace nudge

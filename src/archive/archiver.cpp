@@ -1,0 +1,499 @@
+#include "archive/archiver.h"
+
+#include <algorithm>
+
+#include "archive/archive_outcome.h"
+#include "storage/join.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using Depth = ArchiveSteps::Depth;
+
+constexpr Duration kArchiveRetryInterval = 1s;
+constexpr Duration kMinMountProbeInterval = 5s;
+/// Bounds the load of the probes on the file server.
+constexpr Duration kMountProbeIntervalPerMember = 20ms;
+constexpr std::uint64_t kAuditedStepsPerProbe = 16;
+/// After an audit, probes start no other one for this multiple of its duration, so that a slow archive has time for
+/// writes.
+constexpr int kAuditPauseFactor = 3;
+/// After the end of the run.
+constexpr Duration kMinFinalRetryTime = 30s;
+/// Evicted nodes may hold the missing records. After a network outage, their links must time out and open again.
+constexpr Duration kMissingRecordsRetryTime = 90s;
+/// Each failure selects another delegate.
+constexpr std::uint32_t kMinFinalAttemptCount = 3;
+/// A lasting failure is logged this often. Its text changes with every kept step.
+constexpr Duration kArchiveWarningInterval = 60s;
+/// `status` warns of a kept step that has waited this long for its write.
+constexpr Duration kArchiveBacklogWarningDelay = 60s;
+constexpr std::size_t kScannedCommitsPerRead = 4096;
+
+std::string describe_unarchived_steps(const std::set<Step>& steps, const std::string& error) {
+  if (steps.empty()) return "the --archive directory is unusable: " + error;
+  const StepSet later_steps(std::vector(std::next(steps.begin()), steps.end()));
+  return fmt::format("cannot archive step {}: {}. It stays on the nodes' disks{}", *steps.begin(), error,
+                     later_steps.is_empty() ? "" : ", with " + later_steps.format_steps());
+}
+
+/// Each up to its first step number or cause.
+std::vector<std::string> list_warning_prefixes(std::vector<std::string> warnings) {
+  for (std::string& warning : warnings) warning = warning.substr(0, warning.find_first_of(":0123456789"));
+  return warnings;
+}
+
+}  // namespace
+
+std::string describe_final_audit_timeout() {
+  return "--wall-time ended before the final audit of the --archive directory had checked every kept step. The final "
+         "step is archived. Repeat the command with a longer --wall-time, or use `verify --archive`";
+}
+
+Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change)
+    : context_(context),
+      on_retention_change_(std::move(on_retention_change)),
+      mounts_(context, store),
+      validator_(context, mounts_, state_, std::bind_front(&Archiver::fail_job, this)),
+      steps_(context, mounts_, std::bind_front(&Archiver::fail_job, this)),
+      probe_timer_(context.platform.clock, [this] {
+        progress_.is_probe_due = true;
+        progress_.awaits_retry = false;
+        start_next_job();
+      }) {}
+
+void Archiver::on_view() {
+  if (first_epoch_ == Epoch{}) first_epoch_ = context_.view->get_epoch();
+  mounts_.on_view();
+  consumers_.on_view();
+  probe_timer_.cancel();
+  const Progress former = std::exchange(progress_, {});
+  if (!context_.is_root()) return;
+  const Variables& variables = context_.control.get_variables();
+  if (context_.control.get_status().state != RunState::kFailed && variables.contains(kArchiveFailureVariable)) {
+    context_.control.set_variable(kArchiveFailureVariable, "", context_.view->get_epoch());
+  }
+  state_ = published_state_ = parse_archive_state(variables);
+  const std::vector<Step> lost_steps = state_.lost_steps.list_steps();
+  progress_.lost_steps = {lost_steps.begin(), lost_steps.end()};
+  // Withdraws the failures of an earlier invocation.
+  if (context_.archive == nullptr) return publish_state();
+  progress_.released_step = context_.retention.get_target_state().archived;
+  state_.kept_steps.erase_after(progress_.released_step);
+  // The retention state is logged separately, and release 0.1 logged nothing else.
+  progress_.scanned_step = state_.kept_steps.get_last_step();
+  // Otherwise the final audit would never end if it takes longer than an epoch.
+  const bool has_defect = !former.unchecked_steps.empty() || !former.incomplete_steps.empty() ||
+                          !former.lost_steps.empty() || !lost_steps.empty();
+  if (former.is_final_audit && !has_defect && context_.has_run_ended() &&
+      former.scanned_step == context_.committed_step) {
+    progress_.is_final_audit = true;
+    progress_.final_audit_start_time = former.final_audit_start_time;
+    progress_.audited_step = former.audited_step;
+    progress_.audit_step_count = former.audit_step_count;
+  }
+  start_next_job();
+}
+
+void Archiver::amend_retention(RetentionState& state) {
+  if (context_.archive == nullptr) return;
+  // A new consumer may have moved the horizon back. The step is read back again when the horizon passes it.
+  progress_.released_step = std::min(progress_.released_step, state.horizon);
+  state.archived = std::max(state.archived, progress_.released_step);
+  if (progress_.end_time) state.end_steps.insert(context_.committed_step.value);
+  state.end_steps.erase(state.end_steps.begin(), state.end_steps.upper_bound(state.archived.value));
+}
+
+bool Archiver::is_settled() const {
+  if (!context_.view || context_.archive == nullptr) return true;
+  if (context_.committed_step == context_.retention.get_logged_state().origin_step) return true;
+  const Variables& variables = context_.control.get_variables();
+  if (context_.control.get_status().state == RunState::kFailed && variables.contains(kArchiveFailureVariable))
+    return true;
+  const ArchiveState state = parse_archive_state(variables);
+  const RetentionState& retention = context_.retention.get_logged_state();
+  const Step last_step = context_.committed_step;
+  return state.completed_epoch >= first_epoch_ && state.kept_steps.get_last_step() >= last_step &&
+         (retention.archived >= last_step || retention.end_steps.contains(last_step.value));
+}
+
+bool Archiver::is_kept(Step step) const {
+  const Retention& retention = context_.retention;
+  if (retention.get_target_state().is_pruned(step)) return false;
+  // A resume from the archive starts with a released step.
+  const bool is_last_step = step == context_.committed_step && (progress_.end_time || step == progress_.released_step);
+  return is_last_step || retention.is_periodic(step) || retention.get_target_state().end_steps.contains(step.value);
+}
+
+Step Archiver::find_newest_released_step() const {
+  Step step = state_.kept_steps.find_floor(progress_.released_step);
+  while (step != Step{} && context_.retention.get_target_state().is_pruned(step))
+    step = state_.kept_steps.find_floor(step - 1);
+  return step;
+}
+
+void Archiver::start_next_job() {
+  consumers_.follow_log();
+  if (!context_.is_root() || context_.archive == nullptr || progress_.is_busy) return;
+  if (context_.has_run_ended() && !progress_.end_time) note_end_of_run();
+  if (progress_.awaits_retry) return;
+  Step& scanned_step = progress_.scanned_step;
+  while (scanned_step < context_.committed_step && !is_kept(scanned_step + 1)) ++scanned_step.value;
+
+  const std::set<Step>& unchecked_steps = progress_.unchecked_steps;
+  const Step oldest_step = state_.kept_steps.find_successor(progress_.released_step);
+  const bool is_release_due = oldest_step != Step{} && oldest_step <= context_.retention.get_target_state().horizon &&
+                              !unchecked_steps.contains(oldest_step) &&
+                              !progress_.incomplete_steps.contains(oldest_step) && !progress_.is_release_suspended &&
+                              !validator_.is_unconfirmed();
+  progress_.is_busy = true;
+  if (scanned_step < context_.committed_step) return select_kept_steps();
+  if (progress_.is_probe_due) return probe_directory();
+  if (progress_.end_time && !unchecked_steps.empty()) return store_step(select_unchecked_step());
+  if (is_release_due) return release_step(oldest_step);
+  if (!unchecked_steps.empty() && !std::exchange(progress_.is_audit_due, false))
+    return store_step(select_unchecked_step());
+  if (has_final_audit_timed_out()) return abandon_archive(describe_final_audit_timeout());
+  if (progress_.audit_step_count > 0 || !unchecked_steps.empty()) return audit_steps();
+  if (progress_.end_time && progress_.incomplete_steps.empty() &&
+      state_.completed_epoch != context_.view->get_epoch()) {
+    if (context_.committed_step < context_.control.get_settings().final_step) return complete_archive();
+    return progress_.is_final_audit ? verify_final_step([this] { finish_final_audit(); }) : start_final_audit();
+  }
+  if (!progress_.error.empty()) {
+    clear_error();
+    publish_state();
+  }
+  progress_.is_busy = false;
+}
+
+bool Archiver::has_final_audit_timed_out() const {
+  return progress_.final_audit_start_time && progress_.audit_step_count > 0 && progress_.unchecked_steps.empty() &&
+         progress_.incomplete_steps.empty() &&
+         context_.platform.clock.get_time() >=
+             std::max(time_limit_, *progress_.final_audit_start_time + kMinFinalAuditTimeout);
+}
+
+bool Archiver::has_overdue_step() const {
+  if (progress_.unchecked_steps.empty()) return false;
+  const auto selection = progress_.selection_times.lower_bound(*progress_.unchecked_steps.begin());
+  return selection != progress_.selection_times.end() &&
+         context_.platform.clock.get_time() - selection->second >= kArchiveBacklogWarningDelay;
+}
+
+Step Archiver::select_unchecked_step() const {
+  // After the end, the batch job may be killed soon, and the next one resumes from the newest step. The others
+  // follow oldest first, because a manifest holds all commits since the previous one that exists. Failures
+  // alternate the order, so that one step that the archive refuses does not block the others.
+  const bool prefers_newest = progress_.end_time && *progress_.unchecked_steps.rbegin() > progress_.resume_step;
+  const bool selects_newest = prefers_newest != (progress_.failure_count % 2 == 1);
+  return selects_newest ? *progress_.unchecked_steps.rbegin() : *progress_.unchecked_steps.begin();
+}
+
+void Archiver::note_end_of_run() {
+  progress_.end_time = context_.platform.clock.get_time();
+  progress_.failure_count = 0;
+  progress_.is_probe_due = true;
+  progress_.awaits_retry = false;
+  // The nodes' disks may not outlive the invocation, so all their kept steps are selected and checked again.
+  progress_.scanned_step = std::min(progress_.scanned_step, progress_.released_step);
+  on_retention_change_();
+}
+
+void Archiver::select_kept_steps() {
+  steps_.read_commits(progress_.scanned_step + 1, kScannedCommitsPerRead,
+                      [this](const std::vector<CommitRecord>& commits) {
+                        for (const CommitRecord& commit : commits) {
+                          progress_.scanned_step = std::min(commit.step, context_.committed_step);
+                          if (commit.step > context_.committed_step || !is_kept(commit.step)) continue;
+                          state_.kept_steps.append_step(commit.step);
+                          state_.completed_epoch = {};
+                          if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
+                        }
+                        progress_.selection_times.emplace(progress_.scanned_step, context_.platform.clock.get_time());
+                        finish_job();
+                      });
+}
+
+void Archiver::probe_directory() {
+  // If the timer expired during a slow probe, only probes would follow.
+  probe_timer_.cancel();
+  progress_.is_probe_due = progress_.is_release_suspended = false;
+  for (const auto& [step, error] : progress_.incomplete_steps) progress_.unchecked_steps.insert(step);
+  validator_.claim_directory(find_newest_released_step(), [this] {
+    if (context_.platform.clock.get_time() >= progress_.next_audit_time) {
+      progress_.audit_step_count = std::max(progress_.audit_step_count, kAuditedStepsPerProbe);
+      progress_.is_audit_due = true;
+    }
+    consumers_.set_validated(true);
+    schedule_probe(Duration::max());
+    finish_job();
+  });
+}
+
+void Archiver::store_step(Step step) {
+  progress_.current_step = step;
+  const auto on_stored = [this, step] {
+    progress_.unchecked_steps.erase(step);
+    progress_.incomplete_steps.erase(step);
+    auto& times = progress_.selection_times;
+    times.erase(times.begin(), progress_.unchecked_steps.empty()
+                                   ? times.end()
+                                   : times.lower_bound(*progress_.unchecked_steps.begin()));
+    if (progress_.end_time) progress_.resume_step = std::max(progress_.resume_step, step);
+    if (progress_.incomplete_steps.empty()) {
+      const std::set<Step>& steps = progress_.unchecked_steps;
+      state_.stored_step =
+          std::max(state_.stored_step, steps.empty() ? state_.kept_steps.get_last_step() : *steps.begin() - 1);
+    }
+    clear_error();
+    finish_job();
+  };
+  const bool is_last_step = progress_.end_time && step == context_.committed_step;
+  const Depth depth = is_last_step || step == progress_.damaged_step ? Depth::kContents : Depth::kSizes;
+  const auto confirm_write = [=, this](const std::string& defect) {
+    if (!defect.empty()) return fail_job({defect});
+    context_.log(LogLevel::kInfo, "archived step {}", step);
+    on_stored();
+  };
+  inspect_step(step, depth, [=, this](const std::string& defect) {
+    if (defect.empty() || context_.retention.get_target_state().is_pruned(step)) return on_stored();
+    steps_.write_step(step, state_.kept_steps, [=, this] { inspect_step(step, Depth::kSizes, confirm_write); });
+  });
+}
+
+void Archiver::release_step(Step step) {
+  inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+    validate_directory([=, this] {
+      if (!defect.empty() && is_kept(step)) {
+        context_.log(LogLevel::kWarning, "writing step {} to the archive again: {}", step, defect);
+        progress_.unchecked_steps.insert(step);
+        progress_.damaged_step = step;
+        progress_.is_release_suspended = true;
+      } else if (!validator_.is_unconfirmed()) {
+        progress_.released_step = step;
+        on_retention_change_();
+      }
+      finish_job();
+    });
+  });
+}
+
+void Archiver::audit_steps() {
+  const TimePoint start_time = context_.platform.clock.get_time();
+  const auto is_present_by_step = std::make_shared<std::map<Step, bool>>();
+  const std::uint64_t step_count = std::min(progress_.audit_step_count, kAuditedStepsPerProbe);
+  Step cursor = progress_.audited_step;
+  for (std::uint64_t index = 0; index < step_count && !state_.kept_steps.is_empty(); ++index) {
+    if (cursor != Step{}) cursor = state_.kept_steps.find_floor(cursor - 1);
+    if (cursor == Step{}) cursor = state_.kept_steps.get_last_step();
+    if (!progress_.unchecked_steps.contains(cursor) && !progress_.incomplete_steps.contains(cursor)) {
+      is_present_by_step->emplace(cursor, false);
+    }
+  }
+  // A restored backup lacks the newest steps.
+  if (const Step step = find_newest_released_step(); step != Step{}) {
+    is_present_by_step->emplace(step, false);
+  }
+  const auto join = create_join(is_present_by_step->size(), [=, this] {
+    // During an outage every step seems absent.
+    validate_directory([=, this] {
+      const TimePoint now = context_.platform.clock.get_time();
+      progress_.next_audit_time = now + kAuditPauseFactor * (now - start_time);
+      progress_.audited_step = cursor;
+      progress_.audit_step_count -= step_count;
+      apply_audit(*is_present_by_step);
+      finish_job();
+    });
+  });
+  for (auto& [step, is_present] : *is_present_by_step) {
+    audit_step(step, [result = &is_present, join](bool value) {
+      *result = value;
+      join();
+    });
+  }
+}
+
+void Archiver::audit_step(Step step, const std::function<void(bool)>& callback) {
+  const Depth depth = progress_.is_final_audit ? Depth::kMetadata : Depth::kSample;
+  steps_.inspect_step(step, depth, [=, this](const std::string& defect) {
+    if (!defect.empty() || !progress_.lost_steps.contains(step)) return callback(defect.empty());
+    // The sample may have skipped the missing part.
+    steps_.inspect_step(step, Depth::kSizes,
+                        [callback](const std::string& size_defect) { callback(size_defect.empty()); });
+  });
+}
+
+void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
+  bool has_changed = false;
+  for (const auto& [step, is_present] : is_present_by_step) {
+    // A former --keep-last may hold a step beyond its release.
+    const RetentionState& retention = context_.retention.get_target_state();
+    const bool is_on_nodes =
+        step > progress_.released_step || (step <= retention.archived && !retention.is_dropped(step));
+    if (is_present || retention.is_pruned(step)) {
+      has_changed |= progress_.lost_steps.erase(step) > 0;
+    } else {
+      has_changed |= (is_on_nodes ? progress_.unchecked_steps : progress_.lost_steps).insert(step).second;
+    }
+  }
+  if (!has_changed) return;
+  state_.lost_steps = StepSet(progress_.lost_steps);
+  // Whatever has changed these steps has probably changed others.
+  progress_.audit_step_count = state_.kept_steps.count_steps();
+}
+
+void Archiver::start_final_audit() {
+  progress_.is_final_audit = true;
+  if (!progress_.final_audit_start_time) progress_.final_audit_start_time = context_.platform.clock.get_time();
+  progress_.audit_step_count = state_.kept_steps.count_steps();
+  audit_steps();
+}
+
+void Archiver::verify_final_step(const std::function<void()>& callback) {
+  const Step step = context_.committed_step;
+  if (step > progress_.released_step || !is_kept(step)) return callback();
+  inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+    defect.empty() ? void(progress_.lost_steps.erase(step)) : void(progress_.lost_steps.insert(step));
+    state_.lost_steps = StepSet(progress_.lost_steps);
+    callback();
+  });
+}
+
+void Archiver::finish_final_audit() {
+  const bool has_loss = progress_.lost_steps.upper_bound(state_.former_archive_step) != progress_.lost_steps.end();
+  if (!has_loss || ++progress_.final_audit_count >= kMinFinalAttemptCount) return complete_archive();
+  // The cause may be a transient read error, or the delegate's mount.
+  progress_.is_final_audit = false;
+  progress_.awaits_retry = true;
+  mounts_.rotate_delegate();
+  schedule_probe(kArchiveRetryInterval);
+  finish_job();
+}
+
+void Archiver::complete_archive() {
+  validate_directory([this] {
+    consumers_.sync_positions([this](const std::string& error) {
+      if (!error.empty()) return fail_job({error});
+      write_outcome([this] {
+        state_.completed_epoch = context_.view->get_epoch();
+        clear_error();
+        finish_job();
+      });
+    });
+  });
+}
+
+void Archiver::write_outcome(const std::function<void()>& callback) {
+  const RunStatus status = context_.control.get_status();
+  const ArchiveOutcome outcome{context_.committed_step, context_.control.get_settings().final_step,
+                               status.state == RunState::kFailed, status.reason};
+  // No step depends on the file, so an archive that is full or read-only is complete without it.
+  mounts_.replace_file(kArchiveOutcomeName, encode_archive_outcome(context_.control.get_run_identity(), outcome),
+                       [this, callback](std::error_code error) {
+                         if (error)
+                           context_.log(LogLevel::kWarning, "cannot write {}: {}", kArchiveOutcomeName,
+                                        error.message());
+                         callback();
+                       });
+}
+
+void Archiver::inspect_step(Step step, Depth depth, const ArchiveSteps::DefectCallback& callback) {
+  validate_directory([=, this] { steps_.inspect_step(step, depth, callback); });
+}
+
+void Archiver::validate_directory(const std::function<void()>& callback) {
+  validator_.validate_directory(find_newest_released_step(), callback);
+}
+
+void Archiver::schedule_probe(Duration max_delay) {
+  const auto member_count = static_cast<std::int64_t>(context_.view->get_members().size());
+  const Duration interval = std::max(kMinMountProbeInterval, kMountProbeIntervalPerMember * member_count);
+  probe_timer_.start(std::min(interval, max_delay));
+}
+
+void Archiver::clear_error() {
+  progress_.error.clear();
+  progress_.failure_count = 0;
+}
+
+void Archiver::finish_job() {
+  publish_state();
+  progress_.is_busy = false;
+  // The members of a completed epoch exit, and answer no request.
+  if (state_.completed_epoch == context_.view->get_epoch()) return probe_timer_.cancel();
+  start_next_job();
+}
+
+void Archiver::fail_job(const ArchiveError& error) {
+  if (error.kind == ArchiveError::Kind::kForeignRun) return abandon_archive(error.message);
+  const TimePoint now = context_.platform.clock.get_time();
+  const bool lacks_records = error.kind == ArchiveError::Kind::kMissingRecords;
+  const Duration min_retry_time = lacks_records ? kMissingRecordsRetryTime : kMinFinalRetryTime;
+  bool is_final = progress_.end_time && now >= *progress_.end_time + min_retry_time;
+  if (lacks_records) {
+    progress_.incomplete_steps[progress_.current_step] = error.message;
+    progress_.unchecked_steps.erase(progress_.current_step);
+    is_final &= progress_.unchecked_steps.empty() && (mounts_.get_failures().empty() || now >= retry_deadline_);
+    // The other steps come first, however long this attempt has taken.
+    progress_.is_probe_due = false;
+    schedule_probe(progress_.end_time && progress_.unchecked_steps.empty() ? kArchiveRetryInterval : Duration::max());
+  } else {
+    progress_.error = error.message;
+    progress_.awaits_retry = true;
+    is_final &= ++progress_.failure_count >= kMinFinalAttemptCount && now >= retry_deadline_;
+    mounts_.rotate_delegate();
+    schedule_probe(kArchiveRetryInterval * (progress_.end_time ? 1 : progress_.failure_count));
+  }
+  // Even if the run has ended after the time limit, a second delegate and the other steps are tried.
+  is_final |= progress_.end_time && now >= std::max(time_limit_, *progress_.end_time + kArchiveRetryInterval) &&
+              (!lacks_records || progress_.unchecked_steps.empty());
+  is_final ? abandon_archive(list_failures().front()) : finish_job();
+}
+
+void Archiver::abandon_archive(const std::string& reason) {
+  consumers_.set_validated(false);
+  // No job follows in this epoch. A run that has failed already keeps its reason.
+  context_.log(LogLevel::kError, "{}", reason);
+  context_.control.report_archive_failure(reason);
+  context_.control.set_variable(kArchiveFailureVariable, "true", context_.view->get_epoch());
+}
+
+std::vector<std::string> Archiver::list_failures() const {
+  std::vector<std::string> failures;
+  if (!progress_.error.empty())
+    failures.push_back(describe_unarchived_steps(progress_.unchecked_steps, progress_.error));
+  if (!progress_.incomplete_steps.empty()) {
+    std::set<Step> steps;
+    for (const auto& [step, error] : progress_.incomplete_steps) steps.insert(step);
+    failures.push_back(describe_unarchived_steps(steps, progress_.incomplete_steps.begin()->second));
+  }
+  if (progress_.error.empty() && !mounts_.get_failures().empty()) {
+    const bool has_writer = mounts_.get_failures().size() < context_.view->get_members().size();
+    failures.push_back(describe_unarchived_steps({}, mounts_.describe_errors(mounts_.get_failures())) +
+                       (has_writer ? ". The other nodes write the archive from their copies" : ""));
+  }
+  if (progress_.error.empty() && progress_.incomplete_steps.empty() && has_overdue_step()) {
+    failures.push_back(fmt::format("the archive is slow: step {} has waited on the nodes' disks for over {} s",
+                                   *progress_.unchecked_steps.begin(), to_seconds(kArchiveBacklogWarningDelay)));
+  }
+  if (validator_.is_unconfirmed()) failures.push_back(describe_unconfirmed_archive());
+  return failures;
+}
+
+void Archiver::publish_state() {
+  state_.failures = list_failures();
+  if (state_ == published_state_) return;
+  const TimePoint now = context_.platform.clock.get_time();
+  const std::vector<std::string> warnings = list_archive_warnings(state_);
+  if (list_warning_prefixes(warnings) != logged_prefixes_ || now >= warning_time_ + kArchiveWarningInterval) {
+    for (const std::string& warning : warnings) context_.log(LogLevel::kWarning, "{}", warning);
+    logged_prefixes_ = list_warning_prefixes(warnings);
+    warning_time_ = now;
+  }
+  published_state_ = state_;
+  context_.control.set_variable(kArchiveVariable, format_archive_state(state_), context_.view->get_epoch());
+}
+
+}  // namespace nudge

@@ -1,0 +1,120 @@
+// Keeps the archive complete from the tree root, and tells retention which steps the nodes may delete.
+#pragma once
+
+#include <set>
+
+#include "archive/archive_steps.h"
+#include "archive/consumer_positions.h"
+
+namespace nudge {
+
+/// Set once the root has given up, so that the nodes exit without the archive. The next invocation erases it.
+inline constexpr const char* kArchiveFailureVariable = "storage/archive_failed";
+/// The time limit ends no audit after the final step sooner, so that a run that finishes late can still succeed.
+inline constexpr Duration kMinFinalAuditTimeout = std::chrono::seconds(15);
+
+/// The error of a run whose audit after the final step has reached the time limit.
+[[nodiscard]] std::string describe_final_audit_timeout();
+
+/// Runs one job at a time. It relies on nothing that an earlier job has seen in the archive: a step is *released* for
+/// deletion only by a job that has just read all of it back, once nothing else keeps it on the nodes.
+/// A failed job is repeated while the run goes on. Once the run has ended, failures beyond a deadline fail it.
+class Archiver {
+ public:
+  /// `on_retention_change` is called when amend_retention has a new result.
+  Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change);
+
+  void on_view();
+  /// After a commit or a status change.
+  void start_next_job();
+  /// Adds the released steps, and the step at which this invocation has ended, to the state that the root logs.
+  void amend_retention(RetentionState& state);
+  /// Once the run has ended, failed jobs are repeated at least until `deadline`.
+  void set_retry_deadline(TimePoint deadline) { retry_deadline_ = deadline; }
+  /// Overrides the minimum times and counts of those repetitions, and ends the audit after the final step.
+  void set_time_limit(TimePoint time_limit) { time_limit_ = time_limit; }
+  /// On any member, after the end of the run: true if the archive no longer needs this node.
+  [[nodiscard]] bool is_settled() const;
+
+ private:
+  /// What the root knows within one epoch.
+  struct Progress {
+    bool is_busy = false;
+    bool is_probe_due = true;
+    bool is_audit_due = false;  ///< Once per probe, the audit precedes a backlog of writes.
+    TimePoint next_audit_time;  ///< An earlier probe starts no audit.
+    bool awaits_retry = false;
+    Step scanned_step;               ///< ArchiveState::kept_steps is complete up to it.
+    Step released_step;              ///< What RetentionState::archived may advance to.
+    std::set<Step> unchecked_steps;  ///< Kept, and on the nodes. The archive may lack them.
+    /// When the `unchecked_steps` up to each key were selected.
+    std::map<Step, TimePoint> selection_times;
+    /// Steps whose records the members lack, with the error. They are tried again after the next probe.
+    std::map<Step, std::string> incomplete_steps;
+    Step current_step;                  ///< Of the last store_step.
+    Step damaged_step;                  ///< The last one whose release has found a defect.
+    bool is_release_suspended = false;  ///< Until the next probe, so that a faulty archive causes no busy loop.
+    std::set<Step> lost_steps;
+    Step audited_step;                   ///< The audit continues below it, and wraps around.
+    std::uint64_t audit_step_count = 0;  ///< Steps to audit before the next probe.
+    std::string error;                   ///< Of the last failed job, until there is progress.
+    std::uint32_t failure_count = 0;     ///< Since the last progress, or the end of the run.
+    std::optional<TimePoint> end_time;
+    Step resume_step;                     ///< The newest one that has been stored or checked since `end_time`.
+    std::uint32_t final_audit_count = 0;  ///< Of those that have found a lost step.
+    std::optional<TimePoint> final_audit_start_time;
+    bool is_final_audit = false;  ///< After the final step, one audit covers every part of every kept step.
+  };
+
+  // The jobs.
+  void select_kept_steps();
+  void probe_directory();
+  /// Writes the step unless the archive holds it.
+  void store_step(Step step);
+  void release_step(Step step);
+  void audit_steps();
+  void start_final_audit();
+  /// No other job reads the final step back if it was released before this invocation.
+  void verify_final_step(const std::function<void()>& callback);
+  void finish_final_audit();
+  void complete_archive();
+  void write_outcome(const std::function<void()>& callback);
+
+  [[nodiscard]] Step select_unchecked_step() const;
+  void note_end_of_run();
+  void audit_step(Step step, const std::function<void(bool is_present)>& callback);
+  void apply_audit(const std::map<Step, bool>& is_present_by_step);
+  void schedule_probe(Duration max_delay);
+  void clear_error();
+  void finish_job();
+  void fail_job(const ArchiveError& error);
+  void abandon_archive(const std::string& reason);
+  void publish_state();
+  /// Validates the directory first: an outage may have left a whole step in the mount point.
+  void inspect_step(Step step, ArchiveSteps::Depth depth, const ArchiveSteps::DefectCallback& callback);
+  void validate_directory(const std::function<void()>& callback);
+  [[nodiscard]] bool is_kept(Step step) const;
+  /// Zero if there is none, or all are pruned.
+  [[nodiscard]] Step find_newest_released_step() const;
+  [[nodiscard]] bool has_final_audit_timed_out() const;
+  [[nodiscard]] bool has_overdue_step() const;
+  [[nodiscard]] std::vector<std::string> list_failures() const;
+
+  StorageContext& context_;
+  std::function<void()> on_retention_change_;
+  ArchiveState state_;
+  ArchiveState published_state_;
+  Progress progress_;
+  ArchiveMounts mounts_;
+  ArchiveValidator validator_;
+  ArchiveSteps steps_;
+  ConsumerArchiver consumers_{context_, mounts_};
+  Epoch first_epoch_;  ///< Of this incarnation.
+  TimePoint retry_deadline_;
+  TimePoint time_limit_ = TimePoint::max();
+  std::vector<std::string> logged_prefixes_;  ///< Of the warnings that were logged at `warning_time_`.
+  TimePoint warning_time_;
+  Timer probe_timer_;
+};
+
+}  // namespace nudge

@@ -1,0 +1,119 @@
+#include "invocation/output.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <optional>
+#include <random>
+#include <system_error>
+
+#include "base/check.h"
+#include "platform/directory.h"
+#include "telemetry/report.h"
+
+namespace nudge {
+namespace {
+
+/// Linux follows at most this many links in a path.
+constexpr int kMaxLinkCount = 40;
+
+/// What was stdout when the process started.
+int result_descriptor = STDOUT_FILENO;
+
+/// /dev/stdout and /dev/fd/N name an open descriptor, also when they link to a regular file.
+std::optional<int> find_named_descriptor(std::filesystem::path path) {
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount && std::filesystem::is_symlink(path, error); ++count) {
+    if (std::filesystem::equivalent(path.parent_path(), "/proc/self/fd", error)) {
+      const int descriptor = std::stoi(path.filename());
+      return descriptor == STDOUT_FILENO ? result_descriptor : descriptor;
+    }
+    path = path.parent_path() / std::filesystem::read_symlink(path);
+  }
+  return std::nullopt;
+}
+
+bool is_written_directly(const std::filesystem::path& path) {
+  const std::filesystem::file_status status = std::filesystem::status(path);
+  return find_named_descriptor(path) || (std::filesystem::exists(status) && !std::filesystem::is_regular_file(status));
+}
+
+}  // namespace
+
+void redirect_application_output() {
+  result_descriptor = fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0);
+  if (result_descriptor < 0 || dup2(STDERR_FILENO, STDOUT_FILENO) < 0)
+    throw_error("cannot duplicate stdout: {}", std::generic_category().message(errno));
+}
+
+void flush_stdout() {
+  if (result_descriptor == STDOUT_FILENO && (std::fflush(stdout) == EOF || std::ferror(stdout) != 0))
+    throw_error("cannot write to stdout: {}", std::generic_category().message(errno));
+}
+
+void print_step_line(Step step, std::string_view digest) {
+  if (dprintf(result_descriptor, "%s", fmt::format("step {} {}\n", step.value, digest).c_str()) < 0) {
+    throw_error("cannot write step {} to stdout: {}", step.value, std::generic_category().message(errno));
+  }
+}
+
+OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
+  if (!is_written_directly(path_)) {
+    if (std::filesystem::is_symlink(path_)) path_ = std::filesystem::weakly_canonical(path_);
+    partial_path_ = fmt::format("{}.{}.partial", path_.string(), std::random_device()());
+  }
+  // Opening a descriptor's path again would truncate its file, and lose its offset.
+  const std::optional<int> descriptor = find_named_descriptor(path_);
+  stream_ = descriptor ? fdopen(fcntl(*descriptor, F_DUPFD_CLOEXEC, 0), "w")
+                       : std::fopen((partial_path_.empty() ? path_ : partial_path_).c_str(), "we");
+  check_success(stream_ != nullptr);
+}
+
+OutputFile::~OutputFile() {
+  if (stream_ != nullptr) std::fclose(stream_);
+  std::error_code ignored;
+  if (!partial_path_.empty()) std::filesystem::remove(partial_path_, ignored);
+}
+
+void OutputFile::write(std::string_view text) {
+  check_success(text.empty() || std::fwrite(text.data(), text.size(), 1, stream_) == 1);
+}
+
+void OutputFile::write(const BufferChain& chain) {
+  for (const Buffer& piece : chain) write({reinterpret_cast<const char*>(piece.data()), piece.size()});
+}
+
+void OutputFile::commit() {
+  check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
+  if (!partial_path_.empty()) commit_output(partial_path_, path_);
+}
+
+void OutputFile::check_success(bool is_successful) const {
+  if (!is_successful) throw_error("cannot write {}: {}", path_.string(), std::generic_category().message(errno));
+}
+
+void commit_output(const std::filesystem::path& partial_path, const std::filesystem::path& path) {
+  if (const std::error_code error = capture_error([&] { publish_output(partial_path, path); })) {
+    throw_error("cannot write {}: {}", path.string(), error.message());
+  }
+}
+
+void write_report_file(const std::filesystem::path& path, const RunTotals& totals) {
+  write_text_file(path, build_report(totals).dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+void write_text_file(const std::filesystem::path& path, std::string_view text) {
+  OutputFile file(path);
+  file.write(text);
+  file.commit();
+}
+
+void check_output_path(const std::filesystem::path& path) {
+  if (!path.empty() && (!is_written_directly(path) || std::filesystem::is_directory(path))) {
+    const OutputFile probe(path);
+  }
+}
+
+}  // namespace nudge

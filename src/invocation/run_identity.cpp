@@ -1,0 +1,131 @@
+#include "invocation/run_identity.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <vector>
+
+#include "base/hash.h"
+#include "client/stored_cluster.h"
+#include "consensus/run_origin.h"
+#include "invocation/loaded_objects.h"
+#include "nudge/file_hash.h"
+
+namespace nudge {
+namespace {
+
+constexpr const char* kScaleKey = "scale";
+constexpr const char* kConfigurationPrefix = "workload ";
+
+/// libm variants differ in about one result of a thousand, so a fingerprint needs many arguments.
+constexpr std::uint64_t kFingerprintArgumentCount = 8192;
+
+template <typename Real>
+Hash128 hash_math_results() {
+  std::vector<Real> results;
+  for (std::uint64_t index = 0; index < kFingerprintArgumentCount; ++index) {
+    const auto unit = static_cast<Real>(static_cast<double>(mix_bits(index + 1) >> 11U) * 0x1p-53);
+    const Real x = unit * 20;
+    results.insert(results.end(), {std::exp(x), std::log(x), std::pow(x, unit), std::sin(x), std::cos(x), std::tan(x),
+                                   std::atan(x), std::atan2(x, unit + 1), std::asin(unit), std::tanh(unit),
+                                   std::erf(unit), std::cbrt(x), std::log1p(unit), std::expm1(unit)});
+  }
+  // Zero if the process flushes subnormal numbers, as one linked with -ffast-math does.
+  const volatile Real smallest_normal = std::numeric_limits<Real>::min();
+  results.push_back(smallest_normal / 4);
+  // Zero if it reads subnormal operands as zero.
+  const volatile Real smallest_subnormal = std::numeric_limits<Real>::denorm_min();
+  results.push_back(smallest_subnormal / smallest_normal);
+  return hash_bytes(std::as_bytes(std::span(results)));
+}
+
+/// libm chooses its code by the CPU's features, so one binary can give different bits with and without FMA.
+std::string compute_numerical_fingerprint() {
+  Hash128 hash = hash_math_results<double>();
+  hash += hash_math_results<float>();
+  return format_hex(hash);
+}
+
+/// Numbers, booleans and the mesh library's own entries are not file names, even if a stray file has such a name.
+bool is_file_parameter(const std::string& name, const std::string& value) {
+  double number = 0;
+  if (name.starts_with("amr.") || value == "true" || value == "false" || absl::SimpleAtod(value, &number)) return false;
+  std::error_code error;
+  return std::filesystem::is_regular_file(value, error);
+}
+
+std::string describe_named_file(const std::string& name, const std::string& value) {
+  return fmt::format("the file {} of {}", value, name);
+}
+
+RunIdentity hash_libraries(bool is_system_io) {
+  RunIdentity hashes;
+  for (const ApplicationLibrary& library : list_application_libraries()) {
+    if (library.is_system_io == is_system_io) hashes["library " + library.name] += hash_file(library.path);
+  }
+  return hashes;
+}
+
+}  // namespace
+
+RunIdentity build_run_identity(const Application& application, std::uint64_t scale) {
+  RunIdentity identity = hash_libraries(false);
+  identity["build id"] = read_build_id();
+  identity["numerical fingerprint"] = compute_numerical_fingerprint();
+  identity[kScaleKey] = std::to_string(scale);
+  identity[kInitialPatchCountKey] = std::to_string(application.get_initial_patch_count());
+  for (const auto& [name, value] : application.get_configuration()) identity[kConfigurationPrefix + name] = value;
+  return identity;
+}
+
+NodeIdentity build_node_identity(const Application& application, std::uint64_t scale) {
+  NodeIdentity identity{
+      build_run_identity(application, scale), hash_libraries(true), {{kInputFileVariablePrefix, "true"}}};
+  for (const auto& [name, value] : application.get_configuration()) {
+    if (!is_file_parameter(name, value)) continue;
+    const std::string hash = hash_file(value);
+    identity.invocation[describe_named_file(name, value)] = hash;
+    identity.input_file_variables[kInputFileVariablePrefix + name] = hash;
+  }
+  return identity;
+}
+
+std::string describe_input_file_difference(const RunIdentity& identity,
+                                           const std::map<std::string, std::string>& variables) {
+  RunIdentity stored;
+  RunIdentity local;
+  for (const auto& [name, value] : extract_configuration(identity)) {
+    const auto variable = variables.find(kInputFileVariablePrefix + name);
+    if (name.empty() || variable == variables.end()) continue;
+    stored[describe_named_file(name, value)] = variable->second;
+    local[describe_named_file(name, value)] = is_file_parameter(name, value) ? hash_file(value) : "absent";
+  }
+  return describe_identity_difference(stored, local);
+}
+
+void check_input_files(const std::filesystem::path& directory) {
+  if (std::error_code error; !std::filesystem::is_directory(directory, error)) return;
+  const StoredCluster stored({directory});
+  if (!stored.has_run()) return;
+  const std::string difference = describe_input_file_difference(stored.get_run().identity, stored.get_run().variables);
+  if (!difference.empty()) throw_error("cannot resume the stored run: {}. {}", difference, kContinuationAdvice);
+}
+
+std::map<std::string, std::string> extract_configuration(const RunIdentity& identity) {
+  std::map<std::string, std::string> configuration;
+  for (const auto& [name, value] : identity) {
+    if (name.starts_with(kConfigurationPrefix)) configuration[name.substr(std::strlen(kConfigurationPrefix))] = value;
+  }
+  return configuration;
+}
+
+std::optional<std::uint64_t> find_scale(const RunIdentity& identity) {
+  const auto entry = identity.find(kScaleKey);
+  if (entry == identity.end()) return std::nullopt;
+  return std::stoull(entry->second);
+}
+
+}  // namespace nudge

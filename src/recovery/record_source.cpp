@@ -1,0 +1,184 @@
+#include "recovery/record_source.h"
+
+#include <algorithm>
+
+#include "archive/archive_format.h"
+
+namespace nudge {
+namespace {
+
+/// Recovery continues without the records of a disk that takes longer to list them.
+constexpr Duration kListingTimeout = std::chrono::seconds(15);
+/// A record that has not been read after this long is also requested from the other members.
+constexpr Duration kHedgeDelay = std::chrono::seconds(5);
+constexpr Duration kRelistingInterval = std::chrono::seconds(5);
+
+std::vector<RecordSummary> select_summaries(const std::vector<ListedRecord>& records, const PatchRange& range) {
+  std::vector<RecordSummary> summaries;
+  for (const auto& [summary, size_bytes] : records) {
+    if (range.first <= summary.patch && summary.patch <= range.last) summaries.push_back(summary);
+  }
+  return summaries;
+}
+
+}  // namespace
+
+void RecordSource::list_records(Step step, const RecordFilter& filter,
+                                std::function<void(std::vector<RecordSummary>)> callback) {
+  const ListingCallback on_local_listing = add_listing_timeout(
+      step, "the disk", [=, this, callback = std::move(callback)](std::vector<RecordSummary> local) {
+        const RetentionState& state = context_.retention.get_logged_state();
+        if (!filter.archive_range || context_.platform.archive == nullptr || step == Step{} ||
+            step > std::max(state.horizon, parse_archive_state(context_.control.get_variables()).stored_step)) {
+          return callback(std::move(local));
+        }
+        const ListingCallback merge_listings = [local, callback](const std::vector<RecordSummary>& archived) {
+          std::vector<RecordSummary> summaries;
+          std::ranges::set_union(local, archived, std::back_inserter(summaries), {}, &RecordSummary::patch,
+                                 &RecordSummary::patch);
+          callback(std::move(summaries));
+        };
+        // Up to the horizon, the archive has the only copy.
+        list_archived_records(
+            step, *filter.archive_range,
+            step <= state.horizon ? merge_listings : add_listing_timeout(step, "the archive", merge_listings));
+      });
+  const auto is_listed = [filter, view = context_.view](NodeId writer) {
+    return !filter.excludes_member_writers || !view->find_rank(writer);
+  };
+  const bool has_records = std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
+    return is_listed(entry.first.writer) && select_step_batches(entry.second, step, {});
+  });
+  last_listing_ = {step, is_listed};
+  if (!has_records) {
+    context_.platform.clock.start_timer({}, [on_local_listing] { on_local_listing({}); });
+    return;
+  }
+  open_local_catalog(step, [=, this](const CatalogPointer& catalog) {
+    const std::vector<ListedRecord> records = catalog->list_records(is_listed);
+    if (last_listing_ && last_listing_->step == step) last_listing_->record_count = records.size();
+    if (catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
+    on_local_listing(select_summaries(records, kAllPatches));
+  });
+}
+
+void RecordSource::on_restored_step(Step step) {
+  if (last_listing_ && last_listing_->step == step) relisting_timer_.start(kRelistingInterval);
+}
+
+void RecordSource::repeat_listing() {
+  if (!last_listing_ || last_listing_->step != context_.durable_step) return;
+  const auto compare_listings = [this, listing = *last_listing_](const CatalogPointer& catalog) {
+    const bool has_more_records = catalog->list_records(listing.is_listed).size() > listing.record_count;
+    if (has_more_records && context_.control.get_status().state == RunState::kPaused) {
+      // These may be the only copies, and only recovery of a new epoch can count them.
+      context_.log(LogLevel::kWarning, "restarting: records of step {} became readable after recovery", listing.step);
+      return context_.platform.process.restart();
+    }
+    if (has_more_records || catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
+  };
+  store_.open_catalog(last_listing_->step, context_.bind_to_epoch(compare_listings));
+}
+
+RecordSource::ListingCallback RecordSource::add_listing_timeout(Step step, const char* source_name,
+                                                                const ListingCallback& callback) {
+  const auto is_expired = std::make_shared<bool>(false);
+  const TimerId timer = context_.platform.clock.start_timer(kListingTimeout, [=, this] {
+    *is_expired = true;
+    context_.log(LogLevel::kWarning, "{} has not listed step {} within {} s: recovering from other copies", source_name,
+                 step, to_seconds(kListingTimeout));
+    callback({});
+  });
+  const auto restart_if_needed = context_.bind_to_epoch([this, step, source_name] {
+    if (context_.control.get_status().state == RunState::kRunning || context_.committed_step > step) return;
+    // These may be the only copies, and only recovery of a new epoch can count them.
+    context_.log(LogLevel::kWarning, "restarting: {} listed step {} after recovery", source_name, step);
+    context_.platform.process.restart();
+  });
+  return [=, this](std::vector<RecordSummary> summaries) {
+    context_.platform.clock.cancel_timer(timer);
+    if (!*is_expired) return callback(std::move(summaries));
+    if (!summaries.empty()) restart_if_needed();
+  };
+}
+
+void RecordSource::read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback) {
+  const auto pending_callback = std::make_shared<StepCatalog::RecordCallback>(callback);
+  const auto finish_read = [pending_callback](std::optional<PatchRecord> record) {
+    if (*pending_callback) std::exchange(*pending_callback, nullptr)(std::move(record));
+  };
+  context_.platform.clock.start_timer(kHedgeDelay, [=, this] {
+    if (!*pending_callback) return;
+    server_.search_record(step, patch, [finish_read](std::optional<PatchRecord> record) {
+      if (record) finish_read(std::move(record));
+    });
+  });
+  const auto search_members = [=, this](std::optional<PatchRecord> record) {
+    record ? finish_read(std::move(record)) : server_.search_record(step, patch, finish_read);
+  };
+  const auto search_archive = [=, this](std::optional<PatchRecord> record) {
+    if (record || archive_catalog_.first != step || !archive_catalog_.second) return search_members(std::move(record));
+    archive_catalog_.second->read_record(patch, search_members);
+  };
+  open_local_catalog(step, [=](const CatalogPointer& catalog) { catalog->read_record(patch, search_archive); });
+}
+
+void RecordSource::open_local_catalog(Step step, std::function<void(CatalogPointer)> callback) {
+  context_.platform.clock.start_timer(
+      {}, [this, step, callback = std::move(callback)] { store_.open_catalog(step, callback); });
+}
+
+void RecordSource::list_archived_records(Step step, PatchRange range,
+                                         const std::function<void(std::vector<RecordSummary>)>& callback) {
+  const std::string name = format_manifest_name(step);
+  const Epoch epoch = context_.view->get_epoch();
+  read_archive(name, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
+    std::vector<SegmentFile> parts;
+    try {
+      if (error) throw_error("cannot read the archive file {}: {}", name, error.message());
+      parts = select_parts(decode_manifest(name, file), range);
+    } catch (const Error& manifest_error) {
+      context_.log(LogLevel::kWarning, "{}", manifest_error.what());
+    }
+    const auto read_part = [this](const std::string& part_name, std::uint64_t offset, std::uint64_t size_bytes,
+                                  auto on_read) {
+      read_archive(part_name, offset, size_bytes,
+                   [on_read](std::error_code, Buffer bytes) { on_read(std::move(bytes)); });
+    };
+    StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(parts), read_part, [](const SegmentId&) {}),
+                              [=, this](const CatalogPointer& catalog) {
+                                if (context_.view->get_epoch() == epoch) archive_catalog_ = {step, catalog};
+                                callback(select_summaries(catalog->list_records(), range));
+                              });
+  });
+}
+
+void RecordSource::read_archive(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
+                                Disk::ReadCallback callback) {
+  ++archive_read_count_;
+  archive_timer_.start_unless_pending(kListingTimeout);
+  const auto finish_read = [this, callback = std::move(callback)](std::error_code error, Buffer bytes) {
+    --archive_read_count_ > 0 ? archive_timer_.start(kListingTimeout) : archive_timer_.cancel();
+    report_archive_wait(false);
+    callback(error, std::move(bytes));
+  };
+  context_.platform.archive->read(name, offset, size_bytes, [=, this](std::error_code error, Buffer bytes) {
+    // After the horizon, the nodes' disks have the step too.
+    if (!error || context_.committed_step > context_.retention.get_logged_state().horizon)
+      return finish_read(error, std::move(bytes));
+    peer_reader_.read_file(name, offset, size_bytes, finish_read);
+  });
+}
+
+void RecordSource::report_archive_wait(bool is_waiting) {
+  if (is_waiting && context_.committed_step > context_.retention.get_logged_state().horizon) return;
+  if (std::exchange(is_pausing_run_, is_waiting) == is_waiting) return;
+  const NodeId self = context_.messenger.get_self();
+  const std::string reason = fmt::format(
+      "the --archive directory has not answered a read of step {} on {} for {} s. The run continues when it does.",
+      context_.committed_step, context_.find_member(self)->name, to_seconds(kListingTimeout));
+  context_.control.report_pause(context_.view->get_epoch(), fmt::format("archive/{:x}", self),
+                                is_waiting ? reason : "");
+}
+
+}  // namespace nudge

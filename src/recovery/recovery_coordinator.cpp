@@ -1,0 +1,319 @@
+#include "recovery/recovery_coordinator.h"
+
+#include <fmt/ranges.h>
+#include <iterator>
+#include <ranges>
+
+#include "base/check.h"
+#include "recovery/budget_placement.h"
+#include "recovery/tile_recovery.h"
+#include "storage/patch_gaps.h"
+
+namespace nudge {
+namespace {
+
+constexpr const char* kPauseSource = "recovery";
+/// Ranks the copies on draining members after all others.
+constexpr std::uint64_t kDrainingRankOffset = 256;
+constexpr std::size_t kMaxNamedGapCount = 32;
+
+std::string format_gaps(std::vector<PatchGap> gaps, const Application& application) {
+  std::ranges::sort(gaps, {}, &PatchGap::begin_index);
+  std::vector<std::string> ranges;
+  for (auto gap = gaps.begin(); gap != gaps.end(); ++gap) {
+    const PatchId first = application.get_initial_patch_id(gap->begin_index);
+    while (gap + 1 != gaps.end() && gap[1].begin_index == gap->end_index) ++gap;
+    const PatchId last = application.get_initial_patch_id(gap->end_index - 1);
+    ranges.push_back(first == last ? fmt::format("{}", first) : fmt::format("{} to {}", first, last));
+  }
+  if (ranges.size() > kMaxNamedGapCount) {
+    ranges[kMaxNamedGapCount] =
+        fmt::format("and {} more ranges, which `verify` lists", ranges.size() - kMaxNamedGapCount);
+    ranges.resize(kMaxNamedGapCount + 1);
+  }
+  return fmt::format("{}", fmt::join(ranges, ", "));
+}
+
+/// Each member lists the archived records of an equal share of the initial patches, and of the ids between them.
+std::optional<PatchRange> find_archive_range(const Application& application, Rank rank, Rank member_count) {
+  const std::uint64_t patch_count = application.get_initial_patch_count();
+  const std::uint64_t begin = patch_count * rank / member_count;
+  const std::uint64_t end = patch_count * (rank + 1) / member_count;
+  if (begin == end) return std::nullopt;
+  return PatchRange{begin == 0 ? kAllPatches.first : application.get_initial_patch_id(begin),
+                    end == patch_count ? kAllPatches.last : application.get_initial_patch_id(end) - 1};
+}
+
+/// Why the owners have not found all initial patches.
+std::string explain_missing_initial_patches(const Application& application) {
+  try {
+    for (std::uint64_t index = 1; index < application.get_initial_patch_count(); ++index) {
+      if (application.get_initial_patch_id(index - 1) < application.get_initial_patch_id(index)) continue;
+      std::ignore = PatchState::create_initial(application, index);
+    }
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return kPatchWithoutTileError;
+}
+
+}  // namespace
+
+RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
+                                         OriginSource* origin_source, bool allows_lattice, Callbacks callbacks)
+    : context_(context),
+      engine_(engine),
+      callbacks_(std::move(callbacks)),
+      initial_patches_(context, dispatcher),
+      loader_(context, engine, dispatcher, initial_patches_, origin_source),
+      allows_lattice_(allows_lattice),
+      benchmark_(context.platform, context.application, context.memory_budget_bytes,
+                 [&dispatcher](auto run, auto complete) {
+                   dispatcher.submit_job({std::move(run), std::move(complete)});
+                 }),
+      reports_(context.messenger, tree_, {.on_root_update = [this](std::monostate) { complete_reports(); }}),
+      proposal_request_(context.messenger, tree_, std::bind_front(&RecoveryCoordinator::create_initial_patches, this)),
+      order_request_(context.messenger, tree_, std::bind_front(&RecoveryCoordinator::order_reruns, this),
+                     std::bind_front(&RecoveryCoordinator::select_child_result, this)),
+      listing_request_(context.messenger, tree_, [this](std::monostate, const auto& callback) {
+        const auto activations = std::views::values(own_activations_);
+        callback(RecoveryListing{{activations.begin(), activations.end()}});
+      }) {
+  Messenger& messenger = context.messenger;
+  messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
+  messenger.subscribe<RecoveryComplete>([this](NodeId, const RecoveryComplete&) { complete_recovery(); });
+}
+
+void RecoveryCoordinator::on_view(const ViewPointer& view) {
+  const NodeId self = context_.messenger.get_self();
+  view_ = view;
+  base_step_ = std::max(view->get_base_step(), last_commit_.step);
+  tree_ = find_tree_position(*view, self);
+  loader_.on_view(base_step_ > view->get_base_step());
+  reports_.on_view();
+  own_activations_.clear();
+  missing_order_count_ = 1;
+  has_paused_run_ = false;
+  benchmark_.cancel_benchmark();
+  initial_patches_.cancel_creation();
+
+  const Router& router = engine_.get_router();
+  const Step step = base_step_ + 1;
+  RecoveryReport report{
+      .table = router.get_table(), .newest_step = router.get_newest_step(), .proposed_table = proposed_table_};
+  for (const ActivationSummary& sent : router.list_sent_states(step)) report.entries.push_back({sent, self});
+  for (const ActivationSummary& held : engine_.get_table().list_admitted(step)) {
+    if (step <= router.get_known_step()) {
+      own_activations_.emplace(held.id.patch, held);
+    } else {
+      report.entries.push_back({held, self});
+    }
+  }
+  const bool has_placement = !report.table.maps.empty() || !proposed_table_.maps.empty();
+  if (!allows_lattice_ || base_step_ != Step{} || has_placement) return report_records(std::move(report));
+  benchmark_.start_benchmark(view->get_size(), [this, report](const BenchmarkResult& benchmark) mutable {
+    report.benchmark = benchmark;
+    report_records(std::move(report));
+  });
+}
+
+void RecoveryCoordinator::on_commit(const CommitRecord& commit) {
+  NUDGE_CHECK(commit.step >= last_commit_.step);
+  last_commit_ = commit;
+  if (has_paused_run_ && !needs_tally_check()) check_tally();
+}
+
+void RecoveryCoordinator::report_records(RecoveryReport report) {
+  const Step final_step = engine_.get_window().get_final_step();
+  first_final_step_ = first_final_step_.value_or(final_step);
+  if (base_step_ == Step{} || base_step_ >= final_step) return add_report(std::move(report));
+
+  // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
+  const RecordFilter filter{first_final_step_ == final_step,
+                            find_archive_range(context_.application, tree_.rank, view_->get_size())};
+  list_records(filter, std::move(report), std::bind_front(&RecoveryCoordinator::add_report, this));
+}
+
+void RecoveryCoordinator::list_records(const RecordFilter& filter, RecoveryReport report,
+                                       std::function<void(RecoveryReport)> callback) {
+  auto on_records = [this, view = view_, report = std::move(report),
+                     callback = std::move(callback)](const std::vector<RecordSummary>& records) mutable {
+    if (view != view_) return;
+    const Member& self = view->get_members()[tree_.rank];
+    for (const RecordSummary& record : records) {
+      const ActivationId id{record.patch, base_step_ + 1};
+      const std::uint64_t rank = record.copy_index + (self.is_active() ? 0 : kDrainingRankOffset);
+      report.entries.push_back({{id, record.token, record.hash}, self.id, Evidence::kRecord, rank, record.size_bytes});
+    }
+    if (loader_.has_unlisted_share(base_step_)) report.unlisted_ranks = {tree_.rank};
+    callback(std::move(report));
+  };
+  loader_.list_records(base_step_, filter, std::move(on_records));
+}
+
+void RecoveryCoordinator::list_reassigned_share(const std::vector<Rank>& unlisted_ranks,
+                                                ShareRequest::ResultCallback on_report) {
+  const auto position = std::ranges::lower_bound(unlisted_ranks, tree_.rank);
+  if (position != unlisted_ranks.end() && *position == tree_.rank) return on_report({});
+  const auto reader_index = static_cast<Rank>(tree_.rank - (position - unlisted_ranks.begin()));
+  NUDGE_CHECK(unlisted_ranks.size() < view_->get_size());
+  const auto reader_count = static_cast<Rank>(view_->get_size() - unlisted_ranks.size());
+  list_records({.archive_range = find_archive_range(context_.application, reader_index, reader_count)}, {},
+               std::move(on_report));
+}
+
+std::uint64_t RecoveryCoordinator::get_spare_bytes() const {
+  const std::uint64_t budget_bytes = context_.memory_budget_bytes;
+  return budget_bytes - std::min(budget_bytes, engine_.get_table().get_live_bytes());
+}
+
+void RecoveryCoordinator::add_report(RecoveryReport report) {
+  report.spare_bytes[context_.messenger.get_self()] = get_spare_bytes();
+  reports_.set_own_report({}, std::move(report));
+  reports_.forward_reports();
+}
+
+void RecoveryCoordinator::complete_reports() {
+  RecoveryReport report = reports_.merge_reports({});
+  std::vector<Rank> ranks = report.unlisted_ranks;
+  if (ranks.empty() || ranks.size() == view_->get_size()) return assign_tiles(std::move(report));
+  std::ranges::sort(ranks);
+  share_request_.send_request(std::move(ranks),
+                              [this, report = std::move(report)](const RecoveryReport& shares) mutable {
+                                report.merge_result(shares);
+                                assign_tiles(std::move(report));
+                              });
+}
+
+void RecoveryCoordinator::assign_tiles(RecoveryReport report) {
+  const PlannerContext planner_context{context_.platform, context_.application, view_};
+  const TileTable former_table = report.table;
+  RecoveryResult result = recover_tiles(planner_context, base_step_, std::move(report), allows_lattice_);
+  if (base_step_ != Step{}) return send_orders(std::move(result));
+  proposal_request_.send_request(result.table, [=, this](BudgetReport budgets) mutable {
+    // Small patches would use up the room that the large ones need.
+    std::ranges::sort(budgets.patches, {},
+                      [](const SizedPatch& patch) { return std::pair(~patch.size_bytes, patch.ids.first); });
+    apply_memory_budgets(planner_context, former_table, Step{1}, budgets, result.table);
+    send_orders(std::move(result));
+  });
+}
+
+void RecoveryCoordinator::create_initial_patches(const TileTable& proposed_table,
+                                                 ProposalRequest::ResultCallback on_report) {
+  proposed_table_ = proposed_table;
+  std::vector<std::uint64_t> indices;
+  for (const RecoveryEntry& entry : list_own_entries({proposed_table})) {
+    if (!own_activations_.contains(entry.summary.id.patch)) indices.push_back(entry.rank);
+  }
+  initial_patches_.create_patches(indices, get_spare_bytes(), std::move(on_report));
+}
+
+void RecoveryCoordinator::send_orders(RecoveryResult result) {
+  order_request_.send_request(std::move(result), [this](const RecoveryTally& tally) {
+    tally_ = tally;
+    check_tally();
+  });
+}
+
+RecoveryResult RecoveryCoordinator::select_child_result(const RecoveryResult& result, NodeId child) const {
+  const TreePosition position = find_tree_position(*view_, child);
+  return {result.table,
+          result.has_survivors,
+          {result.entries.lower_bound(position.rank), result.entries.lower_bound(position.subtree_end)}};
+}
+
+std::vector<RecoveryEntry> RecoveryCoordinator::list_own_entries(const RecoveryResult& result) const {
+  if (base_step_ != Step{}) {
+    return result.entries.contains(tree_.rank) ? result.entries.at(tree_.rank) : std::vector<RecoveryEntry>();
+  }
+  const Application& application = context_.application;
+  const NodeId self = context_.messenger.get_self();
+  std::vector<RecoveryEntry> entries;
+  for (const std::uint64_t index : result.table.get_map(Step{1}).list_initial_indices(application, self)) {
+    const Token token = compute_initial_token(index, application.get_initial_patch_count());
+    entries.push_back({{{application.get_initial_patch_id(index), Step{1}}, token}, self, Evidence::kInitial, index});
+  }
+  return entries;
+}
+
+void RecoveryCoordinator::order_reruns(const RecoveryResult& result, OrderRequest::ResultCallback on_tally) {
+  NUDGE_CHECK(reports_.find_reports({}) != nullptr && missing_order_count_ == 1);
+  reports_.close_round({});
+  proposed_table_ = {};
+  callbacks_.on_table(result.table);
+  std::map<NodeId, std::vector<RecoveryEntry>> lost_entries;
+  for (const RecoveryEntry& entry : list_own_entries(result)) {
+    const bool is_missing = own_activations_.emplace(entry.summary.id.patch, entry.summary).second;
+    if (is_missing && entry.evidence != Evidence::kState) lost_entries[entry.holder].push_back(entry);
+  }
+  missing_order_count_ += lost_entries.size();
+  for (auto& [holder, entries] : lost_entries) {
+    context_.messenger.send(holder, RerunOrder{std::move(entries), result.has_survivors});
+  }
+  RecoveryTally tally;
+  for (const auto& [patch, summary] : own_activations_) tally.merge_result({1, summary.token, summary.input_hash});
+  on_orders_done_ = std::bind_front(std::move(on_tally), tally);
+  count_order();
+}
+
+void RecoveryCoordinator::count_order() {
+  NUDGE_CHECK(missing_order_count_ > 0);
+  if (--missing_order_count_ == 0) on_orders_done_();
+}
+
+bool RecoveryCoordinator::needs_tally_check() const {
+  return last_commit_.step <= base_step_ && base_step_ < engine_.get_window().get_final_step();
+}
+
+void RecoveryCoordinator::check_tally() {
+  NUDGE_CHECK(!tree_.parent && missing_order_count_ == 0);
+  const bool needs_check = needs_tally_check();
+  if (needs_check && tally_.token_sum != kTotalToken) {
+    if (base_step_ == Step{}) return engine_.fail_run(explain_missing_initial_patches(context_.application));
+    if (base_step_ > view_->get_base_step()) return abandon_checkpoint(context_);
+    has_paused_run_ = true;
+    return listing_request_.send_request({}, std::bind_front(&RecoveryCoordinator::report_missing_patches, this));
+  }
+  NUDGE_CHECK(!needs_check || last_commit_.step == base_step_);
+  if (needs_check && tally_.input_digest != last_commit_.digest) {
+    return engine_.fail_run(fmt::format(
+        "two executions of step {} disagree: its stored records do not have the committed digest", base_step_));
+  }
+  if (std::exchange(has_paused_run_, false)) context_.control.report_pause(view_->get_epoch(), kPauseSource, {});
+  context_.control.report_recovered(view_->get_epoch());
+  complete_recovery();
+}
+
+void RecoveryCoordinator::report_missing_patches(const RecoveryListing& listing) {
+  if (!has_paused_run_) return;
+  if (const std::optional<RunOrigin> origin = loader_.find_origin(base_step_)) {
+    return context_.control.report_pause(
+        view_->get_epoch(), kPauseSource,
+        fmt::format(
+            "the {} reachable nodes find only {} of the {} patches of {}. The run continues when a node joins and "
+            "the --from directories of the nodes have them all.",
+            view_->get_size(), tally_.patch_count, last_commit_.patch_count, describe_run_origin(origin)));
+  }
+  std::vector<RecordSummary> inputs;
+  inputs.reserve(listing.activations.size());
+  for (const ActivationSummary& summary : listing.activations) inputs.push_back({summary.id.patch, summary.token});
+  std::ranges::sort(inputs, {}, &RecordSummary::patch);
+  const Application& application = context_.application;
+  context_.control.report_pause(
+      view_->get_epoch(), kPauseSource,
+      fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The others are, "
+                  "or descend from, the initial patches with the ids {}. The run continues when a node with their "
+                  "records joins.",
+                  tally_.patch_count, last_commit_.patch_count, base_step_, view_->get_size(),
+                  format_gaps(find_patch_gaps(inputs, 0, application.get_initial_patch_count()), application)));
+}
+
+void RecoveryCoordinator::complete_recovery() {
+  context_.messenger.send_to_all(tree_.children, RecoveryComplete{view_->get_epoch()});
+  own_activations_.clear();
+  initial_patches_.clear();
+  callbacks_.on_complete();
+}
+
+}  // namespace nudge
