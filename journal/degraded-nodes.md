@@ -93,7 +93,7 @@ A node behind 50 Mbit/s has computed 8 steps ahead by the time that it is exclud
 | handover | seconds |
 |---|---|
 | The node sends all of its records and tiles. | 25 |
-| The coordinator evicts it once the cluster stands still ([removed](cluster-a-slow-link-eviction.md)). | 13 |
+| The coordinator evicts it once the cluster stands still ([removed](bugs/health/slow-link-eviction.md)). | 13 |
 
 Discarding a live node's activations without a restart would keep its copies readable throughout. It needs a reset of the engine, the router and
 the record writer, and was not built. The evicted node was back after 1.8 s.

@@ -49,7 +49,7 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 
 Before 0fed789, `test_payload_counts_for_the_heap_of_its_node_alone` required, without a budget, that the nodes that do not own a payload of 64 MiB stay below 16 MiB
 together. That cannot hold with the trial. It runs before any patch has an owner, because its result selects the placement, and it must initialize a patch's
-neighbors for their halos. A size is unknown until the initializer returns, and [ending an initializer early](execution-16-trial-memory.md) broke correct programs.
+neighbors for their halos. A size is unknown until the initializer returns, and [ending an initializer early](bugs/engine/trial-memory.md) broke correct programs.
 
 So no such bound is promised: the manual counts the trial's two patches as fields. The original limit still applies under `none`, and under `tiles` with a budget
 that omits the trial. `test_trial_does_not_raise_the_maximum_peak_heap` covers the default.

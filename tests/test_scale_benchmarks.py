@@ -34,7 +34,7 @@ def test_aliased_payloads_do_not_change_the_report(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("options", [["none"], ["tiles", "--memory-budget-mib", "100"]])
 def test_payload_counts_for_the_heap_of_its_node_alone(tmp_path: Path, options: list[str]) -> None:
-    """The placement benchmark of `tiles` initializes patches on nodes that do not own them, unless the budget is small."""
+    """The placement benchmark initializes patches on nodes that do not own them, unless the budget is small."""
     commit = simulate_report("nudge_heap_accounting", tmp_path, *options)["commits"][0]
     assert commit["peer_count"] == {"mean": 2, "max": 2}
     peak_bytes = commit["peak_heap_bytes"]

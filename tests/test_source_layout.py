@@ -66,7 +66,7 @@ def list_anchors(document: Path) -> list[str]:
 
 def test_links_between_documents_resolve() -> None:
     broken_links = []
-    for document in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]:
+    for document in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]:
         for name, anchor in re.findall(r"\]\(([^)#:]*)#?([^):]*)\)", re.sub(r"`[^`]*`", "", read_prose(document))):
             target = document.parent / name if name else document
             if not target.exists() or (anchor and anchor not in list_anchors(target)):

@@ -1,4 +1,5 @@
-// The values of a reduction result, which commits, log entries and files share. See journal/large-log-entries.md.
+// The values of a reduction result, which commits, log entries and files share. See
+// journal/bugs/membership/large-log-entries.md.
 #pragma once
 
 #include <vector>

@@ -232,7 +232,7 @@ TEST(IndexCheck, AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow) {
               testing::ThrowsMessage<Error>(HasSubstr("is written at index (16, 0, 0)")));
 }
 
-// Expected to fail. See journal/speculative-output-accesses.md.
+// Expected to fail. See journal/bugs/mesh/speculative-output-accesses.md.
 TEST(IndexCheck, AFluxLoopAlongAnotherAxisSeesItsWrites) {
   if (!detail::kCanSpeculate) GTEST_SKIP() << "this build has no speculative loops";
   Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 8});

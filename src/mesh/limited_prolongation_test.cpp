@@ -87,7 +87,7 @@ TEST(LimitedProlongation, IsAccurateForAHalfSineBetweenWalls) {
   }
 }
 
-// Expected failure: see journal/mesh-a-limited-prolongation-at-walls.md.
+// Expected failure: see journal/bugs/mesh/limited-prolongation-at-walls.md.
 TEST(LimitedProlongation, IsAccurateForAHalfSineInPatchesOfFourCells) {
   const auto get_sine = [](const Point& point) { return std::sin(std::numbers::pi * point[1]); };
   const double max_error = std::ranges::max(refine_profile(create_wall_mesh(4), get_sine)[1]);

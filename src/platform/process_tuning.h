@@ -19,7 +19,7 @@ void pin_thread(unsigned processor);
 /// Makes the allocator keep freed memory, so that the buffers of each step cause no page faults.
 void retain_freed_memory();
 /// Each malloc arena keeps its own peak of memory and its huge pages. So more workers than this share two arenas with
-/// the other threads. See journal/execution-10-memory-per-worker.md.
+/// the other threads. See journal/bugs/engine/memory-per-worker.md.
 inline constexpr std::size_t kMaxWorkersWithOwnArenas = 4;
 /// Sets the allocator and the descriptor limit.
 void tune_node_process(std::size_t worker_count = 1);

@@ -198,13 +198,13 @@ TEST(Conditioning, PivotFarBelowItsOffDiagonalsIsAnError) {
   }
 }
 
-// Expected failure: see journal/mesh-small-pivots.md.
+// Expected failure: see journal/bugs/solvers/small-pivots.md.
 TEST(Conditioning, SmallPivotsKeepTheAccuracy) {
   const double error = measure_small_pivot_error(6, 1e-4);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 1e-13), "error");
 }
 
-// Expected failure: see journal/mesh-non-dominant-lines-refused.md.
+// Expected failure: see journal/bugs/solvers/non-dominant-lines-refused.md.
 TEST(Conditioning, EverySingularAdvectionLineIsAnError) {
   TestMesh mesh(2, {.root_patches = {7, 1}, .boundaries = {Boundary::kWall}, .patch_shape = {8, 2}});
   const double lower = -1.4012144133764233, upper = 0.0012144133764232512;
@@ -559,7 +559,7 @@ TEST(Conditioning, DiffusionNeedsTheVolumeWeightInItsCoefficients) {
   EXPECT_EQ(solve_diffusion({}, [](const Point& point) { return point[0]; }), "");
 }
 
-// Expected failure: see journal/mesh-22-volume-weight.md.
+// Expected failure: see journal/bugs/solvers/volume-weight.md.
 TEST(Conditioning, VaryingCoefficientsNeedTheVolumeWeight) {
   const std::string message = solve_diffusion({}, [](const Point& point) { return 2 - point[0]; });
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(message, testing::HasSubstr("volume_weight")), "message");

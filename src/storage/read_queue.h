@@ -11,7 +11,7 @@ namespace nudge {
 
 /// Answers requests in parts, the oldest first, while the parts that are being read or wait for a link are below a
 /// limit. If a request waits for that limit, the links of clients that receive nothing are closed. ClusterReader then
-/// repeats its requests. See journal/clients-k-memory-of-readers.md.
+/// repeats its requests. See journal/bugs/client/memory-of-readers.md.
 class ReadQueue {
  public:
   using Request = std::variant<ListRecords, ReadRecords>;

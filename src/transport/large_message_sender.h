@@ -11,7 +11,7 @@ namespace nudge {
 
 /// A large message takes a lower lane, followed by a marker that the receiver returns in the control lane. Until then
 /// the later messages to that peer take the lower lane too, so none overtakes it. Both ends need an instance.
-/// See journal/large-log-entries.md.
+/// See journal/bugs/membership/large-log-entries.md.
 template <Protocol kProtocol, std::uint8_t kMarkerIndex>
 class LargeMessageSender {
  public:

@@ -1,0 +1,20 @@
+# The keys of spilled inputs exceeded the memory bound
+
+**Found by** the audit of the promises. A node with a million early messages or uncommitted `kStep` results exceeded its bound.
+
+**Cause.** `SpillMap` kept each key and its location in a B-tree, at 30 to 50 bytes.
+
+**Fix.** Beyond 262,144 keys, it adds them to a `PackedMap`, whose sorted blocks are delta-encoded. Lookups stay exact and synchronous.
+With a chain of 2 patches, in single runs on a loaded machine, with the former threshold of 131,072 (see `journal/bugs/engine/early-message-backlog.md`):
+
+| | resident at 100 spill files | at 500 | time to 500 |
+|---|---|---|---|
+| before | 65 MiB | 184 MiB | 34.7 s |
+| after | 64 MiB | 72 MiB | 35.3 s |
+
+That is 46 and 3 bytes per message. `kStep` results, irregular arrivals and the time to consume the messages were not measured.
+
+**Open.** The growth is still linear, so about 10 million early messages reach the bound. An index on disk was not built: the reducer needs
+`contains` synchronously. The irregular tags of a patch are unchanged, see `journal/bugs/engine/memory-per-round.md`.
+
+**Tests.** `test_memory_bound_holds_with_millions_of_early_messages`, which was expected to fail, and `PackedMap.MatchesStdMapUnderRandomOperations`.
