@@ -1,20 +1,35 @@
 JOBS ?= $(shell nproc)
-# A cluster test starts several nodes, so each pytest process gets several cores.
-PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
+# $(call divide_jobs,DIVISOR) rounds up.
+divide_jobs = $(shell expr \( $(JOBS) + $(1) - 1 \) / $(1))
+# A cluster test starts several nodes, but waits for most of its time.
+PYTEST_JOBS ?= $(call divide_jobs,2)
 # Compiles each component as one file, which halves a full build. OFF makes a rebuild after an edit faster.
 UNITY_BUILD ?= ON
+# `make check` lints the files that differ from this revision.
+BASE_REVISION ?= origin/main
+# Work that runs beside `make test` holds a shared lock on this file.
+LOAD_LOCK ?= build/load.lock
 DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
 DEMO_DIRECTORY = build/demo
 
-.PHONY: build run edge test lint test-asan test-tsan test-packaging test-rootless test-planted-faults package benchmark
+# ccache then hashes relative paths, so that checkouts share its entries.
+export CCACHE_BASEDIR ?= $(CURDIR)
+COMPILER_LAUNCHERS = CMAKE_C_COMPILER_LAUNCHER=ccache CMAKE_CXX_COMPILER_LAUNCHER=ccache
+# Compilers yield to tests, and the sanitizer builds also to the release build, which more tests wait for.
+BUILD_NICENESS = 10
+test-asan test-tsan: BUILD_NICENESS = 17
 
-# $(call build_preset,PRESET,BUILD_DIRECTORY,TARGET)
-build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) && \
-    cmake --build $(2) --parallel $(JOBS) --target $(3)
+.PHONY: build run edge compile-tests test test-unit test-end-to-end test-memory-bounds check test-quick lint \
+    lint-changes test-asan test-tsan test-packaging test-rootless test-planted-faults package benchmark
+
+# $(call build_preset,PRESET,BUILD_DIRECTORY,TARGETS[,JOBS])
+build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) $(addprefix -D,$(COMPILER_LAUNCHERS)) && \
+    nice -n $(BUILD_NICENESS) cmake --build $(2) --parallel $(or $(4),$(JOBS)) --target $(3)
 # $(call run_ctest,BUILD_DIRECTORY)
 run_ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(JOBS)
-# $(call run_pytest,BUILD_DIRECTORY)
-run_pytest = NUDGE_BUILD_DIR=$(CURDIR)/$(1) /usr/bin/python3 -m pytest --numprocesses $(PYTEST_JOBS) --durations 10 -ra
+# $(call run_pytest,BUILD_DIRECTORY,PROCESS_COUNT)
+run_pytest = NUDGE_BUILD_DIR=$(CURDIR)/$(1) /usr/bin/python3 -m pytest --numprocesses $(2) --durations 10 -ra \
+    --remove-passed-files
 
 build:
 	scripts/install-dependencies build
@@ -28,11 +43,32 @@ run: build
 	build/bin/nudge reference $(DEMO_WORKLOAD) --cost-scale 0 | diff - $(DEMO_DIRECTORY)/steps.txt
 	@echo "Every committed step equals the single-node reference."
 
-test:
+compile-tests:
 	scripts/install-dependencies test
 	$(call build_preset,release,build,all)
+
+test: test-unit test-end-to-end test-memory-bounds
+
+test-unit: compile-tests
 	$(call run_ctest,build)
-	$(call run_pytest,build) tests
+
+test-end-to-end: compile-tests
+	$(call run_pytest,build,$(PYTEST_JOBS)) -m 'not memory_bound' tests
+
+test-memory-bounds: compile-tests
+	flock --close $(LOAD_LOCK) env $(call run_pytest,build,$(call divide_jobs,8)) -m memory_bound tests
+
+# For use before a merge: all unit tests, the short end-to-end tests, and the linters on the changed files.
+check:
+	scripts/install-dependencies ci
+	$(MAKE) --jobs 3 --output-sync --keep-going lint-changes test-unit test-quick
+
+test-quick: compile-tests
+	$(call run_pytest,build,$(PYTEST_JOBS)) -m 'not slow and not memory_bound' tests
+
+lint-changes:
+	files=$$(git diff --name-only --diff-filter=d --merge-base $(BASE_REVISION)) && \
+	    echo "$$files" | JOBS=$(JOBS) xargs --no-run-if-empty nice -n 19 scripts/lint
 
 lint:
 	scripts/install-dependencies ci
@@ -40,23 +76,23 @@ lint:
 
 test-asan:
 	scripts/install-dependencies test
-	$(call build_preset,asan,build-asan,all)
+	$(call build_preset,asan,build-asan,nudge_program unit_tests,$(call divide_jobs,2))
 	$(call run_ctest,build-asan) --label-regex unit
-	$(call run_pytest,build-asan) tests/test_sanitized_cluster.py
+	$(call run_pytest,build-asan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py
 
 # Only the components that start threads have unit tests worth running here.
 test-tsan:
 	scripts/install-dependencies test
-	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test)
+	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test,$(call divide_jobs,4))
 	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport)$$'
-	$(call run_pytest,build-tsan) tests/test_sanitized_cluster.py
+	$(call run_pytest,build-tsan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py
 
 # Builds outside projects and the examples against the packages, which takes minutes on few cores, and runs the job
 # script under Slurm, whose Debian packages enable system services.
-test-packaging:
+test-packaging: compile-tests
 	scripts/install-dependencies ci
-	$(call build_preset,release,build,nudge_program heat)
-	$(call run_pytest,build) tests/outside_project/check_packages.py tests/check_slurm.py
+	$(COMPILER_LAUNCHERS) $(call run_pytest,build,$(call divide_jobs,4)) \
+	    tests/outside_project/check_packages.py tests/check_slurm.py
 
 # Builds and checks the program without root, for glibc 2.28. RAFT_PREFIX has libraft. See docs/packaging.md.
 test-rootless:

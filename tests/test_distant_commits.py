@@ -55,6 +55,7 @@ def test_damaged_spill_files_restart_their_node(processes: ProcessGroup, damage:
     assert "cannot read the retained messages" in cluster.run.read_stderr()
 
 
+@pytest.mark.memory_bound
 @pytest.mark.parametrize(("step_count", "solver_round_count", "spilled_mib"), [(250, 0, 40), (1, 1000, 150)])
 def test_memory_stays_bounded_in_a_recovery_from_spilled_messages(
         processes: ProcessGroup, tmp_path: Path, step_count: int, solver_round_count: int, spilled_mib: int) -> None:
@@ -80,6 +81,7 @@ def start_run_with_spill_fault(processes: ProcessGroup, create_unwritable_file: 
     return cluster
 
 
+@pytest.mark.memory_bound
 @pytest.mark.parametrize(("create_unwritable_file", "kills_node"), [(os.mkdir, True), (os.mkfifo, False)],
                          ids=["failed_with_recovery", "hung"])
 def test_memory_stays_bounded_if_spill_files_cannot_be_written(
@@ -94,6 +96,7 @@ def test_memory_stays_bounded_if_spill_files_cannot_be_written(
     assert kills_node or "cannot read the retained messages" not in cluster.run.read_stderr()
 
 
+@pytest.mark.memory_bound
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="messages that do not fit on the disk stay in memory")
 def test_memory_stays_bounded_without_space_for_spill_files(processes: ProcessGroup, tmp_path: Path) -> None:
     start_run_with_spill_fault(processes, lambda path: path.symlink_to("/dev/full")).run.wait_for_exit()

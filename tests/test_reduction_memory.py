@@ -10,6 +10,8 @@ from cluster_harness import BINARY_DIRECTORY, run_program
 
 MAX_RSS_BYTES = 100 << 20
 
+pytestmark = pytest.mark.memory_bound
+
 
 def measure_peak_rss_bytes(directory: Path, input_text: str, step_count: int, node_count: int = 3,
                            policy: str = "tiles") -> int:

@@ -64,6 +64,7 @@ def test_task_timeout_applies_to_each_initializer_of_the_placement_benchmark(tmp
     assert len(logs) == 3 and not any("has been running" in log for log in logs)
 
 
+@pytest.mark.memory_bound
 @pytest.mark.parametrize("worker_count", [64, pytest.param(768, marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="each worker has a stack and the arrays of its task"))])
 def test_memory_bound_holds_with_many_workers(tmp_path: Path, worker_count: int) -> None:
@@ -76,6 +77,7 @@ def test_memory_bound_holds_with_many_workers(tmp_path: Path, worker_count: int)
     assert read_peak_bytes(tmp_path) < 5 * field_bytes + BASE_BOUND_BYTES
 
 
+@pytest.mark.memory_bound
 @pytest.mark.parametrize("parameters", [
     pytest.param({"step_count": 2, "round_count": 2000, "message_bytes": 65536, "last_task_us": 1000}, id="messages"),
     pytest.param({"step_count": 50, "round_count": 20, "reduced_value_count": 32768}, id="reductions")])
@@ -87,6 +89,7 @@ def test_memory_bound_holds_without_a_commit(tmp_path: Path, parameters: dict[st
     assert read_peak_bytes(tmp_path) < BOUND_TOLERANCE * BASE_BOUND_BYTES
 
 
+@pytest.mark.memory_bound
 def test_memory_bound_holds_with_millions_of_early_messages(processes: ProcessGroup, tmp_path: Path) -> None:
     path = write_input(tmp_path, patch_count=2, step_count=10, round_count=500_000, last_task_us=10_000)
     directory = tmp_path / "data"

@@ -143,15 +143,17 @@ TEST(ApplicationTest, PayloadsSurviveRefinementAndCoarsening) {
   EXPECT_EQ(payload_count, 5);
 }
 
-TEST(ApplicationTest, RandomWorkloadsAreDeterministic) {
-  for (std::uint64_t seed = 0; seed < 60; ++seed) {
-    const Workload workload = generate_workload(seed);
-    SCOPED_TRACE(format_workload(workload));
-    const ReferenceRun run = run_workload(workload, 0, {.check_determinism = true});
-    EXPECT_EQ(std::ssize(run.digests), workload.steps.count);
-    EXPECT_EQ(run_workload(workload, 0, {.thread_count = 2}).digests, run.digests);
-  }
+class RandomWorkloadTest : public testing::TestWithParam<int> {};
+
+TEST_P(RandomWorkloadTest, IsDeterministic) {
+  const Workload workload = generate_workload(GetParam());
+  SCOPED_TRACE(format_workload(workload));
+  const ReferenceRun run = run_workload(workload, 0, {.check_determinism = true});
+  EXPECT_EQ(std::ssize(run.digests), workload.steps.count);
+  EXPECT_EQ(run_workload(workload, 0, {.thread_count = 2}).digests, run.digests);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomWorkloadTest, testing::Range(0, 60));
 
 TEST(ApplicationTest, PublicWorkloadsRun) {
   int workload_count = 0;

@@ -27,7 +27,9 @@ def build_project(source_directory: Path, work_directory: Path, *cmake_options: 
     """Builds a copy of the project, so that it cannot use files beside it. Returns the build directory."""
     shutil.copytree(source_directory, work_directory / "source")
     run_command("cmake", "-G", "Ninja", "-S", work_directory / "source", "-B", work_directory / "build", *cmake_options)
-    run_command("cmake", "--build", work_directory / "build", "--parallel", len(os.sched_getaffinity(0)))
+    # The compilers yield to concurrent tests, and ccache ignores the name of `work_directory`.
+    run_command("nice", "env", f"CCACHE_BASEDIR={work_directory}", "cmake", "--build", work_directory / "build",
+                "--parallel", len(os.sched_getaffinity(0)))
     return work_directory / "build"
 
 
