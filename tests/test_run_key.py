@@ -1,6 +1,7 @@
 """Data directories, archives and clients never mix two runs."""
 
 import os
+import platform
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,8 @@ from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WO
                              get_status, run_nudge, wait_until)
 
 RETENTION = ("--keep-last", 1, "--keep-every", 4)
+# The numbers of futex, fsync and fdatasync.
+WAITING_SYSTEM_CALLS = {"x86_64": {202, 74, 75}, "aarch64": {98, 82, 83}}
 
 
 class NodeLauncher:
@@ -358,13 +361,26 @@ def test_prune_of_hard_linked_snapshot_leaves_running_original(start_cluster, da
     run_nudge("export", "--data-dir", snapshot, "--step", 2, "--output", tmp_path / "step.raw", expected_code=1)
 
 
+def suspend_between_writes(pids: list[int]) -> bool:
+    """Resumes the nodes and returns False if a write is in progress: it has already checked its file's link count."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for pid in pids:
+        os.waitid(os.P_PID, pid, os.WSTOPPED)
+    threads = [thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()]
+    system_calls = {int((thread / "syscall").read_text().split()[0]) for thread in threads
+                    if (thread / "comm").read_text().strip() == "nudge-disk"}
+    if system_calls <= WAITING_SYSTEM_CALLS[platform.machine()]:
+        return True
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    return False
+
+
 def test_live_run_leaves_its_hard_linked_snapshot(launcher, tmp_path):
     nodes = launcher.start_nodes("data", "--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2)
     watch = launcher.start_watch()
-    for node in nodes:
-        node.process.send_signal(signal.SIGSTOP)
-    for node in nodes:
-        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    wait_until(lambda: suspend_between_writes([node.process.pid for node in nodes]), "no write is in progress")
     snapshot = create_snapshot(tmp_path / "data")
     patterns = ("*.segment", "commits-*", "control.*")
     files = read_files(snapshot, *patterns)

@@ -17,3 +17,21 @@ but with a thread that printed a line per millisecond, the snapshot still grew b
 
 **Tests.** `test_live_run_leaves_its_hard_linked_snapshot`, and `test_live_run_leaves_the_text_logs_of_its_snapshot`, which is expected
 to fail for `stderr.log`.
+
+## A write in progress reaches the snapshot
+
+**Found by** a run of all tests on an overloaded machine: `test_live_run_leaves_its_hard_linked_snapshot` saw a segment change.
+
+**Cause.** The test suspended the nodes at an arbitrary instruction. A write that has already checked the link count goes to the linked
+file, and no check can prevent that. A probe suspended busy nodes 1,200 times, and read each disk thread's system call from `/proc`:
+
+| disk threads when suspended | samples | snapshot changed |
+|---|---|---|
+| all in `futex`, `fsync` or `fdatasync` | 1,032 | 0 |
+| one in `pwrite` | 143 | 73 |
+| one elsewhere | 25 | 2 |
+
+With the test's own workload on a less busy disk, none of 450 samples was in a write.
+
+**Fix.** The test takes its snapshot when all disk threads wait. Its assertions are unchanged. Comparing only from a later step on was
+rejected, because that would miss one write after the snapshot.
