@@ -2,6 +2,7 @@
 // See docs/solvers.md.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -38,6 +39,16 @@ struct Operand {
 
 // NOLINTEND(google-explicit-constructor)
 
+/// What a solve or a sum does if one of its fields has a volume_weight w. The library cannot tell in general whether
+/// the operands contain w, and either guess would give some programs a wrong answer.
+enum class Weighting : std::uint8_t {
+  /// The operands are used as they are where w has no effect, or where they are found to be proportional to w.
+  /// Otherwise the step fails.
+  kCheck,
+  kApply,     ///< The operands lack w, and the library multiplies them by it.
+  kIncluded,  ///< The operands are used as they are.
+};
+
 /// a u - div(b grad u) = f.
 struct EllipticProblem {
   /// u. Its values are the initial guess, and its `wall` function is the boundary condition.
@@ -51,6 +62,9 @@ struct EllipticProblem {
   double tolerance = 1e-10;   ///< Of the residual's L2 norm, relative to that of the source.
   int max_cycle_count = 200;  ///< The step fails if the tolerance is not reached in this many multigrid cycles.
   std::optional<Reduction> cycle_count;  ///< A maximum, to which the solve contributes its number of cycles.
+  /// For the volume_weight w of the solution, or else of the source, a or b. kApply solves w a u - div(w b grad u) = w
+  /// f.
+  Weighting weighting = Weighting::kCheck;
 };
 
 /// lower u(i - 1) + diagonal u(i) + upper u(i + 1) = source, on every line of cells along `axis`.

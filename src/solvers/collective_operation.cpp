@@ -6,9 +6,16 @@
 
 #include <bit>
 #include <cmath>
+#include <numbers>
 
 namespace nudge::mesh {
 namespace {
+
+/// The relative deviations from an affine function that count as rounding errors of a wall function.
+constexpr double kProbeTolerance = 1e-9;
+constexpr double kWallSolutionTolerance = 1e-13;
+
+double get_small_probe(double offset) { return -1 - std::abs(offset); }
 
 class OperandGlobals final : public StageGlobals<GlobalState, TaskContext> {
  public:
@@ -29,6 +36,24 @@ AxisSet convert_axes(const Topology& topology, std::string_view name, std::span<
 template <typename Value>
 GridArray<Value> view_component(const ArrayView<Value>& view, int component, const Index& extents) {
   return {view.get_address({}, component), extents, {1, view.strides[1], view.strides[2]}};
+}
+
+double call_wall_function(const FieldSpec& spec, WallGhost ghost, double mirror_value) {
+  ghost.mirror_value = mirror_value;
+  return spec.wall(ghost);
+}
+
+/// A wall function may have intermediate values far above its argument and its offset. Their rounding errors also show
+/// near the small probe of get_wall_condition, where the function was found to be affine.
+double estimate_wall_rounding_error(const FieldSpec& spec, const WallGhost& ghost, const WallCondition& condition) {
+  const double small_probe = get_small_probe(condition.offset);
+  const double rise = call_wall_function(spec, ghost, small_probe) - condition.offset;
+  double error = 0;
+  for (const double factor : {std::numbers::ln2, std::numbers::egamma, std::numbers::inv_sqrt3, std::numbers::inv_pi}) {
+    error = std::max(
+        error, std::abs(call_wall_function(spec, ghost, factor * small_probe) - condition.offset - factor * rise));
+  }
+  return std::min(16 * error, -kProbeTolerance * small_probe);
 }
 
 }  // namespace
@@ -152,6 +177,14 @@ MutableArray CollectiveOperation::open_result(const PatchStage& stage, TaskConte
   return view_component(view_field(spec, bytes), result_.component, grid_.extents);
 }
 
+WallGhost CollectiveOperation::create_wall_ghost(const PatchGeometry& geometry, int axis, bool is_upper, int p,
+                                                 int q) const {
+  const auto [first, second] = get_tangential_axes(axis);
+  const Index ghost_cell =
+      shift_index(shift_index(shift_index({}, first, p), second, q), axis, is_upper ? grid_.extents[axis] : -1);
+  return {axis, is_upper, result_.component, geometry.get_cell_center(ghost_cell), geometry.cell_size};
+}
+
 WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
                                                       bool is_upper, int p, int q) const {
   const FieldSpec& spec = stage.program.fields[result_.field.index];
@@ -161,21 +194,17 @@ WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, c
                     "another field, with the wall's flux in the coefficients and the source",
                     name, axis, spec.name));
   }
-  const auto [first, second] = get_tangential_axes(axis);
-  const Index ghost_cell =
-      shift_index(shift_index(shift_index({}, first, p), second, q), axis, is_upper ? grid_.extents[axis] : -1);
-  const auto get_ghost = [&](double mirror_value) {
-    return spec.wall(
-        {axis, is_upper, result_.component, geometry.get_cell_center(ghost_cell), geometry.cell_size, mirror_value});
-  };
+  const auto get_ghost =
+      std::bind_front(call_wall_function, std::cref(spec), create_wall_ghost(geometry, axis, is_upper, p, q));
   const double offset = get_ghost(0);
-  const double small_probe = -1 - std::abs(offset);
+  const double small_probe = get_small_probe(offset);
   // The offset vanishes in the rounding of this probe, so it does not affect the slope.
   const double large_probe = -0x1p60 * small_probe;
   double slope = get_ghost(large_probe) / large_probe;
   // A Neumann condition needs a slope of exactly 1, however its function rounds.
   if (std::abs(slope - 1) <= 8 * std::numeric_limits<double>::epsilon()) slope = 1;
-  if (!(std::abs(get_ghost(small_probe) - slope * small_probe - offset) <= -1e-9 * small_probe) || slope > 1) {
+  if (!(std::abs(get_ghost(small_probe) - slope * small_probe - offset) <= -kProbeTolerance * small_probe) ||
+      slope > 1) {
     throw Error(fmt::format(
         "'{}' needs the wall function of field '{}' to be slope * mirror_value + offset with a slope of at most 1, but "
         "at the {} wall of axis {} it maps {:g} to {:g}, 0 to {:g} and {:g} to {:g}",
@@ -183,6 +212,34 @@ WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, c
         get_ghost(large_probe)));
   }
   return {slope, offset};
+}
+
+void CollectiveOperation::check_wall_conditions(const PatchStage& stage, const ConstArray& solution) const {
+  const FieldSpec& spec = stage.program.fields[result_.field.index];
+  const PatchGeometry geometry = stage.get_geometry();
+  grid_.for_each_side([&](int axis, bool is_upper) {
+    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
+    const auto cells = solution.get_layer(axis, is_upper);
+    cells.for_each_element([&](int p, int q, int) {
+      const double value = cells(p, q);
+      if (!std::isfinite(value)) return;
+      const WallGhost ghost = create_wall_ghost(geometry, axis, is_upper, p, q);
+      const WallCondition condition = get_wall_condition(stage, geometry, axis, is_upper, p, q);
+      const double ghost_value = call_wall_function(spec, ghost, value);
+      const double deviation = std::abs(ghost_value - condition.slope * value - condition.offset);
+      const double tolerance =
+          kWallSolutionTolerance * ((1 + std::abs(condition.slope)) * std::abs(value) + std::abs(condition.offset));
+      if (deviation <= tolerance || deviation <= estimate_wall_rounding_error(spec, ghost, condition)) return;
+      throw Error(
+          fmt::format("'{}' needs the wall function of field '{}' to be slope * mirror_value + offset, but at the {} "
+                      "wall of axis {} "
+                      "it maps the solution {} to {}, where other values give the slope {:g} and the offset {:g}; put "
+                      "the nonlinear "
+                      "part of the wall's flux into the source, and iterate with add_do_while",
+                      name, spec.name, is_upper ? "upper" : "lower", axis, value,
+                      call_wall_function(spec, ghost, value), condition.slope, condition.offset));
+    });
+  });
 }
 
 }  // namespace nudge::mesh

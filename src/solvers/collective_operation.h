@@ -34,6 +34,9 @@ class CollectiveOperation : public Operation {
   /// Probes the wall function of the result field beyond cell (p, q) of a side. Throws Error unless it is affine.
   [[nodiscard]] WallCondition get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
                                                  bool is_upper, int p, int q) const;
+  /// Throws Error unless the wall function maps the cells of `solution` as get_wall_condition predicts. No set of
+  /// probes shows that a function is affine, but a solution that passes is one of the problem with that function.
+  void check_wall_conditions(const PatchStage& stage, const ConstArray& solution) const;
 
  protected:
   /// The part of the operation's state that its stages are built from.
@@ -72,6 +75,8 @@ class CollectiveOperation : public Operation {
  private:
   void check_component(const Program& program, std::string_view role, FieldComponent values,
                        std::optional<int> face_axis) const;
+  /// The argument of the wall function beyond cell (p, q) of a side, without its mirror_value.
+  [[nodiscard]] WallGhost create_wall_ghost(const PatchGeometry& geometry, int axis, bool is_upper, int p, int q) const;
 
   FieldComponent result_;
   PatchGrid grid_;

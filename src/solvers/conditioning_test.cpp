@@ -540,30 +540,5 @@ TEST(Conditioning, ShiftNeedsPatchesThatSpanItsAxis) {
   }
 }
 
-/// Returns the error message. The solution's volume_weight is its coordinate along axis 0.
-std::string solve_diffusion(const std::vector<int>& axes, const PointFunction& get_coefficient) {
-  TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 8, .boundaries = kAllWalls});
-  const Field solution =
-      mesh.add_field(get_noise, {.volume_weight = [](const Point& center, const Point&) { return center[0]; }});
-  const Field factor = mesh.add_field(get_coefficient);
-  mesh.simulation.add_elliptic_solve(
-      "solve", {.solution = solution, .source = factor, .a = factor, .b = {factor}, .axes = axes});
-  return mesh.get_error_message();
-}
-
-TEST(Conditioning, DiffusionNeedsTheVolumeWeightInItsCoefficients) {
-  const auto get_one = [](const Point&) { return 1.0; };
-  EXPECT_THAT(solve_diffusion({}, get_one), testing::HasSubstr("volume_weight varies along axis 0"));
-  EXPECT_THAT(solve_diffusion({0}, get_one), testing::HasSubstr("volume_weight varies along axis 0"));
-  EXPECT_EQ(solve_diffusion({1}, get_one), "");
-  EXPECT_EQ(solve_diffusion({}, [](const Point& point) { return point[0]; }), "");
-}
-
-// Expected failure: see journal/bugs/solvers/volume-weight.md.
-TEST(Conditioning, VaryingCoefficientsNeedTheVolumeWeight) {
-  const std::string message = solve_diffusion({}, [](const Point& point) { return 2 - point[0]; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(message, testing::HasSubstr("volume_weight")), "message");
-}
-
 }  // namespace
 }  // namespace nudge::mesh

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "mesh/transfer.h"
 #include "mesh/vector_loops.h"
 #include "solvers/krylov.h"
 #include "solvers/trap_mask.h"
@@ -136,6 +135,9 @@ EllipticOperation::EllipticOperation(Program& program, std::string operation_nam
   add_operand(program, "the source", problem.source);
   add_operand(program, "a", problem.a);
   get_grid().for_each_axis([&](int axis) { add_operand(program, "b", get_b(axis), axis); });
+  std::vector<Operand> operands{problem.solution.field, problem.source, problem.a};
+  operands.insert(operands.end(), problem.b.begin(), problem.b.end());
+  weight_ = OperationWeight(program, name, problem.weighting, get_grid(), operands);
   if (const std::optional<Reduction> reduction = problem.cycle_count) {
     if (reduction->index >= program.reductions.size() || program.reductions[reduction->index].size != 1 ||
         program.reductions[reduction->index].op != ReductionOperator::kMax) {
@@ -155,25 +157,30 @@ bool EllipticOperation::is_b_on_cells(const Program& program, int axis) const {
   return values && !program.fields[values->field.index].face_axis;
 }
 
-void EllipticOperation::check_volume_weight(const PatchStage& stage, const ConstArray& masses) const {
-  const FieldSpec& spec = stage.program.fields[problem_.solution.field.index];
-  if (!spec.volume_weight) return;
-  const PatchGeometry geometry = stage.get_geometry();
+void EllipticOperation::check_volume_weight(const PatchStage& stage, const TaskContext& task,
+                                            const ConstArray& masses) const {
+  const std::vector<double> cell_weights = weight_.evaluate_cells(stage);
+  const std::optional<int> varying_axis = weight_.find_varying_axis(stage, cell_weights);
+  if (!varying_axis) return;
+  const Index& extents = get_grid().extents;
+  bool is_included = weight_.is_included_in(masses, view_dense(cell_weights.data(), extents));
+  const std::span<const double> mass_values(masses.origin, cell_weights.size());
+  const bool has_mass = std::ranges::max(mass_values) > 0;
+  // If a shows the weight, b may vary in any way, but a constant b lacks it. Otherwise b must show it.
   get_grid().for_each_axis([&](int axis) {
-    const Box cells{{}, shift_index(masses.extents, axis, -1)};
-    bool is_uniform = true;
-    cells.for_each_index([&](const Index& cell) { is_uniform &= masses[cell] == masses[shift_index(cell, axis, 1)]; });
-    if (!is_uniform) return;
-    cells.for_each_index([&](const Index& cell) {
-      if (masses[cell] == 0) return;
-      const double weight = get_volume_weight(spec, geometry, cell);
-      if (std::abs(get_volume_weight(spec, geometry, shift_index(cell, axis, 1)) - weight) <= 1e-12 * weight) return;
-      throw Error(fmt::format(
-          "'{}' would not conserve field '{}': its volume_weight varies along axis {}, but a is constant; make a, b "
-          "and the source fields that are multiplied by the volume_weight",
-          name, spec.name, axis));
-    });
+    const bool is_on_cells = is_b_on_cells(stage.program, axis);
+    const Index b_extents = is_on_cells ? extents : get_grid().get_face_extents(axis);
+    std::vector<double> b_values(count_elements(b_extents));
+    const MutableArray b = view_dense(b_values.data(), b_extents);
+    load_operand(stage, task, "b", get_b(axis), b);
+    const auto [min_b, max_b] = std::ranges::minmax(b_values);
+    if (max_b == 0 || (has_mass && min_b < max_b)) return;
+    const std::vector<double> weights = is_on_cells ? cell_weights : weight_.evaluate_faces(stage, axis);
+    // The weights of the patch's sides are evaluated off the face.
+    const Box box{shift_index({}, axis, is_on_cells ? 0 : 1), extents};
+    is_included &= weight_.is_included_in(b.select_box(box), view_dense(weights.data(), b_extents).select_box(box));
   });
+  if (!is_included) weight_.throw_weighting_error(stage, *varying_axis, "a, b and the source");
 }
 
 void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskContext& task,
@@ -198,6 +205,16 @@ void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskCo
     }
   });
   get_grid().for_each_side([&](int axis, bool is_upper) {
+    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
+    if (!is_b_on_cells(stage.program, axis) || get_grid().extents[axis] <= 2) return;
+    const auto get_faces = [&](int depth) { return conductances.faces[axis].get_layer(axis, is_upper, depth); };
+    const auto wall = get_faces(0);
+    const ScopedTrapMask trap_mask;
+    wall.for_each_element([&](int p, int q, int) {
+      wall(p, q) *= extrapolate_to_wall(wall(p, q), get_faces(1)(p, q), get_faces(2)(p, q));
+    });
+  });
+  get_grid().for_each_side([&](int axis, bool is_upper) {
     if (stage.program.topology.find_transform(stage.get_location(), axis, is_upper) == nullptr) return;
     const auto side = conductances.faces[axis].get_layer(axis, is_upper);
     side.for_each_element([&](int p, int q, int) {
@@ -209,8 +226,14 @@ void EllipticOperation::discretize_problem(const PatchStage& stage, const TaskCo
     });
   });
   load_operand(stage, task, "a", problem_.a, conductances.masses, volume, true);
-  check_volume_weight(stage, conductances.masses);
   load_operand(stage, task, "the source", problem_.source, sources, volume);
+  if (weight_.needs_check()) check_volume_weight(stage, task, conductances.masses);
+  if (!weight_.is_applied()) return;
+  const std::vector<double> weights = weight_.evaluate_cells(stage);
+  multiply_elements(weights, conductances.masses);
+  multiply_elements(weights, sources);
+  get_grid().for_each_axis(
+      [&](int axis) { multiply_elements(weight_.evaluate_faces(stage, axis), conductances.faces[axis]); });
 }
 
 void EllipticOperation::apply_wall_conditions(const PatchStage& stage, const Conductances& conductances,
@@ -218,18 +241,9 @@ void EllipticOperation::apply_wall_conditions(const PatchStage& stage, const Con
   const PatchGeometry geometry = stage.get_geometry();
   get_grid().for_each_side([&](int axis, bool is_upper) {
     if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
-    const auto get_faces = [&](int depth) { return conductances.faces[axis].get_layer(axis, is_upper, depth); };
-    const bool extrapolates = is_b_on_cells(stage.program, axis) && get_grid().extents[axis] > 2;
-    const auto wall = get_faces(0);
-    {
-      const ScopedTrapMask trap_mask;
-      wall.for_each_element([&](int p, int q, int) {
-        const double ratio = extrapolates ? extrapolate_to_wall(wall(p, q), get_faces(1)(p, q), get_faces(2)(p, q)) : 1;
-        wall(p, q) = 0.5 * wall(p, q) * ratio;
-      });
-    }
+    const auto wall = conductances.faces[axis].get_layer(axis, is_upper);
     wall.for_each_element([&](int p, int q, int) {
-      const double conductance = wall(p, q);
+      const double conductance = 0.5 * wall(p, q);
       const WallCondition condition = get_wall_condition(stage, geometry, axis, is_upper, p, q);
       wall(p, q) = conductance * (1 - condition.slope);
       sources.get_layer(axis, is_upper)(p, q) += conductance * condition.offset;

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "solvers/collective_operation.h"
+#include "solvers/operation_weight.h"
 
 namespace nudge::mesh {
 
@@ -60,10 +61,11 @@ class EllipticOperation : public CollectiveOperation {
  private:
   [[nodiscard]] const Operand& get_b(int axis) const;
   [[nodiscard]] bool is_b_on_cells(const Program& program, int axis) const;
-  /// Throws Error if `masses` are positive and constant along an axis on which the solution's volume_weight varies.
-  void check_volume_weight(const PatchStage& stage, const ConstArray& masses) const;
+  /// Throws Error unless the volume_weight has no effect on the patch, or is found in `masses` and b.
+  void check_volume_weight(const PatchStage& stage, const TaskContext& task, const ConstArray& masses) const;
 
   EllipticProblem problem_;
+  OperationWeight weight_;
 };
 
 }  // namespace nudge::mesh

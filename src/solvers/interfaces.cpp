@@ -27,19 +27,46 @@ void PatchInterface::compute_trace(const ConstArray& values, std::span<double> t
   if (is_neighbor_finer_) add_interpolation_terms(values, trace);
 }
 
+inline double PatchInterface::compute_term(const GridLayer<const double>& layer, int p, int q, int slot,
+                                           SlopeLimiter limiter) const {
+  const std::array fine{offsets_[0] + p, offsets_[1] + q};
+  const double* cell = &layer(fine[0] >> shifts_[0], fine[1] >> shifts_[1]);
+  const bool has_lower = fine[slot] / 2 > 0;
+  const bool has_upper = fine[slot] / 2 < extents_[slot] - 1;
+  const double lower = cell[has_lower ? -layer.strides[slot] : 0];
+  const double upper = cell[has_upper ? layer.strides[slot] : 0];
+  double term = (upper - lower) * (has_lower && has_upper ? 0.125 : 0.25);
+  if (limiter == SlopeLimiter::kMonotonizedCentral && has_lower && has_upper) {
+    const auto [min_step, max_step] = std::minmax({*cell - lower, upper - *cell});
+    term = std::clamp(term, std::min(0.5 * max_step, 0.0), std::max(0.5 * min_step, 0.0));
+  }
+  return fine[slot] % 2 == 0 ? -term : term;
+}
+
 void PatchInterface::add_interpolation_terms(const ConstArray& values, std::span<double> trace) const {
   const GridLayer<const double> layer = values.get_layer(axis_, is_upper_);
   for (int slot = 0; slot < 2; ++slot) {
     if (shifts_[slot] == 0 || extents_[slot] == 1) continue;
-    layer.for_each_element([&](int p, int q, int face) {
-      const std::array fine{offsets_[0] + p, offsets_[1] + q};
-      const double* cell = &layer(fine[0] >> shifts_[0], fine[1] >> shifts_[1]);
-      const bool has_lower = fine[slot] / 2 > 0;
-      const bool has_upper = fine[slot] / 2 < extents_[slot] - 1;
-      const double difference = cell[has_upper ? layer.strides[slot] : 0] - cell[has_lower ? -layer.strides[slot] : 0];
-      trace[face] += (fine[slot] % 2 == 0 ? -difference : difference) * (has_lower && has_upper ? 0.125 : 0.25);
-    });
+    layer.for_each_element(
+        [&](int p, int q, int face) { trace[face] += compute_term(layer, p, q, slot, SlopeLimiter::kNone); });
   }
+}
+
+void PatchInterface::add_limited_terms(const ConstArray& values, const SolutionBounds& bounds, SlopeLimiter limiter,
+                                       std::span<double> trace) const {
+  const GridLayer<const double> layer = values.get_layer(axis_, is_upper_);
+  const double lower_bound = bounds.get_lower();
+  const double upper_bound = bounds.get_upper();
+  layer.for_each_element([&](int p, int q, int face) {
+    std::array<double, 2> terms{};
+    for (int slot = 0; slot < 2; ++slot) {
+      if (shifts_[slot] == 1 && extents_[slot] > 1) terms[slot] = compute_term(layer, p, q, slot, limiter);
+    }
+    const double value = layer((offsets_[0] + p) >> shifts_[0], (offsets_[1] + q) >> shifts_[1]);
+    const double margin = std::max(0.0, std::min(value - lower_bound, upper_bound - value));
+    const double extent = std::abs(terms[0]) + std::abs(terms[1]);
+    for (const double term : terms) trace[face] += extent > margin ? margin * (term / extent) : term;
+  });
 }
 
 void PatchInterface::reset_ghosts(const MutableArray& values) const {

@@ -10,8 +10,11 @@
 #include "mesh/topology.h"
 #include "solvers/gather_tree.h"
 #include "solvers/grid.h"
+#include "solvers/solution_bounds.h"
 
 namespace nudge::mesh {
+
+enum class SlopeLimiter : std::uint8_t { kNone, kMonotonizedCentral };
 
 class PatchInterface {
  public:
@@ -36,6 +39,11 @@ class PatchInterface {
   void compute_trace(const ConstArray& values, std::span<double> trace) const;
   /// Adds to `trace` what the interpolation adds to the adjacent cell values.
   void add_interpolation_terms(const ConstArray& values, std::span<double> trace) const;
+  /// As add_interpolation_terms, but the terms of a cell are scaled so that its interpolated values lie within
+  /// `bounds`. `limiter` applies to cells that have both neighbors in the patch. Terms that need no limit keep their
+  /// bits.
+  void add_limited_terms(const ConstArray& values, const SolutionBounds& bounds, SlopeLimiter limiter,
+                         std::span<double> trace) const;
 
   /// Must be called for all links of the patch before fill_ghosts is called for any.
   void reset_ghosts(const MutableArray& values) const;
@@ -48,6 +56,10 @@ class PatchInterface {
                              const ConstArray& values, const MutableArray& target) const;
 
  private:
+  /// The interpolation term of face (p, q) along the tangential axis `slot`.
+  [[nodiscard]] double compute_term(const GridLayer<const double>& layer, int p, int q, int slot,
+                                    SlopeLimiter limiter) const;
+
   int axis_;
   bool is_upper_;
   bool is_neighbor_finer_;

@@ -87,6 +87,7 @@ void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskCon
     const std::span<const double> ends = this->get_tree(stage, index, index).receive_reply(task).read_array();
     equations.select_box(slice).substitute_ends(ends, solution.select_box(slice));
   }
+  this->check_wall_conditions(stage, solution);
 }
 
 template class LineSolve<CollectiveOperation, OuterCoupling::kToGhost>;

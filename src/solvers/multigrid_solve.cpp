@@ -98,8 +98,9 @@ void MultigridSolve::compile(Program& program) {
       (this->*method)(stage, task);
     });
   };
-  // Only the survey calls the application's functions, which keep their traps.
+  // Only these two call the application's functions, which keep their traps.
   survey_task_ = program.add_task_type(name + ".survey", std::bind_front(&MultigridSolve::survey_problem, this));
+  store_task_ = program.add_task_type(name + ".store", std::bind_front(&MultigridSolve::store_solution, this));
   answer_survey_task_ = add_task_type(".answer_survey", &MultigridSolve::answer_survey);
   apply_survey_task_ = add_task_type(".apply_survey", &MultigridSolve::apply_survey);
   coarsen_task_ = add_task_type(".coarsen", &MultigridSolve::coarsen_problem);
@@ -108,7 +109,6 @@ void MultigridSolve::compile(Program& program) {
   update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
   apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
-  store_task_ = add_task_type(".store", &MultigridSolve::store_solution);
 }
 
 std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
@@ -479,10 +479,14 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
 void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) const {
   const MutableArray result = open_result(stage, task);
   const ConstArray solution = view_dense(read_values(task, solution_block_).data(), result.extents);
-  for_each_row(result.extents, [&](const Index& row) {
-    std::copy_n(&solution[row], result.extents[0], &result[row]);
-    scale_values(get_status(stage).scale_index, std::span(&result[row], result.extents[0]));
-  });
+  {
+    const ScopedTrapMask trap_mask;
+    for_each_row(result.extents, [&](const Index& row) {
+      std::copy_n(&solution[row], result.extents[0], &result[row]);
+      scale_values(get_status(stage).scale_index, std::span(&result[row], result.extents[0]));
+    });
+  }
+  check_wall_conditions(stage, result);
   contribute_cycle_count(stage, task, std::max<std::uint32_t>(get_status(stage).cycle, 1) - 1);
 }
 

@@ -57,15 +57,21 @@ std::string TestMesh::get_error_message() {
   return {};
 }
 
-double TestMesh::measure_max_error(Field field, const PointFunction& expected) const {
-  double error = 0;
+void TestMesh::for_each_cell(Field field,
+                             const std::function<void(const PatchGeometry&, const Point&, double)>& visit) const {
   for (const PatchSnapshot& patch : last_step.patches) {
     const PatchGeometry geometry = topology_.get_geometry(patch.id, patch.get_location());
     const double* value = patch.get_values(field).data();
-    topology_.get_cell_box().for_each_index([&](const Index& cell) {
-      error = std::max(error, std::abs(*value++ - expected(geometry.get_cell_center(cell))));
-    });
+    topology_.get_cell_box().for_each_index(
+        [&](const Index& cell) { visit(geometry, geometry.get_cell_center(cell), *value++); });
   }
+}
+
+double TestMesh::measure_max_error(Field field, const PointFunction& expected) const {
+  double error = 0;
+  for_each_cell(field, [&](const PatchGeometry&, const Point& center, double value) {
+    error = std::max(error, std::abs(value - expected(center)));
+  });
   return error;
 }
 

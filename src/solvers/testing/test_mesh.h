@@ -27,6 +27,8 @@ class TestMesh {
   /// The message of the Error with which the first step fails, or an empty string.
   [[nodiscard]] std::string get_error_message();
 
+  /// Calls visit(geometry, center, value) for component 0 of each cell of last_step.
+  void for_each_cell(Field field, const std::function<void(const PatchGeometry&, const Point&, double)>& visit) const;
   /// Of component 0.
   [[nodiscard]] double measure_max_error(Field field, const PointFunction& expected) const;
 
