@@ -67,7 +67,8 @@ struct EllipticProblem {
   Weighting weighting = Weighting::kCheck;
 };
 
-/// lower u(i - 1) + diagonal u(i) + upper u(i + 1) = source, on every line of cells along `axis`.
+/// lower u(i - 1) + diagonal u(i) + upper u(i + 1) = source, on every line of cells along `axis`. The equations
+/// need not be diagonally dominant. A line that is singular within rounding fails the step.
 struct TridiagonalProblem {
   FieldComponent solution;  ///< u. Its `wall` function gives the values beyond walls.
   int axis = 0;
@@ -75,6 +76,9 @@ struct TridiagonalProblem {
   Operand diagonal = 1.0;
   Operand upper = 0.0;
   Operand source = 0.0;
+  /// A number as `lower` or `upper` that belongs to a derivative is right on one level only, so it fails the step where
+  /// `axis` is refined. Set this if the numbers are meant for all levels, as in a filter of the shortest waves.
+  bool is_independent_of_cell_size = false;
 };
 
 /// Gives each cell the integral of weight * source over the line, surface or volume that extends from it along `axes`.

@@ -38,7 +38,8 @@ Simulation<2> create_solver_program() {
   const Operand b([=](const GlobalState& globals) { return 1e-3 * globals.get_reduction(cycles); });
   simulation.add_elliptic_solve("conduct", {.solution = state, .source = state, .a = 1.0, .b = {b}, .axes = {0}})
       .awaits(cycles);
-  simulation.add_tridiagonal_solve("filter", {state, 1, -0.1, 1.2, -0.1, state});
+  simulation.add_tridiagonal_solve("filter", {state, 1, -0.1, 1.2, -0.1, state, true});
+  simulation.add_tridiagonal_solve("advect", {state, 0, -2.0, 1.0, 2.0, state, true});
   return simulation;
 }
 

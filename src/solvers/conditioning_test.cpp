@@ -35,7 +35,7 @@ void check_singular_line(const MeshOptions& options, double contrast) {
   }
   TestMesh mesh(2, options);
   const double r = 0.1 * contrast;
-  mesh.simulation.add_tridiagonal_solve("solve", {mesh.add_field(get_zero), 0, -r, 2 * r, -r, 1.0});
+  mesh.simulation.add_tridiagonal_solve("solve", {mesh.add_field(get_zero), 0, -r, 2 * r, -r, 1.0, true});
   EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("singular"));
 }
 
@@ -125,7 +125,7 @@ TEST(Conditioning, StiffTridiagonalSolveIsAccurate) {
           .root_patches = {3, 4}, .patch_cells = 8, .max_level = max_level, .boundaries = kAllWalls};
       check_stiff_solve(options, 0.7, [=](TestMesh& mesh, Field u, double stiffness) {
         const double r = sign * stiffness;
-        mesh.simulation.add_tridiagonal_solve("solve", {u, 0, -10 * r, sign + 21 * r, -11 * r, {u, 0, sign}});
+        mesh.simulation.add_tridiagonal_solve("solve", {u, 0, -10 * r, sign + 21 * r, -11 * r, {u, 0, sign}, true});
       });
     }
   }
@@ -184,33 +184,20 @@ double measure_small_pivot_error(int patch_cells, double diagonal) {
   return mesh.measure_max_error(u, get_wave);
 }
 
-TEST(Conditioning, PivotFarBelowItsOffDiagonalsIsAnError) {
+TEST(Conditioning, SmallPivotsKeepTheAccuracy) {
   // Patches of 2 cells have no inner cells, so the root eliminates all.
   for (const int patch_cells : {2, 6, 10}) {
-    for (const double diagonal : {1e-11, 1e-13, 1e-15, 1e-20, 1e-100}) {
-      EXPECT_THAT([=] { return measure_small_pivot_error(patch_cells, diagonal); },
-                  testing::ThrowsMessage<Error>(testing::HasSubstr("needs pivoting")))
-          << patch_cells << " cells, diagonal " << diagonal;
-    }
-    for (const double diagonal : {1e-2, 1e-3, 1e-4}) {
-      EXPECT_LT(measure_small_pivot_error(patch_cells, diagonal), 1e-15 / (diagonal * diagonal));
+    for (const double diagonal : {1e-2, 1e-3, 1e-4, 1e-11, 1e-13, 1e-15, 1e-20, 1e-100, 0.0}) {
+      EXPECT_LT(measure_small_pivot_error(patch_cells, diagonal), 1e-13) << patch_cells << " cells, " << diagonal;
     }
   }
 }
 
-// Expected failure: see journal/bugs/solvers/small-pivots.md.
-TEST(Conditioning, SmallPivotsKeepTheAccuracy) {
-  const double error = measure_small_pivot_error(6, 1e-4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 1e-13), "error");
-}
-
-// Expected failure: see journal/bugs/solvers/non-dominant-lines-refused.md.
 TEST(Conditioning, EverySingularAdvectionLineIsAnError) {
   TestMesh mesh(2, {.root_patches = {7, 1}, .boundaries = {Boundary::kWall}, .patch_shape = {8, 2}});
   const double lower = -1.4012144133764233, upper = 0.0012144133764232512;
   mesh.simulation.add_tridiagonal_solve("solve", {mesh.add_field(get_zero), 0, lower, -lower - upper, upper, 1.0});
-  const std::string message = mesh.get_error_message();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(message, testing::HasSubstr("singular")), "message");
+  EXPECT_THAT(mesh.get_error_message(), testing::HasSubstr("singular"));
 }
 
 TEST(Conditioning, StiffLinesWithAZeroMeanSourceConverge) {
@@ -225,7 +212,7 @@ TEST(Conditioning, StiffLinesWithAZeroMeanSourceConverge) {
         const Operand source(u, 0, 100 * stiffness);
         if (is_tridiagonal) {
           const double r = 1024 * stiffness;
-          mesh.simulation.add_tridiagonal_solve("solve", {u, 0, -r, 1 + 2 * r, -r, source});
+          mesh.simulation.add_tridiagonal_solve("solve", {u, 0, -r, 1 + 2 * r, -r, source, true});
         } else {
           mesh.simulation.add_elliptic_solve(
               "solve", {.solution = u, .source = source, .a = 1.0, .b = {stiffness}, .axes = {0}});
@@ -251,7 +238,7 @@ TEST(Conditioning, StiffOneSidedPeriodicLinesConverge) {
       });
       const Field u =
           mesh.add_field([](const Point& point) { return std::cos(4 * kTwoPi * point[0]) * (1 + point[1]); });
-      mesh.simulation.add_tridiagonal_solve("solve", {u, 0, 0.0, 1 + r, -r, u});
+      mesh.simulation.add_tridiagonal_solve("solve", {u, 0, 0.0, 1 + r, -r, u, true});
       ASSERT_EQ(mesh.get_error_message(), "") << patch_cells << " cells, r " << r;
       EXPECT_LT(mesh.measure_max_error(u, get_zero), 2);  // The maximum of the source.
     }

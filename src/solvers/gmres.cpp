@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "solvers/givens_rotation.h"
 #include "solvers/krylov.h"
 
 namespace nudge::mesh {
@@ -24,17 +25,6 @@ double normalize_vector(std::span<double> values) {
   for (double& value : values) value /= norm;
   return magnitude * norm;
 }
-
-struct GivensRotation {
-  void rotate_pair(double& first, double& second) const {
-    const double rotated_first = cosine * first + sine * second;
-    second = cosine * second - sine * first;
-    first = rotated_first;
-  }
-
-  double cosine;
-  double sine;
-};
 
 /// Adds to `solution` the vector of the Krylov space of `residual` that minimizes |residual - apply_map(vector)|.
 void run_gmres_pass(const LinearMap& apply_map, std::vector<double> residual, std::span<double> solution) {

@@ -2,13 +2,27 @@
 
 #include <cmath>
 
-namespace nudge::mesh {
+#include "solvers/line_elimination.h"
 
-LineEquations::LineEquations(TaskContext& task, BlockId block, const Index& extents, int line_axis) : axis(line_axis) {
-  std::span<double> storage = resize_values(task, block, 5 * count_elements(extents));
+namespace nudge::mesh {
+namespace {
+
+Index get_end_extents(Index extents, int axis) {
+  extents[axis] = 2;
+  return extents;
+}
+
+}  // namespace
+
+std::size_t LineEquations::count_values(const Index& extents, int line_axis) {
+  return 5 * count_elements(extents) + count_elements(get_end_extents(extents, line_axis));
+}
+
+LineEquations::LineEquations(std::span<double> storage, const Index& extents, int line_axis) : axis(line_axis) {
   for (MutableArray* array : {&off_diagonals.front(), &off_diagonals.back(), &diagonals, &sources, &row_sums}) {
     *array = view_dense(take_prefix(storage, count_elements(extents)).data(), extents);
   }
+  cancelled_diagonals = view_dense(storage.data(), get_end_extents(extents, axis));
 }
 
 LineEquations LineEquations::select_box(const Box& box) const {
@@ -17,6 +31,7 @@ LineEquations LineEquations::select_box(const Box& box) const {
        {&part.off_diagonals.front(), &part.off_diagonals.back(), &part.diagonals, &part.sources, &part.row_sums}) {
     *array = array->select_box(box);
   }
+  part.cancelled_diagonals = cancelled_diagonals.select_box({box.lower, get_end_extents(box.upper, axis)});
   return part;
 }
 
@@ -56,21 +71,18 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
     const auto layer = sources.get_layer(axis, false, depth);
     layer.for_each_element([&](int p, int q, int) { function(&layer(p, q) - values); });
   };
-  const auto compute_row_norm = [&](std::ptrdiff_t cell) {
-    return std::abs(lower[cell]) + std::abs(center[cell]) + std::abs(upper[cell]);
-  };
   for (int depth = 1; depth < last; ++depth) {
     for_each_line(depth, [&](std::ptrdiff_t cell) {
       const double factor = depth == 1 ? 0 : lower[cell];
       const double magnitude = std::abs(center[cell]) + std::abs(factor * center[cell - stride]);
       if (depth > 1) {
-        check_element_growth(name, factor * upper[cell - stride], compute_row_norm(cell));
         lower[cell] = -factor * lower[cell - stride];
         sums[cell] -= factor * sums[cell - stride];
       }
       const double pivot =
           select_pivot(center[cell] - factor * upper[cell - stride], sums[cell] - lower[cell] - upper[cell]);
-      const double inverse = invert_pivot(name, pivot, magnitude);
+      if (!(std::abs(pivot) > kMinRelativePivot * magnitude)) throw_pivot_error(name, pivot, magnitude);
+      const double inverse = 1 / pivot;
       lower[cell] *= inverse;
       sums[cell] *= inverse;
       values[cell] = (values[cell] - factor * values[cell - stride]) * inverse;
@@ -94,7 +106,6 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
       LineEnd& end = ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell],
                                                std::abs(center[cell]) + std::abs(outward[cell]), sums[cell]});
       if (last == 1) return;
-      check_element_growth(name, inward[cell] * outward[cell + step], compute_row_norm(cell));
       end.diagonal -= inward[cell] * outward[cell + step];
       end.source -= inward[cell] * values[cell + step];
       end.row_sum -= inward[cell] * sums[cell + step];
@@ -104,6 +115,11 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
   };
   add_ends(0, stride, lower, upper);
   add_ends(last, -stride, upper, lower);
+  for (const int side : {0, 1}) {
+    const auto cancelled = cancelled_diagonals.get_layer(axis, side == 1);
+    cancelled.for_each_element(
+        [&](int p, int q, int line) { ends[side * ends.size() / 2 + line].magnitude += cancelled(p, q); });
+  }
   record.append_array(stage.get_links());
   record.append_value(stage.get_location().level);
   record.append_array(ends);

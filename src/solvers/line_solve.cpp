@@ -1,16 +1,8 @@
 #include "solvers/line_solve.h"
 
+#include "solvers/line_rotation.h"
+
 namespace nudge::mesh {
-namespace {
-
-/// A compensated sum, which has no cancellation error if `diagonal` is dominant.
-double compute_row_sum(double lower, double diagonal, double upper) {
-  if (std::abs(lower) < std::abs(upper)) std::swap(lower, upper);
-  const double partial_sum = diagonal + lower;
-  return (partial_sum + upper) + (lower - (partial_sum - diagonal));
-}
-
-}  // namespace
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::compile(Program& program) {
@@ -61,11 +53,22 @@ void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskCon
   const LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
   load_equations(stage, task, equations);
   contribute_cycle_count(stage, task, 0);
+  ArrayPacker factors;
+  bool has_factors = false;
   for (int index = 0; index < this->count_trees(stage); ++index) {
+    const LineEquations slice = equations.select_box(get_slice(stage, index));
+    const std::vector<RotatedLine> lines = kCanRotate ? rotate_lines(slice, factors) : std::vector<RotatedLine>();
+    has_factors |= !lines.empty();
     ArrayPacker record;
-    equations.select_box(get_slice(stage, index)).reduce_to_ends(this->name, stage, record);
+    slice.reduce_to_ends(this->name, stage, record);
+    if (kCanRotate) record.append_array(lines);
     this->get_tree(stage, index, index).send_record(task, record);
   }
+  if (!has_factors) return;
+  const ConstBytes bytes = factors.get_bytes();
+  const std::size_t offset_bytes = task.read_block(equations_block_).size();
+  std::ranges::copy(
+      bytes, task.resize_block(equations_block_, offset_bytes + bytes.size(), Lifetime::kStep).data() + offset_bytes);
 }
 
 template <typename Base, OuterCoupling Coupling>
@@ -80,58 +83,24 @@ void LineSolve<Base, Coupling>::solve_ends(const PatchStage& stage, TaskContext&
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskContext& task) const {
-  const LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
+  const Index& extents = this->get_grid().extents;
+  const std::span<double> storage = write_values(task, equations_block_);
+  const LineEquations equations(storage, extents, get_axis());
+  ArrayUnpacker factors(std::as_bytes(storage.subspan(LineEquations::count_values(extents, get_axis()))));
   const MutableArray solution = this->open_result(stage, task);
   for (int index = 0; index < this->count_trees(stage); ++index) {
-    const Box slice = get_slice(stage, index);
-    const std::span<const double> ends = this->get_tree(stage, index, index).receive_reply(task).read_array();
-    equations.select_box(slice).substitute_ends(ends, solution.select_box(slice));
+    const Box box = get_slice(stage, index);
+    const LineEquations slice = equations.select_box(box);
+    const std::span<const double> reply = this->get_tree(stage, index, index).receive_reply(task).read_array();
+    slice.substitute_ends(reply.first(2 * slice.get_grid().count_layer_cells(get_axis())), solution.select_box(box));
+    if (factors.is_at_end()) continue;
+    substitute_rotated_lines(this->name, get_axis(), factors, reply, solution.select_box(box));
   }
   this->check_wall_conditions(stage, solution);
 }
 
 template class LineSolve<CollectiveOperation, OuterCoupling::kToGhost>;
 template class LineSolve<EllipticOperation, OuterCoupling::kToFace>;
-
-TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name, const TridiagonalProblem& problem)
-    : LineSolve(program, std::move(operation_name), problem.solution, {&problem.axis, 1}), problem_(problem) {
-  add_operand(program, "lower", problem.lower);
-  add_operand(program, "diagonal", problem.diagonal);
-  add_operand(program, "upper", problem.upper);
-  add_operand(program, "the source", problem.source);
-}
-
-void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext& task,
-                                      const LineEquations& equations) const {
-  load_operand(stage, task, "lower", problem_.lower, equations.off_diagonals[0]);
-  load_operand(stage, task, "diagonal", problem_.diagonal, equations.diagonals);
-  load_operand(stage, task, "upper", problem_.upper, equations.off_diagonals[1]);
-  load_operand(stage, task, "the source", problem_.source, equations.sources);
-  const MutableArray& lower = equations.off_diagonals[0];
-  const MutableArray& upper = equations.off_diagonals[1];
-  const Box cells{{}, get_grid().extents};
-  cells.for_each_index([&](const Index& cell) {
-    equations.row_sums[cell] = compute_row_sum(lower[cell], equations.diagonals[cell], upper[cell]);
-  });
-  const PatchGeometry geometry = stage.get_geometry();
-  get_grid().for_each_side([&](int axis, bool is_upper) {
-    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
-    const auto outward = equations.off_diagonals[is_upper ? 1 : 0].get_layer(axis, is_upper);
-    outward.for_each_element([&](int p, int q, int) {
-      const WallCondition condition = get_wall_condition(stage, geometry, axis, is_upper, p, q);
-      equations.diagonals.get_layer(axis, is_upper)(p, q) += outward(p, q) * condition.slope;
-      equations.sources.get_layer(axis, is_upper)(p, q) -= outward(p, q) * condition.offset;
-      equations.row_sums.get_layer(axis, is_upper)(p, q) += outward(p, q) * (condition.slope - 1);
-      outward(p, q) = 0;
-    });
-  });
-  cells.for_each_index([&](const Index& cell) {
-    const double sign = std::copysign(1.0, equations.diagonals[cell]);
-    if (sign * lower[cell] > 0 || sign * upper[cell] > 0 || sign * equations.row_sums[cell] < 0) {
-      equations.row_sums[cell] = std::numeric_limits<double>::quiet_NaN();
-    }
-  });
-}
 
 void EllipticLineSolve::load_equations(const PatchStage& stage, const TaskContext& task,
                                        const LineEquations& equations) const {

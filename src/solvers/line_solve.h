@@ -22,6 +22,9 @@ class LineSolve : public Base {
   [[nodiscard]] int get_axis() const { return std::countr_zero(this->get_grid().axes.to_ulong()); }
 
  private:
+  /// The equations of an elliptic solve are always diagonally dominant.
+  static constexpr bool kCanRotate = Coupling == OuterCoupling::kToGhost;
+
   virtual void load_equations(const PatchStage& stage, const TaskContext& task,
                               const LineEquations& equations) const = 0;
 
@@ -31,20 +34,10 @@ class LineSolve : public Base {
   void solve_ends(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 
-  BlockId equations_block_ = 0;
+  BlockId equations_block_ = 0;  ///< The LineEquations, then the factors of rotate_lines if there are any.
   TaskType eliminate_task_ = 0;
   TaskType solve_task_ = 0;
   TaskType substitute_task_ = 0;
-};
-
-class TridiagonalSolve final : public LineSolve<CollectiveOperation, OuterCoupling::kToGhost> {
- public:
-  TridiagonalSolve(Program& program, std::string operation_name, const TridiagonalProblem& problem);
-
- private:
-  void load_equations(const PatchStage& stage, const TaskContext& task, const LineEquations& equations) const override;
-
-  TridiagonalProblem problem_;
 };
 
 class EllipticLineSolve final : public LineSolve<EllipticOperation, OuterCoupling::kToFace> {

@@ -1,35 +1,22 @@
 #include "solvers/line_system.h"
 
 #include <cmath>
-#include <numeric>
+#include <optional>
 
 #include "solvers/conductances.h"
+#include "solvers/gmres.h"
+#include "solvers/line_rotation_system.h"
+#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {
 
-constexpr int kNoCell = -1;
 constexpr int kMaxInterpolationPassCount = 200;
 constexpr double kInterpolationTolerance = 1e-13;
 constexpr double kMaxUncorrectedRoundingError = 1e-10;
 constexpr double kMaxStallTolerance = 1e-5;
-/// Allows for the terms that propagate_magnitude omits in rows that are not dominant.
-constexpr double kNonDominantMagnitudeFactor = 8;
+constexpr int kMaxUnacceleratedPassCount = 30;
 constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsilon();
-
-struct ReducedNeighbor {
-  int cell = kNoCell;  ///< Unset for finer cells, until they are eliminated.
-  double coefficient = 0;
-  double reverse_coefficient = 0;  ///< Of this cell in the neighbor's equation.
-};
-
-struct ReducedCell {
-  int level = 0;
-  double diagonal = 0;  ///< Its inverse after the elimination.
-  double magnitude = 0;
-  double row_sum = 0;
-  std::array<ReducedNeighbor, 2> neighbors;  ///< Lower and upper.
-};
 
 /// A face between levels. Its fine cell is coupled to the coarse cell's value plus an interpolation term.
 struct BranchFace {
@@ -53,37 +40,77 @@ class LineSystem {
              std::span<const GatheredRecord> records)
       : name_(name), grid_(grid), refined_axes_(get_refined_axes(topology)), links_(match_links(records, grid.axes)) {
     std::vector<double> outer_coefficients;
+    std::vector<ReducedCell>& cells = elimination_.cells;
+    LineGraph graph;
     for (const GatheredRecord& record : records) {
       ArrayUnpacker arrays(record.bytes);
       arrays.read_array<Link>();
       const int level = arrays.read_value<int>();
       const auto ends = arrays.read_array<LineEnd>();
-      const auto start = static_cast<int>(cells_.size());
-      line_count_ = static_cast<int>(ends.size() / 2);
-      patch_starts_.push_back(start);
-      cells_.reserve(records.size() * ends.size());
-      for (int end = 0; end < 2 * line_count_; ++end) {
-        const int other_end = (end + line_count_) % (2 * line_count_);
-        cells_.push_back({level, ends[end].diagonal, ends[end].magnitude, ends[end].row_sum});
-        cells_.back().neighbors[end < other_end ? 1 : 0] = {start + other_end, ends[end].inner, ends[other_end].inner};
+      const auto start = static_cast<int>(cells.size());
+      const int line_count = elimination_.line_count = static_cast<int>(ends.size() / 2);
+      elimination_.patch_starts.push_back(start);
+      cells.reserve(records.size() * ends.size());
+      for (int end = 0; end < 2 * line_count; ++end) {
+        const int other_end = end < line_count ? end + line_count : end - line_count;
+        cells.push_back({level, ends[end].diagonal, ends[end].magnitude, ends[end].row_sum});
+        cells.back().neighbors[end < other_end ? 1 : 0] = {start + other_end, ends[end].inner, ends[other_end].inner};
         sources_.push_back(ends[end].source);
+        has_row_sums_ &= !std::isnan(ends[end].row_sum);
         row_sums_.push_back(std::isnan(ends[end].row_sum) ? ends[end].diagonal + ends[end].inner : ends[end].row_sum);
         couplings_.push_back({start + end, start + other_end, -ends[end].inner});
         outer_coefficients.push_back(ends[end].outer);
       }
+      if (coupling == OuterCoupling::kToGhost) graph.patches.push_back({ends, arrays.read_array<RotatedLine>()});
     }
-    for (const GatheredLink& entry : links_) connect_ends(entry, coupling, outer_coefficients);
-    std::ranges::stable_sort(patch_starts_, std::greater{}, [&](int start) { return cells_[start].level; });
-    for (const int start : patch_starts_) {
-      for (int cell = start; cell < start + 2 * line_count_; ++cell) eliminate_cell(cell);
+    for (const GatheredLink& entry : links_) connect_ends(entry, coupling, outer_coefficients, graph);
+    std::ranges::stable_sort(elimination_.patch_starts, std::greater{}, [&](int start) { return cells[start].level; });
+    if (!has_row_sums_) select_methods(graph);
+    elimination_.eliminate_cells();
+    elimination_.for_each_cell([&](int cell) { check_pivot(cells[cell]); });
+  }
+
+  /// For one record after another, as line_records.h describes them.
+  [[nodiscard]] std::vector<double> compute_replies() const {
+    std::vector<double> terms(branch_faces_.size());
+    const std::vector<double> values = iterate_interpolation(terms);
+    return rotation_ ? rotation_->create_replies(values, terms) : values;
+  }
+
+ private:
+  /// Moves the lines that need pivoting from elimination_, where their equations become u = 0, to rotation_.
+  void select_methods(const LineGraph& graph) {
+    methods_ = select_line_methods(graph, elimination_);
+    const auto is_rotated = [&](int cell) { return methods_[cell] == LineMethod::kRotation; };
+    if (std::ranges::count(methods_, LineMethod::kRotation) == 0) return;
+    rotation_.emplace(name_, graph, elimination_, methods_);
+    non_dominant_rounding_error_ = kResidualRoundingError * rotation_->get_condition_estimate();
+    elimination_.for_each_cell([&](int cell) {
+      if (!is_rotated(cell)) return;
+      elimination_.cells[cell] = {.diagonal = 1, .row_sum = 1};
+      sources_[cell] = row_sums_[cell] = 0;
+    });
+    std::erase_if(couplings_, [&](const CellCoupling& coupling) { return is_rotated(coupling.cell); });
+    for (BranchFace& face : branch_faces_) {
+      if (is_rotated(face.coarse_cell)) face.coarse_conductance = face.fine_conductance = 0;
     }
+  }
+
+  /// select_line_methods has tested the pivots of the cells that have no row sum.
+  void check_pivot(const ReducedCell& cell) {
+    const bool has_row_sum = !std::isnan(cell.row_sum);
+    if (has_row_sum && !(kMinRelativePivot * cell.magnitude * std::abs(cell.diagonal) < 1)) {
+      throw_pivot_error(name_, 1 / cell.diagonal, cell.magnitude);
+    }
+    double& max_error = has_row_sum ? rounding_error_ : non_dominant_rounding_error_;
+    max_error = std::max(max_error, std::numeric_limits<double>::epsilon() * cell.magnitude * std::abs(cell.diagonal));
   }
 
   /// The interpolation terms couple adjacent lines, so they are iterated. They cancel in a coarse cell's equation as
   /// far as its branches are alike, so each pass settles about one level. In stiff equations their fluxes would
   /// round away the sources, so each later pass solves for a correction to the previous one.
-  [[nodiscard]] std::vector<double> compute_solution() const {
-    std::vector<double> terms(branch_faces_.size());
+  /// Returns the solution, and leaves the interpolation terms of its equations in `terms`.
+  [[nodiscard]] std::vector<double> iterate_interpolation(std::vector<double>& terms) const {
     double previous_change = std::numeric_limits<double>::infinity();
     const bool needs_correction = rounding_error_ > kMaxUncorrectedRoundingError;
     const double stall_tolerance = std::max(std::min(rounding_error_, kMaxUncorrectedRoundingError),
@@ -92,22 +119,23 @@ class LineSystem {
     for (int pass = 0;; ++pass) {
       std::vector<double> values = sources_;
       for_each_residual_term(guess, terms, [&](std::size_t cell, double term) { values[cell] += term; });
-      substitute_values(values);
+      elimination_.substitute_values(values);
       double change = 0;
       for (std::size_t cell = 0; cell < guess.size(); ++cell) {
         change = std::max(change, std::abs(values[cell]));
         values[cell] += guess[cell];
       }
-      const std::vector<double> previous_terms = std::exchange(terms, compute_interpolation_terms(values));
+      if (rotation_) rotation_->write_solution(terms, 1, values);
+      std::vector<double> next_terms = compute_interpolation_terms(values);
       double magnitude = 0;
       for (std::size_t index = 0; index < terms.size(); ++index) {
-        change = std::max(change, std::abs(terms[index] - previous_terms[index]));
+        change = std::max(change, std::abs(next_terms[index] - terms[index]));
       }
       for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
       if (change <= kInterpolationTolerance * magnitude) return values;
       if (change >= std::exchange(previous_change, change)) {
         if (change <= stall_tolerance * magnitude) return values;
-        if (needs_correction && change <= estimate_correction_error(guess, previous_terms)) return values;
+        if (needs_correction && change <= estimate_correction_error(guess, terms)) return values;
       }
       if (pass == kMaxInterpolationPassCount) {
         throw Error(fmt::format(
@@ -115,11 +143,40 @@ class LineSystem {
             "{:g}; make its equations diagonally dominant",
             name_, pass, magnitude, change));
       }
+      if (rotation_ || (!has_row_sums_ && pass >= kMaxUnacceleratedPassCount)) {
+        accelerate_terms(terms, change, next_terms);
+      }
+      terms = std::move(next_terms);
       if (needs_correction) guess = std::move(values);
     }
   }
 
- private:
+  /// A line without row sums can amplify its interpolation terms, and the passes would then diverge. This replaces its
+  /// `next_terms` by the limit of the passes, which are linear there. `scale` bounds next_terms - terms.
+  void accelerate_terms(std::span<const double> terms, double scale, std::span<double> next_terms) const {
+    const auto for_each_face = [&](const auto& function) {
+      for (std::size_t index = 0; index < terms.size(); ++index) {
+        if (methods_[branch_faces_[index].coarse_cell] != LineMethod::kRowSums) function(index);
+      }
+    };
+    const auto subtract_response = [&](std::span<const double> changes) {
+      std::vector<double> values(sources_.size());
+      for_each_residual_term({}, changes, [&](std::size_t cell, double term) { values[cell] += term; });
+      elimination_.substitute_values(values);
+      if (rotation_) rotation_->write_solution(changes, 0, values);
+      const std::vector<double> responses = compute_interpolation_terms(values);
+      std::vector<double> result(terms.size());
+      for_each_face([&](std::size_t index) { result[index] = changes[index] - responses[index]; });
+      return result;
+    };
+    std::vector<double> residual(terms.size());
+    for_each_face([&](std::size_t index) { residual[index] = (next_terms[index] - terms[index]) / scale; });
+    const std::vector<double> changes = solve_with_gmres(
+        subtract_response, [](std::span<const double> values) { return std::vector(values.begin(), values.end()); },
+        residual);
+    for_each_face([&](std::size_t index) { next_terms[index] = terms[index] + scale * changes[index]; });
+  }
+
   /// Calls visit(cell, term) for each term that the residual adds to sources_. `terms` are the interpolation terms.
   /// An empty `guess` stands for zeros.
   template <typename Visitor>
@@ -145,9 +202,9 @@ class LineSystem {
     for_each_residual_term(guess, terms, [&](std::size_t cell, double term) { errors[cell] += std::abs(term); });
     for (std::size_t cell = 0; cell < errors.size(); ++cell) {
       const double error = kResidualRoundingError * (errors[cell] + std::abs(sources_[cell]));
-      errors[cell] = std::copysign(error, cells_[cell].diagonal);
+      errors[cell] = std::copysign(error, elimination_.cells[cell].diagonal);
     }
-    substitute_values(errors);
+    elimination_.substitute_values(errors);
     // The error of an interpolation term is a jump of the solution at its face. Jumps of one direction add up, and
     // act as a source in an asymmetric line.
     std::vector<double> term_errors(terms.size());
@@ -156,14 +213,14 @@ class LineSystem {
     }
     std::vector<double> jump_errors(errors.size());
     for_each_residual_term({}, term_errors, [&](std::size_t cell, double term) { jump_errors[cell] += term; });
-    substitute_values(jump_errors);
+    elimination_.substitute_values(jump_errors);
     for (std::size_t cell = 0; cell < errors.size(); ++cell) errors[cell] += std::abs(jump_errors[cell]);
     return std::ranges::max(errors);
   }
 
   [[nodiscard]] int get_first_cell(const GatheredLink& entry) const {
     const int side = entry.link.direction[entry.link.get_face_axis()] > 0 ? 1 : 0;
-    return (2 * static_cast<int>(entry.record_index) + side) * line_count_;
+    return (2 * static_cast<int>(entry.record_index) + side) * elimination_.line_count;
   }
 
   /// Views the elements of `values` on the side of `entry` as a patch that is one cell thick.
@@ -174,7 +231,8 @@ class LineSystem {
   }
 
   /// Handles each interface once: from its coarser side, or else from its lower side.
-  void connect_ends(const GatheredLink& entry, OuterCoupling coupling, std::span<const double> outer_coefficients) {
+  void connect_ends(const GatheredLink& entry, OuterCoupling coupling, std::span<const double> outer_coefficients,
+                    LineGraph& graph) {
     const int axis = entry.link.get_face_axis();
     const int side = entry.link.direction[axis] > 0 ? 1 : 0;
     const bool is_branch = entry.link.is_finer();
@@ -193,74 +251,18 @@ class LineSystem {
         own *= size_ratio;
         other *= 2 - size_ratio;
       }
-      cells_[cell].diagonal += own;
-      cells_[other_cell].diagonal += other;
-      cells_[other_cell].neighbors[1 - side] = {cell, -other, -own};
+      if (!has_row_sums_) {
+        graph.faces.push_back({cell, other_cell, is_branch ? static_cast<int>(branch_faces_.size()) : kNoTerm,
+                               size_ratio * interface.get_own_share(), 2 - size_ratio});
+      }
+      elimination_.cells[cell].diagonal += own;
+      elimination_.cells[other_cell].diagonal += other;
+      elimination_.cells[other_cell].neighbors[1 - side] = {cell, -other, -own};
       if (is_branch) return branch_faces_.push_back({cell, other_cell, own, other, side});
-      cells_[cell].neighbors[side] = {other_cell, -own, -other};
+      elimination_.cells[cell].neighbors[side] = {other_cell, -own, -other};
       couplings_.push_back({cell, other_cell, own});
       couplings_.push_back({other_cell, cell, other});
     });
-  }
-
-  void eliminate_cell(int index) {
-    ReducedCell& cell = cells_[index];
-    double row_sum_pivot = cell.row_sum;
-    for (ReducedNeighbor& neighbor : cell.neighbors) {
-      if (neighbor.cell == index) cell.diagonal += std::exchange(neighbor, {}).coefficient;
-      row_sum_pivot -= neighbor.coefficient;
-    }
-    const bool is_dominant = !std::isnan(cell.row_sum);
-    cell.diagonal = invert_pivot(name_, select_pivot(cell.diagonal, row_sum_pivot),
-                                 (is_dominant ? 1 : kNonDominantMagnitudeFactor) * cell.magnitude);
-    double& max_error = is_dominant ? rounding_error_ : non_dominant_rounding_error_;
-    max_error = std::max(max_error, std::numeric_limits<double>::epsilon() * cell.magnitude * std::abs(cell.diagonal));
-    for (const int side : {0, 1}) {
-      const ReducedNeighbor& near = cell.neighbors[side];
-      const ReducedNeighbor& far = cell.neighbors[1 - side];
-      if (near.cell == kNoCell) continue;
-      ReducedCell& neighbor = cells_[near.cell];
-      const double term = near.reverse_coefficient * cell.diagonal * near.coefficient;
-      check_element_growth(
-          name_, term,
-          neighbor.magnitude + std::abs(near.reverse_coefficient) + std::abs(neighbor.neighbors[side].coefficient));
-      neighbor.diagonal -= term;
-      neighbor.row_sum -= near.reverse_coefficient * cell.diagonal * cell.row_sum;
-      neighbor.magnitude += std::abs(near.reverse_coefficient) * propagate_magnitude(cell.magnitude, cell.diagonal,
-                                                                                     cell.diagonal * near.coefficient,
-                                                                                     cell.diagonal * far.coefficient);
-      ReducedNeighbor& bypass = neighbor.neighbors[1 - side];
-      // A coarser neighbor collects the couplings of all its branches.
-      if (neighbor.level == cell.level) {
-        bypass = {};
-      } else if (far.cell != kNoCell && cells_[far.cell].level == cell.level) {
-        continue;
-      }
-      bypass.cell = far.cell;
-      bypass.coefficient -= near.reverse_coefficient * cell.diagonal * far.coefficient;
-      bypass.reverse_coefficient -= far.reverse_coefficient * cell.diagonal * near.coefficient;
-    }
-  }
-
-  /// Turns the sources in `values` into the solution.
-  void substitute_values(std::span<double> values) const {
-    for (const int start : patch_starts_) {
-      for (int index = start; index < start + 2 * line_count_; ++index) {
-        values[index] *= cells_[index].diagonal;
-        for (const ReducedNeighbor& neighbor : cells_[index].neighbors) {
-          if (neighbor.cell != kNoCell) values[neighbor.cell] -= neighbor.reverse_coefficient * values[index];
-        }
-      }
-    }
-    for (std::size_t remaining = patch_starts_.size(); remaining > 0; --remaining) {
-      const int start = patch_starts_[remaining - 1];
-      for (int index = start + 2 * line_count_ - 1; index >= start; --index) {
-        for (const ReducedNeighbor& neighbor : cells_[index].neighbors) {
-          if (neighbor.cell == kNoCell) continue;
-          values[index] -= cells_[index].diagonal * neighbor.coefficient * values[neighbor.cell];
-        }
-      }
-    }
   }
 
   [[nodiscard]] std::vector<double> compute_interpolation_terms(std::span<const double> values) const {
@@ -269,7 +271,7 @@ class LineSystem {
     for (const GatheredLink& entry : links_) {
       if (!entry.link.is_finer()) continue;
       PatchInterface(grid_, refined_axes_, entry.link)
-          .add_interpolation_terms(view_side(entry, values), take_prefix(remaining, line_count_));
+          .add_interpolation_terms(view_side(entry, values), take_prefix(remaining, elimination_.line_count));
     }
     return terms;
   }
@@ -278,9 +280,10 @@ class LineSystem {
   PatchGrid grid_;
   AxisSet refined_axes_;
   std::vector<GatheredLink> links_;
-  int line_count_ = 0;             ///< Of one patch.
-  std::vector<int> patch_starts_;  ///< The first cell of each patch, in the order of elimination.
-  std::vector<ReducedCell> cells_;
+  LineElimination elimination_;
+  bool has_row_sums_ = true;         ///< In all equations.
+  std::vector<LineMethod> methods_;  ///< By cell, unless has_row_sums_.
+  std::optional<LineRotationSystem> rotation_;
   std::vector<double> sources_;
   std::vector<double> row_sums_;  ///< Before the elimination, like couplings_.
   std::vector<CellCoupling> couplings_;
@@ -291,23 +294,10 @@ class LineSystem {
 
 }  // namespace
 
-void throw_pivot_error(std::string_view name, double pivot, double magnitude) {
-  throw Error(fmt::format(
-      "'{}' has a line that is singular or needs pivoting: a pivot is {:g} where the coefficients are about {:g}; make "
-      "its equations diagonally dominant, such as by a positive a above 1e-14 b / cell_size^2",
-      name, pivot, magnitude));
-}
-
-void throw_growth_error(std::string_view name, double term, double row_norm) {
-  throw Error(fmt::format(
-      "'{}' has a line that is singular or needs pivoting: a small pivot adds {:g} to an equation whose coefficients "
-      "are about {:g}; make its equations diagonally dominant",
-      name, -term, row_norm));
-}
-
 std::vector<double> solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
                                       OuterCoupling coupling, std::span<const GatheredRecord> records) {
-  return LineSystem(name, topology, grid, coupling, records).compute_solution();
+  const ScopedTrapMask trap_mask;
+  return LineSystem(name, topology, grid, coupling, records).compute_replies();
 }
 
 }  // namespace nudge::mesh

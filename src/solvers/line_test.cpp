@@ -11,12 +11,11 @@ PointFunction create_noise(int seed, double offset) {
   return [=](const Point& point) { return offset + get_noise({point[0] + seed, point[1], point[2]}); };
 }
 
-void check_tridiagonal_residual(const MeshOptions& options, int axis) {
+void check_tridiagonal_residual(const MeshOptions& options, int axis, const std::array<PointFunction, 3>& stencil) {
   TestMesh mesh(3, options);
   const auto get_ghost = [](const WallGhost& ghost) { return ghost.coordinates[1] - 0.5 * ghost.mirror_value; };
   const Field solution = mesh.add_field(get_zero, {.halo_width = 1, .component_count = 2, .wall = get_ghost});
-  const std::array coefficients{mesh.add_field(create_noise(1, -1)), mesh.add_field(create_noise(2, 2)),
-                                mesh.add_field(create_noise(3, -0.7))};
+  const std::array coefficients{mesh.add_field(stencil[0]), mesh.add_field(stencil[1]), mesh.add_field(stencil[2])};
   const Field source = mesh.add_field(get_noise);
   mesh.simulation.add_tridiagonal_solve(
       "solve", {{solution, 1}, axis, coefficients[0], coefficients[1], coefficients[2], source});
@@ -34,6 +33,17 @@ void check_tridiagonal_residual(const MeshOptions& options, int axis) {
   mesh.run_steps();
   EXPECT_LT(mesh.measure_max_error(source, get_noise), 1e-14);
   EXPECT_EQ(mesh.measure_max_error(solution, get_zero), 0);
+}
+
+/// For equations that need no pivoting, and then for central advection, which needs it in some lines.
+void check_tridiagonal_residual(const MeshOptions& options, int axis) {
+  check_tridiagonal_residual(options, axis, {create_noise(1, -1), create_noise(2, 2), create_noise(3, -0.7)});
+  const auto get_speed = [=](Point point) {
+    point[axis] = 0;
+    return 3 * get_noise(point);
+  };
+  check_tridiagonal_residual(options, axis,
+                             {[&](const Point& point) { return -get_speed(point); }, create_noise(2, 2), get_speed});
 }
 
 TEST(TridiagonalSolve, SatisfiesAsymmetricEquationsAlongEachAxis) {
@@ -112,6 +122,39 @@ TEST(TridiagonalSolve, IsExactForLinearFieldsAcrossLevels) {
     mesh.run_steps();
     EXPECT_LT(mesh.measure_max_error(solution, get_linear), 1e-11) << "axis " << axis;
   }
+}
+
+TEST(TridiagonalSolve, RefusesTheConstantsOfADerivativeOnlyAlongARefinedAxis) {
+  const auto get_error = [](int axis, const std::function<void(TridiagonalProblem&, Field)>& edit_problem) {
+    TestMesh mesh(2, {.root_patches = {2, 2},
+                      .patch_cells = 4,
+                      .max_level = 1,
+                      .boundaries = kAllWalls,
+                      .refined_axes = {true, false}});
+    const Field u = mesh.add_field(get_noise, {.wall = reflect_odd});
+    TridiagonalProblem problem{u, axis, -2.5, 6.0, -2.5, u};
+    edit_problem(problem, mesh.add_field(create_noise(1, 6)));
+    mesh.simulation.add_tridiagonal_solve("solve", problem);
+    return mesh.get_error_message();
+  };
+  const auto is_refusal = testing::HasSubstr("axis 0 is refined");
+  EXPECT_THAT(get_error(0, [](auto&, Field) {}), is_refusal);
+  EXPECT_THAT(get_error(0, [](auto& problem, Field field) { problem.diagonal = field; }), is_refusal);
+  EXPECT_THAT(get_error(0, [](auto& problem, Field field) { problem.lower = field; }), is_refusal);
+  EXPECT_THAT(get_error(0, [](auto& problem, Field) { problem.upper = 2.5; }), is_refusal);
+  EXPECT_THAT(get_error(0, [](auto& problem, Field) { problem.lower = problem.upper = -1.0; }), is_refusal);
+  EXPECT_THAT(get_error(0,
+                        [](auto& problem, Field f) {
+                          problem = {problem.solution, 0, 1.0, -2.0, 1.0, {f, 0, 0.01}};
+                        }),
+              is_refusal);
+  EXPECT_EQ(get_error(1, [](auto&, Field) {}), "");
+  EXPECT_EQ(get_error(0, [](auto& problem, Field) { problem.is_independent_of_cell_size = true; }), "");
+  EXPECT_EQ(get_error(0, [](auto& problem, Field) { problem.lower = problem.upper = 0.0; }), "");
+  EXPECT_EQ(get_error(0, [](auto& problem, Field) { problem.lower = problem.upper = 1.5; }), "");
+  EXPECT_EQ(get_error(0, [](auto& problem, Field field) { problem.lower = problem.upper = {field, 0, -0.1}; }), "");
+  EXPECT_EQ(get_error(0, [](auto& problem, Field f) { problem = {problem.solution, 0, 1.0, -2.0, 1.0, f}; }), "");
+  EXPECT_EQ(get_error(0, [](auto& problem, Field f) { problem = {problem.solution, 0, -1.0, f, -1.0, f}; }), "");
 }
 
 double get_exponential(const Point& point) { return std::exp(point[0] + 2 * point[1] + 3 * point[2]); }

@@ -2,6 +2,7 @@
 #include "solvers/axis_sum.h"
 #include "solvers/line_solve.h"
 #include "solvers/multigrid_solve.h"
+#include "solvers/tridiagonal_solve.h"
 
 namespace nudge::mesh {
 

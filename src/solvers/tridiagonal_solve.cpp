@@ -1,0 +1,95 @@
+#include "solvers/tridiagonal_solve.h"
+
+#include "solvers/root_partition.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// A compensated sum, which has no cancellation error if `diagonal` is dominant.
+double compute_row_sum(double lower, double diagonal, double upper) {
+  if (std::abs(lower) < std::abs(upper)) std::swap(lower, upper);
+  const double partial_sum = diagonal + lower;
+  return (partial_sum + upper) + (lower - (partial_sum - diagonal));
+}
+
+}  // namespace
+
+TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name, const TridiagonalProblem& problem)
+    : LineSolve(program, std::move(operation_name), problem.solution, {&problem.axis, 1}), problem_(problem) {
+  add_operand(program, "lower", problem.lower);
+  add_operand(program, "diagonal", problem.diagonal);
+  add_operand(program, "upper", problem.upper);
+  add_operand(program, "the source", problem.source);
+}
+
+void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext& task,
+                                      const LineEquations& equations) const {
+  load_operand(stage, task, "lower", problem_.lower, equations.off_diagonals[0]);
+  load_operand(stage, task, "diagonal", problem_.diagonal, equations.diagonals);
+  load_operand(stage, task, "upper", problem_.upper, equations.off_diagonals[1]);
+  load_operand(stage, task, "the source", problem_.source, equations.sources);
+  check_constants(stage, task, equations);
+  const MutableArray& lower = equations.off_diagonals[0];
+  const MutableArray& upper = equations.off_diagonals[1];
+  const Box cells{{}, get_grid().extents};
+  cells.for_each_index([&](const Index& cell) {
+    equations.row_sums[cell] = compute_row_sum(lower[cell], equations.diagonals[cell], upper[cell]);
+  });
+  const PatchGeometry geometry = stage.get_geometry();
+  get_grid().for_each_side([&](int axis, bool is_upper) {
+    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
+    const auto outward = equations.off_diagonals[is_upper ? 1 : 0].get_layer(axis, is_upper);
+    outward.for_each_element([&](int p, int q, int) {
+      const WallCondition condition = get_wall_condition(stage, geometry, axis, is_upper, p, q);
+      double& diagonal = equations.diagonals.get_layer(axis, is_upper)(p, q);
+      const double former_magnitude = std::abs(diagonal);
+      diagonal += outward(p, q) * condition.slope;
+      equations.cancelled_diagonals.get_layer(axis, is_upper)(p, q) =
+          std::max(0.0, former_magnitude - std::abs(diagonal));
+      equations.sources.get_layer(axis, is_upper)(p, q) -= outward(p, q) * condition.offset;
+      equations.row_sums.get_layer(axis, is_upper)(p, q) += outward(p, q) * (condition.slope - 1);
+      outward(p, q) = 0;
+    });
+  });
+  cells.for_each_index([&](const Index& cell) {
+    const double sign = std::copysign(1.0, equations.diagonals[cell]);
+    if (sign * lower[cell] > 0 || sign * upper[cell] > 0 || sign * equations.row_sums[cell] < 0) {
+      equations.row_sums[cell] = std::numeric_limits<double>::quiet_NaN();
+    }
+  });
+}
+
+void TridiagonalSolve::check_constants(const PatchStage& stage, const TaskContext& task,
+                                       const LineEquations& equations) const {
+  const int level = stage.get_location().level;
+  if (problem_.is_independent_of_cell_size || level == 0 || !get_refined_axes(stage.program.topology)[problem_.axis]) {
+    return;
+  }
+  const double lower = problem_.lower.values ? 0 : *equations.off_diagonals[0].origin;
+  const double upper = problem_.upper.values ? 0 : *equations.off_diagonals[1].origin;
+  if (lower == 0 && upper == 0) return;
+  const double diagonal = *equations.diagonals.origin;
+  const bool is_constant = !problem_.lower.values && !problem_.diagonal.values && !problem_.upper.values;
+  // A weighted mean, as in a compact scheme or a spline, approximates no derivative.
+  if (is_constant && std::copysign(1.0, diagonal) * lower >= 0 && std::copysign(1.0, diagonal) * upper >= 0 &&
+      std::abs(lower + upper) <= std::abs(diagonal)) {
+    return;
+  }
+  // Equations that were divided by their off-diagonals have the cell size in their other terms, if those are fields.
+  double source_factor = 0;
+  load_operand(stage, task, "the source", Operand(problem_.source.get_factor), view_dense(&source_factor, {1, 1, 1}));
+  const auto is_unit_or_zero = [](double value) { return value == 0 || std::abs(value) == 1; };
+  if (is_unit_or_zero(lower) && is_unit_or_zero(upper) &&
+      (problem_.diagonal.values || (is_constant && lower + diagonal + upper == 0)) &&
+      (problem_.source.values ? is_unit_or_zero(source_factor) : source_factor == 0)) {
+    return;
+  }
+  throw Error(fmt::format(
+      "{} of '{}' is the same number for cells of all sizes, but axis {} is refined; pass fields that a kernel "
+      "computes "
+      "from the cell size, use add_elliptic_solve for diffusion, or set is_independent_of_cell_size if the numbers are "
+      "right on every level",
+      lower != 0 ? "lower" : "upper", name, problem_.axis));
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,20 @@
+// The line solve whose equations the application gives.
+#pragma once
+
+#include "solvers/line_solve.h"
+
+namespace nudge::mesh {
+
+class TridiagonalSolve final : public LineSolve<CollectiveOperation, OuterCoupling::kToGhost> {
+ public:
+  TridiagonalSolve(Program& program, std::string operation_name, const TridiagonalProblem& problem);
+
+ private:
+  void load_equations(const PatchStage& stage, const TaskContext& task, const LineEquations& equations) const override;
+  /// Throws Error if the patch is refined along the axis, and the constants in `equations` are likely those of level 0.
+  void check_constants(const PatchStage& stage, const TaskContext& task, const LineEquations& equations) const;
+
+  TridiagonalProblem problem_;
+};
+
+}  // namespace nudge::mesh
